@@ -1,0 +1,254 @@
+//! What a process may ask of its node, and the answers. Every kind of process uses these.
+//!
+//! Each call completes exactly once, on whichever node runs the process by then: calls in progress
+//! move with their process.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::id::{InboxId, ListenerId, NodeId, ProcessId};
+
+/// A process's own number for an endpoint that it holds. It means nothing to any other process,
+/// survives moves, and is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Descriptor(pub u64);
+
+/// Chosen by the process; unique among its calls in progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub id: CallId,
+    pub request: Request,
+    /// Applies to `Read`, `Write`, `Accept`, `Connect` and `Wait`. Zero makes the call non-blocking.
+    ///
+    /// A call that runs out of time, or is cancelled, has had no effect. To be sure of that, it
+    /// first waits for any exchange that it has begun, and succeeds if that does.
+    pub timeout: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Replies `Pair` of the reading end and the writing end.
+    Pipe,
+    /// Replies `Pair`.
+    SocketPair(Framing),
+    /// Replies `Opened`.
+    Duplicate(Descriptor),
+    /// Makes a process on this node and hands it `give`, as its descriptors 0, 1, 2 and so on.
+    /// To inherit an endpoint, give a duplicate. To start elsewhere, move the child first.
+    /// Replies `Spawned`.
+    Spawn { give: Vec<Descriptor> },
+    /// Replies `Saved` once two nodes hold all of `data`. Many may be in flight, and are saved in order.
+    Write {
+        to: Descriptor,
+        data: Bytes,
+        /// Duplicates of these go along, as with `SCM_RIGHTS`. The caller keeps its own.
+        pass: Vec<Descriptor>,
+        /// Set when an earlier write to `to` had not completed as this one was made. If that one
+        /// is refused then so is this, so that a refusal leaves no gap.
+        chained: bool,
+    },
+    /// Replies `Data` or `End`. A message arrives whole, whatever `max` is.
+    Read { from: Descriptor, max: u32 },
+    /// Fetches bytes that were set aside when another reader was lost. Replies `SetAside`, or fails
+    /// with `WouldBlock` if there are none.
+    Recover(Descriptor),
+    /// Closes one direction of this descriptor, and not of its duplicates. Replies `Done`.
+    Shutdown(Descriptor, Direction),
+    /// Replies `Done` once earlier writes and the close are saved; fails if that is in doubt.
+    /// Reads, accepts and waits in progress fail with `Cancelled`. The descriptor is gone either way.
+    Close(Descriptor),
+    /// Replies `Status` at once.
+    Status(Descriptor),
+    /// Replies `Ready` with those that are, as soon as one is.
+    Wait(Vec<(Descriptor, Interest)>),
+    /// Opens one end of a named pipe, making it if need be. Replies `Opened` without waiting for the
+    /// other end; reads and writes do that.
+    OpenFifo { name: String, end: Direction },
+    /// Makes a named socket that many may send to and that never ends. Replies `Opened`.
+    BindDatagram { name: String },
+    /// Makes a listener. Share it by duplicating or passing it, or with `JoinListener`. `backlog`
+    /// bounds the connections that wait on each connecting node. Replies `Opened`.
+    Listen { name: String, framing: Framing, backlog: u32 },
+    /// Becomes one more sharer of the listener with this name. Replies `Opened`.
+    JoinListener { name: String },
+    /// Replies `Opened` with a socket.
+    Accept(Descriptor),
+    /// Replies `Opened`: for a listener with a socket, once accepted; for a datagram socket with a
+    /// writing end.
+    Connect { name: String },
+    /// Closes everything. Its completion, as for `Close`, is the last that the process gets.
+    Exit,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Opened(Opened),
+    Pair(Opened, Opened),
+    Spawned(ProcessId),
+    /// `redirects` counts the nodes that turned this write away with a newer address.
+    Saved {
+        redirects: u32,
+    },
+    /// `chunks` are consecutive bytes. `passed` came with the first of them.
+    Data {
+        chunks: Vec<Bytes>,
+        passed: Vec<Opened>,
+    },
+    /// Every writer is gone and every saved byte has been read.
+    End,
+    SetAside {
+        chunks: Vec<Bytes>,
+        maybe_delivered: bool,
+    },
+    Status(Status),
+    Ready(Vec<(Descriptor, Interest)>),
+}
+
+/// A new descriptor and what it leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    pub descriptor: Descriptor,
+    pub endpoint: Endpoint,
+}
+
+/// One logical end of a stream. Two sockets are connected if each `reads` what the other `writes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Endpoint {
+    Stream { reads: Option<InboxId>, writes: Option<InboxId> },
+    Listener(ListenerId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Framing {
+    Bytes,
+    /// Each read returns one write.
+    Messages,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interest {
+    /// A read or an accept would not wait, unless another sharer gets there first.
+    Readable,
+    /// A write would be sent, or fail, at once.
+    Writable,
+    /// `Status::shows_loss` holds.
+    Loss,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// How many writers of the stream that this descriptor reads were lost.
+    pub writers_lost: u32,
+    /// How many reads' worth of bytes have ever been set aside; see `Request::Recover`.
+    pub set_aside: u32,
+    /// This descriptor lost touch with the stream that it reads, for good.
+    pub reading_lost: bool,
+    /// This descriptor lost touch with the stream that it writes, or its last reader was lost.
+    pub writing_lost: bool,
+    /// The last reader of the stream that this descriptor writes has closed it.
+    pub broken: bool,
+}
+
+impl Status {
+    pub fn shows_loss(&self) -> bool {
+        self.writers_lost > 0 || self.set_aside > 0 || self.reading_lost || self.writing_lost
+    }
+}
+
+/// Why a call failed. It had no effect, except where the variant says so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CallError {
+    #[error("descriptor {} is not open in this process, or not for this use", .0.0)]
+    BadDescriptor(Descriptor),
+    #[error("descriptor {} has calls in progress; let them finish first", .0.0)]
+    Busy(Descriptor),
+    #[error("no such process runs on this node")]
+    NoSuchProcess,
+    #[error("a write may hold {max} bytes, but this one holds {size}; split it")]
+    TooLarge { size: u64, max: u64 },
+    #[error("invalid argument: {0}")]
+    Invalid(String),
+    #[error("the call would have to wait")]
+    WouldBlock,
+    #[error("the call ran out of time")]
+    TimedOut,
+    #[error("the call was cancelled")]
+    Cancelled,
+    #[error("an earlier write in flight was refused, so this one was too")]
+    EarlierRefused,
+    /// Worth retrying.
+    #[error("the node is at its limit; try again")]
+    Overloaded,
+    #[error("broken pipe: the last reader has closed the stream")]
+    BrokenPipe,
+    /// Final for this descriptor and direction.
+    #[error("the other end of the stream was lost")]
+    Lost,
+    /// The write was delivered whole or not at all. Later writes fail with `Lost`.
+    #[error("the other end was lost before it confirmed the write, which may have been delivered")]
+    Unknown,
+    /// Comes once, after every saved byte. The next read returns `Reply::End`.
+    #[error("a writer was lost, so the stream may have been cut short")]
+    WriterLost,
+    #[error("the name `{0}` is in use")]
+    NameInUse(String),
+    #[error("nothing has the name `{0}`")]
+    NoSuchName(String),
+    #[error("the name `{0}` belongs to another kind of endpoint")]
+    WrongKind(String),
+    #[error("connection refused: no sharer of the listener can be reached")]
+    ConnectionRefused,
+    /// Worth retrying.
+    #[error("the listener's backlog is full; try again")]
+    BacklogFull,
+    /// Worth retrying.
+    #[error("the arbiter, which keeps the names, cannot be reached; try again")]
+    ArbiterUnavailable,
+}
+
+/// How a request to move a process ended, as its source saw it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveOutcome {
+    /// The process runs on the target and needs nothing of the source.
+    Completed,
+    /// Nothing moved.
+    Refused(MoveRefusal),
+    /// The source gave the process up, but the target never reported. It runs there if that lives.
+    Unconfirmed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum MoveRefusal {
+    #[error("the process does not run on this node, or has exited")]
+    NoSuchProcess,
+    #[error("the process is already on that node")]
+    AlreadyThere,
+    #[error("the process is already moving; retry when that move ends")]
+    AlreadyMoving,
+    #[error("node {0} is not in the cluster")]
+    NoSuchNode(NodeId),
+    #[error("the target has room for {free} bytes, but the process holds {held}")]
+    TargetFull { free: u64, held: u64 },
+    #[error("the target did not answer in time")]
+    TargetSilent,
+    #[error("the target cannot reach node {0}, which shares a stream with the process")]
+    PeerUnreachable(NodeId),
+    #[error("the process has a call that must finish first, and did not in time")]
+    NotQuiet,
+    #[error("the process could not be saved: {0}")]
+    SaveFailed(String),
+    #[error("the process could not be restored on the target: {0}")]
+    RestoreFailed(String),
+}

@@ -1,0 +1,99 @@
+//! The contract between the core and whatever drives it: inputs in, effects out.
+//!
+//! A driver carries out effects in order, and decides nothing about what is safe to send.
+//!
+//! # Links
+//!
+//! The driver opens a link on the first `Effect::Send`, and keeps trying until it succeeds or gets
+//! `Effect::Disconnect`. A link delivers whole frames. A frame may overtake an earlier one only if
+//! that one is large, or waits behind a large one, and their `Frame::lane`s differ.
+//!
+//! When an open link breaks or is replaced, the driver drops what it had queued in both directions
+//! and gives `Input::LinkReset`, before anything from or for the next link.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::arbiter::{Answer, Era, Query, QueryId};
+use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
+use crate::id::{MoveId, NodeId, ProcessId};
+use crate::roster::Roster;
+use crate::wire::{Frame, Sign};
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    Frame { from: NodeId, frame: Frame },
+    /// It is enough to collect these just before each `Tick`.
+    Sign { from: NodeId, sign: Sign },
+    LinkReset(NodeId),
+    /// `Node::next_deadline` has come.
+    Tick,
+
+    Roster(Roster),
+    /// The arbiter's latest era.
+    Era(Era),
+    /// This node has entered the roster anew, so the arbiter no longer counts it as any name's keeper.
+    Reregistered,
+    /// Every `Effect::Query` gets exactly one.
+    Answer { query: QueryId, answer: Answer },
+
+    Call { process: ProcessId, call: Call },
+    /// Asks that the call end now, as if its time had run out.
+    Cancel { process: ProcessId, call: CallId },
+    /// The process died. Its references are lost, not closed, and it gets no more completions.
+    Kill(ProcessId),
+
+    /// Answered by exactly one `Effect::MoveEnded` with the same `tag`.
+    Move { process: ProcessId, target: NodeId, tag: u64 },
+    /// Answers `Effect::Freeze` with the process's state, or the reason that there is none.
+    Frozen { id: MoveId, state: Result<Bytes, String> },
+    /// Answers `Effect::Restore`.
+    Restored { id: MoveId, result: Result<(), String> },
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Send { to: NodeId, frame: Frame },
+    /// Send as an authenticated datagram, which may be lost or late.
+    Signal { to: NodeId, sign: Sign },
+    /// Close the link, stop dialling and drop what is queued. No `Input::LinkReset` is owed.
+    Disconnect(NodeId),
+    /// A silent node was heard again. If the link is sitting out a retransmission delay, reset it.
+    Revived(NodeId),
+    Query { id: QueryId, query: Query },
+
+    Complete { process: ProcessId, call: CallId, result: Result<Reply, CallError> },
+
+    /// On the source: stop the process and save its state, which must reflect every completion so
+    /// far. No more come until `Thaw`. Calls are accepted until `Input::Frozen`.
+    Freeze { id: MoveId, process: ProcessId },
+    /// On the source: the move is off, so let the process go on, even if it is still being saved.
+    Thaw { id: MoveId, process: ProcessId },
+    /// On the source: the process will never run here again. Destroy it.
+    Departed { id: MoveId, process: ProcessId },
+    /// On the target: get ready to run the process, but do not let it act.
+    Restore { id: MoveId, process: ProcessId, state: Bytes },
+    /// On the target: let the restored process run.
+    Run { id: MoveId, process: ProcessId },
+    /// On the target: destroy the restored process, even if it is still being restored.
+    Discard { id: MoveId, process: ProcessId },
+    MoveEnded { process: ProcessId, tag: u64, outcome: MoveOutcome },
+    /// For logs and histories only.
+    MoveStep { id: MoveId, process: ProcessId, step: MoveStep },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveStep {
+    /// On the source.
+    Begun { target: NodeId },
+    /// On the source. `buffered` counts the bytes in the inboxes and outboxes that go along.
+    Sealed { buffered: u64 },
+    /// On the target.
+    Prepared,
+    /// On either side: it has put the question to the arbiter.
+    Asked,
+    /// On the source.
+    Committed,
+    /// On the source.
+    Settled,
+}

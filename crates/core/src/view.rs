@@ -1,0 +1,86 @@
+//! Read-only pictures of a node, for operators and for checking the rules.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Direction, Opened};
+use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessView {
+    pub id: ProcessId,
+    pub frozen: bool,
+    pub descriptors: Vec<Opened>,
+}
+
+/// An inbox that this node holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InboxView {
+    pub id: InboxId,
+    pub name: Option<String>,
+    pub term: u32,
+    pub epoch: u32,
+    pub shared: bool,
+    pub queued_bytes: u64,
+    pub mirrors: Vec<NodeId>,
+    pub ends: Vec<EndView>,
+}
+
+/// A reference, as its inbox knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndView {
+    pub reference: ReferenceId,
+    pub direction: Direction,
+    pub node: NodeId,
+    pub attached: bool,
+}
+
+/// A reference that lives on this node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReferenceView {
+    pub id: ReferenceId,
+    pub inbox: InboxId,
+    pub direction: Direction,
+    pub process: Option<ProcessId>,
+    pub holder: NodeId,
+    pub attached: bool,
+    pub failed: bool,
+    pub out_of_touch: Duration,
+    pub outbox_bytes: u64,
+}
+
+/// One write of which this node has a copy that has not been read to its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CopyView {
+    pub inbox: InboxId,
+    pub writer: ReferenceId,
+    pub number: u64,
+    pub place: Place,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    Outbox,
+    Inbox,
+    Mirror,
+    /// Sealed for a move, on its source or its target.
+    Cargo,
+}
+
+/// How much of everything a node has. All of it returns to zero once nothing is open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub buffered_bytes: u64,
+    pub processes: u64,
+    pub references: u64,
+    pub inboxes: u64,
+    pub mirrors: u64,
+    pub moves: u64,
+    pub tombstones: u64,
+    pub directory_entries: u64,
+    pub listeners: u64,
+    pub names: u64,
+    pub queries: u64,
+    pub peers: u64,
+}
