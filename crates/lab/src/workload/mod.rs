@@ -1,0 +1,99 @@
+//! The workload files of `workloads/FORMAT.md`. A `Workload` from here has passed every check.
+
+mod group;
+mod plan;
+mod validate;
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+pub use group::{Group, GroupKind, RECORD_BYTES_MIN, Role, Shape};
+pub use plan::{Destination, Eligibility, FaultKind, FaultPlan, MovePlan, Pick, Schedule, Victim};
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub nodes: u32,
+    #[serde(default = "warmup_s_default")]
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    #[serde(default, rename = "group")]
+    pub groups: Vec<Group>,
+    #[serde(default, rename = "move")]
+    pub moves: Vec<MovePlan>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<FaultPlan>,
+}
+
+/// Node numbers from `first` to `last`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "[u32; 2]", into = "[u32; 2]")]
+pub struct NodeRange {
+    pub first: u32,
+    pub last: u32,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkloadError {
+    #[error("cannot read the workload {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: std::io::Error },
+    #[error("{0}workloads/FORMAT.md lists every key")]
+    Malformed(Box<toml::de::Error>),
+    #[error("in {table} of the workload: {problem}")]
+    Invalid { table: String, problem: String },
+}
+
+impl Workload {
+    pub fn load(path: &Path) -> Result<Self, WorkloadError> {
+        std::fs::read_to_string(path)
+            .map_err(|cause| WorkloadError::Unreadable { path: path.to_owned(), cause })?
+            .parse()
+    }
+
+    /// The nodes over which `group` is dealt.
+    pub fn range_of(&self, group: &Group) -> NodeRange {
+        group.on.unwrap_or(NodeRange { first: 0, last: self.nodes - 1 })
+    }
+}
+
+impl FromStr for Workload {
+    type Err = WorkloadError;
+
+    fn from_str(text: &str) -> Result<Self, WorkloadError> {
+        let workload = toml::from_str(text).map_err(|e| WorkloadError::Malformed(Box::new(e)))?;
+        validate::workload(&workload)?;
+        Ok(workload)
+    }
+}
+
+impl NodeRange {
+    pub fn contains(self, node: u32) -> bool {
+        self.nodes().contains(&node)
+    }
+
+    pub fn nodes(self) -> std::ops::RangeInclusive<u32> {
+        self.first..=self.last
+    }
+}
+
+impl From<[u32; 2]> for NodeRange {
+    fn from([first, last]: [u32; 2]) -> Self {
+        Self { first, last }
+    }
+}
+
+impl From<NodeRange> for [u32; 2] {
+    fn from(range: NodeRange) -> Self {
+        [range.first, range.last]
+    }
+}
+
+fn warmup_s_default() -> f64 {
+    5.0
+}
+
+fn one() -> u32 {
+    1
+}
