@@ -1,0 +1,149 @@
+//! One member's certificate and key: on disk, and as TLS configurations.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::authority::CERTIFICATE_FILE;
+use crate::{Error, PUBLIC, SECRET, read, write};
+
+#[derive(Clone)]
+pub struct Credentials {
+    pub ca_pem: String,
+    pub certificate_pem: String,
+    pub key_pem: String,
+}
+
+/// The files behind `--cacert`, `--cert` and `--key`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CredentialPaths {
+    pub cacert: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+impl CredentialPaths {
+    /// `ca.pem`, `NAME.pem` and `NAME.key`.
+    pub fn in_directory(directory: &Path, name: &str) -> Self {
+        Self {
+            cacert: directory.join(CERTIFICATE_FILE),
+            cert: directory.join(format!("{name}.pem")),
+            key: directory.join(format!("{name}.key")),
+        }
+    }
+}
+
+impl Credentials {
+    pub fn load(paths: &CredentialPaths) -> Result<Self, Error> {
+        Ok(Self {
+            ca_pem: read(&paths.cacert)?,
+            certificate_pem: read(&paths.cert)?,
+            key_pem: read(&paths.key)?,
+        })
+    }
+
+    pub fn save(&self, paths: &CredentialPaths) -> Result<(), Error> {
+        // Members share this file, and running ones may be reading it.
+        if read(&paths.cacert).ok().as_ref() != Some(&self.ca_pem) {
+            write(&paths.cacert, &self.ca_pem, PUBLIC)?;
+        }
+        write(&paths.cert, &self.certificate_pem, PUBLIC)?;
+        write(&paths.key, &self.key_pem, SECRET)
+    }
+
+    /// Whether the certificate was issued for `name`.
+    pub fn is_for(&self, name: &str) -> Result<bool, Error> {
+        Ok(self.chain()?.first().is_some_and(|certificate| certifies(certificate, name)))
+    }
+
+    pub fn client_config(&self) -> Result<ClientConfig, Error> {
+        let mut config = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])
+            .map_err(unusable)?
+            .with_root_certificates(self.roots()?)
+            .with_client_auth_cert(self.chain()?, self.key()?)
+            .map_err(unusable)?;
+        config.resumption = Resumption::disabled();
+        Ok(config)
+    }
+
+    /// Demands a certificate of the client. Whose it is, is for the caller to check: see `certifies`.
+    pub fn server_config(&self) -> Result<ServerConfig, Error> {
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])
+            .map_err(unusable)?
+            .with_client_cert_verifier(verifier.build().map_err(unusable)?)
+            .with_single_cert(self.chain()?, self.key()?)
+            .map_err(unusable)?;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(config)
+    }
+
+    fn roots(&self) -> Result<Arc<RootCertStore>, Error> {
+        let mut roots = RootCertStore::empty();
+        for certificate in certificates(&self.ca_pem, "authority's certificate")? {
+            roots.add(certificate).map_err(unusable)?;
+        }
+        Ok(Arc::new(roots))
+    }
+
+    fn chain(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
+        certificates(&self.certificate_pem, "certificate")
+    }
+
+    fn key(&self) -> Result<PrivateKeyDer<'static>, Error> {
+        PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())
+            .map_err(|error| Error::Pem { what: "key", reason: error.to_string() })
+    }
+}
+
+/// The name under which a client expects the server's certificate.
+pub fn server_name(name: &str) -> Result<ServerName<'static>, Error> {
+    match ServerName::try_from(name.to_owned()) {
+        Ok(name @ ServerName::DnsName(_)) => Ok(name),
+        _ => Err(Error::Name(name.to_owned())),
+    }
+}
+
+/// Whether a certificate, whose signature TLS has already checked, was issued for `name`.
+pub fn certifies(certificate: &CertificateDer<'_>, name: &str) -> bool {
+    match (ParsedCertificate::try_from(certificate), server_name(name)) {
+        (Ok(parsed), Ok(name)) => rustls::client::verify_server_name(&parsed, &name).is_ok(),
+        _ => false,
+    }
+}
+
+fn certificates(pem: &str, what: &'static str) -> Result<Vec<CertificateDer<'static>>, Error> {
+    match CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>() {
+        Ok(found) if !found.is_empty() => Ok(found),
+        Ok(_) => Err(Error::Pem { what, reason: "it holds no certificate".to_owned() }),
+        Err(error) => Err(Error::Pem { what, reason: error.to_string() }),
+    }
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with cc alone")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        // The default prefers P-384, which more than doubles the cost of a handshake.
+        kx_groups: vec![ring::kx_group::X25519],
+        cipher_suites: vec![
+            ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        ..ring::default_provider()
+    })
+}
+
+fn unusable(reason: impl Display) -> Error {
+    Error::Unusable(reason.to_string())
+}
