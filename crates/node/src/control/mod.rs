@@ -1,0 +1,134 @@
+//! The control API, on a Unix socket: what operators and harnesses ask of a node.
+//!
+//! Every request gets exactly one reply, which bears its number. Replies come in order, except those
+//! that wait for something: a move, a door, or a message to a process that is moving.
+
+mod client;
+mod pipe;
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use driftline_core::{InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
+use serde::{Deserialize, Serialize};
+
+pub use client::{Client, ClientError};
+
+use crate::Identity;
+use crate::program::Launch;
+
+/// A client numbers its requests 0, 1, 2...
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Replies `Info`.
+    Info,
+    /// Replies `Roster`: the cluster as this node sees it.
+    Roster,
+    /// Replies `Processes`.
+    Processes,
+    /// Replies `Streams`.
+    Streams,
+    /// Replies `Usage`.
+    Usage,
+    /// Starts a process with no descriptors. Replies `Launched`.
+    Launch(Launch),
+    /// Replies `Done` once the program has had the message. A moving process gets it when it runs
+    /// again; if that is elsewhere, the reply is `Refusal::NoSuchProcess`, and it has not had it.
+    Message { process: ProcessId, message: Bytes },
+    /// Replies `Moved` when the move has ended.
+    Move { process: ProcessId, target: NodeId },
+    /// Replies `Done`.
+    Kill(ProcessId),
+    /// Joins each TCP connection to `listen` to the listener `name`. Replies `Door`.
+    OpenInboundDoor { listen: SocketAddr, name: String },
+    /// Makes a listener `name`, through which processes reach TCP servers. Replies `Launched`.
+    OpenOutboundDoor { name: String },
+    /// Replies `Done`; from then on this client gets every `Event`.
+    Subscribe,
+    /// Replies `Done`, and the daemon ends. Its processes are lost.
+    Stop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Info(Info),
+    Roster(Vec<Identity>),
+    Processes(Vec<ProcessInfo>),
+    Streams { inboxes: Vec<InboxView>, references: Vec<ReferenceView> },
+    Usage(NodeUsage),
+    Launched(ProcessId),
+    Moved(MoveOutcome),
+    Door { process: ProcessId, address: SocketAddr },
+}
+
+/// The request had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// `went_to` is known only if the request was waiting here when the process left.
+    #[error("process {process} does not run on this node; `driftline ps` lists those that do")]
+    NoSuchProcess { process: ProcessId, went_to: Option<NodeId> },
+    #[error("the node is at its limit; try again")]
+    Overloaded,
+    #[error("{0}")]
+    Failed(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// See `Context::emit`.
+    Emitted { process: ProcessId, data: Bytes },
+    /// It runs here for the first time.
+    Started(ProcessId),
+    /// It runs here after a move. Being placed is not one.
+    Arrived(ProcessId),
+    /// The move that was to place a new process has ended.
+    Placed { process: ProcessId, target: NodeId, outcome: MoveOutcome },
+    Exited(ProcessId),
+    Killed(ProcessId),
+}
+
+/// What a node sends to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Incoming {
+    Reply(RequestId, Result<Response, Refusal>),
+    Event(Event),
+}
+
+/// A node answers only once it is in the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Info {
+    pub identity: Identity,
+    pub pid: u32,
+    /// How many nodes this one knows to be in the cluster, itself included.
+    pub roster_size: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessInfo {
+    pub id: ProcessId,
+    pub command: String,
+    pub moves: u32,
+    pub frozen: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeUsage {
+    pub core: Usage,
+    /// The count of each of the core's marks, by name.
+    pub marks: Vec<(String, u64)>,
+    pub links: LinkUsage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkUsage {
+    pub open: u64,
+    pub queued_bytes: u64,
+    /// How often an open link broke or was replaced.
+    pub resets: u64,
+    /// How many connections were turned away before they became links.
+    pub rejected: u64,
+}

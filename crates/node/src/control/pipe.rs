@@ -1,0 +1,103 @@
+//! Messages over a non-blocking Unix socket: each a 32-bit length, then its postcard encoding.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use mio::net::UnixStream;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const HEADER_BYTES: usize = 4;
+const READ_BYTES: usize = 16 << 10;
+
+/// Holds no buffer while idle.
+pub(super) struct Pipe {
+    pub socket: UnixStream,
+    message_bytes_max: usize,
+    received: Backlog,
+    unsent: Backlog,
+}
+
+#[derive(Default)]
+struct Backlog {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl Backlog {
+    fn rest(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
+    fn consume(&mut self, count: usize) {
+        self.start += count;
+        if self.start >= self.bytes.len() / 2 {
+            *self = Self { bytes: self.rest().to_vec(), start: 0 };
+        }
+    }
+}
+
+impl Pipe {
+    pub fn new(socket: UnixStream, message_bytes_max: usize) -> Self {
+        Self { socket, message_bytes_max, received: Backlog::default(), unsent: Backlog::default() }
+    }
+
+    pub fn queue(&mut self, message: &impl Serialize) {
+        let bytes = &mut self.unsent.bytes;
+        let header = bytes.len();
+        bytes.extend([0; HEADER_BYTES]);
+        postcard::to_io(message, &mut *bytes).expect("control messages can be encoded");
+        // One that is too long for the header is too long for its receiver too.
+        let length = u32::try_from(bytes.len() - header - HEADER_BYTES).unwrap_or(u32::MAX);
+        bytes[header..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.rest().len()
+    }
+
+    /// Writes as much as the socket takes.
+    pub fn flush(&mut self) -> io::Result<()> {
+        while self.unsent_bytes() > 0 {
+            match self.socket.write(self.unsent.rest()) {
+                Ok(count) => self.unsent.consume(count),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` means that the socket is drained.
+    pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        loop {
+            if let Some(message) = self.parse()? {
+                return Ok(Some(message));
+            }
+            let mut buffer = [0; READ_BYTES];
+            match self.socket.read(&mut buffer) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(count) => self.received.bytes.extend(&buffer[..count]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn parse<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let invalid = |reason: String| io::Error::new(ErrorKind::InvalidData, reason);
+        let Some((header, rest)) = self.received.rest().split_first_chunk() else {
+            return Ok(None);
+        };
+        let (length, max) = (u32::from_le_bytes(*header) as usize, self.message_bytes_max);
+        if length > max {
+            return Err(invalid(format!("a message of {length} bytes, where the limit is {max}")));
+        }
+        let Some(body) = rest.get(..length) else { return Ok(None) };
+        let message = postcard::from_bytes(body)
+            .map_err(|error| invalid(format!("a malformed message ({error}); do versions match?")))?;
+        self.received.consume(HEADER_BYTES + length);
+        Ok(Some(message))
+    }
+}

@@ -1,0 +1,223 @@
+//! What a process that runs inside the daemon is written against.
+//!
+//! A program is a state machine on the daemon's thread, so it must never block. It acts through a
+//! [`Context`], whose orders are carried out, in order, once the callback returns.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use driftline_core::{
+    Call, CallError, CallId, Descriptor, MoveId, NodeId, ProcessId, Reply, Request,
+};
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use serde::{Deserialize, Serialize};
+
+use crate::Identity;
+
+pub trait Program {
+    /// The process runs for the first time. What its parent gave it are descriptors 0, 1, 2...
+    fn start(&mut self, cx: &mut Context);
+
+    /// The process runs again after a move. Its calls in progress came along; its timers did not.
+    fn arrived(&mut self, _cx: &mut Context) {}
+
+    /// After the completion of `Request::Exit`, the program is dropped.
+    fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>);
+
+    /// See [`Context::set_timer`].
+    fn timer(&mut self, _cx: &mut Context, _key: u64) {}
+
+    /// A control client sent `message`.
+    fn message(&mut self, _cx: &mut Context, _message: Bytes) {}
+
+    /// The socket given to [`Context::watch`] may have become readable or writable.
+    fn ready(&mut self, _cx: &mut Context) {}
+
+    /// Appends all the state that the kind's `restore` needs. The program may yet go on here.
+    /// By default a program is pinned to its node.
+    fn save(&self, _into: &mut Vec<u8>) -> Result<(), String> {
+        Err("it is pinned to its node".to_owned())
+    }
+}
+
+/// A program that has not started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    /// As given to [`Programs::register`].
+    pub kind: String,
+    /// What `ps` shows.
+    pub command: String,
+    /// For the kind's `launch`.
+    pub arguments: Bytes,
+}
+
+/// What the node did to a process, for histories. Each is reported before it takes effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Started,
+    Frozen(MoveId),
+    Thawed(MoveId),
+    Departed(MoveId),
+    Restored(MoveId),
+    /// It runs here after a move. If the move only placed it, `Started` follows.
+    Arrived(MoveId),
+    Discarded(MoveId),
+    Move(MoveId, driftline_core::MoveStep),
+    Exited,
+    Killed,
+}
+
+type Make = Box<dyn Fn(Bytes) -> Result<Box<dyn Program>, String>>;
+type Observer = Box<dyn FnMut(&Identity, ProcessId, Step)>;
+
+/// The kinds of program that a node can run. Every node of a cluster should know the same ones.
+#[derive(Default)]
+pub struct Programs {
+    kinds: BTreeMap<String, Kind>,
+    observers: Vec<Observer>,
+}
+
+struct Kind {
+    launch: Make,
+    restore: Make,
+}
+
+impl Programs {
+    /// `launch` gets [`Launch::arguments`], and `restore` what [`Program::save`] wrote. Neither may
+    /// act: what they make may be dropped without ever running.
+    pub fn register(
+        &mut self,
+        kind: &str,
+        launch: impl Fn(Bytes) -> Result<Box<dyn Program>, String> + 'static,
+        restore: impl Fn(Bytes) -> Result<Box<dyn Program>, String> + 'static,
+    ) {
+        let made = Kind { launch: Box::new(launch), restore: Box::new(restore) };
+        self.kinds.insert(kind.to_owned(), made);
+    }
+
+    pub fn observe(&mut self, observer: impl FnMut(&Identity, ProcessId, Step) + 'static) {
+        self.observers.push(Box::new(observer));
+    }
+
+    pub fn launch(&self, kind: &str, arguments: Bytes) -> Result<Box<dyn Program>, String> {
+        (self.kind(kind)?.launch)(arguments)
+    }
+
+    pub fn restore(&self, kind: &str, state: Bytes) -> Result<Box<dyn Program>, String> {
+        (self.kind(kind)?.restore)(state)
+    }
+
+    pub fn report(&mut self, node: &Identity, process: ProcessId, step: Step) {
+        for observer in &mut self.observers {
+            observer(node, process, step);
+        }
+    }
+
+    fn kind(&self, kind: &str) -> Result<&Kind, String> {
+        self.kinds.get(kind).ok_or_else(|| {
+            let known: Vec<_> = self.kinds.keys().collect();
+            format!("this node knows no program of the kind `{kind}`, only {known:?}")
+        })
+    }
+}
+
+/// A running program's hold on its node.
+pub struct Context<'a> {
+    pub(crate) node: &'a Identity,
+    pub(crate) process: ProcessId,
+    pub(crate) calls_made: &'a mut u64,
+    pub(crate) orders: &'a mut Vec<Order>,
+    pub(crate) registry: &'a Registry,
+    pub(crate) token: Token,
+}
+
+pub enum Order {
+    Call(Call),
+    Cancel(CallId),
+    Spawn { call: Call, launch: Launch, on: Option<NodeId> },
+    SpawnPinned { call: Call, command: String, program: Box<dyn Program> },
+    Timer { key: u64, at: Option<Instant> },
+    Emit(Bytes),
+    Abort,
+}
+
+impl Context<'_> {
+    pub fn node(&self) -> &Identity {
+        self.node
+    }
+
+    pub fn process(&self) -> ProcessId {
+        self.process
+    }
+
+    /// A process's calls are numbered 0, 1, 2... through all its moves.
+    pub fn call(&mut self, request: Request) -> CallId {
+        self.call_within(request, None)
+    }
+
+    pub fn call_within(&mut self, request: Request, timeout: Option<Duration>) -> CallId {
+        self.order(request, timeout, Order::Call)
+    }
+
+    pub fn cancel(&mut self, call: CallId) {
+        self.orders.push(Order::Cancel(call));
+    }
+
+    /// Makes `Request::Spawn`, and starts `launch` as the child: here, or on the node `on`. If that
+    /// move is refused, the child starts here. Subscribers hear of both.
+    pub fn spawn(&mut self, give: Vec<Descriptor>, launch: Launch, on: Option<NodeId>) -> CallId {
+        self.order(Request::Spawn { give }, None, |call| Order::Spawn { call, launch, on })
+    }
+
+    /// As `spawn`, for a parent and a child that never move.
+    pub fn spawn_pinned(
+        &mut self,
+        give: Vec<Descriptor>,
+        command: String,
+        program: Box<dyn Program>,
+    ) -> CallId {
+        let order = |call| Order::SpawnPinned { call, command, program };
+        self.order(Request::Spawn { give }, None, order)
+    }
+
+    /// Calls [`Program::timer`] once at `at`, in place of any timer set with the same key.
+    pub fn set_timer(&mut self, key: u64, at: Instant) {
+        self.orders.push(Order::Timer { key, at: Some(at) });
+    }
+
+    pub fn clear_timer(&mut self, key: u64) {
+        self.orders.push(Order::Timer { key, at: None });
+    }
+
+    /// Sends `data` to the control clients that have subscribed.
+    pub fn emit(&mut self, data: Bytes) {
+        self.orders.push(Order::Emit(data));
+    }
+
+    /// Dies as if killed, so that peers see a loss and not a clean close.
+    pub fn abort(&mut self) {
+        self.orders.push(Order::Abort);
+    }
+
+    /// Calls [`Program::ready`] on each edge of a non-blocking socket, until that is closed.
+    pub fn watch(&mut self, socket: &impl AsFd) -> io::Result<()> {
+        let both = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut SourceFd(&socket.as_fd().as_raw_fd()), self.token, both)
+    }
+
+    fn order(
+        &mut self,
+        request: Request,
+        timeout: Option<Duration>,
+        order: impl FnOnce(Call) -> Order,
+    ) -> CallId {
+        let id = CallId(*self.calls_made);
+        *self.calls_made += 1;
+        self.orders.push(order(Call { id, request, timeout }));
+        id
+    }
+}
