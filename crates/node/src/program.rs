@@ -66,7 +66,6 @@ pub enum Step {
     /// It runs here after a move. If the move only placed it, `Started` follows.
     Arrived(MoveId),
     Discarded(MoveId),
-    Move(MoveId, driftline_core::MoveStep),
     Exited,
     Killed,
 }

@@ -80,13 +80,20 @@ pub enum Refusal {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
     /// See `Context::emit`.
-    Emitted { process: ProcessId, data: Bytes },
+    Emitted {
+        process: ProcessId,
+        data: Bytes,
+    },
     /// It runs here for the first time.
     Started(ProcessId),
     /// It runs here after a move. Being placed is not one.
     Arrived(ProcessId),
     /// The move that was to place a new process has ended.
-    Placed { process: ProcessId, target: NodeId, outcome: MoveOutcome },
+    Placed {
+        process: ProcessId,
+        target: NodeId,
+        outcome: MoveOutcome,
+    },
     Exited(ProcessId),
     Killed(ProcessId),
 }

@@ -95,8 +95,9 @@ impl Pipe {
             return Err(invalid(format!("a message of {length} bytes, where the limit is {max}")));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
-        let message = postcard::from_bytes(body)
-            .map_err(|error| invalid(format!("a malformed message ({error}); do versions match?")))?;
+        let message = postcard::from_bytes(body).map_err(|error| {
+            invalid(format!("a malformed message ({error}); do versions match?"))
+        })?;
         self.received.consume(HEADER_BYTES + length);
         Ok(Some(message))
     }
