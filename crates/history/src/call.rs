@@ -1,0 +1,148 @@
+//! What a process asked for and what it was told, with names in place of the bytes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{Descriptor, ListenerId, Nanos, Node, ProcessId, StreamId};
+use crate::record::{Piece, Record};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Pipe,
+    SocketPair {
+        messages: bool,
+    },
+    Duplicate(Descriptor),
+    /// The child holds `give` as its descriptors 0, 1, 2 and so on, and the caller no longer does.
+    Spawn {
+        give: Vec<Descriptor>,
+    },
+    /// One write is one record. A record may be written to many streams, as relays do, but to the
+    /// same stream again only after a refusal. `due` and `tag` only pass through to the facts.
+    Write {
+        to: Descriptor,
+        record: Record,
+        pass: Vec<Descriptor>,
+        due: Nanos,
+        tag: u32,
+    },
+    Read {
+        from: Descriptor,
+        max: u32,
+    },
+    Recover(Descriptor),
+    Shutdown(Descriptor, Direction),
+    Close(Descriptor),
+    Status(Descriptor),
+    Wait(Vec<(Descriptor, Interest)>),
+    OpenFifo {
+        name: String,
+        end: Direction,
+    },
+    BindDatagram {
+        name: String,
+    },
+    Listen {
+        name: String,
+        messages: bool,
+    },
+    JoinListener {
+        name: String,
+    },
+    Accept(Descriptor),
+    Connect {
+        name: String,
+    },
+    /// An outside TCP client connects to the listener `name` through the door on `door`. It makes
+    /// up its own descriptor and stream ids, and records a reset as `Failure::Lost`. The checker
+    /// finds the accepted socket by the first record.
+    Dial {
+        name: String,
+        door: Node,
+    },
+    Exit,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Opened(Opened),
+    Pair(Opened, Opened),
+    Spawned(ProcessId),
+    Saved {
+        redirects: u32,
+    },
+    /// `len` bytes came, and a `Parser` made `pieces` of them.
+    Data {
+        len: u32,
+        pieces: Vec<Piece>,
+        passed: Vec<Opened>,
+    },
+    End,
+    /// `pieces` come from a `Parser` of their own.
+    SetAside {
+        len: u32,
+        pieces: Vec<Piece>,
+        maybe_delivered: bool,
+    },
+    Status(Status),
+    Ready(Vec<(Descriptor, Interest)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    pub descriptor: Descriptor,
+    pub endpoint: Endpoint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Endpoint {
+    Stream { reads: Option<StreamId>, writes: Option<StreamId> },
+    Listener(ListenerId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interest {
+    Readable,
+    Writable,
+    Loss,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub writers_lost: u32,
+    pub set_aside: u32,
+    pub reading_lost: bool,
+    pub writing_lost: bool,
+    pub broken: bool,
+}
+
+/// Why a call failed. Only `Unknown` leaves it open whether the call had an effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    BadDescriptor,
+    Busy,
+    NoSuchProcess,
+    TooLarge,
+    Invalid,
+    WouldBlock,
+    TimedOut,
+    Cancelled,
+    EarlierRefused,
+    Overloaded,
+    BrokenPipe,
+    Lost,
+    Unknown,
+    WriterLost,
+    NameInUse,
+    NoSuchName,
+    WrongKind,
+    ConnectionRefused,
+    BacklogFull,
+    ArbiterUnavailable,
+}

@@ -1,0 +1,146 @@
+//! The file format, which a node's own log and a merged history share.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use memmap2::Mmap;
+
+use crate::event::{Event, What};
+use crate::id::{Nanos, Node};
+
+pub(crate) const MAGIC: &[u8] = b"driftline history 1\n";
+/// As a frame's first byte: its length follows in four bytes.
+const LONG: u8 = u8::MAX;
+const LONG_HEADER_BYTES: usize = 5;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("{}: {source}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+    #[error("{} is not a history of this version; `driftline bench --history FILE` makes one", .0.display())]
+    NotHistory(PathBuf),
+    #[error("{} is damaged or cut short at byte {offset}; copy or record it again", path.display())]
+    Damaged { path: PathBuf, offset: usize },
+}
+
+/// Gives `each` the events of all the files, in order of time.
+pub fn read_files(paths: &[PathBuf], mut each: impl FnMut(Event)) -> Result<(), FileError> {
+    let maps = paths.iter().map(|path| map(path)).collect::<Result<Vec<_>, _>>()?;
+    let mut files = Vec::new();
+    let mut order = BinaryHeap::new();
+    for (path, map) in paths.iter().zip(&maps) {
+        let mut decoder = Decoder::new(path, map)?;
+        if let Some(event) = decoder.next()? {
+            order.push(Reverse((event.at, files.len())));
+            files.push((decoder, Some(event)));
+        }
+    }
+    while let Some(mut first) = order.peek_mut() {
+        let (decoder, head) = &mut files[first.0.1];
+        std::mem::replace(head, decoder.next()?).map(&mut each);
+        match head {
+            Some(event) => first.0.0 = event.at,
+            None => drop(PeekMut::pop(first)),
+        }
+    }
+    Ok(())
+}
+
+/// Merges the files in `from` into one.
+pub fn write_file(from: &[PathBuf], to: &Path) -> Result<(), FileError> {
+    let failed = |source| FileError::Io { path: to.to_owned(), source };
+    let mut file = BufWriter::with_capacity(1 << 20, File::create(to).map_err(failed)?);
+    let mut encoder = Encoder::default();
+    let mut written = file.write_all(MAGIC);
+    read_files(from, |event| {
+        if written.is_ok() {
+            written = file.write_all(encoder.frame(event.at, event.node, &event.what));
+        }
+    })?;
+    written.and_then(|()| file.flush()).map_err(failed)
+}
+
+/// Prints the files' events, one to a line.
+pub fn dump(paths: &[PathBuf], out: &mut impl Write) -> Result<(), FileError> {
+    let mut written = Ok(());
+    read_files(paths, |event| {
+        if written.is_ok() {
+            written = writeln!(out, "{event}");
+        }
+    })?;
+    written.map_err(|source| FileError::Io { path: "the output".into(), source })
+}
+
+fn map(path: &Path) -> Result<Mmap, FileError> {
+    // SAFETY: recorders only append, and a frame is decoded only once its first byte is set.
+    let map = File::open(path).and_then(|file| unsafe { Mmap::map(&file) });
+    map.map_err(|source| FileError::Io { path: path.to_owned(), source })
+}
+
+/// Frames the events of one file.
+#[derive(Default)]
+pub(crate) struct Encoder {
+    last: Nanos,
+    buffer: Vec<u8>,
+}
+
+impl Encoder {
+    pub fn frame(&mut self, at: Nanos, node: Node, what: &What) -> &[u8] {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.resize(LONG_HEADER_BYTES, 0);
+        let body = (at.saturating_sub(self.last), node, what);
+        self.buffer = postcard::to_extend(&body, buffer).expect("events are plain data");
+        self.last = self.last.max(at);
+        let len = self.buffer.len() - LONG_HEADER_BYTES;
+        if len < usize::from(LONG) {
+            self.buffer[LONG_HEADER_BYTES - 1] = len as u8;
+            return &self.buffer[LONG_HEADER_BYTES - 1..];
+        }
+        self.buffer[0] = LONG;
+        self.buffer[1..LONG_HEADER_BYTES].copy_from_slice(&(len as u32).to_le_bytes());
+        &self.buffer
+    }
+}
+
+struct Decoder<'a> {
+    path: &'a Path,
+    len: usize,
+    rest: &'a [u8],
+    last: Nanos,
+}
+
+impl<'a> Decoder<'a> {
+    fn new(path: &'a Path, bytes: &'a [u8]) -> Result<Self, FileError> {
+        // A node that was killed as it started leaves an empty file.
+        let rest = bytes.strip_prefix(MAGIC).or(bytes.is_empty().then_some(bytes));
+        let rest = rest.ok_or_else(|| FileError::NotHistory(path.to_owned()))?;
+        Ok(Self { path, len: bytes.len(), rest, last: 0 })
+    }
+
+    fn next(&mut self) -> Result<Option<Event>, FileError> {
+        if matches!(self.rest, [] | [0, ..]) {
+            return Ok(None);
+        }
+        let offset = self.len - self.rest.len();
+        let damaged = || FileError::Damaged { path: self.path.to_owned(), offset };
+        let (event, rest) = self.decode().ok_or_else(damaged)?;
+        (self.last, self.rest) = (event.at, rest);
+        Ok(Some(event))
+    }
+
+    fn decode(&self) -> Option<(Event, &'a [u8])> {
+        let (body, rest) = match self.rest.split_first()? {
+            (&LONG, rest) => {
+                let (len, rest) = rest.split_first_chunk()?;
+                rest.split_at_checked(u32::from_le_bytes(*len) as usize)?
+            }
+            (&len, rest) => rest.split_at_checked(len.into())?,
+        };
+        let (gap, node, what) = postcard::from_bytes::<(Nanos, Node, What)>(body).ok()?;
+        Some((Event { at: self.last.checked_add(gap)?, node, what }, rest))
+    }
+}

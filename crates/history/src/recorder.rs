@@ -1,0 +1,69 @@
+//! Appends events to a memory-mapped file, so that each survives `kill -9` without a system call.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::atomic::{Ordering, compiler_fence};
+
+use memmap2::{MmapMut, MmapOptions};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::event::What;
+use crate::file::{Encoder, MAGIC};
+use crate::id::{Nanos, Node};
+
+/// Only this much is mapped at a time, so that the history does not count as the node's memory.
+const WINDOW_BYTES: usize = 128 << 10;
+
+/// The time on the clock that all processes of this machine share.
+pub fn now() -> Nanos {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// One file of events. A run may have any number: one for each thread of each start of each node.
+pub struct Recorder {
+    node: Node,
+    file: File,
+    encoder: Encoder,
+    window: MmapMut,
+    window_start: u64,
+    used: usize,
+}
+
+impl Recorder {
+    /// Fails if `path` exists.
+    pub fn create(path: &Path, node: Node) -> io::Result<Self> {
+        let mut file = File::create_new(path)?;
+        file.write_all(MAGIC)?;
+        let window_start = MAGIC.len() as u64;
+        let window = map(&file, window_start, WINDOW_BYTES)?;
+        Ok(Self { node, file, encoder: Encoder::default(), window, window_start, used: 0 })
+    }
+
+    /// Records that `what` happens now, and returns the time. Fails only if the disk is full.
+    pub fn record(&mut self, what: &What) -> io::Result<Nanos> {
+        let at = now();
+        let frame = self.encoder.frame(at, self.node, what);
+        if self.used + frame.len() > self.window.len() {
+            let start = self.window_start + self.used as u64;
+            self.window = map(&self.file, start, WINDOW_BYTES.max(frame.len()))?;
+            (self.window_start, self.used) = (start, 0);
+        }
+        let slot = &mut self.window[self.used..self.used + frame.len()];
+        slot[1..].copy_from_slice(&frame[1..]);
+        // Until its first byte is set, a frame reads as the end of the file.
+        compiler_fence(Ordering::SeqCst);
+        slot[0] = frame[0];
+        self.used += frame.len();
+        Ok(at)
+    }
+}
+
+fn map(file: &File, start: u64, len: usize) -> io::Result<MmapMut> {
+    // Reserving the space turns a full disk into an error here, and not a SIGBUS later.
+    fallocate(file, FallocateFlags::empty(), start, len as u64)?;
+    // SAFETY: this recorder created the file and is its only writer.
+    unsafe { MmapOptions::new().offset(start).len(len).map_mut(file) }
+}

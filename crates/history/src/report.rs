@@ -1,0 +1,158 @@
+//! What the checker found: broken promises, and the facts that benchmarks report.
+
+use std::fmt;
+
+use crate::event::{MoveOutcome, Seconds};
+use crate::id::{Nanos, Node, ProcessId};
+use crate::record::Record;
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    pub events: u64,
+    /// How many promises were broken.
+    pub violation_count: u64,
+    /// The earliest few of each kind, in order of time.
+    pub violations: Vec<Violation>,
+    pub writes: Vec<WriteFact>,
+    pub moves: Vec<MoveFact>,
+    pub errors: Vec<ErrorFact>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub broken: Broken,
+    pub at: Nanos,
+    /// Names the processes, streams, records, faults and times, as the dump prints them.
+    pub evidence: String,
+}
+
+/// The ways to break a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Broken {
+    SavedButLost,
+    SavedWithoutCopy,
+    CrashLookedClean,
+    Gap,
+    Duplicate,
+    Reordered,
+    Corrupt,
+    EarlyEnd,
+    AfterEnd,
+    Interleaved,
+    TwoSharers,
+    SetAsideWrongly,
+    AcceptedTwice,
+    NeverAccepted,
+    LateError,
+    Hang,
+    ErrorWithoutCause,
+    Misrouted,
+    ErrorNotFinal,
+    PartialWrite,
+    RefusedButDelivered,
+    RanTwice,
+    StateChanged,
+    ProcessLost,
+    WrongMoveOutcome,
+    RefusalWithoutCause,
+    /// The history contradicts itself, so it proves nothing.
+    Malformed,
+}
+
+impl Broken {
+    /// The promise's number in `docs/history.md`, and what went wrong.
+    pub fn promise(self) -> (u8, &'static str) {
+        match self {
+            Self::Malformed => (0, "the history contradicts itself"),
+            Self::SavedButLost => (1, "saved bytes were lost"),
+            Self::SavedWithoutCopy => (2, "a write was saved without its two copies"),
+            Self::CrashLookedClean => (3, "a loss looked like a clean close"),
+            Self::Gap => (5, "bytes were skipped"),
+            Self::Duplicate => (5, "bytes were read twice"),
+            Self::Reordered => (5, "bytes were read out of order"),
+            Self::Corrupt => (5, "bytes were read that nobody wrote"),
+            Self::EarlyEnd => (6, "a stream ended early"),
+            Self::AfterEnd => (6, "something followed the end of a stream"),
+            Self::Interleaved => (7, "a write was split or merged"),
+            Self::TwoSharers => (8, "bytes went to two sharers"),
+            Self::SetAsideWrongly => (8, "set-aside bytes were misreported"),
+            Self::AcceptedTwice => (9, "a connection was accepted twice"),
+            Self::NeverAccepted => (9, "a connection succeeded that nobody accepted"),
+            Self::LateError => (13, "a loss was reported late or never"),
+            Self::Hang => (14, "something hung"),
+            Self::ErrorWithoutCause => (15, "an error had no cause"),
+            Self::Misrouted => (16, "something reached the wrong stream"),
+            Self::ErrorNotFinal => (17, "a stream resumed after a terminal error"),
+            Self::PartialWrite => (18, "part of a write was delivered"),
+            Self::RefusedButDelivered => (18, "a refused write was delivered"),
+            Self::RanTwice => (19, "a process acted where it does not run"),
+            Self::StateChanged => (19, "a move changed a process's state"),
+            Self::ProcessLost => (19, "a move lost a process"),
+            Self::WrongMoveOutcome => (19, "a move's outcome was misreported"),
+            Self::RefusalWithoutCause => (20, "a refusal had no cause"),
+        }
+    }
+}
+
+/// One call to write. A relay's copy of a record is a write of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteFact {
+    pub record: Record,
+    /// The writer's label, or 0.
+    pub label: u32,
+    pub tag: u32,
+    pub due: Nanos,
+    /// When the record was first due on any stream.
+    pub first_due: Nanos,
+    pub saved: Option<Nanos>,
+    /// The call returned an error. With neither this nor `saved`, it never returned.
+    pub failed: bool,
+    /// When its last byte was read.
+    pub read: Option<Nanos>,
+    /// It was read, and the record was written nowhere after that: `read - first_due` is end to end.
+    pub last_hop: bool,
+    /// Its wait overlaps the span from a request to move its writer or its reader until 100 ms
+    /// after that move ended. One that was never read waits for ever, on any of the readers.
+    pub meets_move: bool,
+    pub redirects: u32,
+}
+
+/// One request to move a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MoveFact {
+    pub process: ProcessId,
+    pub label: u32,
+    pub source: Node,
+    pub target: Node,
+    pub due: Nanos,
+    pub asked: Nanos,
+    pub frozen: Option<Nanos>,
+    pub sealed: Option<Nanos>,
+    pub buffered: u64,
+    pub prepared: Option<Nanos>,
+    pub running: Option<Nanos>,
+    pub settled: Option<Nanos>,
+    /// Missing if the source died first.
+    pub ended: Option<(Nanos, MoveOutcome)>,
+    /// The process died in this move.
+    pub lost: bool,
+    /// When a fault first struck the source or the target between `asked` and the move's end.
+    pub struck: Option<Nanos>,
+}
+
+/// The first time that a descriptor showed a loss which it was watching for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ErrorFact {
+    pub process: ProcessId,
+    pub label: u32,
+    pub at: Nanos,
+    /// From the fault, less any time for which the process itself stood paused.
+    pub delay: Nanos,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (number, summary) = self.broken.promise();
+        write!(f, "promise {number}, at {}: {summary}: {}", Seconds(self.at), self.evidence)
+    }
+}
