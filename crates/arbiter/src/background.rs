@@ -1,0 +1,46 @@
+//! A thread that runs one future, so that this crate's callers need no runtime.
+
+use std::thread::{self, JoinHandle};
+
+use tokio::runtime::{Builder, Runtime};
+
+use crate::Error;
+
+/// Dropping it waits for the future to end, so its owner must first tell the future to.
+pub struct Background(Option<JoinHandle<()>>);
+
+impl Background {
+    pub fn spawn<F>(name: &str, runtime: Runtime, future: F) -> Result<Self, Error>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let thread = thread::Builder::new().name(name.to_owned());
+        let thread = thread.spawn(move || runtime.block_on(future)).map_err(Error::Thread)?;
+        Ok(Self(Some(thread)))
+    }
+
+    pub fn join(mut self) {
+        if let Some(Err(panic)) = self.0.take().map(JoinHandle::join) {
+            std::panic::resume_unwind(panic);
+        }
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if let Some(thread) = self.0.take() {
+            // A panic has been printed already, and a second one here would abort.
+            let _ = thread.join();
+        }
+    }
+}
+
+pub fn client_runtime() -> Result<Runtime, Error> {
+    Builder::new_current_thread().enable_all().build().map_err(Error::Thread)
+}
+
+/// A few workers, so that a crowd of handshakes does not hold up a verdict.
+pub fn server_runtime() -> Result<Runtime, Error> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(3).thread_name("arbiter").enable_all().build().map_err(Error::Thread)
+}

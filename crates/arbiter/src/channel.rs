@@ -1,0 +1,106 @@
+//! Whole messages over one TLS connection.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::AsyncWrite;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+use tokio_util::io::{poll_read_buf, poll_write_buf};
+
+/// What the arbiter accepts in one message: a query, or a node's entry.
+pub const REQUEST_BYTES_MAX: usize = 16 << 10;
+/// What it may send in one, and may have unsent: the whole roster, or the whole ledger.
+pub const REPLY_BYTES_MAX: usize = 256 << 20;
+
+const HEADER_BYTES: usize = size_of::<u32>();
+const IDLE_BUFFER_BYTES: usize = 4 << 10;
+
+/// Every wait on it may be cancelled without losing anything.
+pub struct Channel {
+    stream: TlsStream<TcpStream>,
+    incoming: BytesMut,
+    incoming_bytes_max: usize,
+    outgoing: BytesMut,
+}
+
+impl Channel {
+    pub fn new(stream: TlsStream<TcpStream>, incoming_bytes_max: usize) -> Self {
+        Self { stream, incoming: BytesMut::new(), incoming_bytes_max, outgoing: BytesMut::new() }
+    }
+
+    /// Only queues the message. It leaves during `receive` or `flush`.
+    pub fn send(&mut self, message: &impl Serialize) {
+        let body = postcard::to_stdvec(message).expect("every message can be encoded");
+        self.outgoing.extend_from_slice(&(body.len() as u32).to_be_bytes());
+        self.outgoing.extend_from_slice(&body);
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        poll_fn(|context| self.poll_flush(context)).await
+    }
+
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        poll_fn(|context| {
+            if let Poll::Ready(Err(error)) = self.poll_flush(context) {
+                return Poll::Ready(Err(error));
+            }
+            loop {
+                if let Some(message) = self.take_message()? {
+                    return Poll::Ready(Ok(message));
+                }
+                self.incoming.reserve(IDLE_BUFFER_BYTES / 2);
+                let stream = Pin::new(&mut self.stream);
+                if ready!(poll_read_buf(stream, context, &mut self.incoming))? == 0 {
+                    return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
+                }
+            }
+        })
+        .await
+    }
+
+    /// Whether the other end showed a certificate that was issued for `name`.
+    pub fn is_with(&self, name: &str) -> bool {
+        let chain = self.stream.get_ref().1.peer_certificates().unwrap_or_default();
+        chain.first().is_some_and(|certificate| driftline_pki::certifies(certificate, name))
+    }
+
+    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.outgoing.len() > REPLY_BYTES_MAX {
+            return Poll::Ready(Err(io::Error::other("the other end has stopped reading")));
+        }
+        while !self.outgoing.is_empty() {
+            if ready!(poll_write_buf(Pin::new(&mut self.stream), context, &mut self.outgoing))? == 0
+            {
+                return Poll::Ready(Err(ErrorKind::WriteZero.into()));
+            }
+        }
+        // Thousands of connections each carry one whole roster, and must not each keep room for it.
+        self.outgoing = BytesMut::new();
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn take_message<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let Some(&header) = self.incoming.first_chunk() else { return Ok(None) };
+        let length = u32::from_be_bytes(header) as usize;
+        if length > self.incoming_bytes_max {
+            let reason = format!("a message of {length} bytes is too long");
+            return Err(io::Error::new(ErrorKind::InvalidData, reason));
+        }
+        let Some(body) = self.incoming.get(HEADER_BYTES..HEADER_BYTES + length) else {
+            return Ok(None);
+        };
+        let message = postcard::from_bytes(body)
+            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+        self.incoming.advance(HEADER_BYTES + length);
+        if length > IDLE_BUFFER_BYTES {
+            self.incoming = BytesMut::from(&self.incoming[..]);
+        }
+        Ok(Some(message))
+    }
+}

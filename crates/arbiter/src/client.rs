@@ -1,0 +1,95 @@
+//! A node's one line to the arbiter, of either kind.
+//!
+//! It keeps the node in the roster, reports changes, and answers every query exactly once. It uses
+//! one thread and, but for a moment while it fails over, one connection.
+
+mod conversation;
+mod queries;
+mod view;
+
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use driftline_core::{Answer, Era, NodeId, Query, QueryId};
+use driftline_pki::Credentials;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+use crate::Error;
+use crate::background::{Background, client_runtime};
+use crate::tls::{Dialer, require_name};
+use crate::wire::Entry;
+use conversation::Conversation;
+
+pub struct ClientConfig {
+    /// The embedded arbiter's address, or every member's.
+    pub arbiter: Vec<SocketAddr>,
+    /// Connections come from this entry's IP address.
+    pub me: Entry,
+    /// Issued for the entry's name.
+    pub credentials: Credentials,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A batch of changes, this node's own included. No node is in both lists. One that has left
+    /// may be alive and cut off from the arbiter only, and may join again.
+    Roster {
+        joined: Vec<Entry>,
+        left: Vec<NodeId>,
+    },
+    /// The first comes after the first roster, and means that the node is registered.
+    Era(Era),
+    /// This node has entered the roster anew, and is no longer any name's keeper.
+    Reregistered,
+    Answer {
+        query: QueryId,
+        answer: Answer,
+    },
+}
+
+/// Dropping it takes the node out of the roster, which may block for a fraction of a second.
+pub struct Client {
+    // Dropped in this order: the first ends the thread, and the second waits for it.
+    queries: UnboundedSender<(QueryId, Query)>,
+    _thread: Background,
+}
+
+impl Client {
+    /// Returns at once, and keeps dialling for as long as it takes. `wake` is called, on the
+    /// client's thread, after each event is queued.
+    pub fn start(
+        config: ClientConfig,
+        wake: impl Fn() + Send + 'static,
+    ) -> Result<(Self, Receiver<Event>), Error> {
+        if config.arbiter.is_empty() {
+            return Err(Error::NoAddress);
+        }
+        require_name(&config.credentials, &config.me.name)?;
+        let dialer = Dialer::new(&config.credentials, Some(config.me.address.ip()))?;
+        let (queries, asked) = unbounded_channel();
+        let (sender, events) = mpsc::channel();
+        let outlet = Outlet { sender, wake: Box::new(wake) };
+        let conversation = Conversation::new(config.me, config.arbiter, dialer, asked, outlet);
+        let thread = Background::spawn("arbiter-client", client_runtime()?, conversation.run())?;
+        Ok((Self { queries, _thread: thread }, events))
+    }
+
+    /// Never blocks. Exactly one `Event::Answer` follows, within a little over a second.
+    pub fn query(&self, id: QueryId, query: Query) {
+        self.queries.send((id, query)).expect("the arbiter's client has stopped");
+    }
+}
+
+/// The way from the client's thread to the node's.
+struct Outlet {
+    sender: Sender<Event>,
+    wake: Box<dyn Fn() + Send>,
+}
+
+impl Outlet {
+    fn emit(&self, event: Event) {
+        if self.sender.send(event).is_ok() {
+            (self.wake)();
+        }
+    }
+}

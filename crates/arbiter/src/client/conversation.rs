@@ -1,0 +1,239 @@
+//! The client's thread: it picks a member, talks to it while it answers promptly, and picks another.
+
+use std::future::pending;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use driftline_core::{Answer, Era, Query, QueryId};
+use futures_util::future::select_ok;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::queries::Queries;
+use super::view::View;
+use super::{Event, Outlet};
+use crate::channel::Channel;
+use crate::tls::Dialer;
+use crate::wire::{Entry, Hello, ToArbiter, ToNode, Version};
+
+const RENEW_EVERY: Duration = Duration::from_millis(2500);
+/// How long a member may leave a registration or a renewal unanswered.
+const LEASE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long one may stay silent about a query before another is tried.
+const ATTEMPT_PATIENCE: Duration = Duration::from_millis(300);
+const DIAL_PATIENCE: Duration = Duration::from_secs(3);
+/// The head start of each member's dial over the next one's, with a query waiting and without.
+const DIAL_STAGGER_URGENT: Duration = Duration::from_millis(50);
+const DIAL_STAGGER: Duration = Duration::from_millis(400);
+/// The wait after a connection that achieved nothing doubles between these.
+const BACKOFF_MIN: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_millis(400);
+const LEAVE_PATIENCE: Duration = Duration::from_millis(250);
+
+pub struct Conversation {
+    me: Entry,
+    /// In the order in which to try them.
+    members: Vec<SocketAddr>,
+    dialer: Dialer,
+    asked: UnboundedReceiver<(QueryId, Query)>,
+    outlet: Outlet,
+    queries: Queries,
+    view: View,
+    seen: Option<Version>,
+    era: Option<Era>,
+    /// When this node last entered the roster.
+    entered: Option<Version>,
+    backoff: Duration,
+}
+
+/// One connection, and what is awaited on it.
+struct Line {
+    channel: Channel,
+    heard: Instant,
+    lease: Lease,
+}
+
+#[derive(Clone, Copy)]
+enum Lease {
+    Registering { until: Instant },
+    Renewing { until: Instant },
+    Held { renew_at: Instant },
+}
+
+impl Conversation {
+    pub fn new(
+        me: Entry,
+        mut members: Vec<SocketAddr>,
+        dialer: Dialer,
+        asked: UnboundedReceiver<(QueryId, Query)>,
+        outlet: Outlet,
+    ) -> Self {
+        let first = me.id.0 % members.len() as u64;
+        members.rotate_left(first as usize);
+        let (queries, view, seen, era, entered, backoff) = Default::default();
+        Self { me, members, dialer, asked, outlet, queries, view, seen, era, entered, backoff }
+    }
+
+    /// Ends when the `Client` is dropped.
+    pub async fn run(mut self) {
+        while let Some(dialled) = self.dial().await {
+            let error = match dialled {
+                Ok(channel) => match self.talk(channel).await {
+                    Ok(()) => return,
+                    Err(error) => error,
+                },
+                Err(error) => error,
+            };
+            let backoff = (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
+            // Once for each outage, when a quick failover has not worked.
+            if backoff == BACKOFF_MAX && self.backoff < BACKOFF_MAX {
+                tracing::warn!(arbiter = ?self.members, %error, "out of touch with the arbiter");
+            }
+            self.backoff = backoff;
+        }
+    }
+
+    /// Dials the members in turn without waiting for failures, and takes the first that responds,
+    /// which then goes to the back of the line. Says nothing if the client is dropped meanwhile.
+    async fn dial(&mut self) -> Option<io::Result<Channel>> {
+        let urgent = self.queries.oldest_asked().is_some();
+        let stagger = if urgent { DIAL_STAGGER_URGENT } else { DIAL_STAGGER };
+        let mut race = select_ok(self.members.iter().enumerate().map(|(place, &address)| {
+            let (dialer, delay) = (self.dialer.clone(), self.backoff + stagger * place as u32);
+            Box::pin(async move {
+                sleep(delay).await;
+                io::Result::Ok((place, timeout(DIAL_PATIENCE, dialer.dial(address)).await??))
+            })
+        }));
+        loop {
+            tokio::select! {
+                outcome = &mut race => return Some(outcome.map(|((place, channel), _)| {
+                    self.members.rotate_left(place + 1);
+                    channel
+                })),
+                asked = self.asked.recv() => {
+                    let (id, query) = asked?;
+                    self.queries.ask(id, query);
+                }
+                () = until(self.queries.deadline()) => self.give_up_oldest(),
+            }
+        }
+    }
+
+    /// Succeeds when the client is dropped, and fails when another member should be tried.
+    async fn talk(&mut self, mut channel: Channel) -> io::Result<()> {
+        channel.send(&Hello::Node { entry: self.me.clone(), seen: self.seen });
+        let lease = self.register(&mut channel);
+        for query in self.queries.ask_again() {
+            channel.send(&query);
+        }
+        let mut line = Line { channel, heard: Instant::now(), lease };
+        loop {
+            let has_choice = self.members.len() > 1;
+            let waiting = self.queries.oldest_asked().filter(|_| has_choice);
+            let attempt_ends = waiting.map(|asked| asked.max(line.heard) + ATTEMPT_PATIENCE);
+            tokio::select! {
+                // After a pause of our own, what has arrived comes before any deadline.
+                biased;
+                message = line.channel.receive() => self.hear(&mut line, message?),
+                () = until(self.queries.deadline()) => self.give_up_oldest(),
+                () = until(attempt_ends) => return Err(ErrorKind::TimedOut.into()),
+                () = sleep_until(line.lease.due()) => line.renew()?,
+                asked = self.asked.recv() => match asked {
+                    Some((id, query)) => line.channel.send(&self.queries.ask(id, query)),
+                    None => break,
+                },
+            }
+        }
+        // If this fails, the lease runs out instead.
+        let _ = timeout(LEAVE_PATIENCE, line.leave()).await;
+        Ok(())
+    }
+
+    fn register(&mut self, channel: &mut Channel) -> Lease {
+        let (serial, returning) = (self.queries.next_serial(), self.entered.is_some());
+        channel.send(&ToArbiter::Register { serial, returning });
+        Lease::Registering { until: Instant::now() + LEASE_PATIENCE }
+    }
+
+    fn hear(&mut self, line: &mut Line, message: ToNode) {
+        line.heard = Instant::now();
+        self.backoff = Duration::ZERO;
+        match message {
+            ToNode::Standing(standing) => self.hear_standing(line, standing),
+            ToNode::Answer { serial, answer } => {
+                if let Some(query) = self.queries.close(serial, &answer) {
+                    self.outlet.emit(Event::Answer { query, answer });
+                }
+            }
+            ToNode::News { era, version, roster } => {
+                self.seen = Some(version);
+                let change = self.view.apply(roster);
+                let era = (self.era.replace(era) != Some(era)).then_some(Event::Era(era));
+                change.into_iter().chain(era).for_each(|event| self.outlet.emit(event));
+            }
+        }
+    }
+
+    fn hear_standing(&mut self, line: &mut Line, standing: Option<Version>) {
+        let held = Lease::Held { renew_at: line.heard + RENEW_EVERY };
+        line.lease = match (line.lease, standing) {
+            (Lease::Registering { .. }, Some(entered)) => {
+                if self.entered.replace(entered).is_some_and(|before| before != entered) {
+                    tracing::info!("entered the roster anew");
+                    self.view.begin_doubt();
+                    self.outlet.emit(Event::Reregistered);
+                }
+                held
+            }
+            (Lease::Registering { .. }, None) => {
+                let name = &self.me.name;
+                tracing::error!("another node has taken the name `{name}`; stop one of the two");
+                held
+            }
+            (Lease::Renewing { .. }, Some(entered)) if Some(entered) == self.entered => {
+                self.view.renewed().into_iter().for_each(|event| self.outlet.emit(event));
+                held
+            }
+            (Lease::Renewing { .. } | Lease::Held { .. }, _) => self.register(&mut line.channel),
+        };
+    }
+
+    fn give_up_oldest(&mut self) {
+        if let Some(query) = self.queries.give_up_oldest() {
+            self.outlet.emit(Event::Answer { query, answer: Answer::Unavailable });
+        }
+    }
+}
+
+impl Line {
+    fn renew(&mut self) -> io::Result<()> {
+        let Lease::Held { .. } = self.lease else { return Err(ErrorKind::TimedOut.into()) };
+        self.channel.send(&ToArbiter::Renew);
+        self.lease = Lease::Renewing { until: Instant::now() + LEASE_PATIENCE };
+        Ok(())
+    }
+
+    async fn leave(&mut self) -> io::Result<()> {
+        self.channel.send(&ToArbiter::Leave);
+        while self.channel.receive::<ToNode>().await? != ToNode::Standing(None) {}
+        Ok(())
+    }
+}
+
+impl Lease {
+    fn due(self) -> Instant {
+        match self {
+            Self::Registering { until } | Self::Renewing { until } => until,
+            Self::Held { renew_at } => renew_at,
+        }
+    }
+}
+
+async fn until(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) => sleep_until(deadline).await,
+        None => pending().await,
+    }
+}

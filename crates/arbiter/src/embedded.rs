@@ -1,0 +1,71 @@
+//! The arbiter of a cluster on one machine: one ledger, in the memory of whoever starts it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use driftline_pki::Credentials;
+use tokio::sync::oneshot;
+
+use crate::background::{Background, server_runtime};
+use crate::ledger::Ledger;
+use crate::service::Service;
+use crate::tls::Listener;
+use crate::wire::Hello;
+use crate::{Error, nonce, session};
+
+/// Serves until it is dropped. Each start is a new generation.
+pub struct Embedded {
+    address: SocketAddr,
+    // Dropped in this order: the first ends the thread, and the second waits for it.
+    _stop: oneshot::Sender<()>,
+    _thread: Background,
+}
+
+impl Embedded {
+    /// `credentials` must have been issued for [`crate::CERTIFICATE_NAME`]. Port 0 picks a free one.
+    pub fn start(listen: SocketAddr, credentials: &Credentials) -> Result<Self, Error> {
+        let (stop, stopped) = oneshot::channel();
+        let runtime = server_runtime()?;
+        let bound = {
+            let _context = runtime.enter();
+            Listener::bind(listen, credentials)
+        };
+        let listener = match bound {
+            Ok(listener) => listener,
+            Err(error) => {
+                // A plain drop would panic if the caller is itself within a runtime.
+                runtime.shutdown_background();
+                return Err(error);
+            }
+        };
+        let address = listener.address;
+        let thread = Background::spawn("arbiter", runtime, serve(listener, stopped))?;
+        Ok(Self { address, _stop: stop, _thread: thread })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+async fn serve(listener: Listener, stopped: oneshot::Receiver<()>) {
+    let (service, mut queue) = Service::start(Ledger::new(nonce()));
+    let served = Arc::clone(&service);
+    let accept = listener.serve(move |channel, hello| async move {
+        match hello {
+            Hello::Node { entry, seen } => session::serve_node(&served, channel, entry, seen).await,
+            Hello::Survey => session::serve_survey(&served, channel).await,
+        }
+    });
+    let order = async {
+        loop {
+            let (commands, askers) = queue.next_batch().await;
+            askers.tell(service.apply(commands));
+        }
+    };
+    tokio::select! {
+        () = accept => {}
+        () = order => {}
+        _ = stopped => {}
+    }
+}

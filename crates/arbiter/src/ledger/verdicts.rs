@@ -1,0 +1,52 @@
+//! The write-once verdicts of the latest eras.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use driftline_core::{Answer, Id, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Longer than the ten minutes for which a node remembers a move in doubt.
+pub const ERAS_KEPT: usize = 12;
+const VERDICTS_PER_ERA_MAX: usize = 250_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verdicts {
+    oldest_era: u64,
+    eras: VecDeque<BTreeMap<Id, NodeId>>,
+}
+
+impl Default for Verdicts {
+    fn default() -> Self {
+        Self { oldest_era: 0, eras: [BTreeMap::new()].into() }
+    }
+}
+
+impl Verdicts {
+    pub fn era(&self) -> u64 {
+        self.oldest_era + self.eras.len() as u64 - 1
+    }
+
+    pub fn len(&self) -> usize {
+        self.eras.iter().map(BTreeMap::len).sum()
+    }
+
+    /// The step that forgets an era's verdicts is the one that starts refusing its questions.
+    pub fn begin_era(&mut self) {
+        self.eras.push_back(BTreeMap::new());
+        if self.eras.len() > ERAS_KEPT {
+            self.eras.pop_front();
+            self.oldest_era += 1;
+        }
+    }
+
+    pub fn propose(&mut self, era: u64, subject: Id, node: NodeId) -> Answer {
+        let index = era.checked_sub(self.oldest_era).and_then(|index| index.try_into().ok());
+        let Some(verdicts) = index.and_then(|index| self.eras.get_mut(index)) else {
+            return Answer::Refused;
+        };
+        if verdicts.len() >= VERDICTS_PER_ERA_MAX && !verdicts.contains_key(&subject) {
+            return Answer::Unavailable;
+        }
+        Answer::Verdict(*verdicts.entry(subject).or_insert(node))
+    }
+}

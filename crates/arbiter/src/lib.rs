@@ -1,0 +1,52 @@
+//! The arbiter: write-once verdicts, names, and the roster of nodes.
+//!
+//! All that it knows is one deterministic state machine, the *ledger*. The two kinds of arbiter
+//! differ only in who puts the ledger's commands in order: `Embedded` does so itself, and the members
+//! of a replicated arbiter leave it to etcd. A node's [`Client`] cannot tell them apart.
+//!
+//! Every public call is blocking or immediate; the asynchronous parts run on threads of their own.
+
+mod background;
+mod channel;
+mod client;
+mod embedded;
+mod ledger;
+mod service;
+mod session;
+mod survey;
+mod tls;
+mod wire;
+
+use std::io;
+use std::net::SocketAddr;
+
+pub use client::{Client, ClientConfig, Event};
+pub use embedded::Embedded;
+pub use survey::survey;
+pub use wire::{Entry, Survey};
+
+/// The name for which the certificate of every arbiter, and of every member of one, is issued.
+pub const CERTIFICATE_NAME: &str = "arbiter";
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Credentials(#[from] driftline_pki::Error),
+    #[error("the certificate was not issued for `{0}`; issue one under that name")]
+    WrongCertificate(String),
+    #[error("the arbiter cannot listen on {address}: {source}; choose another address or port")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("no address of the arbiter was given; list every member's")]
+    NoAddress,
+    #[error(
+        "the arbiter is not serving at {address}: {source}; check that most of its members run"
+    )]
+    NotServing { address: SocketAddr, source: io::Error },
+    #[error("cannot start a thread for the arbiter: {0}")]
+    Thread(io::Error),
+}
+
+/// A number that no other run of any process will draw.
+fn nonce() -> u64 {
+    getrandom::u64().expect("the kernel gives random numbers")
+}

@@ -1,0 +1,102 @@
+//! One generation's ledger as one server sees it, and the queue of commands on their way into it.
+//!
+//! Whoever holds the `Queue` puts the commands in order and applies them. Nothing is answered in any
+//! other way, reads included, so every answer is linearizable however far this copy lags.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+
+use crate::ledger::{Command, Ledger, TICK};
+use crate::wire::ToNode;
+
+/// Past this, commands are dropped, and their senders give up on them in time.
+const QUEUED_MAX: usize = 16_384;
+pub const BATCH_MAX: usize = 512;
+
+pub type ReplyTo = mpsc::UnboundedSender<ToNode>;
+
+pub struct Service {
+    ledger: Mutex<Ledger>,
+    queue: mpsc::Sender<(Command, ReplyTo)>,
+    news: watch::Sender<()>,
+}
+
+/// Dropping it ends the service, and with it every session.
+pub struct Queue(mpsc::Receiver<(Command, ReplyTo)>);
+
+/// Where the replies to one batch go.
+pub struct Askers(Vec<ReplyTo>);
+
+impl Service {
+    /// Must be called within a runtime.
+    pub fn start(ledger: Ledger) -> (Arc<Self>, Queue) {
+        let (queue, receiver) = mpsc::channel(QUEUED_MAX);
+        let service = Arc::new(Self { ledger: ledger.into(), queue, news: watch::Sender::new(()) });
+        tokio::spawn(Arc::clone(&service).keep_time());
+        (service, Queue(receiver))
+    }
+
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().expect("the ledger was left half changed")
+    }
+
+    pub fn submit(&self, command: Command, reply_to: &ReplyTo) {
+        let _ = self.queue.try_send((command, reply_to.clone()));
+    }
+
+    /// Waits until the command has been applied. Says false if it was dropped.
+    pub async fn commit(&self, command: Command) -> bool {
+        let (reply_to, mut replies) = mpsc::unbounded_channel();
+        self.queue.send((command, reply_to)).await.is_ok() && replies.recv().await.is_some()
+    }
+
+    /// Fires when the era or the roster has changed.
+    pub fn news(&self) -> watch::Receiver<()> {
+        self.news.subscribe()
+    }
+
+    pub async fn ended(&self) {
+        self.queue.closed().await;
+    }
+
+    pub fn apply(&self, commands: Vec<Command>) -> Vec<ToNode> {
+        let mut ledger = self.ledger();
+        let before = (ledger.era(), ledger.version());
+        let replies = commands.into_iter().map(|command| ledger.apply(command)).collect();
+        if before != (ledger.era(), ledger.version()) {
+            self.news.send_replace(());
+        }
+        replies
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            // Read before the sleep, so that a tick lasts its time however many members end it.
+            let tick = self.ledger().tick();
+            sleep(TICK).await;
+            if !self.commit(Command::Tick(tick)).await {
+                return;
+            }
+        }
+    }
+}
+
+impl Queue {
+    /// Waits for commands, and leaves out those whose senders have hung up. May be cancelled.
+    pub async fn next_batch(&mut self) -> (Vec<Command>, Askers) {
+        let mut batch = Vec::new();
+        self.0.recv_many(&mut batch, BATCH_MAX).await;
+        let (commands, askers) = batch.into_iter().filter(|(_, asker)| !asker.is_closed()).unzip();
+        (commands, Askers(askers))
+    }
+}
+
+impl Askers {
+    pub fn tell(self, replies: Vec<ToNode>) {
+        for (asker, reply) in self.0.into_iter().zip(replies) {
+            let _ = asker.send(reply);
+        }
+    }
+}

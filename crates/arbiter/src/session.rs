@@ -1,0 +1,94 @@
+//! The arbiter's side of one connection from a node, or from someone who takes a survey.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::channel::Channel;
+use crate::ledger::{Command, LEASE_TICKS, TICK};
+use crate::service::Service;
+use crate::wire::{Entry, ToArbiter, ToNode, Version};
+
+const SILENCE_MAX: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
+/// Every change costs every node work in proportion to the roster, so news is spaced by the roster's
+/// size: half a second at 2,000 nodes. The first change after a lull goes out at once.
+const NEWS_GAP_PER_NODE: Duration = Duration::from_micros(250);
+
+pub async fn serve_survey(service: &Service, mut channel: Channel) -> io::Result<()> {
+    if timeout(SILENCE_MAX, service.commit(Command::Barrier)).await? {
+        let survey = service.ledger().survey();
+        channel.send(&survey);
+    }
+    timeout(SILENCE_MAX, channel.flush()).await?
+}
+
+pub async fn serve_node(
+    service: &Service,
+    mut channel: Channel,
+    entry: Entry,
+    seen: Option<Version>,
+) -> io::Result<()> {
+    if !channel.is_with(&entry.name) {
+        let reason = format!("its certificate was not issued for `{}`", entry.name);
+        return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
+    }
+    let (reply_to, mut replies) = mpsc::unbounded_channel();
+    let mut news = service.news();
+    let mut told = Told { version: seen, quiet_until: Instant::now() };
+    let mut heard = Instant::now();
+    // Until a command of this session has been applied, this ledger may be behind what the node has
+    // seen, or belong to a generation that is over.
+    let mut current = false;
+    let mut has_news = true;
+    loop {
+        tokio::select! {
+            biased;
+            Some(reply) = replies.recv() => {
+                current = true;
+                channel.send(&reply);
+            }
+            () = sleep_until(told.quiet_until), if current && has_news => {
+                has_news = false;
+                channel.send(&told.catch_up(service));
+            }
+            _ = news.changed(), if !has_news => has_news = true,
+            message = channel.receive() => {
+                heard = Instant::now();
+                service.submit(command(&entry, message?), &reply_to);
+            }
+            () = sleep_until(heard + SILENCE_MAX) => return Err(ErrorKind::TimedOut.into()),
+            () = service.ended() => return Ok(()),
+        }
+    }
+}
+
+/// How far a node has been kept up to date.
+struct Told {
+    version: Option<Version>,
+    quiet_until: Instant,
+}
+
+impl Told {
+    fn catch_up(&mut self, service: &Service) -> ToNode {
+        let ledger = service.ledger();
+        let (version, roster) = (ledger.version(), ledger.update_since(self.version));
+        self.version = Some(version);
+        self.quiet_until = Instant::now() + NEWS_GAP_PER_NODE * ledger.node_count() as u32;
+        ToNode::News { era: ledger.era(), version, roster }
+    }
+}
+
+fn command(entry: &Entry, message: ToArbiter) -> Command {
+    match message {
+        ToArbiter::Register { serial, returning } => {
+            Command::Register { entry: entry.clone(), serial, returning }
+        }
+        ToArbiter::Renew => Command::Renew(entry.id),
+        ToArbiter::Query { serial, query, kept_before } => {
+            Command::Query { node: entry.id, serial, query, kept_before }
+        }
+        ToArbiter::Leave => Command::Leave(entry.id),
+    }
+}

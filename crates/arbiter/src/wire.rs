@@ -1,0 +1,96 @@
+//! What nodes and the arbiter say to each other. The encoding is positional: any change here needs
+//! a new `tls::PROTOCOL`.
+
+use std::net::SocketAddr;
+
+use driftline_core::{Answer, Era, NodeId, Query};
+use serde::{Deserialize, Serialize};
+
+/// One node, as the roster lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: NodeId,
+    /// The name in the node's certificate. The roster lists one node for each name.
+    pub name: String,
+    pub zone: String,
+    /// Where the node takes links and signs of life.
+    pub address: SocketAddr,
+    /// The public key from which peers derive the key for signs of life.
+    pub sign_key: [u8; 32],
+}
+
+/// What the arbiter knew at some instant after it was asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub era: Era,
+    pub roster: Vec<Entry>,
+    /// How many names are bound.
+    pub names: usize,
+    /// How many verdicts are kept.
+    pub verdicts: usize,
+}
+
+/// The first message of every connection.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Hello {
+    /// `ToArbiter` and `ToNode` follow. The node has followed the roster as far as `seen`.
+    Node { entry: Entry, seen: Option<Version> },
+    /// Answered by one `Survey`.
+    Survey,
+}
+
+/// A point in the roster's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub generation: u64,
+    pub changes: u64,
+}
+
+/// Numbers what a node sends, over all its connections. The ledger lets no message change a name
+/// after a later one, so what an abandoned connection still held can do no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial(pub u64);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToArbiter {
+    /// `returning` says that the node has been in a roster before.
+    Register {
+        serial: Serial,
+        returning: bool,
+    },
+    Renew,
+    /// `kept_before` says that this is a `Keep` of a name that the node has kept and not released.
+    Query {
+        serial: Serial,
+        query: Query,
+        kept_before: bool,
+    },
+    Leave,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToNode {
+    /// Answers all but a query: when the node entered the roster, if it is in it.
+    Standing(Option<Version>),
+    Answer {
+        serial: Serial,
+        answer: Answer,
+    },
+    News {
+        era: Era,
+        version: Version,
+        roster: Update,
+    },
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Update {
+    Whole(Vec<Entry>),
+    Changes(Vec<Change>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Joined(Entry),
+    Left(NodeId),
+}
