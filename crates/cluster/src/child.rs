@@ -1,0 +1,137 @@
+//! Child processes that cannot outlive us.
+//!
+//! The kernel kills each child when the thread that forked it ends, so nothing is left behind
+//! even if we die by SIGKILL while the child is stopped. One thread does all the forking, and
+//! lives as long as the `Launcher`.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{self, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal};
+
+use crate::error::{ClusterError, Doing};
+
+const LOG_LINES_SHOWN: usize = 12;
+
+type Order = (Command, mpsc::Sender<io::Result<process::Child>>);
+
+pub(crate) struct Launcher {
+    orders: mpsc::Sender<Order>,
+}
+
+impl Launcher {
+    pub fn new() -> Result<Self, ClusterError> {
+        let (orders, received) = mpsc::channel::<Order>();
+        let fork_each = move || {
+            for (mut command, reply) in received {
+                let _ = reply.send(command.spawn());
+            }
+        };
+        thread::Builder::new().name("launcher".into()).spawn(fork_each).doing("start a thread")?;
+        Ok(Self { orders })
+    }
+
+    /// The child leads a process group of its own, and appends its output to `log`.
+    pub fn launch(
+        &self,
+        log: PathBuf,
+        name: String,
+        mut command: Command,
+    ) -> Result<Child, ClusterError> {
+        let doing = format!("start {name} from {}", command.get_program().display());
+        let output = File::options().create(true).append(true).open(&log).doing(&doing)?;
+        command.stdin(Stdio::null()).stdout(output.try_clone().doing(&doing)?).stderr(output);
+        command.process_group(0);
+        let us = rustix::process::getpid();
+        let die_with_us = move || {
+            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            // We may have died between the fork and the line above.
+            if rustix::process::getppid() == Some(us) {
+                Ok(())
+            } else {
+                Err(io::ErrorKind::Other.into())
+            }
+        };
+        // SAFETY: the closure makes two system calls and allocates nothing.
+        unsafe { command.pre_exec(die_with_us) };
+
+        let (reply, replied) = mpsc::channel();
+        self.orders.send((command, reply)).expect("the thread runs until `orders` is dropped");
+        let process = replied.recv().expect("every order is answered").doing(doing)?;
+        Ok(Child { name, log, process, reaped: false })
+    }
+}
+
+/// A process and its descendants. Dropping it kills them, and waits for the first.
+pub(crate) struct Child {
+    name: String,
+    log: PathBuf,
+    process: process::Child,
+    reaped: bool,
+}
+
+impl Child {
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
+    /// The process and its descendants. This reads all of `/proc`.
+    pub fn family(&self) -> Vec<u32> {
+        let group = self.pid().cast_signed();
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok());
+        // `libc`, because a kernel thread's group is 0, which is no `Pid`.
+        // SAFETY: the call takes a number and returns one.
+        pids.filter(|&pid| unsafe { libc::getpgid(pid.cast_signed()) } == group).collect()
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        // Until it is reaped, the number cannot belong to anyone else.
+        if !self.reaped {
+            let _ = rustix::process::kill_process_group(Pid::from_child(&self.process), signal);
+        }
+    }
+
+    /// Fails, once, when the process has ended.
+    pub fn check(&mut self) -> Result<(), ClusterError> {
+        if self.reaped {
+            return Ok(());
+        }
+        let Ok(Some(status)) = self.process.try_wait() else { return Ok(()) };
+        self.reaped = true;
+        Err(ClusterError::Crashed { name: self.name.clone(), status, log: log_tail(&self.log) })
+    }
+}
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+        let _ = self.process.wait();
+    }
+}
+
+/// Zero for a process that is gone.
+pub fn cpu_time(pid: u32) -> Duration {
+    let mut clock = 0;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: each call writes only through the pointer that it is given.
+    unsafe {
+        if libc::clock_getcpuclockid(pid.cast_signed(), &raw mut clock) == 0 {
+            libc::clock_gettime(clock, &raw mut time);
+        }
+    }
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+pub(crate) fn log_tail(log: &Path) -> String {
+    let text = fs::read(log).unwrap_or_default();
+    let text = String::from_utf8_lossy(&text);
+    let lines: Vec<_> = text.lines().map(|line| format!("  | {line}")).collect();
+    lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
+}

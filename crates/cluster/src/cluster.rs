@@ -1,0 +1,246 @@
+//! A running cluster: its processes, and the faults that can strike them.
+
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use driftline_arbiter::Embedded;
+use driftline_node::control::{Client, Request, Response};
+use rustix::process::{Resource, Rlimit, Signal};
+
+use crate::block::{Block, NODES_MAX};
+use crate::child::{Child, Launcher, cpu_time, log_tail};
+use crate::dir::{ClusterDir, Tenancy};
+use crate::error::{ClusterError, Doing};
+use crate::network::{Cut, Filter};
+use crate::plan::{ArbiterKind, Layout, Plan};
+
+/// How long any one node may keep us waiting. Generous, for a busy machine.
+const READY_TIMEOUT: Duration = Duration::from_secs(90);
+const READY_POLL: Duration = Duration::from_millis(10);
+
+/// Dropping it ends every process that it started, and so does our own death.
+pub struct Cluster {
+    // The order of these fields is the order in which the cluster is taken down.
+    machines: Vec<Mutex<Machine>>,
+    launcher: Launcher,
+    _embedded: Option<Embedded>,
+    filter: Option<Mutex<Filter>>,
+    crashes: Mutex<Vec<ClusterError>>,
+    layout: Layout,
+    _tenancy: Tenancy,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeInfo {
+    pub name: String,
+    pub zone: String,
+    pub ip: Ipv4Addr,
+    /// Its control socket.
+    pub socket: PathBuf,
+    pub log: PathBuf,
+    /// `None` while it is killed.
+    pub pid: Option<u32>,
+}
+
+/// What one real machine would run, and so what a fault strikes together.
+#[derive(Default)]
+struct Machine {
+    daemon: Option<Child>,
+    member: Option<Child>,
+    killed: bool,
+}
+
+impl Cluster {
+    /// Returns once every node sees the whole roster.
+    pub fn start(plan: Plan) -> Result<Self, ClusterError> {
+        if !(1..=NODES_MAX).contains(&plan.nodes) {
+            return Err(ClusterError::Size { nodes: plan.nodes, max: NODES_MAX });
+        }
+        allow_many_files();
+        let tenancy = match &plan.dir {
+            Some(path) => Tenancy::take(ClusterDir::new(path))?,
+            None => Tenancy::scratch()?,
+        };
+        let block = Block::claim(plan.port)?;
+        let filter = plan.network.as_ref().map(|network| network.furnish(&block)).transpose()?;
+        let layout = Layout { plan, dir: tenancy.dir.clone(), block };
+        let credentials = layout.issue_certificates()?;
+        let embedded = (layout.plan.arbiter == ArbiterKind::Embedded)
+            .then(|| Embedded::start(layout.arbiter_addresses()[0], &credentials))
+            .transpose()
+            .doing("start the arbiter")?;
+        let cluster = Self {
+            machines: (0..layout.plan.nodes).map(|_| Mutex::default()).collect(),
+            launcher: Launcher::new()?,
+            _embedded: embedded,
+            filter: filter.map(Mutex::new),
+            crashes: Mutex::default(),
+            layout,
+            _tenancy: tenancy,
+        };
+        (0..cluster.size()).try_for_each(|node| cluster.boot(node))?;
+        (0..cluster.size()).try_for_each(|node| cluster.await_roster(node, cluster.size()))?;
+        Ok(cluster)
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.layout.dir.path()
+    }
+
+    pub fn size(&self) -> usize {
+        self.machines.len()
+    }
+
+    pub fn node(&self, node: usize) -> NodeInfo {
+        let name = Layout::name(node);
+        let machine = self.machine(node);
+        NodeInfo {
+            zone: Layout::zone(node),
+            ip: self.layout.block.node(node),
+            socket: self.layout.dir.socket(&name),
+            log: self.layout.dir.log(&name),
+            pid: machine.daemon.as_ref().filter(|_| !machine.killed).map(Child::pid),
+            name,
+        }
+    }
+
+    /// The processes of every etcd member.
+    pub fn arbiter_pids(&self) -> Vec<u32> {
+        (0..self.layout.members()).flat_map(|node| self.member_pids(node)).collect()
+    }
+
+    /// The processes of the etcd member that sits with `node`, if one does.
+    pub fn member_pids(&self, node: usize) -> Vec<u32> {
+        self.machine(node).member.as_ref().map(Child::family).unwrap_or_default()
+    }
+
+    /// What the node's daemon has used since it last started.
+    pub fn cpu_time(&self, node: usize) -> Duration {
+        self.node(node).pid.map(cpu_time).unwrap_or_default()
+    }
+
+    /// The processes that have died, since the last call, though we did not kill them.
+    pub fn crashed(&self) -> Vec<ClusterError> {
+        let mut crashes = std::mem::take(&mut *lock(&self.crashes));
+        crashes.extend(self.machines.iter().filter_map(|machine| lock(machine).check().err()));
+        crashes
+    }
+
+    /// Sends SIGKILL, and does not wait.
+    pub fn kill(&self, node: usize) {
+        let mut machine = self.machine(node);
+        // A kill must not hide an earlier crash.
+        lock(&self.crashes).extend(machine.check().err());
+        machine.killed = true;
+        machine.signal(Signal::KILL);
+    }
+
+    /// Starts a killed node again with nothing on its disk. Returns once it is in the cluster.
+    pub fn restart(&self, node: usize) -> Result<(), ClusterError> {
+        self.boot(node)?;
+        self.await_roster(node, 1)
+    }
+
+    pub fn pause(&self, node: usize) {
+        self.machine(node).signal(Signal::STOP);
+    }
+
+    pub fn resume(&self, node: usize) {
+        self.machine(node).signal(Signal::CONT);
+    }
+
+    /// In force, all at once, when this returns.
+    pub fn cut(&self, cut: &Cut) -> Result<(), ClusterError> {
+        self.filter()?.cut(cut, &self.layout.block)
+    }
+
+    pub fn heal(&self, cut: &Cut) -> Result<(), ClusterError> {
+        self.filter()?.heal(cut, &self.layout.block)
+    }
+
+    fn boot(&self, node: usize) -> Result<(), ClusterError> {
+        // The old processes must be gone before the new ones ask for their ports.
+        drop(std::mem::replace(
+            &mut *self.machine(node),
+            Machine { killed: true, ..Machine::default() },
+        ));
+        let Layout { dir, .. } = &self.layout;
+        let launch = |name: String, command| self.launcher.launch(dir.log(&name), name, command);
+        let mut machine = Machine::default();
+        if node < self.layout.members() {
+            let name = Layout::member_name(node);
+            let _ = fs::remove_dir_all(dir.member_data(&name));
+            machine.member = Some(launch(name, self.layout.member_command(node))?);
+        }
+        machine.daemon = Some(launch(Layout::name(node), self.layout.node_command(node))?);
+        *self.machine(node) = machine;
+        Ok(())
+    }
+
+    fn await_roster(&self, node: usize, size: usize) -> Result<(), ClusterError> {
+        let NodeInfo { name, socket, log, .. } = self.node(node);
+        let began = Instant::now();
+        loop {
+            let ask = |mut client: Client| client.call(Request::Info, Duration::from_millis(500));
+            if let Ok(Response::Info(info)) = Client::connect(&socket).and_then(ask)
+                && info.roster_size as usize >= size
+            {
+                return Ok(());
+            }
+            // At the start, the reason for the wait may lie with any node.
+            let suspects = if size > 1 { &self.machines[..] } else { &self.machines[node..=node] };
+            suspects.iter().try_for_each(|machine| lock(machine).check())?;
+            if began.elapsed() > READY_TIMEOUT {
+                return Err(ClusterError::NotReady {
+                    name,
+                    waited: READY_TIMEOUT,
+                    log: log_tail(&log),
+                });
+            }
+            thread::sleep(READY_POLL);
+        }
+    }
+
+    fn machine(&self, node: usize) -> MutexGuard<'_, Machine> {
+        lock(&self.machines[node])
+    }
+
+    fn filter(&self) -> Result<MutexGuard<'_, Filter>, ClusterError> {
+        self.filter.as_ref().map(lock).ok_or(ClusterError::NoNetwork)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // All die at once, and are then waited for one by one. Stopping them first keeps the last
+        // from spending the machine on mourning the others.
+        for signal in [Signal::STOP, Signal::KILL] {
+            self.machines.iter().for_each(|machine| lock(machine).signal(signal));
+        }
+    }
+}
+
+impl Machine {
+    fn signal(&self, signal: Signal) {
+        self.daemon.iter().chain(&self.member).for_each(|child| child.signal(signal));
+    }
+
+    fn check(&mut self) -> Result<(), ClusterError> {
+        let mut children = self.daemon.iter_mut().chain(&mut self.member);
+        if self.killed { Ok(()) } else { children.try_for_each(Child::check) }
+    }
+}
+
+/// Raises our limit on open files, and our children's, as far as we may.
+pub fn allow_many_files() {
+    let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// A panic elsewhere must not keep us from ending our processes.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

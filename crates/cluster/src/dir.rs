@@ -1,0 +1,227 @@
+//! The directory through which commands find a cluster's nodes on this machine.
+//!
+//! ```text
+//! supervisor.lock   locked by the running supervisor, and holds its pid
+//! pki/              the authority, and each node's certificate and key
+//! sockets/NAME      a node's control socket
+//! logs/NAME.log
+//! arbiter/NAME/     an etcd member's data
+//! ```
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use driftline_node::control::{Client, ClientError, Incoming, Request, Response};
+use rustix::process::{Pid, Signal};
+
+use crate::error::{ClusterError, Doing};
+
+const LOCK: &str = "supervisor.lock";
+const PKI: &str = "pki";
+const SOCKETS: &str = "sockets";
+const LOGS: &str = "logs";
+const ARBITER: &str = "arbiter";
+
+/// A Unix socket's path holds 107 bytes, and ours go up to 35 bytes deeper than the directory.
+const PATH_BYTES_MAX: usize = 72;
+
+#[derive(Clone, Debug)]
+pub struct ClusterDir(PathBuf);
+
+impl ClusterDir {
+    pub fn new(path: &Path) -> Self {
+        Self(std::path::absolute(path).unwrap_or_else(|_| path.to_owned()))
+    }
+
+    /// The one that commands use when given none.
+    pub fn of_this_user() -> Self {
+        Self(env::temp_dir().join(format!("driftline-{}", rustix::process::geteuid().as_raw())))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn socket(&self, name: &str) -> PathBuf {
+        self.0.join(SOCKETS).join(name)
+    }
+
+    pub fn client(&self, name: &str) -> Result<Client, ClientError> {
+        Client::connect(&self.socket(name))
+    }
+
+    pub fn logs(&self) -> PathBuf {
+        self.0.join(LOGS)
+    }
+
+    pub(crate) fn log(&self, name: &str) -> PathBuf {
+        self.logs().join(format!("{name}.log"))
+    }
+
+    pub fn pki(&self) -> PathBuf {
+        self.0.join(PKI)
+    }
+
+    pub(crate) fn member_data(&self, name: &str) -> PathBuf {
+        self.0.join(ARBITER).join(name)
+    }
+
+    /// Makes the directory if need be, fit to hold control sockets.
+    pub fn create(&self) -> Result<(), ClusterError> {
+        if self.0.as_os_str().len() > PATH_BYTES_MAX {
+            return Err(self.bad("the path is too long for the sockets in it"));
+        }
+        make_private(&self.0)?;
+        self.check_owner()?;
+        make_private(&self.0.join(SOCKETS))
+    }
+
+    /// Puts `request` to every node at once. Nodes come in the order of their names, `n2` before `n10`.
+    pub fn ask_all(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Vec<Asked>, ClusterError> {
+        let entries = fs::read_dir(self.0.join(SOCKETS)).into_iter().flatten().flatten();
+        let mut names: Vec<_> = entries.filter_map(|e| e.file_name().into_string().ok()).collect();
+        names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+        let ask = |name: &String| -> Result<_, ClientError> {
+            let mut client = self.client(name)?;
+            client.send(request.clone());
+            client.flush()?;
+            Ok(client)
+        };
+        let clients: Vec<_> = names.iter().map(ask).collect();
+        if clients.iter().all(Result::is_err) {
+            return Err(ClusterError::NotRunning(self.0.clone()));
+        }
+        let deadline = Instant::now() + timeout;
+        let hear = |(name, client): (String, Result<Client, _>)| {
+            let left = deadline.saturating_duration_since(Instant::now());
+            let answer = client.and_then(|mut client| match client.wait(left)? {
+                Some(Incoming::Reply(_, result)) => Ok(result?),
+                _ => Err(ClientError::TimedOut { path: self.socket(&name), timeout }),
+            });
+            Asked { name, answer }
+        };
+        Ok(names.into_iter().zip(clients).map(hear).collect())
+    }
+
+    /// Asks the supervisor to end its cluster, and waits until it has.
+    pub fn stop_supervisor(&self) -> Result<(), ClusterError> {
+        let not_running = || ClusterError::NotRunning(self.0.clone());
+        let mut lock = File::open(self.0.join(LOCK)).map_err(|_| not_running())?;
+        self.check_owner()?;
+        if lock.try_lock_shared().is_ok() {
+            return Err(not_running());
+        }
+        let mut text = String::new();
+        lock.read_to_string(&mut text).doing("read the supervisor's pid")?;
+        let pid = text.parse().ok().and_then(Pid::from_raw).ok_or_else(not_running)?;
+        for signal in [Signal::TERM, Signal::CONT] {
+            match rustix::process::kill_process(pid, signal) {
+                Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+                Err(error) => return Err(error).doing("signal the supervisor"),
+            }
+        }
+        lock.lock_shared().doing("wait for the supervisor")
+    }
+
+    /// Under a shared `/tmp`, someone else may have made the directory first.
+    fn check_owner(&self) -> Result<(), ClusterError> {
+        let owner = fs::metadata(&self.0).doing(format!("look at {}", self.0.display()))?.uid();
+        let us = rustix::process::geteuid().as_raw();
+        if owner == us { Ok(()) } else { Err(self.bad("it belongs to another user")) }
+    }
+
+    fn bad(&self, why: &'static str) -> ClusterError {
+        ClusterError::BadDirectory { dir: self.0.clone(), why }
+    }
+}
+
+/// One node's answer to `ClusterDir::ask_all`.
+pub struct Asked {
+    pub name: String,
+    pub answer: Result<Response, ClientError>,
+}
+
+/// A supervisor's sole use of a directory.
+pub(crate) struct Tenancy {
+    pub dir: ClusterDir,
+    janitor: Option<Child>,
+    _lock: File,
+}
+
+impl Tenancy {
+    /// Clears out whatever an earlier cluster left. The logs stay when this ends.
+    pub fn take(dir: ClusterDir) -> Result<Self, ClusterError> {
+        let lock_path = dir.0.join(LOCK);
+        let in_use = fs::read_dir(&dir.0).is_ok_and(|mut entries| entries.next().is_some());
+        if in_use && !lock_path.exists() {
+            return Err(dir.bad("it holds other files"));
+        }
+        dir.create()?;
+        let mut lock =
+            File::options().create(true).append(true).open(&lock_path).doing("make the lock")?;
+        // A supervisor that was just killed may hold it for a moment more.
+        let deadline = Instant::now() + Duration::from_millis(500);
+        while let Err(error) = lock.try_lock() {
+            match error {
+                TryLockError::Error(error) => return Err(error).doing("take the lock"),
+                _ if Instant::now() > deadline => return Err(ClusterError::AlreadyRunning(dir.0)),
+                _ => thread::sleep(Duration::from_millis(20)),
+            }
+        }
+        let pid = std::process::id().to_string();
+        lock.set_len(0).and_then(|()| lock.write_all(pid.as_bytes())).doing("write the lock")?;
+        for part in [PKI, SOCKETS, LOGS, ARBITER] {
+            let _ = fs::remove_dir_all(dir.0.join(part));
+            make_private(&dir.0.join(part))?;
+        }
+        Ok(Self { dir, janitor: None, _lock: lock })
+    }
+
+    /// A new directory, which is removed when this ends or we die.
+    pub fn scratch() -> Result<Self, ClusterError> {
+        let made = tempfile::Builder::new().prefix("driftline-run-").tempdir();
+        let path = made.doing("make a temporary directory")?.keep();
+        // No signal handler runs after SIGKILL, but the janitor's input closes however we end. It
+        // has a process group of its own, so that Ctrl-C spares it, and tries twice in case a node
+        // made a file as it died.
+        let janitor = Command::new("/bin/sh")
+            .args(["-c", r#"read -r _; rm -rf "$0" || rm -rf "$0""#])
+            .arg(&path)
+            .process_group(0)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .doing("start /bin/sh")?;
+        let mut tenancy = Self::take(ClusterDir(path))?;
+        tenancy.janitor = Some(janitor);
+        Ok(tenancy)
+    }
+}
+
+impl Drop for Tenancy {
+    fn drop(&mut self) {
+        for part in [PKI, SOCKETS, ARBITER] {
+            let _ = fs::remove_dir_all(self.dir.0.join(part));
+        }
+        if let Some(janitor) = &mut self.janitor {
+            // Waiting closes its input first.
+            let _ = janitor.wait();
+        }
+    }
+}
+
+fn make_private(path: &Path) -> Result<(), ClusterError> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.doing(format!("make the directory {}", path.display()))
+}

@@ -1,0 +1,19 @@
+//! A cluster of real node processes on one machine, and real faults to strike it with.
+//!
+//! Faults come from outside, as signals and as packets that the kernel drops: the daemon has no
+//! switch for them. Nothing that is started here outlives the process that started it.
+
+mod block;
+mod child;
+mod cluster;
+mod dir;
+mod error;
+mod network;
+mod plan;
+
+pub use child::cpu_time;
+pub use cluster::{Cluster, NodeInfo, allow_many_files};
+pub use dir::{Asked, ClusterDir};
+pub use error::ClusterError;
+pub use network::{Cut, Network};
+pub use plan::{ArbiterKind, PORT_DEFAULT, Plan};

@@ -1,0 +1,91 @@
+//! A network namespace of our own, in which packets may be dropped and delayed.
+//!
+//! Only `Network::enter` makes a `Network`, and everything that touches a filter, a route or a
+//! device needs one. So nothing here can reach the machine's real network.
+
+mod delay;
+mod filter;
+mod netlink;
+
+use std::fs;
+use std::io::{self, Write};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use rustix::thread::UnshareFlags;
+
+pub use self::filter::Cut;
+pub(crate) use self::filter::Filter;
+use crate::block::Block;
+use crate::error::ClusterError;
+
+/// Proof that the calling thread, and all that it starts later, are in a private network.
+#[derive(Debug)]
+pub struct Network {
+    delay: Duration,
+}
+
+impl Network {
+    /// Leaves the machine's network for good. Packets between nodes will take `delay` each way.
+    ///
+    /// Threads that already run stay outside, and without root there must be none.
+    pub fn enter(delay: Duration) -> Result<Self, ClusterError> {
+        unshare(UnshareFlags::NEWNET)
+            .or_else(|_| unshare_as_pretend_root())
+            .map_err(ClusterError::NoPrivilege)?;
+        ip("link set lo up")?;
+        Ok(Self { delay })
+    }
+
+    pub(crate) fn furnish(&self, block: &Block) -> Result<Filter, ClusterError> {
+        if !self.delay.is_zero() {
+            delay::start(block, self.delay)?;
+        }
+        Filter::install(block)
+    }
+}
+
+fn unshare(flags: UnshareFlags) -> io::Result<()> {
+    // SAFETY: only `UnshareFlags::FILES` can invalidate descriptors, and no caller passes it.
+    Ok(unsafe { rustix::thread::unshare_unsafe(flags) }?)
+}
+
+/// In a user namespace we may rule a network without having any power outside it.
+fn unshare_as_pretend_root() -> io::Result<()> {
+    let (user, group) = (rustix::process::geteuid(), rustix::process::getegid());
+    unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNET)?;
+    fs::write("/proc/self/setgroups", "deny")?;
+    fs::write("/proc/self/uid_map", format!("0 {} 1", user.as_raw()))?;
+    fs::write("/proc/self/gid_map", format!("0 {} 1", group.as_raw()))
+}
+
+fn ip(script: &str) -> Result<(), ClusterError> {
+    feed("ip", "iproute2", &["-batch", "-"], script)
+}
+
+fn nft(script: &str) -> Result<(), ClusterError> {
+    feed("nft", "nftables", &["--file", "-"], script)
+}
+
+fn feed(
+    tool: &'static str,
+    package: &'static str,
+    args: &[&str],
+    script: &str,
+) -> Result<(), ClusterError> {
+    let run = || {
+        // An ordinary user's PATH lacks the administrator's directories.
+        let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default());
+        let mut command = Command::new(tool);
+        command.args(args).env("PATH", path).stdin(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn()?;
+        writeln!(child.stdin.take().expect("it is piped"), "{script}")?;
+        child.wait_with_output()
+    };
+    let why = match run() {
+        Ok(output) if output.status.success() => return Ok(()),
+        Ok(output) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
+        Err(error) => error.to_string(),
+    };
+    Err(ClusterError::Tool { tool, package, why })
+}

@@ -1,0 +1,136 @@
+//! What cluster to start, and the command line of each of its processes.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+
+use driftline_arbiter::CERTIFICATE_NAME;
+use driftline_pki::{Authority, CredentialPaths, Credentials};
+
+use crate::block::Block;
+use crate::dir::ClusterDir;
+use crate::error::{ClusterError, Doing};
+use crate::network::Network;
+
+/// Where a node listens. The arbiter takes the next port.
+pub const PORT_DEFAULT: u16 = 7400;
+const ZONES: usize = 4;
+const MEMBERS: usize = 3;
+
+#[derive(Debug)]
+pub struct Plan {
+    pub nodes: usize,
+    /// The `driftline` binary.
+    pub binary: PathBuf,
+    /// `None` means a temporary one.
+    pub dir: Option<PathBuf>,
+    pub arbiter: ArbiterKind,
+    /// Needed only to drop or delay packets.
+    pub network: Option<Network>,
+    /// Below `u16::MAX`.
+    pub port: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArbiterKind {
+    /// Threads of the caller, which no fault touches.
+    Embedded,
+    /// A member on each of the first three nodes, with that node's address and its faults.
+    Etcd,
+}
+
+impl Plan {
+    pub fn new(nodes: usize, binary: PathBuf) -> Self {
+        Self {
+            nodes,
+            binary,
+            dir: None,
+            arbiter: ArbiterKind::Embedded,
+            network: None,
+            port: PORT_DEFAULT,
+        }
+    }
+}
+
+/// A plan with its directory and addresses settled.
+pub(crate) struct Layout {
+    pub plan: Plan,
+    pub dir: ClusterDir,
+    pub block: Block,
+}
+
+impl Layout {
+    pub fn name(node: usize) -> String {
+        format!("n{node}")
+    }
+
+    pub fn zone(node: usize) -> String {
+        format!("z{}", node % ZONES)
+    }
+
+    pub fn member_name(node: usize) -> String {
+        format!("arbiter{node}")
+    }
+
+    /// Nodes with a lower number than this have a member.
+    pub fn members(&self) -> usize {
+        match self.plan.arbiter {
+            ArbiterKind::Embedded => 0,
+            ArbiterKind::Etcd if self.plan.nodes < MEMBERS => 1,
+            ArbiterKind::Etcd => MEMBERS,
+        }
+    }
+
+    pub fn arbiter_addresses(&self) -> Vec<SocketAddr> {
+        let ips = match self.plan.arbiter {
+            ArbiterKind::Embedded => vec![self.block.supervisor()],
+            ArbiterKind::Etcd => (0..self.members()).map(|node| self.block.node(node)).collect(),
+        };
+        ips.into_iter().map(|ip| (ip, self.plan.port + 1).into()).collect()
+    }
+
+    /// Saves everyone's credentials, and returns the arbiter's.
+    pub fn issue_certificates(&self) -> Result<Credentials, ClusterError> {
+        let issue_all = || {
+            let authority = Authority::generate()?;
+            authority.save(&self.dir.pki())?;
+            let issue = |name: &str| {
+                let credentials = authority.issue(name, &[])?;
+                credentials.save(&CredentialPaths::in_directory(&self.dir.pki(), name))?;
+                Ok::<_, driftline_pki::Error>(credentials)
+            };
+            (0..self.plan.nodes).try_for_each(|node| issue(&Self::name(node)).map(drop))?;
+            issue(CERTIFICATE_NAME)
+        };
+        issue_all().doing("make certificates")
+    }
+
+    pub fn node_command(&self, node: usize) -> Command {
+        let name = Self::name(node);
+        let mut command = Command::new(&self.plan.binary);
+        command.args(["node", "--name", &name, "--zone", &Self::zone(node)]);
+        command.args(["--listen", &format!("{}:{}", self.block.node(node), self.plan.port)]);
+        command.args(["--arbiter", &self.arbiter_list(), "--dir"]).arg(self.dir.path());
+        self.with_credentials(command, &name)
+    }
+
+    pub fn member_command(&self, node: usize) -> Command {
+        let name = Self::member_name(node);
+        let mut command = Command::new(&self.plan.binary);
+        command.args(["arbiter", "--listen", &self.arbiter_addresses()[node].to_string()]);
+        command.args(["--members", &self.arbiter_list(), "--data-dir"]);
+        command.arg(self.dir.member_data(&name));
+        self.with_credentials(command, CERTIFICATE_NAME)
+    }
+
+    fn arbiter_list(&self) -> String {
+        self.arbiter_addresses().iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",")
+    }
+
+    fn with_credentials(&self, mut command: Command, name: &str) -> Command {
+        let paths = CredentialPaths::in_directory(&self.dir.pki(), name);
+        command.arg("--cacert").arg(paths.cacert).arg("--cert").arg(paths.cert);
+        command.arg("--key").arg(paths.key);
+        command
+    }
+}
