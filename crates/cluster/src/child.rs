@@ -13,7 +13,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::error::{ClusterError, Doing};
 
@@ -95,6 +95,15 @@ impl Child {
         // Until it is reaped, the number cannot belong to anyone else.
         if !self.reaped {
             let _ = rustix::process::kill_process_group(Pid::from_child(&self.process), signal);
+        }
+    }
+
+    /// Waits until the process has stopped or ended.
+    pub fn await_stop(&self) {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        let pid = Pid::from_child(&self.process);
+        if !self.reaped {
+            let _ = rustix::io::retry_on_intr(|| rustix::process::waitid(WaitId::Pid(pid), options));
         }
     }
 

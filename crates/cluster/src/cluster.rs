@@ -45,12 +45,11 @@ pub struct NodeInfo {
     pub pid: Option<u32>,
 }
 
-/// What one real machine would run, and so what a fault strikes together.
+/// What one real machine would run, and so what a fault strikes together. Empty while killed.
 #[derive(Default)]
 struct Machine {
     daemon: Option<Child>,
     member: Option<Child>,
-    killed: bool,
 }
 
 impl Cluster {
@@ -102,7 +101,7 @@ impl Cluster {
             ip: self.layout.block.node(node),
             socket: self.layout.dir.socket(&name),
             log: self.layout.dir.log(&name),
-            pid: machine.daemon.as_ref().filter(|_| !machine.killed).map(Child::pid),
+            pid: machine.daemon.as_ref().map(Child::pid),
             name,
         }
     }
@@ -129,12 +128,11 @@ impl Cluster {
         crashes
     }
 
-    /// Sends SIGKILL, and does not wait.
+    /// Sends SIGKILL, and returns once the node is gone.
     pub fn kill(&self, node: usize) {
-        let mut machine = self.machine(node);
+        let mut machine = std::mem::take(&mut *self.machine(node));
         // A kill must not hide an earlier crash.
         lock(&self.crashes).extend(machine.check().err());
-        machine.killed = true;
         machine.signal(Signal::KILL);
     }
 
@@ -144,8 +142,11 @@ impl Cluster {
         self.await_roster(node, 1)
     }
 
+    /// Sends SIGSTOP, and returns once the daemon stands still.
     pub fn pause(&self, node: usize) {
-        self.machine(node).signal(Signal::STOP);
+        let machine = self.machine(node);
+        machine.signal(Signal::STOP);
+        machine.daemon.iter().for_each(Child::await_stop);
     }
 
     pub fn resume(&self, node: usize) {
@@ -162,12 +163,7 @@ impl Cluster {
     }
 
     fn boot(&self, node: usize) -> Result<(), ClusterError> {
-        // The old processes must be gone before the new ones ask for their ports.
-        drop(std::mem::replace(
-            &mut *self.machine(node),
-            Machine { killed: true, ..Machine::default() },
-        ));
-        let Layout { dir, .. } = &self.layout;
+        let dir = &self.layout.dir;
         let launch = |name: String, command| self.launcher.launch(dir.log(&name), name, command);
         let mut machine = Machine::default();
         if node < self.layout.members() {
@@ -229,8 +225,7 @@ impl Machine {
     }
 
     fn check(&mut self) -> Result<(), ClusterError> {
-        let mut children = self.daemon.iter_mut().chain(&mut self.member);
-        if self.killed { Ok(()) } else { children.try_for_each(Child::check) }
+        self.daemon.iter_mut().chain(&mut self.member).try_for_each(Child::check)
     }
 }
 
