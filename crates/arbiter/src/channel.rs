@@ -70,6 +70,11 @@ impl Channel {
         chain.first().is_some_and(|certificate| driftline_pki::certifies(certificate, name))
     }
 
+    /// For a protocol in which nothing more has been sent yet, in either direction.
+    pub fn into_stream(self) -> TlsStream<TcpStream> {
+        self.stream
+    }
+
     fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.outgoing.len() > REPLY_BYTES_MAX {
             return Poll::Ready(Err(io::Error::other("the other end has stopped reading")));

@@ -1,5 +1,6 @@
 //! The arbiter of a cluster on one machine: one ledger, in the memory of whoever starts it.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -55,6 +56,7 @@ async fn serve(listener: Listener, stopped: oneshot::Receiver<()>) {
         match hello {
             Hello::Node { entry, seen } => session::serve_node(&served, channel, entry, seen).await,
             Hello::Survey => session::serve_survey(&served, channel).await,
+            Hello::Member { .. } => Err(ErrorKind::PermissionDenied.into()),
         }
     });
     let order = async {

@@ -50,6 +50,7 @@ pub enum Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ledger {
     generation: u64,
+    batches: u64,
     tick: u64,
     /// Some node was in an earlier generation, and may have kept names there.
     has_predecessor: bool,
@@ -61,27 +62,18 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(generation: u64) -> Self {
         let (roster, names, verdicts) = Default::default();
-        Self { generation, tick: 0, has_predecessor: false, roster, names, verdicts }
+        Self { generation, batches: 0, tick: 0, has_predecessor: false, roster, names, verdicts }
     }
 
-    /// Returns the reply for whoever gave the command.
-    pub fn apply(&mut self, command: Command) -> ToNode {
-        match command {
-            Command::Tick(tick) if tick == self.tick => self.advance(),
-            Command::Tick(_) | Command::Barrier => {}
-            Command::Register { entry, serial, returning } => {
-                let node = entry.id;
-                self.register(entry, serial, returning);
-                return self.renew(node);
-            }
-            Command::Renew(node) => return self.renew(node),
-            Command::Leave(node) => self.remove(node),
-            Command::Query { node, serial, query, kept_before } => {
-                let answer = self.answer(node, serial, query, kept_before);
-                return ToNode::Answer { serial, answer };
-            }
-        }
-        ToNode::Standing(None)
+    /// Returns, for each command, the reply for whoever gave it.
+    pub fn apply(&mut self, batch: Vec<Command>) -> Vec<ToNode> {
+        self.batches += 1;
+        batch.into_iter().map(|command| self.obey(command)).collect()
+    }
+
+    /// How many have been applied: this ledger's place in the log.
+    pub fn batches(&self) -> u64 {
+        self.batches
     }
 
     pub fn tick(&self) -> u64 {
@@ -113,6 +105,25 @@ impl Ledger {
     pub fn survey(&self) -> Survey {
         let roster = self.roster.entries().cloned().collect();
         Survey { era: self.era(), roster, names: self.names.len(), verdicts: self.verdicts.len() }
+    }
+
+    fn obey(&mut self, command: Command) -> ToNode {
+        match command {
+            Command::Tick(tick) if tick == self.tick => self.advance(),
+            Command::Tick(_) | Command::Barrier => {}
+            Command::Register { entry, serial, returning } => {
+                let node = entry.id;
+                self.register(entry, serial, returning);
+                return self.renew(node);
+            }
+            Command::Renew(node) => return self.renew(node),
+            Command::Leave(node) => self.remove(node),
+            Command::Query { node, serial, query, kept_before } => {
+                let answer = self.answer(node, serial, query, kept_before);
+                return ToNode::Answer { serial, answer };
+            }
+        }
+        ToNode::Standing(None)
     }
 
     fn advance(&mut self) {

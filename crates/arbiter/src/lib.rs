@@ -11,6 +11,7 @@ mod channel;
 mod client;
 mod embedded;
 mod ledger;
+mod member;
 mod service;
 mod session;
 mod survey;
@@ -19,9 +20,11 @@ mod wire;
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 pub use client::{Client, ClientConfig, Event};
 pub use embedded::Embedded;
+pub use member::{MemberConfig, run_member};
 pub use survey::survey;
 pub use wire::{Entry, Survey};
 
@@ -42,6 +45,14 @@ pub enum Error {
         "the arbiter is not serving at {address}: {source}; check that most of its members run"
     )]
     NotServing { address: SocketAddr, source: io::Error },
+    #[error("an arbiter has 3 or 5 members, or 1 for a trial, but {0} distinct ones were listed")]
+    MemberCount(usize),
+    #[error("{0} is not among the members; list every member's address, this one's included")]
+    NotAMember(SocketAddr),
+    #[error("cannot run `{}`: {source}; install etcd 3.4 (on Debian, etcd-server)", program.display())]
+    Etcd { program: PathBuf, source: io::Error },
+    #[error("cannot use {}: {source}; give each member a writable directory", path.display())]
+    DataDir { path: PathBuf, source: io::Error },
     #[error("cannot start a thread for the arbiter: {0}")]
     Thread(io::Error),
 }

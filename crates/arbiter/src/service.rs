@@ -64,7 +64,7 @@ impl Service {
     pub fn apply(&self, commands: Vec<Command>) -> Vec<ToNode> {
         let mut ledger = self.ledger();
         let before = (ledger.era(), ledger.version());
-        let replies = commands.into_iter().map(|command| ledger.apply(command)).collect();
+        let replies = ledger.apply(commands);
         if before != (ledger.era(), ledger.version()) {
             self.news.send_replace(());
         }

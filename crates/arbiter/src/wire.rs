@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use driftline_core::{Answer, Era, NodeId, Query};
 use serde::{Deserialize, Serialize};
 
+use crate::member;
+
 /// One node, as the roster lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -37,6 +39,8 @@ pub enum Hello {
     Node { entry: Entry, seen: Option<Version> },
     /// Answered by one `Survey`.
     Survey,
+    /// From another member, which takes these to be all the members.
+    Member { members: Vec<SocketAddr>, request: member::Request },
 }
 
 /// A point in the roster's history.

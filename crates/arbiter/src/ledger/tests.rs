@@ -1,1 +1,98 @@
+//! What takes too long, or too exact an order, to show on a running arbiter.
 
+use driftline_core::{Binding, Id, InboxId, Question};
+
+use super::roster::CHANGES_KEPT;
+use super::verdicts::ERAS_KEPT;
+use super::*;
+
+const ID: Id = Id { birth: NodeId(1), serial: 1 };
+const FIFO: Binding = Binding::Fifo(InboxId(ID));
+
+fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
+    let (id, address) = (NodeId(node), ([127, 0, 0, 1], 1).into());
+    let entry = Entry { id, name: id.to_string(), zone: String::new(), address, sign_key: [0; 32] };
+    ledger.obey(Command::Register { entry, serial: Serial(serial), returning });
+}
+
+fn pass(ledger: &mut Ledger, ticks: u64) {
+    for _ in 0..ticks {
+        ledger.obey(Command::Tick(ledger.tick()));
+    }
+}
+
+fn ask(ledger: &mut Ledger, node: u64, serial: u64, query: Query) -> Answer {
+    ledger.answer(NodeId(node), Serial(serial), query, false)
+}
+
+fn keep() -> Query {
+    Query::Keep { name: "jobs".to_owned(), binding: FIFO }
+}
+
+fn resolve() -> Query {
+    Query::Resolve { name: "jobs".to_owned() }
+}
+
+#[test]
+fn a_verdict_stands_until_its_question_is_refused() {
+    let mut ledger = Ledger::new(7);
+    let propose = Query::Propose(Question { era: ledger.era(), subject: ID });
+    assert_eq!(ask(&mut ledger, 1, 0, propose.clone()), Answer::Verdict(NodeId(1)));
+    for _ in 0..ERAS_KEPT as u64 * ERA_TICKS {
+        assert_eq!(ask(&mut ledger, 2, 0, propose.clone()), Answer::Verdict(NodeId(1)));
+        pass(&mut ledger, 1);
+    }
+    assert_eq!(ask(&mut ledger, 2, 0, propose), Answer::Refused);
+    assert_eq!(ledger.survey().verdicts, 0);
+}
+
+#[test]
+fn a_tick_that_every_member_ends_passes_once() {
+    let mut ledger = Ledger::new(7);
+    ledger.apply(vec![Command::Tick(0); 3]);
+    assert_eq!(ledger.tick(), 1);
+}
+
+#[test]
+fn a_keep_from_an_abandoned_connection_does_not_undo_a_release() {
+    let mut ledger = Ledger::new(7);
+    register(&mut ledger, 1, 1, false);
+    register(&mut ledger, 1, 3, true);
+    ask(&mut ledger, 1, 4, keep());
+    ask(&mut ledger, 1, 5, Query::Release { name: "jobs".to_owned(), binding: FIFO });
+    ask(&mut ledger, 1, 2, keep());
+    assert_eq!(ask(&mut ledger, 1, 6, resolve()), Answer::Unbound);
+}
+
+#[test]
+fn a_node_outside_the_roster_keeps_nothing() {
+    let mut ledger = Ledger::new(7);
+    assert_eq!(ask(&mut ledger, 1, 1, keep()), Answer::Unavailable);
+    assert_eq!(ledger.survey().names, 0);
+}
+
+#[test]
+fn a_new_generation_holds_names_for_their_keepers_a_while() {
+    let mut ledger = Ledger::new(7);
+    register(&mut ledger, 1, 1, true);
+    assert_eq!(ask(&mut ledger, 1, 2, resolve()), Answer::Unavailable);
+    assert_eq!(ask(&mut ledger, 1, 3, keep()), Answer::Unavailable);
+
+    let mut later = ledger.clone();
+    pass(&mut later, RECLAIM_TICKS);
+    assert_eq!(ask(&mut later, 1, 4, resolve()), Answer::Unbound);
+
+    let bound = Answer::Bound { binding: FIFO, keeper: NodeId(1) };
+    assert_eq!(ledger.answer(NodeId(1), Serial(4), keep(), true), bound);
+    assert_eq!(ask(&mut ledger, 1, 5, resolve()), bound);
+}
+
+#[test]
+fn a_node_that_missed_too_much_gets_the_whole_roster() {
+    let mut ledger = Ledger::new(7);
+    let seen = Some(ledger.version());
+    (0..CHANGES_KEPT as u64).for_each(|node| register(&mut ledger, node, 1, false));
+    assert!(matches!(ledger.update_since(seen), Update::Changes(all) if all.len() == CHANGES_KEPT));
+    register(&mut ledger, u64::MAX, 1, false);
+    assert!(matches!(ledger.update_since(seen), Update::Whole(all) if all.len() > CHANGES_KEPT));
+}

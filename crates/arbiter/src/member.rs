@@ -1,0 +1,153 @@
+//! One member of the arbiter on etcd: a supervisor, its etcd child, and a copy of the ledger.
+//!
+//! etcd lets a member with an old or empty disk vote before it has caught up, so no disk is ever
+//! trusted. Every start of etcd is a new *incarnation*, with a new name and an empty directory, and
+//! gets its vote in one of two ways:
+//!
+//! - It *joins* the generation that is serving, as a learner, and is promoted once it has caught up.
+//! - If none can serve, most of the members kill their etcd and *found* a new generation. The old one
+//!   has then lost its quorum for good, so two generations never serve at once.
+//!
+//! Nodes and other members talk only to the supervisor, on its one port.
+
+mod etcd;
+mod grpc;
+mod log;
+mod peers;
+mod policy;
+mod protocol;
+mod sponsor;
+mod supervisor;
+mod tenure;
+mod tunnel;
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftline_pki::Credentials;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+use crate::background::server_runtime;
+use crate::channel::Channel;
+use crate::service::Service;
+use crate::tls::{Dialer, Listener};
+use crate::wire::Hello;
+use crate::{CERTIFICATE_NAME, Error, session};
+use etcd::Installation;
+use peers::Peers;
+pub use protocol::Request;
+use protocol::{Founding, Status};
+use supervisor::Supervisor;
+use tenure::Tenure;
+
+/// How long a caller is held by a member that is not serving yet.
+const SERVICE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct MemberConfig {
+    /// This member's address, as `members` lists it. Its connections come from this IP address too.
+    pub listen: SocketAddr,
+    /// Every member's address, in any order. All members must be given the same ones.
+    pub members: Vec<SocketAddr>,
+    /// Scratch space. What an earlier run left here is deleted unread.
+    pub data_dir: PathBuf,
+    /// The etcd program: a path, or a name to look for on `PATH`.
+    pub etcd: PathBuf,
+    /// Issued for [`CERTIFICATE_NAME`].
+    pub credentials: Credentials,
+}
+
+/// Runs one member until SIGTERM or SIGINT. Its etcd dies with the calling thread, however that ends.
+pub fn run_member(config: MemberConfig) -> Result<(), Error> {
+    let MemberConfig { listen, mut members, data_dir, etcd, credentials } = config;
+    members.sort();
+    members.dedup();
+    if ![1, 3, 5].contains(&members.len()) {
+        return Err(Error::MemberCount(members.len()));
+    }
+    let seat = members.binary_search(&listen).map_err(|_| Error::NotAMember(listen))?;
+    let dialer = Dialer::new(&credentials, Some(listen.ip()))?;
+    server_runtime()?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate()).map_err(Error::Thread)?;
+        let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::Thread)?;
+        let listener = Listener::bind(listen, &credentials)?;
+        let installation = Installation::claim(etcd, data_dir)?;
+        let (offers, offered) = mpsc::channel(members.len());
+        let member = Arc::new(Member {
+            status: watch::Sender::new(Status::vacant(seat)),
+            tenure: watch::Sender::new(None),
+            peers: Peers::start(members, seat, dialer),
+            offers,
+        });
+        let supervisor = Supervisor::new(Arc::clone(&member), installation, offered);
+        tokio::spawn(listener.serve(move |channel, hello| member.answer(channel, hello)));
+        tracing::info!(%listen, "a member of the arbiter has started");
+        tokio::select! {
+            result = supervisor.run() => result,
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        }
+    })
+}
+
+/// What the supervisor shares with the tasks that answer callers.
+struct Member {
+    status: watch::Sender<Status>,
+    tenure: watch::Sender<Option<Arc<Tenure>>>,
+    peers: Arc<Peers>,
+    offers: mpsc::Sender<Founding>,
+}
+
+impl Member {
+    async fn answer(self: Arc<Self>, channel: Channel, hello: Hello) -> io::Result<()> {
+        match hello {
+            Hello::Node { entry, seen } => {
+                session::serve_node(&*self.service().await?, channel, entry, seen).await
+            }
+            Hello::Survey => session::serve_survey(&*self.service().await?, channel).await,
+            Hello::Member { .. } if !channel.is_with(CERTIFICATE_NAME) => {
+                Err(io::Error::new(ErrorKind::PermissionDenied, "it is not a member"))
+            }
+            Hello::Member { members, .. } if members != self.peers.addresses() => {
+                let reason =
+                    format!("its members are {members:?}; give every member the same list");
+                Err(io::Error::new(ErrorKind::PermissionDenied, reason))
+            }
+            Hello::Member { request, .. } => self.answer_member(channel, request).await,
+        }
+    }
+
+    async fn answer_member(&self, mut channel: Channel, request: Request) -> io::Result<()> {
+        let tenure = || self.tenure.borrow().clone().ok_or(ErrorKind::NotConnected);
+        match request {
+            Request::Status => return peers::report(channel, &self.status).await,
+            Request::Tunnel(to) => return tunnel::accept(channel, to, tenure()?).await,
+            Request::Found(founding) => channel.send(&self.offers.try_send(founding).is_ok()),
+            Request::Admit(applicant) => {
+                channel.send(&sponsor::admit(&*tenure()?, &self.peers, applicant).await?);
+            }
+            Request::Promote(applicant) => {
+                channel.send(&sponsor::promote(&*tenure()?, &self.peers, applicant).await?);
+            }
+        }
+        timeout(tenure::JOIN_PATIENCE, channel.flush()).await?
+    }
+
+    async fn service(&self) -> io::Result<Arc<Service>> {
+        let service = || self.tenure.borrow().as_ref().and_then(|tenure| tenure.service());
+        let mut status = self.status.subscribe();
+        let wait = async {
+            loop {
+                if let Some(service) = service() {
+                    return service;
+                }
+                let _ = status.changed().await;
+            }
+        };
+        Ok(timeout(SERVICE_PATIENCE, wait).await?)
+    }
+}

@@ -1,0 +1,184 @@
+//! The etcd child process, and its files.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+
+use super::protocol::Incarnation;
+use crate::Error;
+use crate::channel::REQUEST_BYTES_MAX;
+use crate::service::BATCH_MAX;
+
+const CLIENT_SOCKET: &str = "client:0";
+
+const FLAGS: &[&str] = &[
+    "--data-dir=data",
+    // An election must fit within the patience of one query.
+    "--heartbeat-interval=30",
+    "--election-timeout=300",
+    "--pre-vote",
+    // No etcd ever reads what an earlier one wrote. What is decided lasts as long as most members do.
+    "--unsafe-no-fsync",
+    // It would keep a member out for as long as another is down. `sponsor` has its own rule.
+    "--strict-reconfig-check=false",
+    // The state is the ledger; the log is only for members that lag.
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=30s",
+    "--snapshot-count=10000",
+    "--max-snapshots=2",
+    "--max-wals=2",
+    "--enable-grpc-gateway=false",
+    "--logger=zap",
+    "--log-level=error",
+];
+
+/// How an incarnation comes by its vote.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Founder,
+    Learner { sponsor: usize },
+}
+
+/// The etcd program, and a data directory that no other member uses.
+pub struct Installation {
+    program: PathBuf,
+    homes: PathBuf,
+    _lock: File,
+}
+
+/// One incarnation's working directory, which only its owner may enter. Removed when dropped.
+pub struct Home {
+    path: PathBuf,
+    handle: File,
+}
+
+/// Killed when dropped.
+pub struct Etcd(Child);
+
+impl Installation {
+    pub fn claim(program: PathBuf, data_dir: PathBuf) -> Result<Self, Error> {
+        // etcd starts in another directory, where a relative path would mean something else.
+        let is_path = program.components().count() > 1;
+        let probe = || {
+            let program = if is_path { std::path::absolute(&program)? } else { program.clone() };
+            let output = command(&program).arg("--version").output()?;
+            let works = output.status.success() && output.stdout.starts_with(b"etcd Version");
+            works.then_some(program).ok_or_else(|| io::Error::other("it is not etcd"))
+        };
+        let program = probe().map_err(|source| Error::Etcd { program: program.clone(), source })?;
+        let homes = data_dir.join("incarnations");
+        let prepare = || {
+            fs::create_dir_all(&data_dir)?;
+            let lock = File::create(data_dir.join("lock"))?;
+            lock.try_lock().map_err(|_| io::Error::other("another member is using it"))?;
+            if homes.exists() {
+                fs::remove_dir_all(&homes)?;
+            }
+            Ok(lock)
+        };
+        let lock = prepare().map_err(|source| Error::DataDir { path: data_dir.clone(), source })?;
+        Ok(Self { program, homes, _lock: lock })
+    }
+
+    pub fn make_home(&self, incarnation: Incarnation) -> Result<Arc<Home>, Error> {
+        let path = self.homes.join(incarnation.to_string());
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        match made.and_then(|()| File::open(&path)) {
+            Ok(handle) => Ok(Arc::new(Home { path, handle })),
+            Err(source) => Err(Error::DataDir { path, source }),
+        }
+    }
+
+    /// The child dies with the calling thread.
+    pub fn launch(
+        &self,
+        home: &Home,
+        me: Incarnation,
+        generation: u64,
+        all: &[Incarnation],
+        origin: Origin,
+    ) -> Result<Etcd, Error> {
+        let all: Vec<_> = all.iter().map(|member| format!("{member}={}", member.url())).collect();
+        let state = if origin == Origin::Founder { "new" } else { "existing" };
+        let mut command = command(&self.program);
+        command.current_dir(&home.path).stdout(Stdio::null()).args(FLAGS).args([
+            format!("--name={me}"),
+            format!("--listen-peer-urls={}", me.url()),
+            format!("--initial-advertise-peer-urls={}", me.url()),
+            format!("--listen-client-urls=unix://{CLIENT_SOCKET}"),
+            format!("--advertise-client-urls=unix://{CLIENT_SOCKET}"),
+            format!("--initial-cluster={}", all.join(",")),
+            format!("--initial-cluster-state={state}"),
+            format!("--initial-cluster-token={generation:x}"),
+            // Room for the largest batch, with what the server adds to each request.
+            format!("--max-request-bytes={}", BATCH_MAX * (REQUEST_BYTES_MAX + 1024)),
+        ]);
+        let parent = getpid();
+        let die_with_parent = move || {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            // The parent may have died before the line above.
+            if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Other.into()) }
+        };
+        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(die_with_parent) };
+        let child = command.spawn();
+        child.map(Etcd).map_err(|source| Error::Etcd { program: self.program.clone(), source })
+    }
+}
+
+impl Home {
+    pub fn client_socket(&self) -> PathBuf {
+        self.socket(CLIENT_SOCKET)
+    }
+
+    pub fn peer_socket(&self, peer: Incarnation) -> PathBuf {
+        self.socket(&peer.socket())
+    }
+
+    /// A socket's path may have only 107 bytes, however deep the data directory lies.
+    fn socket(&self, name: &str) -> PathBuf {
+        format!("/proc/self/fd/{}/{name}", self.handle.as_raw_fd()).into()
+    }
+}
+
+impl Drop for Home {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.path);
+    }
+}
+
+impl Etcd {
+    /// Why it has ended, if it has.
+    pub fn exit(&mut self) -> Option<io::Error> {
+        let status = self.0.try_wait().transpose()?;
+        Some(
+            status.map_or_else(|error| error, |end| io::Error::other(format!("etcd ended: {end}"))),
+        )
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Without the caller's environment, from which etcd would take settings and proxies.
+fn command(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    // On more threads, etcd spends most of its time waking them.
+    command.env("GOMAXPROCS", "4").stdin(Stdio::null());
+    if cfg!(target_arch = "aarch64") {
+        command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
+    }
+    command
+}

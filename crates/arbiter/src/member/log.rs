@@ -1,0 +1,70 @@
+//! etcd as the log of the ledger's commands.
+//!
+//! Each member writes its batches to a key of its own, and all watch all those keys. Every revision
+//! of etcd is exactly one batch, so every member applies the same batches in the same order.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use tokio::time::{sleep, timeout};
+
+use super::grpc::Grpc;
+use super::protocol::Incarnation;
+use crate::service::{Askers, Queue, Service};
+
+const PREFIX: &str = "log/";
+/// An empty etcd is at revision 1.
+const FIRST_REVISION: u64 = 2;
+/// A write that was passed to a dead leader is dropped in silence, and etcd would wait for seconds.
+const REWRITE_EVERY: Duration = Duration::from_millis(80);
+
+/// Appends the queue's commands to the log, one batch at a time, and applies the log to the ledger.
+pub async fn follow(
+    grpc: &Grpc,
+    writer: Incarnation,
+    service: &Service,
+    mut queue: Queue,
+    on_applied: impl Fn(),
+) -> io::Result<Infallible> {
+    let key = format!("{PREFIX}{writer}");
+    let mut revision = FIRST_REVISION + service.ledger().batches();
+    let mut watch = grpc.watch(PREFIX, revision).await?;
+    let mut written = 0;
+    let mut askers: Option<Askers> = None;
+    let mut writing = None;
+    loop {
+        tokio::select! {
+            records = watch.next() => for record in records? {
+                if record.mod_revision != revision {
+                    return Err(io::Error::other(format!("the log lacks revision {revision}")));
+                }
+                revision += 1;
+                let commands = postcard::from_bytes(&record.value)
+                    .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+                let replies = service.apply(commands);
+                on_applied();
+                if record.key == key && let Some(askers) = askers.take() {
+                    askers.tell(replies);
+                    written += 1;
+                    writing = None;
+                }
+            },
+            (commands, waiting) = queue.next_batch(), if writing.is_none() => {
+                let batch = postcard::to_stdvec(&commands).expect("every command can be encoded");
+                askers = Some(waiting);
+                writing = Some(Box::pin(write(grpc, &key, written, batch)));
+            }
+            Some(never) = OptionFuture::from(writing.as_mut()) => match never {},
+        }
+    }
+}
+
+/// Keeps trying until it is dropped. The key's version lets just one of the attempts through.
+async fn write(grpc: &Grpc, key: &str, version: u64, batch: Vec<u8>) -> Infallible {
+    loop {
+        let attempt = timeout(REWRITE_EVERY, grpc.put_if_version(key, version, batch.clone()));
+        let _ = tokio::join!(attempt, sleep(REWRITE_EVERY));
+    }
+}

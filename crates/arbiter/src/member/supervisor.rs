@@ -1,0 +1,159 @@
+//! The loop that owns this member's etcd: it watches it, tells the others of it, and replaces it.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::etcd::{Etcd, Installation, Origin};
+use super::policy::{Policy, ROUND, Step, is_majority};
+use super::protocol::{Applicant, Founding, Incarnation, Request, Seated, Status};
+use super::tenure::Tenure;
+use super::tunnel::Tunnels;
+use super::{Member, peers};
+use crate::{Error, nonce};
+
+pub struct Supervisor {
+    member: Arc<Member>,
+    installation: Installation,
+    offered: mpsc::Receiver<Founding>,
+    next: Incarnation,
+    running: Option<Running>,
+}
+
+/// Dropping it kills the etcd and ends all that depends on it.
+struct Running {
+    etcd: Etcd,
+    task: JoinSet<io::Error>,
+    tunnels: Tunnels,
+    tenure: Arc<Tenure>,
+}
+
+impl Supervisor {
+    pub fn new(
+        member: Arc<Member>,
+        installation: Installation,
+        offered: mpsc::Receiver<Founding>,
+    ) -> Self {
+        let next = member.status.borrow().next;
+        Self { member, installation, offered, next, running: None }
+    }
+
+    /// Returns only if etcd cannot be started at all.
+    pub async fn run(mut self) -> Result<(), Error> {
+        let mut policy = Policy::default();
+        loop {
+            tokio::select! {
+                () = sleep(ROUND) => {}
+                Some(founding) = self.offered.recv() => self.consider(founding)?,
+            }
+            if let Some(reason) = self.running.as_mut().and_then(Running::failure) {
+                tracing::warn!(%reason, "this member starts afresh");
+                self.vacate();
+            }
+            let statuses = self.review();
+            match policy.decide(self.next.seat, &statuses) {
+                Some(Step::Join { generation, sponsor }) => self.join(generation, sponsor).await?,
+                Some(Step::Found) => self.found(&statuses).await?,
+                None => {}
+            }
+        }
+    }
+
+    /// Publishes this member's status, and returns it among the others'.
+    fn review(&mut self) -> Vec<Option<Status>> {
+        let mut statuses = self.member.peers.statuses();
+        let seated = self.running.as_mut().map(|running| running.review(&statuses));
+        let status = Status { next: self.next, seated };
+        let before = self.member.status.send_replace(status).seated.map(|seated| seated.health);
+        if let Some(Seated { generation, health, .. }) = seated.filter(|s| Some(s.health) != before)
+        {
+            tracing::info!(generation = %format_args!("{generation:016x}"), "{health:?}");
+        }
+        statuses[self.next.seat] = Some(status);
+        statuses
+    }
+
+    async fn found(&mut self, statuses: &[Option<Status>]) -> Result<(), Error> {
+        tracing::warn!("no generation of the arbiter can serve; founding a new one");
+        let incarnations = statuses.iter().enumerate().map(|(seat, status)| {
+            status.map_or_else(|| Incarnation::new(seat), |status| status.next)
+        });
+        let founding = Founding { generation: nonce(), incarnations: incarnations.collect() };
+        let others = statuses.iter().flatten().filter(|status| status.next != self.next);
+        let offers = others.map(|status| {
+            let offer = Request::Found(founding.clone());
+            timeout(peers::PATIENCE, self.member.peers.request::<bool>(status.next.seat, offer))
+        });
+        // If too few take it up, the generation stalls and is replaced like any other.
+        join_all(offers).await;
+        self.consider(founding)
+    }
+
+    fn consider(&mut self, founding: Founding) -> Result<(), Error> {
+        let free = self.review()[self.next.seat].is_some_and(|status| status.is_free());
+        if !free || founding.incarnations.get(self.next.seat) != Some(&self.next) {
+            return Ok(());
+        }
+        self.start(founding.generation, &founding.incarnations, Origin::Founder)
+    }
+
+    async fn join(&mut self, generation: u64, sponsor: usize) -> Result<(), Error> {
+        self.vacate();
+        self.review();
+        let admit = Request::Admit(Applicant { generation, incarnation: self.next });
+        let admission = self.member.peers.request::<Vec<Incarnation>>(sponsor, admit);
+        match timeout(peers::PATIENCE, admission).await.unwrap_or_else(|late| Err(late.into())) {
+            Ok((incarnations, _)) => {
+                self.start(generation, &incarnations, Origin::Learner { sponsor })
+            }
+            Err(error) => {
+                tracing::debug!(%error, "not admitted yet");
+                Ok(())
+            }
+        }
+    }
+
+    fn start(&mut self, generation: u64, all: &[Incarnation], origin: Origin) -> Result<(), Error> {
+        self.vacate();
+        let incarnation = self.next;
+        self.next = Incarnation::new(incarnation.seat);
+        let home = self.installation.make_home(incarnation)?;
+        let peers = Arc::clone(&self.member.peers);
+        // A learner looks for its peers just once, as soon as it starts.
+        let mut tunnels = Tunnels::new(Arc::clone(&home), Arc::clone(&peers), generation);
+        tunnels.review(&peers.statuses());
+        let etcd = self.installation.launch(&home, incarnation, generation, all, origin)?;
+        let tenure = Arc::new(Tenure::new(generation, incarnation, home, origin));
+        let mut task = JoinSet::new();
+        task.spawn(Arc::clone(&tenure).run(peers));
+        self.member.tenure.send_replace(Some(Arc::clone(&tenure)));
+        self.running = Some(Running { task, tunnels, tenure, etcd });
+        Ok(())
+    }
+
+    fn vacate(&mut self) {
+        self.member.tenure.send_replace(None);
+        self.running = None;
+    }
+}
+
+impl Running {
+    fn failure(&mut self) -> Option<io::Error> {
+        let ended = || self.task.try_join_next().map(|end| end.unwrap_or_else(io::Error::other));
+        self.etcd.exit().or_else(ended)
+    }
+
+    fn review(&mut self, peers: &[Option<Status>]) -> Seated {
+        self.tunnels.review(peers);
+        let Tenure { generation, incarnation, .. } = *self.tenure;
+        let fellows = peers.iter().flatten().filter_map(|peer| peer.seated_in(generation));
+        let votes = self.tenure.votes();
+        let voters = 1 + fellows.filter(|fellow| fellow.votes).count();
+        let electable = votes && is_majority(voters, peers.len());
+        Seated { generation, incarnation, health: self.tenure.health(), votes, electable }
+    }
+}

@@ -1,0 +1,111 @@
+//! The life of one incarnation: it gets its vote and a ledger, and then follows the log.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::etcd::{Home, Origin};
+use super::grpc::Grpc;
+use super::log;
+use super::peers::Peers;
+use super::protocol::{Applicant, Health, Incarnation, Request};
+use crate::ledger::{Command, Ledger, TICK};
+use crate::service::Service;
+
+/// A healthy ledger ticks, so this much quiet is more than one election would explain.
+const STALLED_AFTER: Duration = TICK.saturating_mul(2);
+pub const JOIN_PATIENCE: Duration = Duration::from_secs(10);
+const PROMOTION_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_EVERY: Duration = Duration::from_millis(20);
+
+pub struct Tenure {
+    pub generation: u64,
+    pub incarnation: Incarnation,
+    pub home: Arc<Home>,
+    pub grpc: Grpc,
+    origin: Origin,
+    started: Instant,
+    service: OnceLock<Arc<Service>>,
+    applied_at: watch::Sender<Option<Instant>>,
+}
+
+impl Tenure {
+    pub fn new(generation: u64, incarnation: Incarnation, home: Arc<Home>, origin: Origin) -> Self {
+        let (grpc, started) = (Grpc::new(&home.client_socket()), Instant::now());
+        let (service, applied_at) = Default::default();
+        Self { generation, incarnation, home, grpc, origin, started, service, applied_at }
+    }
+
+    pub fn service(&self) -> Option<Arc<Service>> {
+        self.service.get().cloned()
+    }
+
+    pub fn votes(&self) -> bool {
+        self.origin == Origin::Founder || self.service.get().is_some()
+    }
+
+    pub fn health(&self) -> Health {
+        match *self.applied_at.borrow() {
+            Some(applied_at) if applied_at.elapsed() < STALLED_AFTER => Health::Serving,
+            None if self.started.elapsed() < STALLED_AFTER => Health::Starting,
+            Some(_) | None => Health::Stalled,
+        }
+    }
+
+    /// Returns why this incarnation cannot go on.
+    pub async fn run(self: Arc<Self>, peers: Arc<Peers>) -> io::Error {
+        let Err(error) = self.serve(&peers).await;
+        error
+    }
+
+    async fn serve(&self, peers: &Peers) -> io::Result<Infallible> {
+        let ledger = match self.origin {
+            Origin::Founder => {
+                self.catch_up().await;
+                Ledger::new(self.generation)
+            }
+            Origin::Learner { sponsor } => {
+                let joined = timeout(JOIN_PATIENCE, self.graduate(peers, sponsor)).await;
+                joined.map_err(|_| io::Error::other("it could not catch up and be promoted"))?
+            }
+        };
+        let (service, queue) = Service::start(ledger);
+        self.service.get_or_init(|| Arc::clone(&service));
+        let on_applied = || {
+            self.applied_at.send_replace(Some(Instant::now()));
+        };
+        let log = log::follow(&self.grpc, self.incarnation, &service, queue, on_applied);
+        // The barrier shows that this member serves without waiting for a tick.
+        tokio::try_join!(log, async { Ok(service.commit(Command::Barrier).await) })
+            .map(|(end, _)| end)
+    }
+
+    /// etcd answers no client until it has put its own name through the log and applied that.
+    async fn catch_up(&self) {
+        while self.grpc.ping().await.is_err() {
+            sleep(RETRY_EVERY).await;
+        }
+    }
+
+    async fn graduate(&self, peers: &Peers, sponsor: usize) -> Ledger {
+        self.catch_up().await;
+        let applicant = Applicant { generation: self.generation, incarnation: self.incarnation };
+        let mut seat = sponsor;
+        loop {
+            if peers.statuses()[seat].is_some() {
+                let promotion = peers.request(seat, Request::Promote(applicant));
+                match timeout(PROMOTION_PATIENCE, promotion).await {
+                    Ok(Ok((ledger, _))) => return ledger,
+                    Ok(Err(error)) => tracing::debug!(%error, "not promoted yet"),
+                    Err(_) => tracing::debug!(seat, "the sponsor is silent"),
+                }
+            }
+            seat = (seat + 1) % peers.addresses().len();
+            sleep(RETRY_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! What every arbiter must do.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use driftline_arbiter::{CERTIFICATE_NAME, survey};
+use driftline_core::{Answer, Binding, Era, Id, InboxId, NodeId, Query};
+use driftline_pki::Authority;
+
+use crate::named;
+use crate::rig::{Contest, Node, Rig, question};
+
+type Test = fn(Rig);
+
+pub const TESTS: &[(&str, Test)] = named![
+    a_lease_runs_out_and_the_node_comes_back,
+    a_restart_is_a_new_generation_and_keeps_rosters_whole,
+    the_first_proposal_stands,
+    other_eras_are_refused,
+    a_name_lasts_as_long_as_its_keepers,
+    every_node_learns_the_whole_roster,
+    a_restarted_node_replaces_its_old_incarnation,
+    strangers_and_garbage_are_turned_away,
+];
+
+fn fifo(serial: u64) -> Binding {
+    Binding::Fifo(InboxId(Id { birth: NodeId(1), serial }))
+}
+
+fn keep(serial: u64) -> Query {
+    Query::Keep { name: "jobs".to_owned(), binding: fifo(serial) }
+}
+
+fn release(serial: u64) -> Query {
+    Query::Release { name: "jobs".to_owned(), binding: fifo(serial) }
+}
+
+fn resolve() -> Query {
+    Query::Resolve { name: "jobs".to_owned() }
+}
+
+fn bound(serial: u64, keeper: &Node) -> Answer {
+    Answer::Bound { binding: fifo(serial), keeper: keeper.id() }
+}
+
+fn the_first_proposal_stands(rig: Rig) {
+    let (mut a, mut b) = (rig.node("a"), rig.node("b"));
+    let (asked, first) = (question(a.era.unwrap(), u64::MAX), Answer::Verdict(a.id()));
+    assert_eq!(a.insist(asked.clone()), first);
+    assert_eq!(a.insist(asked.clone()), first);
+    drop(a);
+    assert_eq!(b.insist(asked), first);
+    Contest::start(&rig).finish(&rig);
+}
+
+fn other_eras_are_refused(rig: Rig) {
+    let mut a = rig.node("a");
+    let era = a.era.unwrap();
+    assert_eq!(a.insist(question(Era { generation: !era.generation, ..era }, 1)), Answer::Refused);
+    assert_eq!(a.insist(question(Era { number: u64::MAX, ..era }, 1)), Answer::Refused);
+}
+
+fn a_name_lasts_as_long_as_its_keepers(rig: Rig) {
+    let (mut a, mut b, mut c) = (rig.node("a"), rig.node("b"), rig.node("c"));
+    assert_eq!(c.insist(resolve()), Answer::Unbound);
+    assert_eq!(a.insist(keep(1)), bound(1, &a));
+    assert_eq!(c.insist(keep(2)), bound(1, &a));
+    assert_eq!(b.insist(keep(1)), bound(1, &b));
+    assert_eq!(b.insist(release(2)), Answer::Released);
+    assert_eq!(c.insist(release(1)), Answer::Released);
+    assert_eq!(c.insist(resolve()), bound(1, &b));
+    assert_eq!(b.insist(release(1)), Answer::Released);
+    assert_eq!(c.insist(resolve()), bound(1, &a));
+    let last_keeper = a.id();
+    drop(a);
+    c.wait("the last keeper has left", |c| c.ever_left.contains(&last_keeper));
+    assert_eq!(c.insist(resolve()), Answer::Unbound);
+    assert_eq!(c.insist(keep(2)), bound(2, &c));
+}
+
+fn every_node_learns_the_whole_roster(rig: Rig) {
+    let start = |index| Node::start(&rig.authority, &rig.addresses, &format!("n{index}"));
+    let mut nodes: Vec<_> = (0..30).map(start).collect();
+    let whole = nodes.iter().map(|node| (node.id(), node.entry.clone())).collect();
+    for node in &mut nodes {
+        node.wait("it has the whole roster", |node| node.roster == whole);
+    }
+    assert_eq!(rig.survey().roster, whole.into_values().collect::<Vec<_>>());
+}
+
+fn a_restarted_node_replaces_its_old_incarnation(rig: Rig) {
+    let (mut watcher, mut old) = (rig.node("watcher"), rig.node("a"));
+    assert_eq!(old.insist(keep(1)), bound(1, &old));
+    let mut new = rig.node("a");
+    assert!(new.roster.contains_key(&new.id()) && !new.roster.contains_key(&old.id()));
+    assert_eq!(new.insist(resolve()), Answer::Unbound);
+    // The old one lives on, and tries to renew; it must not take the name back.
+    thread::sleep(Duration::from_secs(4));
+    watcher.wait("it sees the new one", |watcher| watcher.roster.contains_key(&new.id()));
+    assert!(!watcher.roster.contains_key(&old.id()) && !watcher.ever_left.contains(&new.id()));
+}
+
+fn a_lease_runs_out_and_the_node_comes_back(rig: Rig) {
+    let mut watcher = rig.node("watcher");
+    // The node's only way to the arbiter, which passes one connection for each permit.
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut node = Node::start(&rig.authority, &[relay.local_addr().unwrap()], "a");
+    let (permit, permits) = mpsc::channel();
+    let (passing, passed) = mpsc::channel();
+    let arbiter = rig.addresses[0];
+    thread::spawn(move || {
+        for () in permits {
+            let (near, _) = relay.accept().unwrap();
+            let far = TcpStream::connect(arbiter).unwrap();
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+            let _ = passing.send(near);
+        }
+    });
+    permit.send(()).unwrap();
+    assert_eq!(node.insist(keep(1)), bound(1, &node));
+    passed.recv().unwrap().shutdown(Shutdown::Both).unwrap();
+    watcher.wait("the lease runs out", |watcher| watcher.ever_left.contains(&node.id()));
+    assert_eq!(watcher.insist(resolve()), Answer::Unbound);
+    (0..100).for_each(|_| permit.send(()).unwrap());
+    node.wait("it is told", |node| node.reregistrations == 1);
+    watcher.wait("it is back", |watcher| watcher.roster.contains_key(&node.id()));
+    assert_eq!(node.insist(keep(1)), bound(1, &node));
+    assert_eq!((watcher.reregistrations, node.ever_left.len()), (0, 0));
+}
+
+fn a_restart_is_a_new_generation_and_keeps_rosters_whole(mut rig: Rig) {
+    let (gone, mut a, mut b) = (rig.node("gone"), rig.node("a"), rig.node("b"));
+    a.wait("it knows the others", |a| a.roster.len() == 3);
+    let old = a.era.unwrap();
+    assert_eq!(a.insist(question(old, 1)), Answer::Verdict(a.id()));
+    assert_eq!(a.insist(keep(1)), bound(1, &a));
+
+    rig.stop();
+    let absent = gone.id();
+    drop(gone);
+    let asked: Vec<_> = (0..100).map(|serial| b.ask(question(old, serial))).collect();
+    asked.into_iter().for_each(|id| assert_eq!(b.answer(id), Answer::Unavailable));
+
+    rig.start_again();
+    a.wait("it has a new generation", |a| a.era.unwrap().generation != old.generation);
+    assert_eq!((a.reregistrations, a.roster.len()), (1, 3));
+    assert_eq!(a.insist(keep(1)), bound(1, &a));
+    assert_eq!(b.insist(question(old, 1)), Answer::Refused);
+    a.wait("the absent node is given up", |a| !a.roster.contains_key(&absent));
+    assert_eq!(a.ever_left, [absent].into());
+}
+
+fn strangers_and_garbage_are_turned_away(rig: Rig) {
+    let mut a = rig.node("a");
+    let mut stranger = Authority::generate().unwrap().issue(CERTIFICATE_NAME, &[]).unwrap();
+    stranger.ca_pem = rig.authority.issue("a", &[]).unwrap().ca_pem;
+    assert!(survey(&rig.addresses, &stranger).is_err());
+    for address in &rig.addresses {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(&[0xff; 1000]).unwrap();
+        let _ = stream.read_to_end(&mut Vec::new());
+    }
+    assert_eq!(a.insist(resolve()), Answer::Unbound);
+}
