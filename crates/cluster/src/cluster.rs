@@ -1,13 +1,15 @@
 //! A running cluster: its processes, and the faults that can strike them.
 
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
-use driftline_arbiter::Embedded;
+use driftline_arbiter::{Embedded, survey};
 use driftline_node::control::{Client, Request, Response};
+use driftline_pki::Credentials;
 use rustix::process::{Resource, Rlimit, Signal};
 
 use crate::block::{Block, NODES_MAX};
@@ -29,6 +31,7 @@ pub struct Cluster {
     _embedded: Option<Embedded>,
     filter: Option<Mutex<Filter>>,
     crashes: Mutex<Vec<ClusterError>>,
+    credentials: Credentials,
     layout: Layout,
     _tenancy: Tenancy,
 }
@@ -77,11 +80,12 @@ impl Cluster {
             _embedded: embedded,
             filter: filter.map(Mutex::new),
             crashes: Mutex::default(),
+            credentials,
             layout,
             _tenancy: tenancy,
         };
         (0..cluster.size()).try_for_each(|node| cluster.boot(node))?;
-        (0..cluster.size()).try_for_each(|node| cluster.await_roster(node, cluster.size()))?;
+        (0..cluster.size()).try_for_each(|node| cluster.await_ready(node, cluster.size()))?;
         Ok(cluster)
     }
 
@@ -106,9 +110,14 @@ impl Cluster {
         }
     }
 
+    /// The nodes with which an etcd member sits.
+    pub fn member_nodes(&self) -> Range<usize> {
+        0..self.layout.members()
+    }
+
     /// The processes of every etcd member.
     pub fn arbiter_pids(&self) -> Vec<u32> {
-        (0..self.layout.members()).flat_map(|node| self.member_pids(node)).collect()
+        self.member_nodes().flat_map(|node| self.member_pids(node)).collect()
     }
 
     /// The processes of the etcd member that sits with `node`, if one does.
@@ -136,10 +145,10 @@ impl Cluster {
         machine.signal(Signal::KILL);
     }
 
-    /// Starts a killed node again with nothing on its disk. Returns once it is in the cluster.
+    /// Starts a killed node again, empty. Returns once it is in the cluster.
     pub fn restart(&self, node: usize) -> Result<(), ClusterError> {
         self.boot(node)?;
-        self.await_roster(node, 1)
+        self.await_ready(node, 1)
     }
 
     /// Sends SIGSTOP, and returns once the daemon stands still.
@@ -168,7 +177,6 @@ impl Cluster {
         let mut machine = Machine::default();
         if node < self.layout.members() {
             let name = Layout::member_name(node);
-            let _ = fs::remove_dir_all(dir.member_data(&name));
             machine.member = Some(launch(name, self.layout.member_command(node))?);
         }
         machine.daemon = Some(launch(Layout::name(node), self.layout.node_command(node))?);
@@ -176,28 +184,32 @@ impl Cluster {
         Ok(())
     }
 
-    fn await_roster(&self, node: usize, size: usize) -> Result<(), ClusterError> {
-        let NodeInfo { name, socket, log, .. } = self.node(node);
-        let began = Instant::now();
-        loop {
+    /// Waits until the node knows of `roster_size` nodes, and its etcd member votes.
+    fn await_ready(&self, node: usize, roster_size: usize) -> Result<(), ClusterError> {
+        if self.member_nodes().contains(&node) {
+            let address = [self.layout.arbiter_addresses()[node]];
+            self.wait(Layout::member_name(node), || survey(&address, &self.credentials).is_ok())?;
+        }
+        let name = Layout::name(node);
+        self.wait(name.clone(), || {
             let ask = |mut client: Client| client.call(Request::Info, Duration::from_millis(500));
-            if let Ok(Response::Info(info)) = Client::connect(&socket).and_then(ask)
-                && info.roster_size as usize >= size
-            {
-                return Ok(());
-            }
-            // At the start, the reason for the wait may lie with any node.
-            let suspects = if size > 1 { &self.machines[..] } else { &self.machines[node..=node] };
-            suspects.iter().try_for_each(|machine| lock(machine).check())?;
+            let answer = self.layout.dir.client(&name).and_then(ask);
+            matches!(answer, Ok(Response::Info(info)) if info.roster_size as usize >= roster_size)
+        })
+    }
+
+    fn wait(&self, name: String, is_ready: impl Fn() -> bool) -> Result<(), ClusterError> {
+        let began = Instant::now();
+        while !is_ready() {
+            // The reason for the wait may lie with any process.
+            self.machines.iter().try_for_each(|machine| lock(machine).check())?;
             if began.elapsed() > READY_TIMEOUT {
-                return Err(ClusterError::NotReady {
-                    name,
-                    waited: READY_TIMEOUT,
-                    log: log_tail(&log),
-                });
+                let log = log_tail(&self.layout.dir.log(&name));
+                return Err(ClusterError::NotReady { name, waited: READY_TIMEOUT, log });
             }
             thread::sleep(READY_POLL);
         }
+        Ok(())
     }
 
     fn machine(&self, node: usize) -> MutexGuard<'_, Machine> {
