@@ -4,9 +4,10 @@
 //! other way, reads included, so every answer is linearizable however far this copy lags.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ledger::{Command, Ledger, TICK};
 use crate::wire::ToNode;
@@ -14,6 +15,8 @@ use crate::wire::ToNode;
 /// Past this, commands are dropped, and their senders give up on them in time.
 const QUEUED_MAX: usize = 16_384;
 pub const BATCH_MAX: usize = 512;
+/// Renewals are in no hurry, and etcd's cost is in the number of batches.
+const RENEWAL_DELAY: Duration = Duration::from_millis(100);
 
 pub type ReplyTo = mpsc::UnboundedSender<ToNode>;
 
@@ -24,7 +27,11 @@ pub struct Service {
 }
 
 /// Dropping it ends the service, and with it every session.
-pub struct Queue(mpsc::Receiver<(Command, ReplyTo)>);
+pub struct Queue {
+    receiver: mpsc::Receiver<(Command, ReplyTo)>,
+    gathered: Vec<(Command, ReplyTo)>,
+    due: Instant,
+}
 
 /// Where the replies to one batch go.
 pub struct Askers(Vec<ReplyTo>);
@@ -35,7 +42,7 @@ impl Service {
         let (queue, receiver) = mpsc::channel(QUEUED_MAX);
         let service = Arc::new(Self { ledger: ledger.into(), queue, news: watch::Sender::new(()) });
         tokio::spawn(Arc::clone(&service).keep_time());
-        (service, Queue(receiver))
+        (service, Queue { receiver, gathered: Vec::new(), due: Instant::now() })
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -86,9 +93,18 @@ impl Service {
 impl Queue {
     /// Waits for commands, and leaves out those whose senders have hung up. May be cancelled.
     pub async fn next_batch(&mut self) -> (Vec<Command>, Askers) {
-        let mut batch = Vec::new();
-        self.0.recv_many(&mut batch, BATCH_MAX).await;
-        let (commands, askers) = batch.into_iter().filter(|(_, asker)| !asker.is_closed()).unzip();
+        let can_wait = |(command, _): &(Command, ReplyTo)| matches!(command, Command::Renew(_));
+        while self.gathered.len() < BATCH_MAX && self.gathered.iter().all(can_wait) {
+            let (held, room) = (self.gathered.len(), BATCH_MAX - self.gathered.len());
+            tokio::select! {
+                _ = self.receiver.recv_many(&mut self.gathered, room) => if held == 0 {
+                    self.due = Instant::now() + RENEWAL_DELAY;
+                },
+                () = sleep_until(self.due), if held > 0 => break,
+            }
+        }
+        let wanted = self.gathered.drain(..).filter(|(_, asker)| !asker.is_closed());
+        let (commands, askers) = wanted.unzip();
         (commands, Askers(askers))
     }
 }

@@ -38,15 +38,15 @@ pub async fn serve_node(
     let mut news = service.news();
     let mut told = Told { version: seen, quiet_until: Instant::now() };
     let mut heard = Instant::now();
-    // Until a command of this session has been applied, this ledger may be behind what the node has
-    // seen, or belong to a generation that is over.
+    // Until the node's registration has been applied, this ledger may be behind what the node has
+    // seen, or belong to a generation that is over; and the node must hear its standing first.
     let mut current = false;
     let mut has_news = true;
     loop {
         tokio::select! {
             biased;
             Some(reply) = replies.recv() => {
-                current = true;
+                current |= matches!(reply, ToNode::Standing(_));
                 channel.send(&reply);
             }
             () = sleep_until(told.quiet_until), if current && has_news => {

@@ -12,8 +12,9 @@ pub const ROUND: Duration = Duration::from_millis(50);
 // Counted in rounds, not by the clock, so that a member that was paused does not wake impatient.
 /// For each seat before this one, so that founders seldom collide.
 const FOUND_STAGGER_ROUNDS: u32 = 6;
-/// For absent members, who at a cold start are only moments behind.
-const ABSENT_ROUNDS: u32 = 6;
+/// Unless all are here and vacant. An absent member may be only moments behind, and a seated one may
+/// just have found its fellows again.
+const CAUTION_ROUNDS: u32 = 6;
 /// Before a stalled member starts afresh in a generation that serves without it.
 const LEFT_BEHIND_ROUNDS: u32 = 200;
 /// Before a generation that has its quorum, and yet decides nothing, is given up.
@@ -47,8 +48,8 @@ impl Policy {
         let prospect = prospect(seat, statuses);
         self.rounds = if prospect == self.prospect { self.rounds + 1 } else { 0 };
         self.prospect = prospect;
-        let absent = if statuses.contains(&None) { ABSENT_ROUNDS } else { 0 };
-        let turn = seat as u32 * FOUND_STAGGER_ROUNDS + absent;
+        let all_vacant = statuses.iter().all(|status| status.is_some_and(|it| it.seated.is_none()));
+        let turn = seat as u32 * FOUND_STAGGER_ROUNDS + if all_vacant { 0 } else { CAUTION_ROUNDS };
         let step = match prospect? {
             Prospect::Outside(generation) => self.join(generation, statuses),
             Prospect::LeftBehind(generation) if self.rounds >= LEFT_BEHIND_ROUNDS => {

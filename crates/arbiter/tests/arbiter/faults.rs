@@ -6,11 +6,12 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::named;
-use crate::rig::{Contest, Members, Rig, eventually};
+use crate::rig::{Contest, Members, Rig, eventually, question};
 
 pub const TESTS: &[(&str, fn())] = named![
     five_members_under_random_faults,
     a_pause_of_everyone_costs_no_lease_and_no_generation,
+    a_member_joins_from_a_snapshot,
     an_etcd_that_hangs_or_dies_alone_is_replaced,
     the_leader_is_killed,
     the_leader_is_paused,
@@ -24,7 +25,7 @@ pub const TESTS: &[(&str, fn())] = named![
 ];
 
 /// Runs `fault` during a contest, and says whether the arbiter's generation outlived it.
-fn generation_outlives(count: u8, fault: impl FnOnce(&mut Rig, &Contest)) -> bool {
+pub fn generation_outlives(count: u8, fault: impl FnOnce(&mut Rig, &Contest)) -> bool {
     let mut rig = Rig::etcd(count);
     let before = rig.survey().era.generation;
     let contest = Contest::start(&rig);
@@ -134,6 +135,22 @@ fn all_are_killed_and_return_with_old_disks() {
         rig.members().run(0);
         assert_eq!(rig.generation_at(0), None, "a minority serves");
         (1..3).for_each(|seat| rig.members().run(seat));
+    }));
+}
+
+fn a_member_joins_from_a_snapshot() {
+    assert!(generation_outlives(3, |rig, _| {
+        // Each round trip is an entry in etcd's log, of which it keeps 10,000.
+        let mut node = rig.node("a");
+        for _ in 0..10_500 {
+            node.insist(question(node.era.unwrap(), u64::MAX));
+        }
+        rig.members().kill(0);
+        rig.members().run(0);
+        rig.await_members(0..3);
+        assert!(
+            rig.members().metrics(0).unwrap().contains("etcd_network_snapshot_receive_success")
+        );
     }));
 }
 

@@ -2,6 +2,7 @@
 
 mod contract;
 mod faults;
+mod partitions;
 mod rig;
 
 use libtest_mimic::{Arguments, Trial};
@@ -22,6 +23,10 @@ fn main() {
         })
     };
     let mut trials = Vec::new();
+    for &(name, test) in partitions::TESTS {
+        let name = format!("partitions::{name}");
+        trials.push(trial(name.clone(), Box::new(move || partitions::in_own_network(&name, test))));
+    }
     for &(name, test) in faults::TESTS {
         trials.push(trial(format!("faults::{name}"), Box::new(test)));
     }

@@ -136,7 +136,7 @@ impl Members {
         }
     }
 
-    fn metrics(&self, seat: usize) -> io::Result<String> {
+    pub fn metrics(&self, seat: usize) -> io::Result<String> {
         let home = fs::read_dir(self.disk(seat).join("incarnations"))?.next();
         let home = fs::File::open(home.ok_or(io::ErrorKind::NotFound)??.path())?;
         let mut stream =
