@@ -150,6 +150,13 @@ fn crowd() {
         let mebibytes: Vec<_> =
             members.iter().map(|&pid| stat(pid, 24) * 4096 / (1 << 20)).collect();
         println!("{kind}, resident MiB of each supervisor and its etcd: {mebibytes:?}");
+        rig.stop();
+        let began = Instant::now();
+        rig.start_again();
+        while rig.survey().roster.len() < CROWD {
+            sleep(Duration::from_millis(50));
+        }
+        println!("{kind}, until all are in a new generation: {:.2?}", began.elapsed());
         // Else each would wait in turn to leave.
         rig.stop();
     });
