@@ -146,3 +146,25 @@ pub enum Failure {
     BacklogFull,
     ArbiterUnavailable,
 }
+
+impl Request {
+    /// The cluster-wide name that it uses.
+    pub(crate) fn name(&self) -> Option<&str> {
+        match self {
+            Self::OpenFifo { name, .. }
+            | Self::BindDatagram { name }
+            | Self::Listen { name, .. }
+            | Self::JoinListener { name }
+            | Self::Connect { name }
+            | Self::Dial { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+}
+
+impl Failure {
+    /// Whether it says that the other end, or the way to it, is gone without an orderly close.
+    pub(crate) fn is_loss(self) -> bool {
+        matches!(self, Self::Lost | Self::Unknown | Self::WriterLost)
+    }
+}

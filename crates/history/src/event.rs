@@ -151,6 +151,8 @@ pub enum Fault {
     Overload(Nodes),
     /// The node was told to fail a save or a restore, or is cordoned. That excuses a refused move.
     MovesRefused(Nodes),
+    /// Some of the traffic between them is lost. That excuses what a cut does, and demands no error.
+    Flaky { from: Nodes, to: Nodes },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

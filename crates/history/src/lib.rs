@@ -10,9 +10,11 @@ mod check;
 mod event;
 mod file;
 mod id;
+mod model;
 mod record;
 mod recorder;
 mod report;
+mod span;
 
 pub use call::{Direction, Endpoint, Failure, Interest, Opened, Reply, Request, Status};
 pub use check::{check, check_files};

@@ -140,7 +140,7 @@ pub struct MoveFact {
     pub struck: Option<Nanos>,
 }
 
-/// The first time that a descriptor showed a loss which it was watching for.
+/// The first time that a descriptor showed a loss which it was watching for, and had to be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ErrorFact {
     pub process: ProcessId,
@@ -154,5 +154,42 @@ impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (number, summary) = self.broken.promise();
         write!(f, "promise {number}, at {}: {summary}: {}", Seconds(self.at), self.evidence)
+    }
+}
+
+/// Collects violations: counts them all, and keeps the earliest of each kind.
+#[derive(Default)]
+pub(crate) struct Findings {
+    count: u64,
+    kept: Vec<Violation>,
+}
+
+impl Findings {
+    const KEPT_OF_A_KIND: usize = 10;
+
+    pub fn add(&mut self, broken: Broken, at: Nanos, evidence: String) {
+        self.count += 1;
+        self.kept.push(Violation { broken, at, evidence });
+        if self.kept.len() >= 1_000 {
+            self.prune();
+        }
+    }
+
+    pub fn merge(&mut self, mut other: Findings) {
+        self.count += other.count;
+        self.kept.append(&mut other.kept);
+    }
+
+    pub fn into_report(mut self) -> Report {
+        self.prune();
+        self.kept.sort_by_key(|violation| violation.at);
+        Report { violation_count: self.count, violations: self.kept, ..Report::default() }
+    }
+
+    fn prune(&mut self) {
+        self.kept.sort_by_key(|violation| (violation.broken, violation.at));
+        let kinds = self.kept.chunk_by(|one, next| one.broken == next.broken);
+        self.kept =
+            kinds.flat_map(|kind| kind.iter().take(Self::KEPT_OF_A_KIND)).cloned().collect();
     }
 }

@@ -1,0 +1,122 @@
+//! Which faults are *relevant*: whether a hold may rightly have been given up for lost.
+//!
+//! A hold may be lost if its process died, or if it was out of touch with its stream's reading end
+//! for 1.5 s. The faults of other nodes do not count, nor those of a node that a process has left.
+
+use super::PROMISED;
+use super::reach::{maybe_apart, maybe_off_holder};
+use crate::call::Direction;
+use crate::event::Fault;
+use crate::id::Nanos;
+use crate::model::{Hold, Model, SHORT_FAULT, Stream, Strike};
+use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
+
+/// Faults closer together than this count as one, since no sign of life need have passed between.
+const RECOVERY: Nanos = 2_250 * MILLISECOND;
+
+/// Whether `hold` may have been lost by `at`.
+pub fn may_be_lost(model: &Model, hold: &Hold, at: Nanos) -> bool {
+    let dying = model.owner(hold).dying;
+    !hold.is_unseen() && dying <= at && dying < exposure(hold).to
+        || may_be_detached(model, hold, at)
+}
+
+/// Whether `hold` may have been out of touch for long enough, by `at`, though its process lives.
+pub fn may_be_detached(model: &Model, hold: &Hold, at: Nanos) -> bool {
+    let stream = &model.streams[hold.stream];
+    // A write that was saved proves that the faults well before it did no harm.
+    let proven = hold.last_saved.min(at).saturating_sub(PROMISED);
+    let window = exposure(hold).within(span(proven, at));
+    let readers = model.holds_of(&stream.readers);
+    if readers.clone().chain([hold]).any(|hold| hit_adrift(model, hold, window)) {
+        return true;
+    }
+    if model.faults.is_empty() {
+        return false;
+    }
+    let owner = model.owner(hold);
+    let apart = |reader: &Hold| maybe_apart(model, owner, model.owner(reader), window);
+    if !stream.is_shared() {
+        let while_open = |reader| apart(reader).and(&Spans::of(exposure(reader)));
+        return hold.direction == Direction::Write && readers.map(while_open).any(|s| lasts(&s));
+    }
+    let off_holder = readers.clone().flat_map(|reader| {
+        let during = window.within(exposure(reader));
+        maybe_off_holder(model, owner, model.owner(reader), during).iter().collect::<Vec<_>>()
+    });
+    let off_all = || {
+        let off = |reader: &Hold| {
+            let there = span(reader.opened, reader.closing.min(model.owner(reader).dying));
+            apart(reader).or(&Spans::of(there).gaps(window))
+        };
+        let some = readers.clone().fold(Spans::default(), |some, reader| some.or(&apart(reader)));
+        readers.clone().fold(some, |all, reader| all.and(&off(reader)))
+    };
+    lasts(&off_holder.collect())
+        || hold.direction == Direction::Write && lasts(&off_all())
+        || failover_may_fail(model, stream, window)
+}
+
+/// Whether every hold in `end` may be gone by `at`, in order or not.
+pub fn may_all_be_gone(model: &Model, end: &[usize], during: Span) -> bool {
+    let gone = |hold: &Hold| hold.may_have_closed(during.to) || may_be_lost(model, hold, during.to);
+    model.holds_of(end).filter(|hold| hold.opened < during.from).all(gone)
+}
+
+pub fn count_maybe_lost(model: &Model, end: &[usize], at: Nanos) -> usize {
+    model.holds_of(end).filter(|hold| may_be_lost(model, hold, at)).count()
+}
+
+/// For how long a fault can turn the hold into a loss. A writer's close is saved when it returns.
+/// A reader's close, or a TCP client's, still has to travel.
+fn exposure(hold: &Hold) -> Span {
+    let saved = hold.direction == Direction::Write && !hold.close_failed && !hold.outside;
+    let end = if hold.outside { NEVER } else { hold.closed };
+    span(hold.lineage, if saved { end } else { end + PROMISED })
+}
+
+/// Whether the spans add up to a fault that is not short.
+fn lasts(spans: &Spans) -> bool {
+    let (mut total, mut last) = (0, 0);
+    spans.iter().any(|span| {
+        total = span.length() + if span.from < last + RECOVERY { total } else { 0 };
+        last = span.to;
+        total >= SHORT_FAULT
+    })
+}
+
+/// While a hold is adrift its node is unknown, so any severe fault or killed process may have hit it.
+fn hit_adrift(model: &Model, hold: &Hold, window: Span) -> bool {
+    let adrift = span(hold.asked, hold.opened).widened(PROMISED, PROMISED);
+    let during = adrift.within(window.widened(PROMISED, 0));
+    let hits = |strike: &Strike| strike.disturbance().meets(during);
+    let faults = model.faults.during(during).filter(|strike| hits(strike));
+    let parting = faults.clone().filter(|strike| strike.parts_nodes());
+    hold.adrift
+        && !during.is_empty()
+        && (faults.clone().any(Strike::is_severe)
+            || lasts(&parting.map(|strike| strike.maybe).collect())
+            || model.processes.kills.iter().any(|&killed| during.meets(span(killed, killed))))
+}
+
+/// A shared inbox survives any one fault. It may not survive one on a reader's node together with
+/// a second anywhere, which may have hit its standby, or any fault while the arbiter is out.
+fn failover_may_fail(model: &Model, stream: &Stream, window: Span) -> bool {
+    let faults = &model.faults;
+    let reader_nodes = |during: Span| {
+        let readers = model.holds_of(&stream.readers).filter(move |r| exposure(r).meets(during));
+        readers.flat_map(move |reader| model.owner(reader).nodes_in(during.widened(PROMISED, 0)))
+    };
+    faults.during(window).filter(|first| first.is_severe()).any(|first| {
+        let near = first.disturbance().widened(PROMISED, PROMISED).within(span(0, window.to));
+        let on_reader =
+            |strike: &Strike| reader_nodes(strike.disturbance()).any(|node| strike.strikes(node));
+        let mut seconds = faults.during(near).filter(|second| {
+            let harmful = second.parts_nodes() || matches!(second.fault, Fault::Crash(_));
+            harmful && !std::ptr::eq(*second, first) && second.disturbance().meets(near)
+        });
+        near.meets(window)
+            && (seconds.any(|second| on_reader(first) || on_reader(second))
+                || reader_nodes(near).any(|node| !faults.arbiter_out(node, near).is_empty()))
+    })
+}

@@ -1,0 +1,283 @@
+//! Promises 2 and 13: once the other end is surely out of reach, no write is saved, and within 5 s
+//! every call ends and every status shows it.
+
+use super::reach::surely_apart;
+use super::{PROMISED, Verdict, breach};
+use crate::call::{Direction, Failure};
+use crate::event::Seconds;
+use crate::id::Nanos;
+use crate::model::{Asks, Got, Hold, Kind, Model, Process, Saw, Stay, Stream};
+use crate::report::{Broken, ErrorFact};
+use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
+
+/// A call that is made after the deadline fails within this.
+const PROMPT: Nanos = SECOND;
+/// A process that was paused or frozen at its deadline must be told once it has run for this long.
+const WAKING: Nanos = 500 * MILLISECOND;
+
+pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Verdict {
+    let (readers, writers) = (model.holds_of(&stream.readers), model.holds_of(&stream.writers));
+    // When each writer was surely gone, and the first time that one was surely lost.
+    let (mut all_gone, mut losses) = (None, Vec::new());
+    let mut verdict = Ok(());
+    for (writer, &row) in writers.clone().zip(&stream.writers) {
+        let alone = out_of_reach(model, writer, readers.clone());
+        verdict = verdict.and_then(|()| check_copies(model, stream, row, &alone));
+        let doomed = first_long(&alone, writer, readers.clone());
+        let closes = |reader: &Hold| {
+            reader.is_unseen()
+                || span(doomed, doomed)
+                    .widened(2 * PROMISED, PROMISED)
+                    .meets(span(reader.closing, reader.closed))
+        };
+        let shown = if readers.clone().any(closes) { NEVER } else { doomed };
+        verdict =
+            verdict.and(Watch { model, stream, row, calls: doomed, looks: shown }.check(errors));
+        let lost = if writer.is_unseen() { NEVER } else { doomed.min(gone(model, writer)) };
+        all_gone = all_gone.max(Some(lost.min(gone(model, writer))));
+        if writer.opened < lost && writer.closing > (lost + PROMISED).min(writer.told_lost) {
+            losses.push(lost);
+        }
+    }
+    for (reader, &row) in
+        readers.clone().zip(&stream.readers).filter(|_| stream.kind != Kind::Datagrams)
+    {
+        let others =
+            writers.clone().chain(readers.clone()).filter(|&other| !std::ptr::eq(other, reader));
+        let isolated = first_long(&out_of_reach(model, reader, others), reader, writers.clone());
+        let door_died = if reader.outside { model.owner(reader).died } else { NEVER };
+        let calls = all_gone.unwrap_or(NEVER).min(isolated).min(door_died).max(reader.opened);
+        let looks =
+            losses.iter().copied().filter(|&lost| lost > reader.opened).min().unwrap_or(NEVER);
+        verdict = verdict.and(Watch { model, stream, row, calls, looks }.check(errors));
+    }
+    verdict
+}
+
+/// From when the hold surely serves its stream no more. A TCP client's close has yet to reach the door.
+fn gone(model: &Model, hold: &Hold) -> Nanos {
+    let died = model.owner(hold).died;
+    match (hold.outside, hold.is_unseen()) {
+        (true, _) => died,
+        (false, true) => hold.closed,
+        (false, false) => died.min(hold.closed).min(hold.told_lost),
+    }
+}
+
+/// When every one of `others` was surely not there yet, gone, or cut off from `hold`.
+fn out_of_reach<'a>(model: &Model, hold: &Hold, others: impl Iterator<Item = &'a Hold>) -> Spans {
+    let mut all = Spans::of(span(hold.opened, NEVER));
+    for other in others {
+        let there = span(other.asked, gone(model, other));
+        let mut out = Spans::of(there).gaps(span(0, NEVER));
+        if !model.faults.is_empty() {
+            let window = span(hold.opened.max(other.opened), there.to.min(hold.closed));
+            out =
+                out.or(&surely_apart(&model.faults, model.owner(hold), model.owner(other), window));
+        }
+        all = all.and(&out);
+    }
+    all
+}
+
+/// The start of the first span that lasts out the deadline, once the stream has had a peer.
+fn first_long<'a>(spans: &Spans, hold: &Hold, peers: impl Iterator<Item = &'a Hold>) -> Nanos {
+    let joined = peers.map(|peer| peer.opened).min().unwrap_or(NEVER).max(hold.opened);
+    let mut since_joined = spans.iter().map(|alone| alone.within(span(joined, NEVER)));
+    since_joined.find(|alone| alone.length() >= PROMISED).map_or(NEVER, |alone| alone.from)
+}
+
+fn check_copies(model: &Model, stream: &Stream, row: usize, alone: &Spans) -> Verdict {
+    let writer = &model.holds[row];
+    let (owner, life) = (model.owner(writer), span(writer.opened, writer.closed));
+    let cuts = model.faults.cuts(life).filter(|cut| owner.nodes_in(life).any(|n| cut.isolates(n)));
+    let cuts: Vec<_> = cuts.collect();
+    if writer.outside || alone.is_empty() && cuts.is_empty() {
+        return Ok(());
+    }
+    for write in stream.writes.iter().filter(|write| write.hold == row && write.is_saved()) {
+        let isolated = cuts.iter().map(|cut| (cut, cut.surely)).find(|(cut, surely)| {
+            surely.covers(write.during)
+                && owner.nodes_in(write.during).all(|node| cut.isolates(node))
+        });
+        let why = match (alone.iter().find(|alone| alone.covers(write.during)), isolated) {
+            (Some(alone), _) => format!("no reader was within its reach {alone}"),
+            (None, Some((_, during))) => format!("its node was isolated {during}"),
+            (None, None) => continue,
+        };
+        let evidence = format!("{write}, by {}; but {why}", model.name(writer));
+        return breach(Broken::SavedWithoutCopy, write.during.to, evidence);
+    }
+    Ok(())
+}
+
+/// What one hold must be told.
+struct Watch<'a> {
+    model: &'a Model,
+    stream: &'a Stream,
+    row: usize,
+    /// From when its reads or writes have no peer left.
+    calls: Nanos,
+    /// From when its status has a loss to show.
+    looks: Nanos,
+}
+
+/// One call that could have told of the loss.
+struct Chance {
+    during: Span,
+    since: Nanos,
+    what: &'static str,
+    /// It was answered as if all were well.
+    denied: bool,
+    showed_loss: bool,
+}
+
+impl Watch<'_> {
+    fn check(&self, errors: &mut Vec<ErrorFact>) -> Verdict {
+        let (model, hold) = (self.model, &self.model.holds[self.row]);
+        let owner = model.owner(hold);
+        if self.calls.min(self.looks) >= model.end {
+            return Ok(());
+        }
+        let running = running(model, owner);
+        // A TCP client outlives its door, and must then be told by the kernel.
+        let watched = if hold.outside { model.end } else { owner.dying.min(model.end) };
+        let chances: Vec<Chance> = self.chances().filter(|chance| chance.since < NEVER).collect();
+        let told = chances.iter().filter(|chance| chance.showed_loss).min_by_key(|c| c.during.to);
+        if let Some(told) =
+            told.filter(|told| told.during.meets(span(told.since, told.since + PROMISED)))
+        {
+            let waited = span(told.since, told.during.to);
+            let paused =
+                pauses(model, owner).and(&Spans::of(waited)).iter().map(Span::length).sum::<u64>();
+            let (process, label, at) = (owner.id, owner.label, waited.to);
+            errors.push(ErrorFact { process, label, at, delay: waited.length() - paused });
+        }
+        for chance in chances.iter().filter(|c| c.during.to > c.since + PROMISED) {
+            let deadline = after_waking(&running, self.deadline(chance.since));
+            let patience = if self.stream.is_shared() {
+                self.deadline(chance.during.from)
+            } else {
+                chance.during.from + PROMPT
+            };
+            let limit = deadline.max(after_waking(&running, patience));
+            let how = if chance.during.to.min(watched).min(hold.closing) > limit {
+                "was still waiting"
+            } else if chance.denied && chance.during.from > deadline {
+                "showed nothing wrong"
+            } else {
+                continue;
+            };
+            let opposite = if hold.direction == Direction::Read {
+                &self.stream.writers
+            } else {
+                &self.stream.readers
+            };
+            let closed = model
+                .holds_of(opposite)
+                .all(|peer| peer.closed <= chance.since && !peer.close_failed);
+            let (name, since, Chance { what, during, .. }) =
+                (model.name(hold), Seconds(chance.since), chance);
+            let evidence =
+                format!("{name} had no peer from {since}, but its {what} {during} {how}");
+            return breach(
+                if closed { Broken::Hang } else { Broken::LateError },
+                deadline,
+                evidence,
+            );
+        }
+        Ok(())
+    }
+
+    fn chances(&self) -> impl Iterator<Item = Chance> {
+        let (hold, since) = (&self.model.holds[self.row], self.calls);
+        let waits = |failure| matches!(failure, Failure::WouldBlock | Failure::TimedOut);
+        let writes =
+            self.stream.writes.iter().filter(|write| write.hold == self.row && !hold.outside);
+        let writes = writes.map(move |write| Chance {
+            during: write.during,
+            since,
+            what: "write",
+            denied: write.failure().is_some_and(waits),
+            showed_loss: write.failure().is_some_and(Failure::is_loss),
+        });
+        let reads = self
+            .stream
+            .reads
+            .iter()
+            .filter(|read| read.hold == self.row && read.asks != Asks::SetAside);
+        let reads = reads.map(move |read| Chance {
+            during: read.during,
+            since,
+            what: "read",
+            // On a shared stream, another reader's unconfirmed grant holds the ending back.
+            denied: matches!(read.got, Got::Failed(failure) if waits(failure))
+                && !self.stream.is_shared(),
+            showed_loss: matches!(read.got, Got::Failed(failure) if failure.is_loss()),
+        });
+        let looks = hold.looks.iter().map(move |look| {
+            let (showed_loss, showed_close) = match (look.saw, hold.direction) {
+                (Saw::Status(s), Direction::Read) => (s.writers_lost > 0 || s.reading_lost, false),
+                (Saw::Status(s), Direction::Write) => (s.writing_lost, s.broken),
+                (saw, _) => (saw == Saw::Loss, false),
+            };
+            let denied = look.saw != Saw::Nothing && !showed_loss && !showed_close;
+            Chance {
+                during: look.during,
+                since: self.looks,
+                what: "watch for a loss",
+                denied,
+                showed_loss,
+            }
+        });
+        writes.chain(reads).chain(looks)
+    }
+
+    /// News on a shared stream passes through its holder and its standby. So its time starts again
+    /// with each further fault on a reader's node, and once with a fault anywhere else.
+    fn deadline(&self, since: Nanos) -> Nanos {
+        let (model, mut deadline, mut elsewhere) = (self.model, since + PROMISED, true);
+        let further = model.faults.during(span(since, NEVER)).filter(|_| self.stream.is_shared());
+        for strike in
+            further.filter(|strike| strike.disturbance().to > since && strike.surely.from != since)
+        {
+            let during = strike.disturbance().within(span(since, NEVER));
+            let mut nodes = model.holds_of(&self.stream.readers).flat_map(|reader| {
+                model
+                    .owner(reader)
+                    .nodes_in(span(during.from, during.from).widened(PROMISED, PROMISED))
+            });
+            if during.from < deadline
+                && (nodes.any(|node| strike.strikes(node)) || std::mem::take(&mut elsewhere))
+            {
+                deadline = deadline.max(during.from + PROMISED);
+            }
+        }
+        deadline
+    }
+}
+
+fn pauses(model: &Model, process: &Process) -> Spans {
+    let of_stay = |stay: &Stay| {
+        let pauses = stay.nodes().flat_map(|node| model.faults.pauses(node));
+        pauses.map(|pause| pause.maybe.within(stay.during)).collect::<Vec<_>>()
+    };
+    process.stays.iter().flat_map(of_stay).collect()
+}
+
+fn running(model: &Model, process: &Process) -> Spans {
+    let frozen = process.attempts.iter().map(|&row| model.processes.attempts[row].stopped());
+    pauses(model, process).or(&frozen.collect()).gaps(span(0, NEVER))
+}
+
+/// `deadline`, put off by as long as the process stood still around it.
+fn after_waking(running: &Spans, deadline: Nanos) -> Nanos {
+    let mut owed = WAKING;
+    for ran in running.iter().map(|ran| ran.within(span(deadline - WAKING, NEVER))) {
+        if ran.length() >= owed {
+            return ran.from + owed;
+        }
+        owed -= ran.length();
+    }
+    NEVER
+}

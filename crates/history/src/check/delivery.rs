@@ -1,0 +1,297 @@
+//! Promises 1, 4, 5, 8, 16 and 18: every byte read was written to this stream, is read once, and
+//! none that was saved goes missing.
+
+use rustc_hash::FxHashMap;
+
+use super::losses::may_drop_grant;
+use super::{Breach, Verdict, breach};
+use crate::call::Failure;
+use crate::event::Seconds;
+use crate::id::Nanos;
+use crate::model::{Asks, Chunk, Got, Kind, Model, Read, Stream, Write};
+use crate::record::{Piece, Record, RecordId};
+use crate::report::Broken;
+use crate::span::NEVER;
+
+/// Where each byte of one stream went.
+pub struct Delivery<'a> {
+    pub model: &'a Model,
+    pub stream: &'a Stream,
+    /// In the order that the reads returned.
+    pub taken: Vec<Taken<'a>>,
+    /// One for each of the stream's writes.
+    pub fates: Vec<Fate>,
+    set_aside: Vec<Taken<'a>>,
+}
+
+/// Bytes `from..to` of a write.
+#[derive(Clone, Copy)]
+pub struct Taken<'a> {
+    pub write: usize,
+    pub from: u32,
+    pub to: u32,
+    pub read: &'a Read,
+}
+
+#[derive(Clone, Copy)]
+pub struct Fate {
+    pub bytes: u64,
+    /// When its last byte was read, and through which hold.
+    pub read: Option<(Nanos, usize)>,
+}
+
+impl<'a> Delivery<'a> {
+    /// Finds the write of every piece. The verdict is on the first that has none.
+    pub fn trace(model: &'a Model, stream: &'a Stream) -> (Self, Verdict) {
+        let fates = vec![Fate { bytes: 0, read: None }; stream.writes.len()];
+        let taken = Vec::with_capacity(stream.pieces.len());
+        let mut delivery = Self { model, stream, taken, fates, set_aside: Vec::new() };
+        let verdict = delivery.take_all();
+        (delivery, verdict)
+    }
+
+    pub fn check(&self) -> Verdict {
+        self.check_set_aside()?;
+        self.check_missing()
+    }
+
+    pub fn describe(&self, taken: &Taken) -> String {
+        let reader = self.model.name(&self.model.holds[taken.read.hold]);
+        let (Taken { from, to, .. }, at) = (taken, Seconds(taken.read.during.to));
+        format!("{reader} read at {at} bytes {from}..{to} of {}", self.stream.writes[taken.write])
+    }
+
+    /// Whether a sharer may have taken bytes with it.
+    pub fn may_vanish(&self) -> bool {
+        !self.allowances().is_empty()
+    }
+
+    fn take_all(&mut self) -> Verdict {
+        let stream = self.stream;
+        let mut rows = FxHashMap::default();
+        for (row, write) in stream.writes.iter().enumerate() {
+            let earlier = rows.insert(write.record.id, row).map(|row| &stream.writes[row]);
+            if let Some(earlier) = earlier.filter(|earlier| !self.is_refused(earlier)) {
+                return breach(
+                    Broken::Malformed,
+                    write.during.from,
+                    format!("{earlier}, is written again"),
+                );
+            }
+        }
+        let mut reads: Vec<&Read> = stream.reads.iter().collect();
+        reads.sort_by_key(|read| read.during.to);
+        for read in reads {
+            let (Got::Data(chunk) | Got::SetAside { chunk, .. }) = read.got else { continue };
+            for &piece in stream.pieces_of(chunk) {
+                let taken = self.identify(&rows, read, piece)?;
+                if read.asks == Asks::SetAside {
+                    self.set_aside.push(taken);
+                    continue;
+                }
+                let fate = &mut self.fates[taken.write];
+                fate.bytes += u64::from(piece.len);
+                if fate.bytes == u64::from(stream.writes[taken.write].record.len) {
+                    fate.read = Some((read.during.to, read.hold));
+                }
+                self.taken.push(taken);
+            }
+            self.check_size(read, chunk)?;
+        }
+        Ok(())
+    }
+
+    fn identify(
+        &self,
+        rows: &FxHashMap<RecordId, usize>,
+        read: &'a Read,
+        piece: Piece,
+    ) -> Result<Taken<'a>, Breach> {
+        let at = read.during.to;
+        let evidence = |why: String| {
+            format!("{} read {piece:?}, {why}", self.model.name(&self.model.holds[read.hold]))
+        };
+        let Some(&row) = rows.get(&piece.record) else {
+            return match self.model.stream_written_with(piece.record) {
+                Some(other) => {
+                    breach(Broken::Misrouted, at, evidence(format!("written to {other:?}")))
+                }
+                None => breach(Broken::Corrupt, at, evidence("which is no record's".to_owned())),
+            };
+        };
+        let write = &self.stream.writes[row];
+        if piece.left > write.record.len || piece.len > piece.left || piece.len == 0 {
+            return breach(Broken::Corrupt, at, evidence(format!("which is outside {write}")));
+        }
+        if self.is_refused(write) || at < write.during.from {
+            let mut tries =
+                self.stream.writes.iter().filter(|other| other.record.id == piece.record);
+            return match tries.find(|write| self.is_refused(write)) {
+                Some(write) => {
+                    breach(Broken::RefusedButDelivered, at, evidence(format!("of {write}")))
+                }
+                None => breach(
+                    Broken::Misrouted,
+                    at,
+                    evidence(format!("before it was sent here: {write}")),
+                ),
+            };
+        }
+        let from = write.record.len - piece.left;
+        Ok(Taken { write: row, from, to: from + piece.len, read })
+    }
+
+    fn check_size(&self, read: &Read, chunk: Chunk) -> Verdict {
+        let (Asks::Bytes(max), pieces) = (read.asks, self.stream.pieces_of(chunk)) else {
+            return Ok(());
+        };
+        let named: u64 = pieces.iter().map(|piece| u64::from(piece.len)).sum();
+        let (broken, why) = if self.stream.kind != Kind::Bytes {
+            let whole = self.taken.last().map(|last| self.stream.writes[last.write].record.whole());
+            if pieces == whole.as_slice() && named == u64::from(chunk.len) && named > 0 {
+                return Ok(());
+            }
+            (Broken::Interleaved, "which is not one whole message".to_owned())
+        // A parser holds back the start of a word until the rest comes.
+        } else if chunk.len > max
+            || chunk.len == 0 && max > 0
+            || named.abs_diff(chunk.len.into()) >= 8
+        {
+            (Broken::Corrupt, format!("having asked for {max}"))
+        } else {
+            return Ok(());
+        };
+        let reader = self.model.name(&self.model.holds[read.hold]);
+        breach(
+            broken,
+            read.during.to,
+            format!("{reader} read {} bytes, {pieces:?}, {why}", chunk.len),
+        )
+    }
+
+    /// A TCP client's failed write may have got through.
+    pub fn is_refused(&self, write: &Write) -> bool {
+        write.failure().is_some_and(|failure| failure != Failure::Unknown)
+            && !self.model.holds[write.hold].outside
+    }
+
+    fn check_set_aside(&self) -> Verdict {
+        for (row, aside) in self.set_aside.iter().enumerate() {
+            let at = aside.read.during.to;
+            let overlaps = |other: &&Taken| {
+                other.write == aside.write && other.from < aside.to && aside.from < other.to
+            };
+            let may_repeat = |other: &&Taken| {
+                matches!(aside.read.got, Got::SetAside { maybe_delivered: true, .. })
+                    && other.read.during.from < at
+                    && may_drop_grant(self.model, &self.model.holds[other.read.hold], at)
+            };
+            let mut copies = self.taken.iter().chain(&self.set_aside[..row]).filter(overlaps);
+            if let Some(other) = copies.find(|other| !may_repeat(other)) {
+                let evidence =
+                    format!("{}, as set aside; but {}", self.describe(aside), self.describe(other));
+                return breach(Broken::SetAsideWrongly, at, evidence);
+            }
+        }
+        Ok(())
+    }
+
+    /// A write is owed in full once something that must follow it was read, or the stream ended.
+    fn check_missing(&self) -> Verdict {
+        let Self { model, stream, .. } = self;
+        let short = |row: usize| {
+            u64::from(stream.writes[row].record.len).saturating_sub(self.fates[row].bytes)
+        };
+        if (0..stream.writes.len()).all(|row| short(row) == 0) {
+            return Ok(());
+        }
+        let ending = |got| {
+            stream
+                .reads
+                .iter()
+                .filter(move |r| r.got == got && r.asks != Asks::Readiness)
+                .map(|r| r.during.to)
+                .min()
+        };
+        let (end, loss) = (ending(Got::End), ending(Got::Failed(Failure::WriterLost)));
+        let last_of_writer: FxHashMap<_, _> =
+            self.taken.iter().map(|taken| (stream.writes[taken.write].hold, taken)).collect();
+        let latest = self.taken.iter().max_by_key(|taken| taken.write);
+        let mut allowances = self.allowances();
+        for (row, write) in stream.writes.iter().enumerate().rev() {
+            if short(row) == 0 || self.is_refused(write) {
+                continue;
+            }
+            let (saved, begun) =
+                (write.is_saved() && !model.holds[write.hold].outside, self.fates[row].bytes > 0);
+            let own = last_of_writer.get(&write.hold).copied().filter(|next| {
+                next.write > row
+                    || begun && u64::from(next.to) > self.fates[row].bytes && next.write == row
+            });
+            let next = own.or(latest
+                .filter(|next| saved && stream.writes[next.write].during.from > write.during.to));
+            let ended = end.into_iter().chain(loss).min().filter(|_| {
+                saved
+                    || begun && !model.holds[write.hold].outside
+                    || loss.is_none() && !stream.is_shared()
+            });
+            if next.is_none() && ended.is_none()
+                || spend(&mut allowances, write.during.from, short(row))
+            {
+                continue;
+            }
+            let missing = format!("{} bytes are missing from {write}", short(row));
+            return match (next, ended) {
+                (Some(next), _) => {
+                    let broken = if begun && !saved { Broken::PartialWrite } else { Broken::Gap };
+                    breach(
+                        broken,
+                        next.read.during.to,
+                        format!("{missing}, yet {}", self.describe(next)),
+                    )
+                }
+                (None, at) => {
+                    let broken = match (saved, begun) {
+                        (true, _) => Broken::SavedButLost,
+                        (false, true) => Broken::PartialWrite,
+                        (false, false) => Broken::EarlyEnd,
+                    };
+                    breach(broken, at.unwrap_or(NEVER), format!("{missing}, yet the stream ended"))
+                }
+            };
+        }
+        Ok(())
+    }
+
+    /// How many bytes each read that brought its process nothing may have taken, and until when.
+    fn allowances(&self) -> Vec<(Nanos, u64)> {
+        let Self { model, stream, .. } = self;
+        let reads = stream.reads.iter().filter(|_| stream.is_shared());
+        let allowances = reads.filter_map(|read| {
+            let (Asks::Bytes(max), hold) = (read.asks, &model.holds[read.hold]) else {
+                return None;
+            };
+            let dropped = match read.got {
+                Got::Nothing => !model.drained || may_drop_grant(model, hold, model.end),
+                Got::Failed(Failure::Lost) => read.during.from < hold.told_lost,
+                Got::Failed(Failure::Cancelled) => hold.closing < read.during.to,
+                _ => false,
+            };
+            let bytes = if stream.kind == Kind::Bytes { max } else { Record::BYTES_MAX };
+            dropped.then_some((
+                read.during.to.max(hold.closed.min(model.end)).min(model.owner(hold).died),
+                bytes.into(),
+            ))
+        });
+        allowances.collect()
+    }
+}
+
+/// Charges missing bytes to reads whose process still lived when they were `written`.
+fn spend(allowances: &mut [(Nanos, u64)], written: Nanos, mut bytes: u64) -> bool {
+    for (_, left) in allowances.iter_mut().filter(|(until, _)| *until > written) {
+        let spent = bytes.min(*left);
+        (*left, bytes) = (*left - spent, bytes - spent);
+    }
+    bytes == 0
+}

@@ -1,0 +1,89 @@
+//! What benchmarks report, taken from the same matching that the checks rely on.
+
+use super::delivery::Delivery;
+use crate::id::Nanos;
+use crate::model::{Ask, Attempt, Model, Process};
+use crate::report::{MoveFact, WriteFact};
+use crate::span::{MILLISECOND, NEVER, Span, span};
+
+/// A write still meets a move for this long after it.
+const AFTERMATH: Nanos = 100 * MILLISECOND;
+
+pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> + 'a {
+    let Delivery { model, stream, .. } = delivery;
+    stream.writes.iter().zip(&delivery.fates).map(move |(write, fate)| {
+        let writer = &model.processes.all[write.process];
+        let wait = span(write.due, fate.read.map_or(NEVER, |(at, _)| at));
+        let readers =
+            fate.read.as_ref().map_or(&stream.readers[..], |(_, hold)| std::slice::from_ref(hold));
+        let mut ends = model.holds_of(readers).map(|reader| model.owner(reader)).chain([writer]);
+        WriteFact {
+            record: write.record,
+            label: writer.label,
+            tag: write.tag,
+            due: write.due,
+            first_due: write.due,
+            saved: write.is_saved().then_some(write.during.to),
+            failed: write.failure().is_some(),
+            read: fate.read.map(|(at, _)| at),
+            last_hop: false,
+            meets_move: ends.any(|end| meets_move(model, end, wait)),
+            redirects: write.result.and_then(Result::ok).unwrap_or(0),
+        }
+    })
+}
+
+/// Follows each record from stream to stream.
+pub fn join_hops(writes: &mut [WriteFact]) {
+    writes.sort_unstable_by_key(|write| (write.record.id, write.due, write.read));
+    for hops in writes.chunk_by_mut(|one, next| one.record.id == next.record.id) {
+        let (first_due, last) = (hops[0].due, hops.len() - 1);
+        hops.iter_mut().for_each(|hop| hop.first_due = first_due);
+        hops[last].last_hop = hops[last].read.is_some();
+    }
+}
+
+pub fn of_moves(model: &Model) -> Vec<MoveFact> {
+    let fact = |ask: &Ask| {
+        let process = &model.processes.all[ask.process];
+        let attempt = ask.attempt.map(|row| &model.processes.attempts[row]);
+        let step = |time: fn(&Attempt) -> Nanos| attempt.map(time).filter(|&at| at != NEVER);
+        let (source, during) = (attempt.map_or(ask.source, |a| a.source), in_flight(model, ask));
+        let strikes =
+            model.faults.during(during).filter(|s| s.strikes(source) || s.strikes(ask.target));
+        let stranded = ask.outcome.is_none() && step(|a| a.running.min(a.thawed)).is_none();
+        MoveFact {
+            process: process.id,
+            label: process.label,
+            source,
+            target: ask.target,
+            due: ask.due,
+            asked: ask.during.from,
+            frozen: step(|attempt| attempt.frozen),
+            sealed: step(|attempt| attempt.sealed),
+            buffered: attempt.map_or(0, |attempt| attempt.buffered),
+            prepared: step(|attempt| attempt.prepared),
+            running: step(|attempt| attempt.running),
+            settled: step(|attempt| attempt.settled),
+            ended: ask.outcome.map(|(outcome, _)| (ask.during.to, outcome)),
+            lost: process.dying != NEVER && (stranded || attempt.is_some_and(Attempt::is_in_doubt)),
+            struck: strikes.map(|strike| strike.maybe.from).find(|&at| at >= during.from),
+        }
+    };
+    model.processes.asks.iter().map(fact).collect()
+}
+
+/// A move whose source died ends when the process runs again or is dead.
+fn in_flight(model: &Model, ask: &Ask) -> Span {
+    let ran = ask.attempt.map_or(NEVER, |row| model.processes.attempts[row].running);
+    let unanswered = ran.min(model.processes.all[ask.process].died).max(ask.during.from);
+    span(ask.during.from, if ask.outcome.is_some() { ask.during.to } else { unanswered })
+}
+
+fn meets_move(model: &Model, process: &Process, wait: Span) -> bool {
+    let asks = &model.processes.asks;
+    let asked = process.asks.partition_point(|&row| asks[row].during.from <= wait.to);
+    // One move can be in flight on the process's old node and one on its new; refusals are brief.
+    let mut recent = process.asks[..asked].iter().rev().take(4);
+    recent.any(|&row| in_flight(model, &asks[row]).widened(0, AFTERMATH).meets(wait))
+}

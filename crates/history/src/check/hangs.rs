@@ -1,0 +1,173 @@
+//! Promises 9, 10, 14 and 20: whatever could go on does, within 5 s of the last fault in its way.
+//!
+//! Waiting for another process is not a hang. A write has hung only if a reader is waiting too, a
+//! read only if saved bytes are, and a connection only if an accept is.
+
+use rustc_hash::FxHashMap;
+
+use super::delivery::Delivery;
+use super::refusals::Names;
+use super::{PROMISED, Verdict, breach};
+use crate::call::{Direction, Request};
+use crate::event::Seconds;
+use crate::model::{Asks, Call, Hold, Kind, Model, Read, Stream, Strike};
+use crate::report::Broken;
+use crate::span::{NEVER, Span, Spans, span};
+
+pub fn check_stream(delivery: &Delivery) -> Verdict {
+    let Delivery { model, stream, .. } = delivery;
+    let blocked = |read: &Read| model.witnessed(model.owner(&model.holds[read.hold]), read.during);
+    let long: Vec<&Read> =
+        stream.reads.iter().filter(|read| blocked(read).length() > PROMISED).collect();
+    let mut earlier_read = FxHashMap::default();
+    for (row, (write, fate)) in stream.writes.iter().zip(&delivery.fates).enumerate() {
+        let (writer, read_at) = (&model.holds[write.hold], fate.read.map_or(NEVER, |(at, _)| at));
+        let unanswered = model.witnessed(&model.processes.all[write.process], write.during);
+        let unread = span(write.during.to, read_at.min(model.end));
+        let owed = write.is_saved() && unread.length() > PROMISED && !writer.outside;
+        let owed = owed && (fate.read.is_some() || !delivery.may_vanish());
+        for waiting in [Some(unanswered), owed.then_some(unread)].into_iter().flatten() {
+            let reads = long.iter().filter(|_| waiting.length() > PROMISED);
+            let mut stuck = reads.filter_map(|read| {
+                Some((read, calm(model, stream, blocked(read).within(waiting))?))
+            });
+            if let Some((read, during)) = stuck.next() {
+                let reader = model.name(&model.holds[read.hold]);
+                let evidence =
+                    format!("{reader} waited to read {during}, with no fault, beside {write}");
+                return breach(Broken::Hang, during.from + PROMISED, evidence);
+            }
+        }
+        // With all its earlier writes read, a writer must not be passed over for long.
+        let turn = earlier_read.entry(write.hold).or_insert(0);
+        if let Some(during) = calm(model, stream, unanswered.within(span(*turn, NEVER))) {
+            let mut later = stream.writes[row..].iter().take_while(|w| w.during.from < during.to);
+            let late = span(during.from + PROMISED, during.to);
+            if let Some(other) = later.find(|other| other.is_saved() && late.covers(other.during)) {
+                return breach(
+                    Broken::Hang,
+                    other.during.to,
+                    format!("{write}, starved while {other}"),
+                );
+            }
+        }
+        if !delivery.is_refused(write) {
+            *turn = read_at.max(*turn);
+        }
+    }
+    Ok(())
+}
+
+pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
+    let caller = &model.processes.all[call.process];
+    let during = model.witnessed(caller, call.during);
+    let hung = |why: String| {
+        let evidence =
+            format!("{:?} called {:?} at {}, {why}", caller.id, call.request, Seconds(during.from));
+        breach(Broken::Hang, during.to, evidence)
+    };
+    if model.drained && call.during.to == NEVER && caller.dying == NEVER && must_finish(model, call)
+    {
+        return hung("which was still in progress when everything had drained".to_owned());
+    }
+    if during.length() <= PROMISED {
+        return Ok(());
+    }
+    let overdue = |since| quiet(model, during.within(span(since, NEVER)), |_| true);
+    let stuck = match &call.request {
+        Request::Close(_) | Request::Shutdown(..) | Request::Exit => {
+            let writes = |&hold: &usize| {
+                let writes = &model.streams[model.holds[hold].stream].writes;
+                writes.iter().filter(move |write| write.hold == hold).map(|write| write.during.to)
+            };
+            overdue(call.holds.iter().flat_map(writes).max().unwrap_or(0))
+        }
+        Request::Connect { name } => unserved(model, names, name, during),
+        _ => None,
+    };
+    match stuck.or_else(|| overdue(during.from + call.patience()?)) {
+        Some(stuck) => hung(format!("and nothing was in its way {stuck}")),
+        None => Ok(()),
+    }
+}
+
+/// Checks that a TCP client's connection did not wait beside an idle sharer.
+pub fn check_dial(model: &Model, names: &Names, call: &Call) -> Verdict {
+    let (Request::Dial { name, .. }, &[_, requests]) = (&call.request, &call.holds[..]) else {
+        return Ok(());
+    };
+    let client = &model.holds[requests];
+    let stream = &model.streams[client.stream];
+    let accepted =
+        model.holds_of(&stream.readers).map(|worker| worker.opened).min().unwrap_or(NEVER);
+    let given_up = model.holds_of(&call.holds).map(|hold| hold.closing.min(hold.told_lost)).min();
+    let waiting = span(client.opened, accepted.min(given_up.unwrap_or(NEVER)).min(model.end));
+    // Without a first record, the history cannot tell when it was accepted.
+    let known = !stream.writes.is_empty() && waiting.length() > PROMISED;
+    match known.then(|| unserved(model, names, name, waiting)).flatten() {
+        Some(stuck) => {
+            let evidence = format!("the client {} was left waiting {stuck}", model.name(client));
+            breach(Broken::Hang, stuck.from + PROMISED, evidence)
+        }
+        None => Ok(()),
+    }
+}
+
+/// A stretch of `during`, longer than promised, that is free of the faults that `matter`.
+pub fn quiet(model: &Model, during: Span, matter: impl Fn(&Strike) -> bool) -> Option<Span> {
+    if during.length() <= PROMISED {
+        return None;
+    }
+    let faults = model.faults.during(during).filter(|strike| matter(strike));
+    faults.map(Strike::disturbance).collect::<Spans>().gaps(during).longer_than(PROMISED)
+}
+
+/// One writer and one reader on two nodes need no other. Any node may be another stream's mirror.
+fn calm(model: &Model, stream: &Stream, during: Span) -> Option<Span> {
+    let (&[reader], &[writer]) = (&stream.readers[..], &stream.writers[..]) else {
+        return quiet(model, during, |_| true);
+    };
+    let lately = during.widened(PROMISED, 0);
+    let [reader, writer] =
+        [reader, writer].map(|hold| model.owner(&model.holds[hold]).nodes_in(lately));
+    quiet(model, during, |strike| {
+        reader.clone().any(|a| {
+            writer
+                .clone()
+                .any(|b| a == b || strike.strikes(a) || strike.strikes(b) || strike.cuts(a, b))
+        })
+    })
+}
+
+/// When a connection waited although a sharer was accepting, or none was left.
+fn unserved(model: &Model, names: &Names, name: &str, waiting: Span) -> Option<Span> {
+    let accepts = names.served(name).flat_map(|listener| &listener.reads);
+    let accepts =
+        accepts.filter(|accept| accept.asks == Asks::Connection && accept.during.meets(waiting));
+    let idle = accepts
+        .map(|accept| model.witnessed(model.owner(&model.holds[accept.hold]), accept.during));
+    let life = |sharer: &Hold| {
+        let died = if sharer.is_unseen() { NEVER } else { model.owner(sharer).died };
+        span(sharer.asked, sharer.closed.min(died))
+    };
+    let nobody = names.sharers(model, name).map(life).collect::<Spans>().gaps(waiting);
+    idle.chain(nobody.iter()).find_map(|during| quiet(model, during.within(waiting), |_| true))
+}
+
+/// A call may wait for ever for a datagram, for a named pipe's other end, or for a peer whose
+/// descriptor lies unread in a message.
+fn must_finish(model: &Model, call: &Call) -> bool {
+    let has_peer = |hold: &Hold| {
+        let stream = &model.streams[hold.stream];
+        let mut ends = model.holds_of(&stream.readers).chain(model.holds_of(&stream.writers));
+        let endless = stream.kind == Kind::Datagrams && hold.direction == Direction::Read;
+        let in_message =
+            |hold: &Hold| hold.is_unseen() && hold.lineage < hold.asked && hold.closed == NEVER;
+        !(endless || stream.readers.is_empty() || stream.writers.is_empty() || ends.any(in_message))
+    };
+    match call.request {
+        Request::Accept(_) | Request::Wait(_) => false,
+        Request::Read { .. } | Request::Write { .. } => model.holds_of(&call.holds).all(has_peer),
+        _ => true,
+    }
+}

@@ -1,0 +1,209 @@
+//! Promises 9, 10 and 20: a call is refused only for a reason, and a connection that succeeds is
+//! accepted.
+
+use rustc_hash::FxHashMap;
+
+use super::{PROMISED, Verdict, breach};
+use crate::call::{Failure, Request};
+use crate::event::Fault;
+use crate::model::{Call, Got, Hold, Kind, Model, Process, Stream, Strike};
+use crate::record::Record;
+use crate::report::Broken;
+use crate::span::{MILLISECOND, NEVER, SECOND, Span, span};
+
+/// The listeners and datagram sockets that ever had each name, and the calls that used it.
+#[derive(Default)]
+pub struct Names<'a> {
+    served: FxHashMap<&'a str, Vec<&'a Stream>>,
+    calls: FxHashMap<&'a str, Vec<&'a Call>>,
+}
+
+impl<'a> Names<'a> {
+    pub fn new(model: &'a Model) -> Self {
+        let mut names = Self::default();
+        for stream in &model.streams {
+            if let (Some(name), Kind::Listener { .. } | Kind::Datagrams) =
+                (&stream.name, stream.kind)
+            {
+                names.served.entry(name).or_default().push(stream);
+            }
+        }
+        for call in &model.calls {
+            call.request.name().inspect(|name| names.calls.entry(name).or_default().push(call));
+        }
+        names
+    }
+
+    pub fn served(&self, name: &str) -> impl Iterator<Item = &'a Stream> + Clone {
+        self.served.get(name).into_iter().flatten().copied()
+    }
+
+    pub fn sharers(&self, model: &'a Model, name: &str) -> impl Iterator<Item = &'a Hold> + Clone {
+        self.served(name).flat_map(|stream| model.holds_of(&stream.readers))
+    }
+
+    fn calls(&self, name: &str) -> impl Iterator<Item = &'a Call> {
+        self.calls.get(name).into_iter().flatten().copied()
+    }
+}
+
+pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
+    let Some(failure) = call.failure else { return check_accepted(model, names, call) };
+    let (caller, during) = (&model.processes.all[call.process], call.during);
+    let (name, lately) = (call.request.name().unwrap_or_default(), during.widened(PROMISED, 0));
+    let others = || {
+        names
+            .calls(name)
+            .filter(|other| !std::ptr::eq(*other, call) && other.during.from < during.to)
+    };
+    let timed_out = call.timeout.is_some_and(|timeout| during.length() + MILLISECOND >= timeout);
+    let closed =
+        || caller.exiting < during.to || model.holds_of(&call.holds).any(|h| h.closing < during.to);
+    let shaken =
+        || caller.nodes_in(during).any(|n| !model.faults.arbiter_shaken(n, lately).is_empty());
+    let overloaded = || model.faults.during(lately).any(|s| matches!(s.fault, Fault::Overload(_)));
+    let explained = match failure {
+        Failure::Busy | Failure::Invalid => true,
+        Failure::Lost | Failure::Unknown | Failure::WriterLost | Failure::BrokenPipe
+            if name.is_empty() =>
+        {
+            true
+        }
+        Failure::Lost
+        | Failure::Unknown
+        | Failure::WriterLost
+        | Failure::BrokenPipe
+        | Failure::ConnectionRefused => match call.request {
+            // A door does not come back when its node does.
+            Request::Dial { door, .. } => {
+                model.faults.crash(door, 0).is_some_and(|crash| crash.maybe.from < during.to)
+                    || model.faults.pauses(door).any(|pause| pause.maybe.meets(during))
+            }
+            _ => may_be_reset(model, names, name, caller, during) || shaken(),
+        },
+        Failure::BadDescriptor => call.misdirected || closed(),
+        Failure::NoSuchProcess => caller.exiting.min(caller.killed) < during.to,
+        Failure::TooLarge => {
+            matches!(call.request, Request::Write { record, .. } if record.len > Record::BYTES_MAX)
+        }
+        Failure::WouldBlock if matches!(call.request, Request::Recover(_)) => true,
+        Failure::WouldBlock | Failure::TimedOut => timed_out || call.cancelled,
+        Failure::Cancelled => call.cancelled || closed(),
+        Failure::EarlierRefused => follows_refusal(model, call),
+        Failure::Overloaded => overloaded(),
+        Failure::NameInUse | Failure::WrongKind => others().next().is_some(),
+        Failure::NoSuchName => shaken() || !is_served(model, names, name, caller, during),
+        Failure::BacklogFull => others().any(|other| other.during.meets(during)),
+        Failure::ArbiterUnavailable => {
+            shaken()
+                || caller
+                    .nodes_in(during)
+                    .any(|node| model.faults.during(lately).any(|strike| strike.strikes(node)))
+        }
+    };
+    if explained {
+        return Ok(());
+    }
+    let evidence = format!("{:?} got {failure:?} for {:?}, {during}", caller.id, call.request);
+    breach(Broken::RefusalWithoutCause, during.to, evidence)
+}
+
+/// Whether a connection from `caller` may have been refused, or granted to a sharer that was lost.
+pub fn may_be_reset(
+    model: &Model,
+    names: &Names,
+    name: &str,
+    caller: &Process,
+    during: Span,
+) -> bool {
+    let lost = |sharer: &Hold| {
+        let owner = model.owner(sharer);
+        sharer.closed >= during.from
+            && (during.meets(span(owner.dying, owner.died))
+                || is_parted(model, caller, owner, during))
+    };
+    !is_served(model, names, name, caller, during) || names.sharers(model, name).any(lost)
+}
+
+/// Whether some sharer stood ready, within `caller`'s reach, all through the call.
+fn is_served(model: &Model, names: &Names, name: &str, caller: &Process, during: Span) -> bool {
+    let lately = during.widened(PROMISED, 0);
+    let recent = |strike: &&Strike| strike.is_severe() && strike.disturbance().meets(lately);
+    let severe = model.faults.during(lately).filter(recent);
+    // A sharer signs in at two desks, on any nodes. One fault can take both only if it is a wide cut.
+    let desks_safe = severe.clone().count() < 2 && !severe.clone().any(Strike::is_wide);
+    let ready = |sharer: &Hold| {
+        let owner = model.owner(sharer);
+        let there = span(sharer.opened + SECOND, sharer.closing.min(owner.dying));
+        there.covers(during) && !is_parted(model, caller, owner, during)
+    };
+    desks_safe && caller.dying > during.to && names.sharers(model, name).any(ready)
+}
+
+fn is_parted(model: &Model, caller: &Process, sharer: &Process, during: Span) -> bool {
+    let lately = during.widened(PROMISED, 0);
+    let mut severe =
+        model.faults.during(lately).filter(|strike| strike.parts_nodes() && strike.is_severe());
+    severe.any(|strike| {
+        caller.nodes_in(lately).chain(sharer.nodes_in(lately)).any(|node| strike.strikes(node))
+    })
+}
+
+fn follows_refusal(model: &Model, call: &Call) -> bool {
+    call.holds.iter().any(|&hold| {
+        let writes = &model.streams[model.holds[hold].stream].writes;
+        let earlier = writes.iter().take_while(|write| write.during.from < call.during.from);
+        earlier
+            .filter(|write| write.hold == hold)
+            .any(|write| write.failure().is_some() && write.during.to > call.during.from)
+    })
+}
+
+/// A connection that was made, or that ended in order, must have come out of its listener.
+fn check_accepted(model: &Model, names: &Names, call: &Call) -> Verdict {
+    let (Some(name), &[replies, requests]) = (call.request.name(), &call.holds[..]) else {
+        return Ok(());
+    };
+    let (client, at) = (&model.holds[requests], call.during.to);
+    let (caller, stream) = (model.owner(client), &model.streams[client.stream]);
+    if let Some(listener) = stream.accepted_from {
+        return match model.streams[listener].name.as_deref() {
+            Some(other) if other != name => {
+                let evidence =
+                    format!("{:?} connected to `{name}`, and `{other}` accepted", caller.id);
+                breach(Broken::Misrouted, at, evidence)
+            }
+            _ => Ok(()),
+        };
+    }
+    let settled = if client.outside {
+        let reads = &model.streams[model.holds[replies].stream].reads;
+        let end = reads.iter().find(|read| read.got == Got::End && !stream.writes.is_empty());
+        end.map_or(NEVER, |read| read.during.to)
+    } else {
+        at
+    };
+    let accepts = names.served(name).flat_map(|listener| &listener.reads);
+    // The accept's result may have died with its process, or still be on its way.
+    let mut open = accepts
+        .filter(|accept| accept.during.from < settled && accept.during.to > call.during.from);
+    let unheard = |hold: usize| {
+        let owner = model.owner(&model.holds[hold]);
+        owner.dying < settled + PROMISED
+            || settled + PROMISED > model.end
+            || is_parted(model, caller, owner, span(at, settled))
+    };
+    // A worker that closes without reading leaves nothing to tell whose connection it had.
+    let unread = || {
+        client.outside
+            && model.streams.iter().any(|s| s.accepted_from.is_some() && s.pieces.is_empty())
+    };
+    if settled == NEVER
+        || open.any(|accept| accept.got != Got::Answer && unheard(accept.hold))
+        || unread()
+    {
+        return Ok(());
+    }
+    let evidence = format!("{:?} connected to `{name}` with {:?}", caller.id, stream.id);
+    breach(Broken::NeverAccepted, settled, evidence)
+}

@@ -1,0 +1,271 @@
+//! A history rearranged for checking: who held what, where and when, and what each stream saw.
+//!
+//! The builder nudges equal times apart, so in the model one number gives both time and order.
+
+mod build;
+mod calls;
+mod descriptors;
+mod faults;
+mod outside;
+mod processes;
+
+use std::fmt;
+use std::sync::OnceLock;
+
+use rustc_hash::FxHashMap;
+
+pub use build::Builder;
+pub use faults::{Faults, SHORT_FAULT, Strike};
+pub use processes::{Ask, Attempt, Process, Processes, Stay};
+
+use crate::call::{Direction, Failure, Request, Status};
+use crate::event::Seconds;
+use crate::id::{Descriptor, Nanos, StreamId};
+use crate::record::{Piece, Record, RecordId};
+use crate::span::{NEVER, Span, span};
+
+/// Tables refer to each other's rows by number.
+#[derive(Default)]
+pub struct Model {
+    pub processes: Processes,
+    pub faults: Faults,
+    pub streams: Vec<Stream>,
+    pub holds: Vec<Hold>,
+    /// The calls that failed, were slow, never returned, or used a name.
+    pub calls: Vec<Call>,
+    pub end: Nanos,
+    pub drained: bool,
+    /// Made only if some read has to be traced to another stream.
+    written: OnceLock<FxHashMap<RecordId, StreamId>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Kind {
+    #[default]
+    Bytes,
+    Messages,
+    Datagrams,
+    /// Its readers are the sharers, and its reads are their accepts.
+    Listener {
+        messages: bool,
+    },
+}
+
+pub struct Stream {
+    pub id: StreamId,
+    pub kind: Kind,
+    pub name: Option<String>,
+    pub readers: Vec<usize>,
+    pub writers: Vec<usize>,
+    /// In the order that they were called.
+    pub writes: Vec<Write>,
+    pub reads: Vec<Read>,
+    pub pieces: Vec<Piece>,
+    /// The listener through which the reading end was accepted.
+    pub accepted_from: Option<usize>,
+    /// How many descriptors arrived in its messages.
+    pub passed: usize,
+}
+
+/// One descriptor's hold on one end of one stream. Giving it to a child does not make a new one.
+#[derive(Clone)]
+pub struct Hold {
+    pub stream: usize,
+    pub direction: Direction,
+    pub process: usize,
+    pub descriptor: Descriptor,
+    /// The other direction of the same socket.
+    pub sibling: Option<usize>,
+    /// When the first of the holds that this one was copied from was asked for.
+    pub lineage: Nanos,
+    pub asked: Nanos,
+    /// When its process got it.
+    pub opened: Nanos,
+    /// Until `opened`, the history does not show where it is: it travels in a message, or stands
+    /// for a peer whose call never returned.
+    pub adrift: bool,
+    /// It belongs to a TCP client, and `process` stands for the door.
+    pub outside: bool,
+    pub closing: Nanos,
+    pub closed: Nanos,
+    pub close_failed: bool,
+    pub told_lost: Nanos,
+    /// When the latest write that was saved began.
+    pub last_saved: Nanos,
+    pub looks: Vec<Look>,
+}
+
+pub struct Write {
+    pub hold: usize,
+    pub process: usize,
+    pub record: Record,
+    pub due: Nanos,
+    pub tag: u32,
+    pub passed: u32,
+    pub during: Span,
+    pub result: Option<Result<u32, Failure>>,
+}
+
+pub struct Read {
+    pub hold: usize,
+    pub during: Span,
+    pub asks: Asks,
+    pub got: Got,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asks {
+    Bytes(u32),
+    SetAside,
+    Connection,
+    Readiness,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Got {
+    Nothing,
+    Data(Chunk),
+    SetAside {
+        chunk: Chunk,
+        maybe_delivered: bool,
+    },
+    /// A connection, or the end of a wait.
+    Answer,
+    End,
+    Failed(Failure),
+}
+
+/// `len` bytes, named by a run of `Stream::pieces`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub len: u32,
+    pub first: u32,
+    pub count: u32,
+}
+
+/// A call for a descriptor's status, or a wait for a loss.
+#[derive(Clone)]
+pub struct Look {
+    pub during: Span,
+    pub saw: Saw,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Saw {
+    Nothing,
+    Status(Status),
+    Loss,
+    NoLoss,
+}
+
+pub struct Call {
+    pub process: usize,
+    pub request: Request,
+    pub timeout: Option<Nanos>,
+    pub cancelled: bool,
+    pub during: Span,
+    pub failure: Option<Failure>,
+    /// What it acted on, or opened by name.
+    pub holds: Vec<usize>,
+    /// It named a descriptor that its process did not hold, or not for this use.
+    pub misdirected: bool,
+}
+
+impl Model {
+    pub fn owner(&self, hold: &Hold) -> &Process {
+        &self.processes.all[hold.process]
+    }
+
+    pub fn holds_of<'a>(&'a self, rows: &'a [usize]) -> impl Iterator<Item = &'a Hold> + Clone {
+        rows.iter().map(|&row| &self.holds[row])
+    }
+
+    /// The part of a call during which its process lived and the history was kept.
+    pub fn witnessed(&self, process: &Process, during: Span) -> Span {
+        during.within(span(0, process.dying.min(self.end)))
+    }
+
+    pub fn stream_written_with(&self, record: RecordId) -> Option<StreamId> {
+        let of_stream =
+            |s: &Stream| s.writes.iter().map(|write| (write.record.id, s.id)).collect::<Vec<_>>();
+        self.written
+            .get_or_init(|| self.streams.iter().flat_map(of_stream).collect())
+            .get(&record)
+            .copied()
+    }
+
+    pub fn name(&self, hold: &Hold) -> String {
+        format!("{:?} {:?}", self.owner(hold).id, hold.descriptor)
+    }
+}
+
+impl Stream {
+    pub fn is_shared(&self) -> bool {
+        self.readers.len() > 1
+    }
+
+    pub fn pieces_of(&self, chunk: Chunk) -> &[Piece] {
+        &self.pieces[chunk.first as usize..][..chunk.count as usize]
+    }
+
+    pub fn end_mut(&mut self, direction: Direction) -> &mut Vec<usize> {
+        match direction {
+            Direction::Read => &mut self.readers,
+            Direction::Write => &mut self.writers,
+        }
+    }
+}
+
+impl Hold {
+    fn new(stream: usize, direction: Direction, process: usize, asked: Nanos) -> Self {
+        Self {
+            stream,
+            direction,
+            process,
+            descriptor: Descriptor(u64::MAX),
+            sibling: None,
+            lineage: asked,
+            asked,
+            opened: NEVER,
+            adrift: false,
+            outside: false,
+            closing: NEVER,
+            closed: NEVER,
+            close_failed: false,
+            told_lost: NEVER,
+            last_saved: 0,
+            looks: Vec::new(),
+        }
+    }
+
+    /// It was adrift, and never turned up.
+    pub fn is_unseen(&self) -> bool {
+        self.adrift && self.opened == NEVER
+    }
+
+    /// Whether an orderly close could have taken effect by `at`.
+    pub fn may_have_closed(&self, at: Nanos) -> bool {
+        self.is_unseen() || self.closing < at.min(self.told_lost)
+    }
+}
+
+impl Write {
+    pub fn is_saved(&self) -> bool {
+        matches!(self.result, Some(Ok(_)))
+    }
+
+    pub fn failure(&self) -> Option<Failure> {
+        self.result?.err()
+    }
+}
+
+impl fmt::Display for Write {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}, written at {} and ", self.record, Seconds(self.during.from))?;
+        match self.result {
+            None => f.write_str("never answered"),
+            Some(Ok(_)) => write!(f, "saved at {}", Seconds(self.during.to)),
+            Some(Err(failure)) => write!(f, "{failure:?} at {}", Seconds(self.during.to)),
+        }
+    }
+}

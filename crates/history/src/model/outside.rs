@@ -1,0 +1,95 @@
+//! Supplies the peers that the events do not name.
+//!
+//! A door does not record, so a TCP client's streams are joined to the accepted socket's by the
+//! first record that crossed. And where the call that opened a peer never returned, a hold that
+//! stays adrift stands in for it.
+
+use rustc_hash::FxHashMap;
+
+use super::{Got, Hold, Kind, Model, descriptors};
+use crate::call::{Direction, Request};
+use crate::report::{Broken, Findings};
+use crate::span::NEVER;
+
+pub fn join_peers(model: &mut Model, found: &mut Findings) {
+    join_clients(model, found);
+    add_strangers(model);
+}
+
+fn join_clients(model: &mut Model, found: &mut Findings) {
+    let mut senders = FxHashMap::default();
+    for hold in model.holds.iter().filter(|hold| hold.outside) {
+        let writes = &model.streams[hold.stream].writes;
+        senders.extend(writes.iter().map(|write| (write.record.id, write.hold)));
+    }
+    for accepted in 0..model.streams.len() {
+        let stream = &model.streams[accepted];
+        let (Some(_), [], [worker, ..]) =
+            (stream.accepted_from, &stream.writers[..], &stream.readers[..])
+        else {
+            continue;
+        };
+        let Some(&client) = stream.pieces.first().and_then(|first| senders.get(&first.record))
+        else {
+            continue;
+        };
+        let (worker, client) = (&model.holds[*worker], &model.holds[client]);
+        if let Some(first) = model.holds_of(&model.streams[client.stream].readers).next() {
+            let [first, second, client] = [first, worker, client].map(|hold| model.name(hold));
+            let evidence = format!("{first} and {second} both read from the client {client}");
+            found.add(Broken::AcceptedTwice, worker.opened, evidence);
+        }
+        let (request, replies) = (client.stream, client.sibling.zip(worker.sibling));
+        move_readers(model, accepted, request);
+        if let Some((client, worker)) = replies {
+            move_readers(model, model.holds[client].stream, model.holds[worker].stream);
+        }
+    }
+}
+
+fn move_readers(model: &mut Model, from: usize, to: usize) {
+    let Ok([from, into]) = model.streams.get_disjoint_mut([from, to]) else { return };
+    for mut read in from.reads.drain(..) {
+        if let Got::Data(chunk) | Got::SetAside { chunk, .. } = &mut read.got {
+            chunk.first += into.pieces.len() as u32;
+        }
+        into.reads.push(read);
+    }
+    into.pieces.append(&mut from.pieces);
+    into.accepted_from = from.accepted_from.take();
+    from.readers.iter().for_each(|&reader| model.holds[reader].stream = to);
+    into.readers.append(&mut from.readers);
+}
+
+fn add_strangers(model: &mut Model) {
+    let mut unanswered = FxHashMap::<_, Vec<_>>::default();
+    for call in model.calls.iter().filter(|call| call.during.to == NEVER) {
+        let end = match call.request {
+            Request::OpenFifo { end, .. } => end,
+            Request::Connect { .. } => Direction::Write,
+            Request::BindDatagram { .. } => Direction::Read,
+            _ => continue,
+        };
+        unanswered.entry(call.request.name()).or_default().push((end, call.during.from));
+    }
+    let mut strangers = Vec::new();
+    for (row, stream) in model.streams.iter().enumerate() {
+        let mut holds = model.holds_of(&stream.readers).chain(model.holds_of(&stream.writers));
+        let Some(known) = holds.next() else { continue };
+        let stranger =
+            |end, since| Hold { adrift: true, ..Hold::new(row, end, known.process, since) };
+        if known.sibling.is_some() {
+            if stream.readers.is_empty() {
+                strangers.push(stranger(Direction::Read, known.asked));
+            } else if stream.writers.is_empty() {
+                strangers.push(stranger(Direction::Write, known.asked));
+            }
+        } else if !matches!(stream.kind, Kind::Listener { .. }) {
+            let calls = unanswered.get(&stream.name.as_deref()).into_iter().flatten();
+            strangers.extend(calls.map(|&(end, since)| stranger(end, since)));
+        }
+    }
+    for stranger in strangers {
+        descriptors::add(model, Some(stranger), None);
+    }
+}
