@@ -90,8 +90,8 @@ fn check_clean(model: &Model, stream: &Stream, end: &Read) -> Verdict {
         counted(writer) < at && writer.opened != NEVER && !writer.may_have_closed(at)
     });
     let Some(writer) = open else { return Ok(()) };
-    let broken =
-        if may_be_lost(model, writer, at) { Broken::CrashLookedClean } else { Broken::EarlyEnd };
+    let lost = [writer, &model.holds[end.hold]].iter().any(|hold| may_be_lost(model, hold, at));
+    let broken = if lost { Broken::CrashLookedClean } else { Broken::EarlyEnd };
     breach(
         broken,
         at,

@@ -1,0 +1,209 @@
+//! Listeners, names, and TCP clients outside the cluster.
+
+use driftline_history::Broken::*;
+use driftline_history::*;
+
+use crate::script::*;
+
+const DOOR: u32 = 5;
+
+/// Sharers on n1 and n2.
+fn listener(s: &mut Script, name: &str) -> [End; 2] {
+    let (process, id) = (s.process(1), ListenerId(s.number()));
+    let end = s.new_end(process, Endpoint::Listener(id));
+    let request = Request::Listen { name: name.into(), messages: false };
+    s.call(process, request, Ok(Reply::Opened(end.opened())));
+    [end, s.share(end, 2)]
+}
+
+fn open(s: &mut Script, process: ProcessId, request: Request, endpoint: Endpoint) -> End {
+    let end = s.new_end(process, endpoint);
+    s.call(process, request, Ok(Reply::Opened(end.opened())));
+    end
+}
+
+fn accept(s: &mut Script, sharer: End, endpoint: Endpoint) -> End {
+    open(s, sharer.process, Request::Accept(sharer.descriptor), endpoint)
+}
+
+fn connect() -> Request {
+    Request::Connect { name: "api".into() }
+}
+
+/// A TCP client, and the record that it sent.
+fn dial(s: &mut Script) -> (End, Record) {
+    let (process, [endpoint, _]) = (s.process(Node::OUTSIDE.0), s.socket());
+    let client = open(s, process, Request::Dial { name: "api".into(), door: Node(DOOR) }, endpoint);
+    (client, s.write(client))
+}
+
+fn serve(s: &mut Script, sharer: End, request: Record) -> End {
+    let [endpoint, _] = s.socket();
+    let worker = accept(s, sharer, endpoint);
+    s.read(worker, &[request]);
+    let echo = s.begin_write(worker, request, &[]);
+    s.end(echo, Ok(Reply::Saved { redirects: 0 }));
+    worker
+}
+
+#[test]
+fn a_connection_is_accepted_twice_or_never_or_by_another_listener() {
+    for broken in [AcceptedTwice, NeverAccepted, Misrouted] {
+        planted(broken, |s, bug| {
+            let ([one, other], [stranger, _]) = (listener(s, "api"), listener(s, "other"));
+            let (caller, [near, far]) = (s.process(0), s.socket());
+            open(s, caller, connect(), near);
+            let acceptors = match broken {
+                _ if !bug => vec![one],
+                AcceptedTwice => vec![one, other],
+                Misrouted => vec![stranger],
+                _ => vec![],
+            };
+            for sharer in acceptors {
+                accept(s, sharer, far);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_connection_is_refused_while_a_sharer_lives() {
+    planted(RefusalWithoutCause, |s, bug| {
+        let [one, _] = listener(s, "api");
+        if !bug {
+            s.close(one);
+        }
+        s.crash(2);
+        s.wait(1_000);
+        let caller = s.process(0);
+        s.call(caller, connect(), Err(Failure::ConnectionRefused));
+    });
+}
+
+#[test]
+fn a_connection_waits_beside_an_idle_sharer() {
+    for outside in [false, true] {
+        planted(Hang, |s, bug| {
+            let [one, _] = listener(s, "api");
+            if outside {
+                dial(s);
+            } else {
+                let caller = s.process(0);
+                s.begin(caller, connect());
+            }
+            if bug {
+                s.begin(one.process, Request::Accept(one.descriptor));
+            }
+            s.wait(6_000);
+        });
+    }
+}
+
+#[test]
+fn a_clients_connection_is_served_twice() {
+    planted(AcceptedTwice, |s, bug| {
+        let [one, other] = listener(s, "api");
+        let (client, request) = dial(s);
+        let worker = serve(s, one, request);
+        if bug {
+            let [endpoint, _] = s.socket();
+            let second = accept(s, other, endpoint);
+            s.read(second, &[request]);
+        }
+        s.migrate(worker.process, 3);
+        s.read(client, &[request]);
+        s.close(client);
+        s.gets(worker, Ok(Reply::End));
+        s.close(worker);
+    });
+}
+
+#[test]
+fn a_client_gets_another_clients_reply() {
+    planted(Misrouted, |s, bug| {
+        let [sharer, _] = listener(s, "api");
+        let [(client, mine), (_, theirs)] = [dial(s), dial(s)];
+        serve(s, sharer, mine);
+        serve(s, sharer, theirs);
+        s.read(client, &[if bug { theirs } else { mine }]);
+    });
+}
+
+#[test]
+fn a_client_is_reset_only_if_its_door_or_its_worker_fails() {
+    for victim in [DOOR, 1] {
+        planted(ErrorWithoutCause, |s, bug| {
+            let [sharer, _] = listener(s, "api");
+            let (client, request) = dial(s);
+            serve(s, sharer, request);
+            s.crash(if bug { 2 } else { victim });
+            s.gets(client, Err(Failure::Lost));
+        });
+    }
+}
+
+#[test]
+fn a_dead_door_looks_like_a_clean_close() {
+    planted(CrashLookedClean, |s, bug| {
+        let [sharer, _] = listener(s, "api");
+        let (client, request) = dial(s);
+        serve(s, sharer, request);
+        s.read(client, &[request]);
+        s.crash(DOOR);
+        s.gets(client, if bug { Ok(Reply::End) } else { Err(Failure::Lost) });
+    });
+}
+
+#[test]
+fn a_client_is_not_told_that_its_worker_died() {
+    planted(LateError, |s, bug| {
+        let [sharer, _] = listener(s, "api");
+        let (client, request) = dial(s);
+        serve(s, sharer, request);
+        s.read(client, &[request]);
+        let read = s.begin_read(client);
+        s.crash(1);
+        s.wait(if bug { 5_100 } else { 4_900 });
+        s.end(read, Err(Failure::Lost));
+    });
+}
+
+#[test]
+fn a_named_pipe_waits_for_its_first_writer() {
+    planted(EarlyEnd, |s, bug| {
+        let ([reader, writer], stream) = ([s.process(0), s.process(1)], Some(StreamId(1)));
+        let fifo = |end| Request::OpenFifo { name: "fifo".into(), end };
+        let reader = open(
+            s,
+            reader,
+            fifo(Direction::Read),
+            Endpoint::Stream { reads: stream, writes: None },
+        );
+        let read = s.begin_read(reader);
+        s.wait(60_000);
+        if !bug {
+            let endpoint = Endpoint::Stream { reads: None, writes: stream };
+            let writer = open(s, writer, fifo(Direction::Write), endpoint);
+            s.close(writer);
+        }
+        s.end(read, Ok(Reply::End));
+    });
+}
+
+#[test]
+fn a_datagram_socket_never_ends() {
+    planted(EarlyEnd, |s, bug| {
+        let ([reader, writer], stream) = ([s.process(0), s.process(1)], Some(StreamId(1)));
+        let bind = Request::BindDatagram { name: "api".into() };
+        let reader = open(s, reader, bind, Endpoint::Stream { reads: stream, writes: None });
+        let writer = open(s, writer, connect(), Endpoint::Stream { reads: None, writes: stream });
+        let record = s.write(writer);
+        s.close(writer);
+        s.read(reader, &[record]);
+        let read = s.begin_read(reader);
+        s.wait(60_000);
+        if bug {
+            s.end(read, Ok(Reply::End));
+        }
+    });
+}

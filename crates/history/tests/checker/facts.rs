@@ -1,0 +1,57 @@
+//! The figures that benchmarks take from the report.
+
+use driftline_history::*;
+
+use crate::script::*;
+
+#[test]
+fn a_write_meets_a_move_until_100_ms_after_it() {
+    let report = passes(|s| {
+        let (writer, reader) = s.pipe(0, 1);
+        for step in 0..4 {
+            let record = s.write(writer);
+            if step == 1 {
+                s.migrate(reader.process, 2);
+            }
+            s.read(reader, &[record]);
+            s.wait(60);
+        }
+    });
+    let met: Vec<bool> = report.writes.iter().map(|write| write.meets_move).collect();
+    assert_eq!(met, [false, true, true, false]);
+}
+
+#[test]
+fn a_relayed_record_is_timed_to_its_last_byte_on_its_last_hop() {
+    let report = passes(|s| {
+        let (near, far) = s.socket_pair(false, 0, 1);
+        s.note(What::Label { process: far.process, label: 9 });
+        let record = s.write(near);
+        s.wait(10);
+        s.read(far, &[record]);
+        s.begin_write(far, record, &[]);
+        s.gets(near, data(&[part(record, 0, 63)]));
+        s.wait(20);
+        s.gets(near, data(&[part(record, 63, 64)]));
+    });
+    let figures = report.writes.iter().map(|write| {
+        let read = write.read.unwrap();
+        (write.label, (read - write.due) / MS, (read - write.first_due) / MS, write.last_hop)
+    });
+    assert_eq!(figures.collect::<Vec<_>>(), [(0, 10, 10, false), (9, 20, 30, true)]);
+}
+
+#[test]
+fn a_crash_in_a_move_is_timed_to_the_peers_error() {
+    let report = passes(|s| {
+        let (writer, reader) = s.pipe(0, 1);
+        let read = s.begin_read(reader);
+        s.seal(writer.process, 2);
+        s.crash(0);
+        s.wait(4_321);
+        s.end(read, Err(Failure::WriterLost));
+    });
+    assert_eq!(report.errors.iter().map(|error| error.delay / MS).collect::<Vec<_>>(), [4_321]);
+    let moves = report.moves.iter().map(|fact| (fact.lost, fact.struck.is_some()));
+    assert_eq!(moves.collect::<Vec<_>>(), [(false, false), (true, true)]);
+}

@@ -1,0 +1,10 @@
+//! Tests the checker: each good history passes, and the same history with one promise broken fails
+//! for that reason.
+
+mod bytes;
+mod connections;
+mod facts;
+mod failures;
+mod moves;
+mod script;
+mod sharing;

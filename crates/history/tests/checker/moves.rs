@@ -1,0 +1,147 @@
+//! Moves: one place, whole state, and only the right crash kills.
+
+use driftline_history::Broken::*;
+use driftline_history::*;
+
+use crate::script::*;
+
+#[test]
+fn a_process_runs_on_both_nodes() {
+    planted(RanTwice, |s, bug| {
+        let process = s.process(0);
+        let moving = s.seal(process, 1);
+        moving.on_target(s, MoveStep::Prepared);
+        moving.run(s, STATE);
+        moving.on_source(s, if bug { MoveStep::Thawed } else { MoveStep::Departed });
+    });
+}
+
+#[test]
+fn a_process_acts_where_it_was_or_while_frozen_or_after_its_crash() {
+    let wrongs: [fn(&mut Script, ProcessId); 3] = [
+        |s, process| {
+            s.migrate(process, 2);
+            *s.place(process) = Node(0);
+        },
+        |s, process| _ = s.seal(process, 2),
+        |s, _| s.suffer(Fault::Crash(Node(0)), 1),
+    ];
+    for wrong in wrongs {
+        planted(RanTwice, |s, bug| {
+            let (writer, _) = s.pipe(0, 1);
+            if bug {
+                wrong(s, writer.process);
+            }
+            s.write(writer);
+        });
+    }
+}
+
+#[test]
+fn the_state_changes_on_the_way() {
+    planted(StateChanged, |s, bug| {
+        let process = s.process(0);
+        s.seal(process, 1).run(s, STATE + u64::from(bug));
+    });
+}
+
+#[test]
+fn the_source_lets_go_too_early() {
+    planted(ProcessLost, |s, bug| {
+        let process = s.process(0);
+        let moving = s.seal(process, 1);
+        if !bug {
+            moving.on_target(s, MoveStep::Prepared);
+        }
+        s.crash(1);
+        moving.on_source(s, MoveStep::Departed);
+    });
+}
+
+#[test]
+fn the_sources_crash_kills_a_process_that_the_target_held() {
+    planted(ProcessLost, |s, bug| {
+        let process = s.process(0);
+        let moving = s.seal(process, 1);
+        moving.on_target(s, MoveStep::Prepared);
+        if !bug {
+            moving.on_source(s, MoveStep::Asked);
+        }
+        s.crash(0);
+        moving.on_target(s, MoveStep::Discarded);
+    });
+}
+
+#[test]
+fn a_peer_is_told_of_a_loss_though_the_process_survived_its_source() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        let moving = s.seal(writer.process, 2);
+        if bug {
+            moving.on_target(s, MoveStep::Prepared);
+        }
+        s.crash(0);
+        s.wait(2_000);
+        if bug {
+            moving.run(s, STATE);
+        }
+        s.gets(reader, Err(Failure::WriterLost));
+    });
+}
+
+#[test]
+fn a_move_stays_in_doubt_only_while_the_arbiter_is_out() {
+    planted(Hang, |s, bug| {
+        let process = s.process(0);
+        let moving = s.seal(process, 1);
+        moving.on_target(s, MoveStep::Prepared);
+        s.crash(0);
+        s.suffer(Fault::ArbiterOut(Nodes::All), if bug { 1_000 } else { 9_000 });
+        s.wait(if bug { 8_000 } else { 0 });
+        moving.run(s, STATE);
+    });
+}
+
+#[test]
+fn the_outcome_is_misreported() {
+    for runs in [false, true] {
+        planted(WrongMoveOutcome, |s, bug| {
+            let process = s.process(0);
+            let moving = s.seal(process, 1);
+            s.suffer(cut(0, 1), 100);
+            if runs {
+                moving.run(s, STATE)
+            } else {
+                moving.on_source(s, MoveStep::Thawed)
+            }
+            let refused = MoveOutcome::Refused(MoveRefusal::TargetSilent);
+            moving.end(s, if runs != bug { MoveOutcome::Completed } else { refused });
+        });
+    }
+}
+
+#[test]
+fn a_move_is_refused_for_a_fault_that_does_not_concern_it() {
+    use MoveRefusal::*;
+    for (refusal, fault) in [
+        (TargetSilent, cut(0, 2)),
+        (PeerUnreachable, cut(1, 2)),
+        (TargetFull, Fault::Overload(only(&[2]))),
+    ] {
+        planted(RefusalWithoutCause, |s, bug| {
+            let (writer, _) = s.pipe(0, 1);
+            s.strike(if bug { isolate(3) } else { fault.clone() });
+            s.ask(writer.process, 2).end(s, MoveOutcome::Refused(refusal));
+        });
+    }
+}
+
+#[test]
+fn a_move_is_never_answered() {
+    planted(Hang, |s, bug| {
+        let process = s.process(0);
+        s.ask(process, 1);
+        s.crash(if bug { 1 } else { 0 });
+        s.wait(20_000);
+    });
+}

@@ -1,0 +1,122 @@
+//! Several readers of one pipe.
+
+use driftline_history::Broken::*;
+use driftline_history::*;
+
+use crate::script::*;
+
+/// A writer on n0, and readers on n1 and n2.
+fn shared(s: &mut Script) -> [End; 3] {
+    let (writer, reader) = s.pipe(0, 1);
+    [writer, reader, s.share(reader, 2)]
+}
+
+#[test]
+fn a_byte_goes_to_two_sharers() {
+    planted(TwoSharers, |s, bug| {
+        let [writer, one, other] = shared(s);
+        let record = s.write(writer);
+        s.gets(one, data(&[part(record, 0, 40)]));
+        s.gets(other, data(&[part(record, if bug { 32 } else { 40 }, 64)]));
+    });
+}
+
+#[test]
+fn only_concurrent_reads_may_return_out_of_order() {
+    planted(Reordered, |s, bug| {
+        let [writer, one, other] = shared(s);
+        let [first, second] = [s.write(writer), s.write(writer)];
+        let early = (!bug).then(|| s.begin_read(one));
+        s.read(other, &[second]);
+        let read = early.unwrap_or_else(|| s.begin_read(one));
+        s.end(read, data(&[first.whole()]));
+    });
+}
+
+#[test]
+fn a_dead_sharer_takes_more_than_its_read_asked_for() {
+    planted(Gap, |s, bug| {
+        let [writer, survivor, victim] = shared(s);
+        let records = [(); 4].map(|()| s.write(writer));
+        s.begin_read(victim);
+        s.crash(2);
+        s.read(survivor, &records[if bug { 3 } else { 2 }..]);
+    });
+}
+
+#[test]
+fn bytes_are_spent_on_a_sharer_that_was_already_dead() {
+    planted(Gap, |s, bug| {
+        let [writer, survivor, victim] = shared(s);
+        s.begin_read(victim);
+        if bug {
+            s.crash(2);
+        }
+        s.write(writer);
+        s.crash(2);
+        let next = s.write(writer);
+        s.read(survivor, &[next]);
+    });
+}
+
+#[test]
+fn set_aside_bytes_hide_that_they_were_delivered() {
+    planted(SetAsideWrongly, |s, bug| {
+        let [writer, survivor, victim] = shared(s);
+        let record = s.write(writer);
+        s.read(victim, &[record]);
+        s.crash(2);
+        s.status(survivor, Status { set_aside: 1, ..Status::default() });
+        let reply = Reply::SetAside {
+            len: record.len,
+            pieces: vec![record.whole()],
+            maybe_delivered: !bug,
+        };
+        s.call(survivor.process, Request::Recover(survivor.descriptor), Ok(reply));
+    });
+}
+
+#[test]
+fn one_sharers_fault_breaks_the_pipe_for_the_others() {
+    for fault in [Fault::Crash(Node(2)), Fault::Pause(Node(2)), isolate(2)] {
+        for writes in [false, true] {
+            planted(ErrorWithoutCause, |s, bug| {
+                let [writer, reader, _] = shared(s);
+                s.strike(fault.clone());
+                if !bug {
+                    // It may have held the standby.
+                    s.crash(3);
+                }
+                s.wait(4_000);
+                if writes {
+                    s.try_write(writer, Some(Failure::Lost));
+                } else {
+                    s.gets(reader, Err(Failure::Lost));
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn an_isolated_sharer_is_not_told() {
+    planted(LateError, |s, bug| {
+        let [_, _, reader] = shared(s);
+        let read = s.begin_read(reader);
+        s.strike(isolate(2));
+        s.wait(if bug { 5_100 } else { 4_900 });
+        s.end(read, Err(Failure::Lost));
+    });
+}
+
+#[test]
+fn a_sharer_waits_while_bytes_are_kept_for_a_stalled_one() {
+    planted(Hang, |s, bug| {
+        let [writer, idle, stalled] = shared(s);
+        s.begin_read(idle);
+        let record = s.write(writer);
+        s.wait(if bug { 6_000 } else { 1 });
+        s.read(stalled, &[record]);
+        s.wait(6_000);
+    });
+}

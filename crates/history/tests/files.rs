@@ -1,0 +1,79 @@
+//! What a recorder wrote can be read back, however its process ended.
+
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs};
+
+use driftline_history::*;
+
+/// Some are longer than a short frame, and a few than the mapped window.
+fn numbered(call: u64) -> What {
+    let name = "x".repeat(if call % 5_000 == 99 { 200_000 } else { call as usize % 300 });
+    What::Call { process: ProcessId(1), call, request: Request::Connect { name }, timeout: None }
+}
+
+fn events(paths: &[PathBuf]) -> Vec<Event> {
+    let mut events = Vec::new();
+    read_files(paths, |event| events.push(event)).unwrap();
+    events
+}
+
+#[test]
+fn logs_merge_in_order_of_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let paths = [0, 1, 2].map(|node| dir.path().join(format!("n{node}")));
+    let mut recorders = [0, 1, 2].map(|n| Recorder::create(&paths[n], Node(n as u32)).unwrap());
+    let record = |call: u64| {
+        let (node, what) = (call.count_ones() % 3, numbered(call));
+        Event { at: recorders[node as usize].record(&what).unwrap(), node: Node(node), what }
+    };
+    let recorded: Vec<Event> = (0..10_000).map(record).collect();
+    let merged = [dir.path().join("merged")];
+    write_file(&paths, &merged[0]).unwrap();
+    assert!(events(&merged) == recorded);
+    assert_eq!(check_files(&merged).unwrap().events, 10_000);
+}
+
+#[test]
+fn events_survive_kill_9() {
+    const CHILD: &str = "DRIFTLINE_TEST_RECORD_INTO";
+    if let Some(path) = env::var_os(CHILD) {
+        let mut recorder = Recorder::create(Path::new(&path), Node(0)).unwrap();
+        for call in 0..1_000_000 {
+            recorder.record(&numbered(call)).unwrap();
+            if call == 3_000 {
+                eprintln!("recorded");
+            }
+        }
+        return;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    for round in 0..20 {
+        let path = dir.path().join(round.to_string());
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["events_survive_kill_9", "--nocapture"]).env(CHILD, &path);
+        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        BufReader::new(child.stderr.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+        let events = events(&[path]);
+        assert!(events.len() > 3_000);
+        assert!((0..).zip(events).all(|(call, event)| event.what == numbered(call)));
+    }
+}
+
+#[test]
+fn a_torn_frame_ends_a_log_and_a_cut_file_is_an_error() {
+    let dir = tempfile::tempdir().unwrap();
+    let ([log], merged) = ([dir.path().join("log")], [dir.path().join("merged")]);
+    Recorder::create(&log, Node(0)).unwrap().record(&numbered(1)).unwrap();
+    write_file(&[log], &merged[0]).unwrap();
+    let whole = fs::read(&merged[0]).unwrap();
+    fs::write(&merged[0], [&whole[..], &[0, 1, 2, 3]].concat()).unwrap();
+    assert_eq!(events(&merged).len(), 1);
+    fs::write(&merged[0], &whole[..whole.len() - 1]).unwrap();
+    assert!(matches!(check_files(&merged), Err(FileError::Damaged { .. })));
+    fs::write(&merged[0], "nodes = 3").unwrap();
+    assert!(matches!(check_files(&merged), Err(FileError::NotHistory(_))));
+}
