@@ -25,7 +25,7 @@ pub struct Question {
 }
 
 /// What a name stands for. The arbiter only stores and compares these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Binding {
     Fifo(InboxId),
     Datagram(InboxId),

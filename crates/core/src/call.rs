@@ -124,7 +124,7 @@ pub enum Endpoint {
     Listener(ListenerId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Framing {
     Bytes,
     /// Each read returns one write.

@@ -22,9 +22,15 @@ use crate::wire::{Frame, Sign};
 
 #[derive(Clone, Debug)]
 pub enum Input {
-    Frame { from: NodeId, frame: Frame },
+    Frame {
+        from: NodeId,
+        frame: Frame,
+    },
     /// It is enough to collect these just before each `Tick`.
-    Sign { from: NodeId, sign: Sign },
+    Sign {
+        from: NodeId,
+        sign: Sign,
+    },
     LinkReset(NodeId),
     /// `Node::next_deadline` has come.
     Tick,
@@ -35,51 +41,110 @@ pub enum Input {
     /// This node has entered the roster anew, so the arbiter no longer counts it as any name's keeper.
     Reregistered,
     /// Every `Effect::Query` gets exactly one.
-    Answer { query: QueryId, answer: Answer },
+    Answer {
+        query: QueryId,
+        answer: Answer,
+    },
 
-    Call { process: ProcessId, call: Call },
+    Call {
+        process: ProcessId,
+        call: Call,
+    },
     /// Asks that the call end now, as if its time had run out.
-    Cancel { process: ProcessId, call: CallId },
+    Cancel {
+        process: ProcessId,
+        call: CallId,
+    },
     /// The process died. Its references are lost, not closed, and it gets no more completions.
     Kill(ProcessId),
 
     /// Answered by exactly one `Effect::MoveEnded` with the same `tag`.
-    Move { process: ProcessId, target: NodeId, tag: u64 },
+    Move {
+        process: ProcessId,
+        target: NodeId,
+        tag: u64,
+    },
     /// Answers `Effect::Freeze` with the process's state, or the reason that there is none.
-    Frozen { id: MoveId, state: Result<Bytes, String> },
+    Frozen {
+        id: MoveId,
+        state: Result<Bytes, String>,
+    },
     /// Answers `Effect::Restore`.
-    Restored { id: MoveId, result: Result<(), String> },
+    Restored {
+        id: MoveId,
+        result: Result<(), String>,
+    },
 }
 
 #[derive(Clone, Debug)]
 pub enum Effect {
-    Send { to: NodeId, frame: Frame },
+    Send {
+        to: NodeId,
+        frame: Frame,
+    },
     /// Send as an authenticated datagram, which may be lost or late.
-    Signal { to: NodeId, sign: Sign },
+    Signal {
+        to: NodeId,
+        sign: Sign,
+    },
     /// Close the link, stop dialling and drop what is queued. No `Input::LinkReset` is owed.
     Disconnect(NodeId),
     /// A silent node was heard again. If the link is sitting out a retransmission delay, reset it.
     Revived(NodeId),
-    Query { id: QueryId, query: Query },
+    Query {
+        id: QueryId,
+        query: Query,
+    },
 
-    Complete { process: ProcessId, call: CallId, result: Result<Reply, CallError> },
+    Complete {
+        process: ProcessId,
+        call: CallId,
+        result: Result<Reply, CallError>,
+    },
 
     /// On the source: stop the process and save its state, which must reflect every completion so
     /// far. No more come until `Thaw`. Calls are accepted until `Input::Frozen`.
-    Freeze { id: MoveId, process: ProcessId },
+    Freeze {
+        id: MoveId,
+        process: ProcessId,
+    },
     /// On the source: the move is off, so let the process go on, even if it is still being saved.
-    Thaw { id: MoveId, process: ProcessId },
+    Thaw {
+        id: MoveId,
+        process: ProcessId,
+    },
     /// On the source: the process will never run here again. Destroy it.
-    Departed { id: MoveId, process: ProcessId },
+    Departed {
+        id: MoveId,
+        process: ProcessId,
+    },
     /// On the target: get ready to run the process, but do not let it act.
-    Restore { id: MoveId, process: ProcessId, state: Bytes },
+    Restore {
+        id: MoveId,
+        process: ProcessId,
+        state: Bytes,
+    },
     /// On the target: let the restored process run.
-    Run { id: MoveId, process: ProcessId },
+    Run {
+        id: MoveId,
+        process: ProcessId,
+    },
     /// On the target: destroy the restored process, even if it is still being restored.
-    Discard { id: MoveId, process: ProcessId },
-    MoveEnded { process: ProcessId, tag: u64, outcome: MoveOutcome },
+    Discard {
+        id: MoveId,
+        process: ProcessId,
+    },
+    MoveEnded {
+        process: ProcessId,
+        tag: u64,
+        outcome: MoveOutcome,
+    },
     /// For logs and histories only.
-    MoveStep { id: MoveId, process: ProcessId, step: MoveStep },
+    MoveStep {
+        id: MoveId,
+        process: ProcessId,
+        step: MoveStep,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

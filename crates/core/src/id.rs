@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::call::Direction;
+
 /// One run of one daemon. The driver draws it afresh at every start.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
@@ -67,6 +69,18 @@ identifiers! {
     MoveId,
 }
 
+impl Id {
+    pub(crate) const MIN: Self = Self { birth: NodeId(0), serial: 0 };
+    pub(crate) const MAX: Self = Self { birth: NodeId(u64::MAX), serial: u64::MAX };
+}
+
+impl InboxId {
+    /// The reference that the inbox is made with, so that either end can name the other's.
+    pub(crate) fn first_reference(self, direction: Direction) -> ReferenceId {
+        ReferenceId(Id { serial: self.0.serial.wrapping_add(1 + direction as u64), ..self.0 })
+    }
+}
+
 /// Makes this node's identifiers.
 pub(crate) struct Mint {
     next: Id,
@@ -79,6 +93,12 @@ impl Mint {
 
     pub fn id<T: From<Id>>(&mut self) -> T {
         Id { birth: self.next.birth, serial: self.serial() }.into()
+    }
+
+    pub fn inbox(&mut self) -> InboxId {
+        let inbox = self.id();
+        self.next.serial += 2; // For its first references.
+        inbox
     }
 
     /// A number greater than any that this node has made before.

@@ -1,17 +1,42 @@
 //! Driftline's protocol, with no I/O, clock, thread or randomness of its own.
+//!
+//! A driver gives a [`Node`] each [`Input`] with the time, and carries out the [`Effect`]s. The daemon
+//! and the simulator drive the same code. `docs/design.md` has the words and the rules.
 
 #![forbid(unsafe_code)]
 
 mod arbiter;
+mod buddies;
 mod call;
+mod context;
+mod directory;
+mod driver;
+mod endpoints;
 mod id;
+mod inbox;
+mod limits;
+mod listener;
+mod marks;
+mod moving;
+mod names;
+mod node;
+mod peers;
+mod process;
+mod reference;
 mod roster;
 mod time;
+mod vec_map;
 mod view;
+mod wire;
 
 pub use arbiter::*;
 pub use call::*;
+pub use driver::*;
 pub use id::*;
+pub use limits::{DEADLINE, FRAME_BYTES_MAX, Limits, STATE_BYTES_MAX, WRITE_BYTES_MAX};
+pub use marks::{Mark, Marks};
+pub use node::{Config, Node};
 pub use roster::*;
 pub use time::*;
 pub use view::*;
+pub use wire::{DecodeError, Frame, PROTOCOL_VERSION, Sign};

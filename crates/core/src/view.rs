@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Direction, Opened};
@@ -51,12 +52,14 @@ pub struct ReferenceView {
 }
 
 /// One write of which this node has a copy that has not been read to its end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CopyView {
     pub inbox: InboxId,
     pub writer: ReferenceId,
     pub number: u64,
     pub place: Place,
+    /// In an inbox or a mirror, only what is left to read.
+    pub data: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

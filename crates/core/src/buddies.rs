@@ -1,0 +1,51 @@
+//! The few nodes on which this node puts mirrors when nothing speaks for another.
+//!
+//! They are the same for all its inboxes, so the link is warm and signs of life cost one peer.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::id::{Id, NodeId};
+use crate::limits::ms;
+use crate::roster::{Roster, affinity};
+use crate::time::Time;
+
+const BUDDIES: usize = 16;
+const SHUN: Duration = ms(2_000);
+
+#[derive(Default)]
+pub(crate) struct Buddies {
+    ranked: Vec<NodeId>,
+    shunned: BTreeMap<NodeId, Time>,
+}
+
+impl Buddies {
+    pub fn choose(&mut self, me: NodeId, roster: &Roster) {
+        let mut nodes: Vec<_> = roster.nodes().filter(|&node| node != me).collect();
+        nodes.sort_by_cached_key(|&node| Reverse(affinity(Id { birth: me, serial: 0 }, node)));
+        let (near, far): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|&node| roster.zone(node) == roster.zone(me));
+        // A few of this zone come last, for when the zone is cut off from all others.
+        self.ranked = far.into_iter().take(BUDDIES).chain(near.into_iter().take(2)).collect();
+    }
+
+    /// Best first.
+    pub fn ranked(&self) -> &[NodeId] {
+        &self.ranked
+    }
+
+    /// Passes over a node that has let a mirror down, for a while.
+    pub fn shun(&mut self, now: Time, node: NodeId) {
+        self.shunned.retain(|_, since| now.since(*since) < 30 * SHUN);
+        self.shunned.insert(node, now);
+    }
+
+    pub fn is_shunned(&self, now: Time, node: NodeId) -> bool {
+        self.shunned_at(node).is_some_and(|since| now.since(since) < SHUN)
+    }
+
+    pub fn shunned_at(&self, node: NodeId) -> Option<Time> {
+        self.shunned.get(&node).copied()
+    }
+}

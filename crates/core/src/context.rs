@@ -1,0 +1,233 @@
+//! What every part of a node shares: the clock, the peers, the budget, and the ways to cause things.
+//!
+//! Parts never call back into each other. They leave an `Event`, which the node routes once the
+//! current handler has returned. A message to this node is such an event, so a stream whose ends are
+//! both here runs the same code as any other.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use crate::arbiter::{Era, Query, QueryId, Question};
+use crate::buddies::Buddies;
+use crate::call::{CallError, CallId, Framing, Reply};
+use crate::driver::Effect;
+use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
+use crate::limits::{BEAT, HURRY, Limits, ms};
+use crate::marks::{Mark, Marks};
+use crate::names::Name;
+use crate::peers::Peers;
+use crate::roster::Roster;
+use crate::time::Time;
+use crate::wire::{Address, Ending, Frame, Keeper, Message, Parcel, Party, ToReference};
+
+pub(crate) struct Context {
+    pub id: NodeId,
+    pub now: Time,
+    pub limits: Limits,
+    pub era: Era,
+    pub roster: Roster,
+    pub mint: Mint,
+    pub peers: Peers,
+    pub buddies: Buddies,
+    pub marks: Marks,
+    pub effects: Vec<Effect>,
+    pub events: VecDeque<Event>,
+    pub next_tick: Time,
+    askers: BTreeMap<QueryId, Asker>,
+    buffered_bytes: u64,
+    /// When this node last came out of a pause.
+    awake_since: Time,
+}
+
+/// A call in progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Caller {
+    pub process: ProcessId,
+    pub call: CallId,
+}
+
+pub(crate) enum Event {
+    Message(Message),
+
+    /// A reference has finished its part of a call.
+    Done(Caller, Result<Reply, CallError>),
+    Read {
+        caller: Caller,
+        chunks: Vec<Bytes>,
+        parcels: Vec<Parcel>,
+    },
+    /// Something that the process waits for may have come about.
+    Stirred(ProcessId),
+    /// An accept or a connect has its socket. This node is to hold `reads`.
+    Connected {
+        caller: Caller,
+        framing: Framing,
+        reads: InboxId,
+        writes: InboxId,
+    },
+    /// The claim made for an accept came to nothing.
+    Unclaimed(Caller),
+    /// `nobody` says that every desk denied knowing a sharer.
+    ConnectionRefused {
+        caller: Caller,
+        nobody: bool,
+    },
+
+    /// A duplicate has its seat, or never will.
+    Born {
+        child: ReferenceId,
+        hint: Address,
+        in_touch: Time,
+        ending: Option<Ending>,
+    },
+    Custody(Parcel, Keeper, Custody),
+    KeepName(Name),
+    ReleaseName(Name, Parting),
+    Publish(InboxId, Address),
+    Lookup(InboxId),
+}
+
+/// A change in who keeps a parcel's references attached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Custody {
+    Begins,
+    /// Another keeper takes over.
+    Passes,
+    /// The message was dropped, so they close.
+    Ends,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Parting {
+    ForGood,
+    /// Another node is taking over, and there must be no moment at which neither has it.
+    ToSuccessor,
+}
+
+/// Who is waiting for the arbiter.
+pub(crate) enum Asker {
+    Move(MoveId),
+    Inbox(InboxId, Question),
+    Name(Name),
+    /// With the name that it proposed, if any.
+    Opening(Caller, Option<Name>),
+}
+
+impl Context {
+    pub fn new(now: Time, id: NodeId, limits: Limits, era: Era) -> Self {
+        Self {
+            id,
+            now,
+            limits,
+            era,
+            roster: Roster::default(),
+            mint: Mint::new(id),
+            peers: Peers::default(),
+            buddies: Buddies::default(),
+            marks: Marks::default(),
+            effects: Vec::new(),
+            events: VecDeque::new(),
+            next_tick: now + BEAT,
+            askers: BTreeMap::new(),
+            buffered_bytes: 0,
+            awake_since: Time::LONG_AGO,
+        }
+    }
+
+    pub fn advance_to(&mut self, now: Time) {
+        self.now = self.now.max(now);
+        if self.now.since(self.next_tick) > BEAT {
+            self.awake_since = self.now;
+        }
+    }
+
+    /// False just after a pause, when silence is more likely this node's own doing than a peer's.
+    pub fn may_suspect(&self) -> bool {
+        self.now.since(self.awake_since) > ms(300)
+    }
+
+    pub fn tick_by(&mut self, time: Time) {
+        self.next_tick = self.next_tick.min(time);
+    }
+
+    pub fn hurry(&mut self) {
+        self.tick_by(self.now + HURRY);
+    }
+
+    pub fn mark(&mut self, mark: Mark) {
+        self.marks.hit(mark);
+    }
+
+    pub fn raise(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.id {
+            return self.raise(Event::Message(message));
+        }
+        self.peers.before_frame(self.now, to, &mut self.effects);
+        self.effects.push(Effect::Send { to, frame: Frame(message) });
+    }
+
+    pub fn tell(&mut self, node: NodeId, inbox: InboxId, to: Party, body: ToReference) {
+        self.send(node, Message::ToReference { inbox, to, body });
+    }
+
+    pub fn ask(&mut self, asker: Asker, query: Query) -> QueryId {
+        let id = QueryId(self.mint.serial());
+        self.askers.insert(id, asker);
+        self.effects.push(Effect::Query { id, query });
+        id
+    }
+
+    pub fn take_asker(&mut self, query: QueryId) -> Option<Asker> {
+        self.askers.remove(&query)
+    }
+
+    pub fn queries(&self) -> usize {
+        self.askers.len()
+    }
+
+    /// Keeps signs of life going with `node` until after the next census.
+    pub fn watch(&mut self, node: NodeId, keen: bool) {
+        if node != self.id {
+            self.peers.watch(self.now, node, keen);
+        }
+    }
+
+    /// Asks `node` for a sign of life over the link.
+    pub fn probe(&mut self, node: NodeId) {
+        if node != self.id {
+            self.peers.probe(self.now, node, &mut self.effects);
+        }
+    }
+
+    /// The latest time at which both directions to `node` are known to have worked.
+    pub fn in_touch(&self, node: NodeId) -> Time {
+        if node == self.id { self.now } else { self.peers.in_touch(node) }
+    }
+
+    /// `time`, which `node` sent, on this node's clock.
+    pub fn local(&self, node: NodeId, time: Time) -> Time {
+        self.peers.skew(node).apply(time).min(self.now)
+    }
+
+    pub fn suspects(&self, node: NodeId) -> bool {
+        self.peers.is_suspected(node)
+    }
+
+    pub fn buffered_bytes(&self) -> u64 {
+        self.buffered_bytes
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.limits.budget_bytes.saturating_sub(self.buffered_bytes)
+    }
+
+    /// Records that something which held `before` bytes now holds `after`.
+    pub fn account(&mut self, before: u64, after: u64) {
+        self.buffered_bytes = self.buffered_bytes.saturating_sub(before).saturating_add(after);
+    }
+}

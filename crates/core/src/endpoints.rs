@@ -1,0 +1,227 @@
+//! Everything on this node that a descriptor can lead to, and what can be done with a descriptor
+//! whatever it leads to.
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Direction, Endpoint, Framing, Interest, Status};
+use crate::context::{Context, Custody, Parting};
+use crate::id::{InboxId, ProcessId, ReferenceId};
+use crate::inbox::Inboxes;
+use crate::listener::{Listener, Listeners};
+use crate::marks::Mark;
+use crate::names::Names;
+use crate::reference::{Reference, References, Tether};
+use crate::wire::{Address, Keeper, Parcel, Passed};
+
+#[derive(Default)]
+pub(crate) struct Endpoints {
+    pub references: References,
+    pub inboxes: Inboxes,
+    pub listeners: Listeners,
+    pub names: Names,
+}
+
+/// What a descriptor stands for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Description {
+    Stream { reader: Option<ReferenceId>, writer: Option<ReferenceId> },
+    Listener(Box<Listener>),
+}
+
+impl Description {
+    pub fn of(halves: impl IntoIterator<Item = (Direction, ReferenceId)>) -> Self {
+        let (mut reader, mut writer) = (None, None);
+        for (direction, id) in halves {
+            *(if direction == Direction::Read { &mut reader } else { &mut writer }) = Some(id);
+        }
+        Self::Stream { reader, writer }
+    }
+
+    pub fn half(&self, direction: Direction) -> Option<ReferenceId> {
+        match (self, direction) {
+            (Self::Stream { reader, .. }, Direction::Read) => *reader,
+            (Self::Stream { writer, .. }, Direction::Write) => *writer,
+            (Self::Listener(_), _) => None,
+        }
+    }
+
+    pub fn take_half(&mut self, direction: Direction) -> Option<ReferenceId> {
+        match (self, direction) {
+            (Self::Stream { reader, .. }, Direction::Read) => reader.take(),
+            (Self::Stream { writer, .. }, Direction::Write) => writer.take(),
+            (Self::Listener(_), _) => None,
+        }
+    }
+
+    pub fn halves(&self) -> impl Iterator<Item = ReferenceId> + use<> {
+        [self.half(Direction::Read), self.half(Direction::Write)].into_iter().flatten()
+    }
+
+    pub fn listener(&self) -> Option<&Listener> {
+        if let Self::Listener(listener) = self { Some(listener) } else { None }
+    }
+}
+
+impl Endpoints {
+    pub fn has_changes(&self) -> bool {
+        self.inboxes.has_changes() || self.listeners.has_changes() || self.names.has_changes()
+    }
+
+    /// Makes the reference that `inbox` was made with, or is about to be made with on another node.
+    pub fn first_reference(
+        &mut self,
+        cx: &mut Context,
+        owner: ProcessId,
+        inbox: InboxId,
+        direction: Direction,
+    ) -> (Direction, ReferenceId) {
+        let id = inbox.first_reference(direction);
+        let tether = Tether::new(id, inbox, Address::first(inbox.0.birth), Keeper::Owner, cx.now);
+        self.references.insert(cx, Reference::new(tether, direction, Some(owner)));
+        (direction, id)
+    }
+
+    /// Makes one end of a socket. The other end makes `writes`, in the same way.
+    pub fn socket(
+        &mut self,
+        cx: &mut Context,
+        owner: ProcessId,
+        framing: Framing,
+        reads: InboxId,
+        writes: InboxId,
+    ) -> Description {
+        let ends = [(Direction::Read, cx.id), (Direction::Write, writes.0.birth)];
+        self.inboxes.create(cx, reads, framing, None, &ends);
+        let halves = [(reads, Direction::Read), (writes, Direction::Write)];
+        Description::of(
+            halves.map(|(inbox, direction)| self.first_reference(cx, owner, inbox, direction)),
+        )
+    }
+
+    pub fn share(&mut self, cx: &mut Context, listener: Listener) -> Description {
+        self.listeners.share(cx, listener.clone());
+        Description::Listener(Box::new(listener))
+    }
+
+    pub fn duplicate(&mut self, cx: &mut Context, description: &Description) -> Description {
+        match description {
+            Description::Listener(listener) => self.share(cx, Listener::clone(listener)),
+            Description::Stream { .. } => {
+                let halves = description.halves().filter_map(|id| self.beget(cx, id, None));
+                Description::of(halves.map(|passed| (passed.direction, passed.reference)))
+            }
+        }
+    }
+
+    /// Makes a duplicate to travel in a message of `writer`.
+    pub fn pack(
+        &mut self,
+        cx: &mut Context,
+        description: &Description,
+        writer: ReferenceId,
+    ) -> Parcel {
+        match description {
+            Description::Listener(listener) => {
+                self.listeners.share(cx, Listener::clone(listener));
+                Parcel::Listener(Listener::clone(listener))
+            }
+            Description::Stream { .. } => Parcel::Stream(
+                description.halves().filter_map(|id| self.beget(cx, id, Some(writer))).collect(),
+            ),
+        }
+    }
+
+    pub fn unpack(&mut self, cx: &mut Context, parcel: Parcel, owner: ProcessId) -> Description {
+        cx.mark(Mark::ParcelDelivered);
+        match parcel {
+            Parcel::Listener(listener) => self.share(cx, listener),
+            Parcel::Stream(halves) => Description::of(halves.into_iter().map(|passed| {
+                self.references.receive(cx, passed, Keeper::Owner, Some(owner));
+                (passed.direction, passed.reference)
+            })),
+        }
+    }
+
+    pub fn on_custody(
+        &mut self,
+        cx: &mut Context,
+        parcel: Parcel,
+        keeper: Keeper,
+        custody: Custody,
+    ) {
+        match (parcel, custody) {
+            (Parcel::Stream(halves), _) => {
+                halves
+                    .into_iter()
+                    .for_each(|passed| self.references.on_custody(cx, passed, keeper, custody));
+            }
+            (Parcel::Listener(listener), Custody::Begins) => self.listeners.share(cx, listener),
+            (Parcel::Listener(listener), Custody::Passes) => {
+                self.listeners.unshare(cx, &listener, Parting::ToSuccessor)
+            }
+            (Parcel::Listener(listener), Custody::Ends) => {
+                self.listeners.unshare(cx, &listener, Parting::ForGood)
+            }
+        }
+    }
+
+    pub fn endpoint(&self, description: &Description) -> Endpoint {
+        let inbox =
+            |direction| Some(self.references.get(description.half(direction)?)?.tether.inbox);
+        match description {
+            Description::Listener(listener) => Endpoint::Listener(listener.id),
+            Description::Stream { .. } => {
+                Endpoint::Stream { reads: inbox(Direction::Read), writes: inbox(Direction::Write) }
+            }
+        }
+    }
+
+    pub fn halves(&self, description: &Description) -> impl Iterator<Item = &Reference> + use<'_> {
+        description.halves().filter_map(|id| self.references.get(id))
+    }
+
+    pub fn status(&self, description: &Description) -> Status {
+        let mut status = Status::default();
+        self.halves(description).for_each(|reference| reference.add_status(&mut status));
+        status
+    }
+
+    /// Whether `interest` holds. If not, `process` is stirred when it may.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        process: ProcessId,
+        description: &Description,
+        interest: Interest,
+    ) -> bool {
+        if let Description::Listener(listener) = description {
+            return interest == Interest::Readable && self.listeners.poll(listener.id, process);
+        }
+        description.halves().any(|id| match self.references.get(id) {
+            Some(reference) if reference.is_ready(cx, interest) => true,
+            Some(reference) if !reference.is_watched(interest) => {
+                self.references.update(cx, id, |reference, _| reference.watch(interest));
+                false
+            }
+            _ => false,
+        })
+    }
+
+    fn beget(
+        &mut self,
+        cx: &mut Context,
+        sponsor: ReferenceId,
+        writer: Option<ReferenceId>,
+    ) -> Option<Passed> {
+        let keeper = if writer.is_some() { Keeper::Sender } else { Keeper::Owner };
+        let mut child = self.references.update(cx, sponsor, |sponsor, cx| {
+            Reference::new(sponsor.tether.beget(cx, keeper), sponsor.direction(), sponsor.owner)
+        })?;
+        child.escorts = writer.map(Box::new);
+        let Tether { id: reference, inbox, .. } = child.tether;
+        let (direction, hint, ending) =
+            (child.direction(), child.tether.hint(), child.tether.ending());
+        self.references.insert(cx, child);
+        Some(Passed { reference, direction, inbox, hint, ending })
+    }
+}

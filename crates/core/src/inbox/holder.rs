@@ -1,0 +1,451 @@
+//! The inbox on the node that holds it: the one place where order is decided.
+//!
+//! This file serves the references. How the inbox is kept on two nodes is in `keeping`.
+
+use std::mem::take;
+use std::time::Duration;
+
+use super::ledger::{Aftermath, Command, Ledger};
+use super::replication::{Owed, Replication};
+use super::seat::Seat;
+use super::turns::Turns;
+use crate::call::Direction;
+use crate::context::{Context, Custody, Event};
+use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::limits::{AILING, DEADLINE, RETRY, SUSPECT_UNPROVEN, ms};
+use crate::marks::Mark;
+use crate::time::Time;
+use crate::wire::*;
+
+/// An unanswered wake passes to the next reader after this long.
+const WAKE_PATIENCE: Duration = ms(30);
+const INVITATION_PATIENCE: Duration = ms(500);
+
+pub(crate) struct Holder {
+    pub(super) id: InboxId,
+    pub(super) address: Address,
+    pub(super) ledger: Ledger,
+    /// A reader is, or may soon be, on another node. So the inbox must outlive this one.
+    pub(super) shared: bool,
+    pub(super) replication: Replication,
+    declined: Turns,
+    turned_down: Turns,
+    /// Writers that are due a receipt.
+    receipts: Vec<ReferenceId>,
+    /// When the detached seats were last told, through the directory too, where the inbox is.
+    announced: Time,
+}
+
+impl Holder {
+    pub(super) fn new(
+        cx: &mut Context,
+        id: InboxId,
+        address: Address,
+        ledger: Ledger,
+        replication: Replication,
+    ) -> Self {
+        let shared = replication.standbys().next().is_some();
+        let mut holder = Self {
+            id,
+            address,
+            shared,
+            ledger,
+            replication,
+            declined: Turns::default(),
+            turned_down: Turns::default(),
+            receipts: Vec::new(),
+            announced: cx.now,
+        };
+        holder.shared |= holder.must_be_shared(cx);
+        holder.tell_custody(cx, Custody::Begins);
+        holder
+    }
+
+    pub(super) fn on_message(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        from: Party,
+        body: ToInbox,
+    ) {
+        let id = from.reference;
+        if let ToInbox::Attach { in_touch, join } = body {
+            return self.on_attach(cx, node, from, cx.local(node, in_touch), join);
+        }
+        let Some(seat) = self.ledger.seats.get_mut(id) else { return };
+        match body {
+            _ if from.epoch < seat.epoch => cx.mark(Mark::StaleEpochIgnored),
+            ToInbox::Detach { since } => {
+                seat.detach(cx, cx.local(node, since));
+                self.forget_turns(id);
+            }
+            _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
+            ToInbox::Abandon => self.lose(cx, id),
+            ToInbox::Register { number, child } => self.on_register(cx, id, number, child),
+            ToInbox::Write { number, item } => self.on_write(cx, id, number, item),
+            ToInbox::Claim { number, want } => self.on_claim(cx, id, number, want),
+            ToInbox::Confirm { number } => self.confirm(cx, id, number),
+            ToInbox::Watch => self.turned_down.wait(id, 1),
+            ToInbox::Pass => _ = self.turned_down.remove(id),
+            ToInbox::Leave { seen } => {
+                let is_reader = seat.reading().is_some();
+                self.confirm(cx, id, seen);
+                self.remove(cx, id, false);
+                if is_reader {
+                    self.replication.answer(cx, self.id, node, from, ToReference::Evicted);
+                }
+            }
+            ToInbox::Attach { .. } => {} // Taken above.
+        }
+    }
+
+    /// Wakes as many readers as there are writes to read, and invites as many writers as fit.
+    pub(super) fn call_turns(&mut self, cx: &mut Context) {
+        if self.turned_down.has_waiting() {
+            let available =
+                if self.ledger.is_at_end() { u64::MAX } else { self.ledger.queued() as u64 };
+            while self.turned_down.promised() < available
+                && let Some(reader) = self.turned_down.call_next(cx.now)
+            {
+                self.tell(cx, reader, ToReference::Wake);
+            }
+            if self.turned_down.has_waiting() && self.turned_down.has_called() {
+                cx.tick_by(cx.now + WAKE_PATIENCE);
+            }
+        }
+        while self.declined.next_size().is_some_and(|size| self.has_room(cx, size))
+            && let Some(writer) = self.declined.call_next(cx.now)
+        {
+            self.answer(cx, writer, ToReference::Resume);
+        }
+    }
+
+    /// Says all that the mirrors' progress allows.
+    pub(super) fn send_answers(&mut self, cx: &mut Context) {
+        self.replication.release_answers(cx, self.id);
+        while let Some((reference, owed)) = self.replication.next_due(self.shared) {
+            match owed {
+                Owed::Saved(number) => self.save(reference, number),
+                Owed::Registered(number) => {
+                    self.tell(cx, reference, ToReference::Registered { number })
+                }
+            }
+        }
+        let mut receipts = take(&mut self.receipts);
+        receipts.sort_unstable();
+        receipts.dedup();
+        for writer in receipts {
+            let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else {
+                continue;
+            };
+            // "Broken" tells the writer that the rest is refused, so it follows the last receipt.
+            let known =
+                |&ending: &Ending| ending == Ending::Lost || writing.saved == writing.appended;
+            let ending = self.ledger.ending().filter(known);
+            let body =
+                ToReference::Receipt { saved: writing.saved, released: writing.released(), ending };
+            self.tell(cx, writer, body);
+        }
+    }
+
+    pub(super) fn detach_from(&mut self, cx: &Context, node: NodeId) {
+        for id in self.ledger.seats.keys() {
+            if let Some(seat) =
+                self.ledger.seats.get_mut(id).filter(|seat| seat.is_attached_at(node))
+            {
+                seat.detach(cx, cx.now);
+                self.forget_turns(id);
+            }
+        }
+    }
+
+    /// Whether its references need it to be looked at on every tick.
+    pub(super) fn has_restless_seats(&self, cx: &Context) -> bool {
+        !self.declined.is_empty()
+            || self.turned_down.has_called()
+            || self
+                .ledger
+                .seats
+                .values()
+                .any(|seat| cx.now.since(seat.in_touch(cx)) >= AILING || !seat.is_attached())
+    }
+
+    pub(super) fn tick_seats(&mut self, cx: &mut Context) {
+        if self.turned_down.expire(cx.now, WAKE_PATIENCE) {
+            cx.mark(Mark::WakeUnanswered);
+        }
+        self.declined.expire(cx.now, INVITATION_PATIENCE);
+        let ages = self.ledger.seats.iter().map(|(id, seat)| (id, cx.now.since(seat.in_touch(cx))));
+        for (id, age) in ages.filter(|&(_, age)| age >= AILING).collect::<Vec<_>>() {
+            cx.hurry();
+            if age >= DEADLINE {
+                cx.mark(Mark::SeatLost);
+                self.lose(cx, id);
+            }
+        }
+        if self.ledger.seats.values().any(|seat| !seat.is_attached()) {
+            cx.hurry();
+            if cx.now.since(self.announced) >= RETRY {
+                self.announce(cx);
+                cx.raise(Event::Publish(self.id, self.address));
+            }
+        }
+    }
+
+    /// Pushes the address to the seats that are not attached.
+    pub(super) fn announce(&mut self, cx: &mut Context) {
+        self.announced = cx.now;
+        for (reference, seat) in self.ledger.seats.iter().filter(|(_, seat)| !seat.is_attached()) {
+            let body = ToReference::Moved { address: self.address, since: cx.now };
+            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+        }
+    }
+
+    /// Everyone who counts on this node for an answer.
+    pub(super) fn parties(&self) -> Vec<(NodeId, Party)> {
+        let seats = self.ledger.seats.iter();
+        let seated =
+            seats.map(|(reference, seat)| (seat.node, Party { reference, epoch: seat.epoch }));
+        let unseated =
+            |(_, party): &(NodeId, Party)| self.ledger.seats.get(party.reference).is_none();
+        seated.chain(self.replication.held_parties().filter(unseated)).collect()
+    }
+
+    pub(super) fn tell_custody(&self, cx: &mut Context, custody: Custody) {
+        for parcel in self.ledger.parcels() {
+            cx.raise(Event::Custody(parcel.clone(), Keeper::Carrier(self.address.rank()), custody));
+        }
+    }
+
+    pub(super) fn apply(&mut self, cx: &mut Context, command: Command) {
+        self.replication.record(&command);
+        let mut after = Aftermath::default();
+        self.ledger.apply(cx.now, command, &mut after);
+        self.receipts.append(&mut after.released);
+        if after.rejoined {
+            cx.mark(Mark::GrantRejoined);
+        }
+        for (parcel, custody) in after.custody {
+            cx.raise(Event::Custody(parcel, Keeper::Carrier(self.address.rank()), custody));
+        }
+    }
+
+    fn on_attach(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        party: Party,
+        in_touch: Time,
+        join: Option<Direction>,
+    ) {
+        let id = party.reference;
+        if let Some(direction) = join.filter(|&direction| self.ledger.may_join(id, direction))
+            && self.ledger.seats.get(id).is_none()
+        {
+            self.apply(cx, Command::Admit { reference: id, direction, node, sponsor: None });
+        }
+        let Some(seat) = self.ledger.seats.get_mut(id) else {
+            return self.replication.answer(cx, self.id, node, party, ToReference::Evicted);
+        };
+        if party.epoch <= seat.epoch {
+            return cx.mark(Mark::StaleEpochIgnored);
+        }
+        // An earlier keeper has closed it. This one's first write would pass for a repeat of that.
+        if party.epoch.keeper != seat.epoch.keeper
+            && seat.writing().is_some_and(|writing| writing.closed)
+        {
+            return self.replication.answer(cx, self.id, node, party, ToReference::Evicted);
+        }
+        seat.detach(cx, cx.now);
+        self.forget_turns(id);
+        self.apply(cx, Command::Attach { party, node });
+        let Some(seat) = self.ledger.seats.get_mut(id) else { return };
+        seat.attach(in_touch);
+        let appended = seat.writing().map(|writing| writing.appended);
+        if cx.now.since(seat.in_touch(cx)) >= SUSPECT_UNPROVEN {
+            cx.probe(node);
+        }
+        self.shared |= self.must_be_shared(cx);
+        cx.watch(node, self.shared);
+        self.answer(
+            cx,
+            id,
+            ToReference::Attached { address: self.address, losses: self.ledger.losses() },
+        );
+        if let Some(appended) =
+            appended.filter(|&appended| appended > 0 || self.ledger.ending().is_some())
+        {
+            self.receipts.push(id);
+            self.acknowledge(cx, id, appended, false);
+        }
+    }
+
+    fn on_register(
+        &mut self,
+        cx: &mut Context,
+        sponsor: ReferenceId,
+        number: u64,
+        child: ReferenceId,
+    ) {
+        let Some(seat) = self.ledger.seats.get(sponsor) else { return };
+        let (direction, node, registered) = (seat.direction(), seat.node, seat.registered);
+        if number > registered {
+            if number - registered > 1 || self.ledger.seats.get(child).is_some() {
+                return;
+            }
+            self.apply(
+                cx,
+                Command::Admit { reference: child, direction, node, sponsor: Some(sponsor) },
+            );
+            self.shared |= self.must_be_shared(cx);
+        }
+        match direction {
+            // A second reader may leave this node, and the bytes must be there for it if this dies.
+            Direction::Read => self.replication.owe(sponsor, Owed::Registered(number)),
+            Direction::Write => self.answer(cx, sponsor, ToReference::Registered { number }),
+        }
+    }
+
+    fn on_write(&mut self, cx: &mut Context, writer: ReferenceId, number: u64, item: Item) {
+        let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else { return };
+        if number <= writing.appended {
+            return cx.mark(Mark::WriteRepeated); // The attach before it has been acknowledged.
+        }
+        if number - writing.appended > 1 || writing.closed || self.ledger.ending().is_some() {
+            return; // It follows one that was declined, or the writer is being told of the ending.
+        }
+        let is_close = matches!(item, Item::Close);
+        let invited = self.declined.remove(writer) && self.has_reader_here(cx);
+        let fits = || !self.declined.has_waiting() && self.has_room(cx, item.cost());
+        if !(is_close || invited || fits()) {
+            cx.mark(Mark::WriteDeclined);
+            self.declined.wait(writer, item.cost());
+            return self.answer(cx, writer, ToReference::Declined { number });
+        }
+        if !is_close && item.cost() > cx.free_bytes() {
+            cx.mark(Mark::WriteFromReserve);
+        }
+        self.apply(cx, Command::Append { writer, item });
+        self.acknowledge(cx, writer, number, is_close);
+    }
+
+    /// Tells the writer that its writes up to `number` are saved, once they are.
+    fn acknowledge(&mut self, cx: &Context, writer: ReferenceId, number: u64, is_close: bool) {
+        let Some(seat) = self.ledger.seats.get(writer) else { return };
+        let Some(writing) = seat.writing().filter(|writing| writing.saved < number) else { return };
+        let outbox_is_second_copy = seat.node != cx.id;
+        let nothing_to_copy = is_close && writing.saved + 1 == number;
+        if !self.shared && (outbox_is_second_copy || nothing_to_copy) {
+            self.save(writer, number);
+        } else {
+            self.replication.owe(writer, Owed::Saved(number));
+        }
+    }
+
+    fn save(&mut self, writer: ReferenceId, number: u64) {
+        if let Some(writing) = self.ledger.seats.get_mut(writer).and_then(Seat::writing_mut) {
+            writing.saved = writing.saved.max(number);
+            self.receipts.push(writer);
+        }
+    }
+
+    fn has_room(&self, cx: &Context, size: u64) -> bool {
+        let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
+        let within_budget = size <= cx.free_bytes() && !self.replication.is_tight();
+        // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
+        let from_reserve = taken == 0 && !self.turned_down.is_empty();
+        taken < cx.limits.inbox_bytes && (within_budget || from_reserve) && self.has_reader_here(cx)
+    }
+
+    /// A saved write is on a reader's node, so none is taken while no reader is here.
+    fn has_reader_here(&self, cx: &Context) -> bool {
+        self.ledger.readers().any(|seat| seat.is_attached_at(cx.id))
+    }
+
+    fn on_claim(&mut self, cx: &mut Context, reader: ReferenceId, number: u64, want: Want) {
+        self.turned_down.remove(reader);
+        self.confirm(cx, reader, number.saturating_sub(1));
+        let Some(reading) = self.ledger.seats.get(reader).and_then(Seat::reading) else { return };
+        if number == reading.granted {
+            cx.mark(Mark::ClaimRepeated);
+        } else if number.checked_sub(reading.granted) != Some(1) {
+            return;
+        } else if self.ledger.can_grant(want) {
+            self.apply(cx, Command::Grant { reader, want });
+        } else if want != Want::SetAside && self.ledger.is_at_end() {
+            if self.ledger.name().is_some() {
+                self.apply(cx, Command::Finish);
+            }
+            return self.answer(cx, reader, ToReference::Finished(self.ledger.losses()));
+        } else {
+            // A claim is never parked, or bytes written later could go to a node that has died since.
+            if want != Want::SetAside {
+                self.turned_down.wait(reader, 1);
+            }
+            return self.answer(cx, reader, ToReference::TurnedDown { number });
+        }
+        let reading = self.ledger.seats.get(reader).and_then(Seat::reading);
+        if let Some(unconfirmed) = reading.and_then(|reading| reading.unconfirmed.as_ref()) {
+            let (grant, more) = (unconfirmed.grant.clone(), self.ledger.queued() > 0);
+            self.answer(cx, reader, ToReference::Granted { number, grant, more });
+        }
+    }
+
+    fn confirm(&mut self, cx: &mut Context, reader: ReferenceId, number: u64) {
+        let reading = self.ledger.seats.get(reader).and_then(Seat::reading);
+        if reading.is_some_and(|reading| reading.unconfirmed.is_some() && reading.granted == number)
+        {
+            self.apply(cx, Command::Confirm { reader });
+        }
+    }
+
+    fn lose(&mut self, cx: &mut Context, id: ReferenceId) {
+        self.tell(cx, id, ToReference::Evicted);
+        self.remove(cx, id, true);
+    }
+
+    /// News of a loss does not wait for the standby: it must not be late, and it takes nothing back.
+    fn remove(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) {
+        let before = self.ledger.losses();
+        self.forget_turns(id);
+        self.apply(cx, Command::Remove { reference: id, lost });
+        let losses = self.ledger.losses();
+        if losses.set_aside > before.set_aside {
+            cx.mark(Mark::GrantSetAside);
+        }
+        if losses == before && self.ledger.ending().is_none() {
+            return;
+        }
+        for (id, seat) in self.ledger.seats.iter() {
+            match seat.direction() {
+                Direction::Read => self.tell(cx, id, ToReference::Notice(losses)),
+                Direction::Write => self.receipts.extend(self.ledger.ending().map(|_| id)),
+            }
+        }
+    }
+
+    fn forget_turns(&mut self, id: ReferenceId) {
+        self.declined.remove(id);
+        self.turned_down.remove(id);
+    }
+
+    /// Sends at once. Only for what stays true whichever copy goes on.
+    fn tell(&self, cx: &mut Context, reference: ReferenceId, body: ToReference) {
+        if let Some(seat) = self.ledger.seats.get(reference).filter(|seat| seat.is_attached()) {
+            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+        }
+    }
+
+    /// Sends once every standby has all that led to it.
+    fn answer(&mut self, cx: &mut Context, reference: ReferenceId, body: ToReference) {
+        if let Some(seat) = self.ledger.seats.get(reference) {
+            self.replication.answer(
+                cx,
+                self.id,
+                seat.node,
+                Party { reference, epoch: seat.epoch },
+                body,
+            );
+        }
+    }
+}

@@ -1,0 +1,391 @@
+//! The replicated part of an inbox: its queue and its seats, changed only by commands.
+//!
+//! A holder and its mirrors apply the same commands in the same order, so they stay the same.
+
+use std::collections::VecDeque;
+use std::mem::take;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::seat::{Reading, Role, Seat, Unconfirmed};
+use crate::arbiter::{Binding, Question};
+use crate::call::{Direction, Framing};
+use crate::context::Custody;
+use crate::id::{NodeId, ReferenceId};
+use crate::limits::{SET_ASIDE_MAX, WRITE_OVERHEAD_BYTES};
+use crate::names::Name;
+use crate::time::Time;
+use crate::vec_map::VecMap;
+use crate::wire::{Ending, Grant, Item, Losses, Parcel, Party, Want};
+
+/// A join can be repeated after its sender has moved on and closed. This many are told apart.
+const DEPARTED_MAX: usize = 64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    framing: Framing,
+    pub seats: VecMap<ReferenceId, Seat>,
+    queue: VecDeque<Entry>,
+    /// The cost of the queue, of unconfirmed grants and of what is set aside.
+    bytes: u64,
+    queued_bytes: u64,
+    /// Entries whose writer has no seat, so that no outbox is their second copy.
+    orphans: u32,
+    grants: u64,
+    losses: Losses,
+    had_writer: bool,
+    /// Set when the last reader has gone.
+    ending: Option<Ending>,
+    /// A reader has been given the end of the stream, so no writer may join.
+    finished: bool,
+    rare: Option<Box<Rare>>,
+}
+
+/// What only named and shared inboxes have.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Rare {
+    name: Option<Name>,
+    departed: VecDeque<ReferenceId>,
+    set_aside: VecDeque<Grant>,
+    questions: Vec<Question>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Entry {
+    writer: Option<ReferenceId>,
+    origin: (ReferenceId, u64),
+    bytes: Bytes,
+    parcels: Vec<Parcel>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Admit {
+        reference: ReferenceId,
+        direction: Direction,
+        node: NodeId,
+        sponsor: Option<ReferenceId>,
+    },
+    Attach {
+        party: Party,
+        node: NodeId,
+    },
+    Append {
+        writer: ReferenceId,
+        item: Item,
+    },
+    Grant {
+        reader: ReferenceId,
+        want: Want,
+    },
+    Confirm {
+        reader: ReferenceId,
+    },
+    /// `lost` also says that a reader's unconfirmed grant may have been delivered.
+    Remove {
+        reference: ReferenceId,
+        lost: bool,
+    },
+    Finish,
+    /// Replaces the questions that a node must win to go on alone.
+    Questions(Vec<Question>),
+}
+
+impl Command {
+    pub fn payload_bytes(&self) -> usize {
+        if let Self::Append { item, .. } = self { item.len() } else { 0 }
+    }
+}
+
+/// What a command leaves for the holder to do.
+#[derive(Default)]
+pub(crate) struct Aftermath {
+    pub custody: Vec<(Parcel, Custody)>,
+    /// Writers of which more has been read.
+    pub released: Vec<ReferenceId>,
+    pub rejoined: bool,
+}
+
+impl Aftermath {
+    fn note(&mut self, parcels: impl IntoIterator<Item = Parcel>, custody: Custody) {
+        self.custody.extend(parcels.into_iter().map(|parcel| (parcel, custody)));
+    }
+}
+
+impl Ledger {
+    pub fn new(framing: Framing, name: Option<Name>) -> Self {
+        Self {
+            framing,
+            seats: VecMap::default(),
+            queue: VecDeque::new(),
+            bytes: 0,
+            queued_bytes: 0,
+            orphans: 0,
+            grants: 0,
+            losses: Losses::default(),
+            had_writer: false,
+            ending: None,
+            finished: false,
+            rare: name.map(|name| Box::new(Rare { name: Some(name), ..Rare::default() })),
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn queued_bytes(&self) -> u64 {
+        self.queued_bytes
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn writes(&self) -> impl Iterator<Item = ((ReferenceId, u64), Bytes)> {
+        self.queue.iter().map(|entry| (entry.origin, entry.bytes.clone()))
+    }
+
+    pub fn has_orphans(&self) -> bool {
+        self.orphans > 0
+    }
+
+    pub fn losses(&self) -> Losses {
+        self.losses
+    }
+
+    pub fn ending(&self) -> Option<Ending> {
+        self.ending
+    }
+
+    pub fn questions(&self) -> &[Question] {
+        self.rare.as_ref().map_or(&[], |rare| &rare.questions)
+    }
+
+    /// Its name, for as long as that may be used to join it.
+    pub fn name(&self) -> Option<&Name> {
+        self.rare.as_ref()?.name.as_ref().filter(|_| self.ending.is_none() && !self.finished)
+    }
+
+    pub fn is_open_fifo(&self) -> bool {
+        self.name().is_some_and(|name| matches!(name.binding, Binding::Fifo(_)))
+    }
+
+    pub fn may_join(&self, reference: ReferenceId, direction: Direction) -> bool {
+        self.name().is_some()
+            && (direction == Direction::Write || self.is_open_fifo())
+            && self.rare.as_ref().is_some_and(|rare| !rare.departed.contains(&reference))
+    }
+
+    pub fn readers(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.values().filter(|seat| seat.reading().is_some())
+    }
+
+    /// Every parcel that no reader has confirmed.
+    pub fn parcels(&self) -> impl Iterator<Item = &Parcel> {
+        let granted = self.seats.values().filter_map(|seat| seat.reading()?.unconfirmed.as_ref());
+        let granted = granted.flat_map(|unconfirmed| &unconfirmed.grant.parcels);
+        self.queue.iter().flat_map(|entry| &entry.parcels).chain(granted)
+    }
+
+    pub fn can_grant(&self, want: Want) -> bool {
+        match want {
+            Want::Read { .. } => !self.queue.is_empty(),
+            Want::SetAside => self.rare.as_ref().is_some_and(|rare| !rare.set_aside.is_empty()),
+        }
+    }
+
+    /// A grant that is not confirmed may yet rejoin the queue or be set aside, so the end waits for it.
+    pub fn is_at_end(&self) -> bool {
+        let endless = self.name().is_some_and(|name| matches!(name.binding, Binding::Datagram(_)));
+        let settled = |seat: &Seat| match &seat.role {
+            Role::Writer(writing) => writing.closed,
+            Role::Reader(reading) => reading.unconfirmed.is_none(),
+        };
+        self.queue.is_empty() && self.had_writer && !endless && self.seats.values().all(settled)
+    }
+
+    pub fn apply(&mut self, now: Time, command: Command, after: &mut Aftermath) {
+        match command {
+            Command::Admit { reference, direction, node, sponsor } => {
+                if let Some(sponsor) = sponsor.and_then(|sponsor| self.seats.get_mut(sponsor)) {
+                    sponsor.registered = sponsor.registered.saturating_add(1);
+                }
+                self.had_writer |= direction == Direction::Write;
+                self.seats.insert(reference, Seat::new(direction, node, now));
+            }
+            Command::Attach { party, node } => {
+                if let Some(seat) = self.seats.get_mut(party.reference) {
+                    (seat.epoch, seat.node) = (party.epoch, node);
+                }
+            }
+            Command::Append { writer, item } => self.append(writer, item, after),
+            Command::Grant { reader, want } => self.grant(reader, want, after),
+            Command::Confirm { reader } => {
+                if let Some(unconfirmed) = self.take_unconfirmed(reader) {
+                    after.note(unconfirmed.grant.parcels, Custody::Passes);
+                }
+            }
+            Command::Remove { reference, lost } => self.remove(reference, lost, after),
+            Command::Finish => self.finished = true,
+            Command::Questions(questions) => {
+                self.rare.get_or_insert_default().questions = questions
+            }
+        }
+    }
+
+    fn append(&mut self, writer: ReferenceId, item: Item, after: &mut Aftermath) {
+        let Some(writing) = self.seats.get_mut(writer).and_then(Seat::writing_mut) else { return };
+        writing.appended = writing.appended.saturating_add(1);
+        let cost = item.cost();
+        let Item::Data { bytes, parcels } = item else {
+            writing.closed = true;
+            return;
+        };
+        // A reader would take no bytes for the end of the stream. Only a message can be empty.
+        if bytes.is_empty() && self.framing == Framing::Bytes {
+            return;
+        }
+        writing.unread = writing.unread.saturating_add(1);
+        let origin = (writer, writing.appended);
+        after.note(parcels.iter().cloned(), Custody::Begins);
+        self.hold(cost, true);
+        self.queue.push_back(Entry { writer: Some(writer), origin, bytes, parcels });
+    }
+
+    fn grant(&mut self, reader: ReferenceId, want: Want, after: &mut Aftermath) {
+        let origin = self.queue.front().map(|entry| entry.origin);
+        let grant = match want {
+            Want::Read { max } => Some(self.dequeue(max as usize, after)),
+            Want::SetAside => self.rare.as_mut().and_then(|rare| rare.set_aside.pop_front()),
+        };
+        let Some(grant) = grant else { return };
+        let place = origin.filter(|_| want != Want::SetAside).map(|origin| {
+            self.grants = self.grants.saturating_add(1);
+            self.hold(grant.len() as u64, false);
+            (self.grants, origin)
+        });
+        if let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut) {
+            let unconfirmed = Some(Box::new(Unconfirmed { grant, place }));
+            *reading = Reading { granted: reading.granted.saturating_add(1), unconfirmed };
+        }
+    }
+
+    fn dequeue(&mut self, max: usize, after: &mut Aftermath) -> Grant {
+        let mut grant = Grant { chunks: Vec::new(), parcels: Vec::new(), maybe_delivered: false };
+        let mut room = if self.framing == Framing::Messages { usize::MAX } else { max };
+        while let Some(entry) = self.queue.front_mut() {
+            // Parcels come with the first byte of a read, and a message is a read of its own.
+            let starts_a_read = self.framing == Framing::Messages || !entry.parcels.is_empty();
+            if room == 0 || (starts_a_read && !grant.chunks.is_empty()) {
+                break;
+            }
+            grant.parcels.append(&mut entry.parcels);
+            let chunk = entry.bytes.split_to(room.min(entry.bytes.len()));
+            room -= chunk.len();
+            let mut freed = chunk.len() as u64;
+            grant.chunks.push(chunk);
+            if let Some(entry) = self.queue.pop_front_if(|entry| entry.bytes.is_empty()) {
+                freed += WRITE_OVERHEAD_BYTES;
+                self.note_read(entry.writer, entry.origin.1, after);
+            }
+            self.free(freed, true);
+        }
+        if self.queue.is_empty() {
+            self.queue = VecDeque::new();
+        }
+        grant
+    }
+
+    fn note_read(&mut self, writer: Option<ReferenceId>, number: u64, after: &mut Aftermath) {
+        match writer.and_then(|writer| self.seats.get_mut(writer)?.writing_mut()) {
+            Some(writing) => {
+                (writing.unread, writing.read) = (writing.unread.saturating_sub(1), number)
+            }
+            None => self.orphans = self.orphans.saturating_sub(1),
+        }
+        if after.released.last() != writer.as_ref() {
+            after.released.extend(writer);
+        }
+    }
+
+    fn remove(&mut self, reference: ReferenceId, lost: bool, after: &mut Aftermath) {
+        if let Some(unconfirmed) = self.take_unconfirmed(reference) {
+            self.take_back(*unconfirmed, lost, after);
+        }
+        let Some(seat) = self.seats.remove(reference) else { return };
+        if let Some(rare) = self.rare.as_mut().filter(|rare| rare.name.is_some()) {
+            rare.departed.truncate(DEPARTED_MAX - 1);
+            rare.departed.push_front(reference);
+        }
+        match seat.role {
+            Role::Writer(writing) => {
+                if !writing.closed && self.ending.is_none() {
+                    self.losses.writers = self.losses.writers.saturating_add(1);
+                }
+                for entry in self.queue.iter_mut().filter(|entry| entry.writer == Some(reference)) {
+                    entry.writer = None;
+                    self.orphans = self.orphans.saturating_add(1);
+                }
+            }
+            Role::Reader(_) if self.readers().next().is_none() => {
+                self.ending = Some(if lost { Ending::Lost } else { Ending::Broken });
+                after
+                    .note(take(&mut self.queue).into_iter().flat_map(|e| e.parcels), Custody::Ends);
+                self.rare.iter_mut().for_each(|rare| rare.set_aside.clear());
+                (self.bytes, self.queued_bytes, self.orphans) = (0, 0, 0);
+            }
+            Role::Reader(_) => {}
+        }
+    }
+
+    /// To put a grant back behind a later one would show some reader the stream out of order.
+    fn take_back(
+        &mut self,
+        unconfirmed: Unconfirmed,
+        maybe_delivered: bool,
+        after: &mut Aftermath,
+    ) {
+        let Unconfirmed { mut grant, place } = unconfirmed;
+        if let Some((_, origin)) = place.filter(|&(at, _)| at == self.grants && !maybe_delivered) {
+            after.rejoined = true;
+            self.grants = self.grants.saturating_sub(1);
+            let bytes = Bytes::from(grant.chunks.concat());
+            self.hold(bytes.len() as u64 + WRITE_OVERHEAD_BYTES, true);
+            self.orphans = self.orphans.saturating_add(1);
+            return self.queue.push_front(Entry {
+                writer: None,
+                origin,
+                bytes,
+                parcels: grant.parcels,
+            });
+        }
+        after.note(take(&mut grant.parcels), Custody::Ends);
+        grant.maybe_delivered |= maybe_delivered;
+        self.losses.set_aside = self.losses.set_aside.saturating_add(1);
+        self.hold(grant.len() as u64, false);
+        let set_aside = &mut self.rare.get_or_insert_default().set_aside;
+        set_aside.push_back(grant);
+        if set_aside.len() > SET_ASIDE_MAX {
+            let oldest = set_aside.pop_front();
+            self.free(oldest.map_or(0, |grant| grant.len() as u64), false);
+        }
+    }
+
+    fn take_unconfirmed(&mut self, reader: ReferenceId) -> Option<Box<Unconfirmed>> {
+        let unconfirmed = self.seats.get_mut(reader)?.reading_mut()?.unconfirmed.take()?;
+        self.free(unconfirmed.grant.len() as u64, false);
+        Some(unconfirmed)
+    }
+
+    fn hold(&mut self, bytes: u64, queued: bool) {
+        self.bytes = self.bytes.saturating_add(bytes);
+        self.queued_bytes = self.queued_bytes.saturating_add(if queued { bytes } else { 0 });
+    }
+
+    fn free(&mut self, bytes: u64, queued: bool) {
+        self.bytes = self.bytes.saturating_sub(bytes);
+        self.queued_bytes = self.queued_bytes.saturating_sub(if queued { bytes } else { 0 });
+    }
+}

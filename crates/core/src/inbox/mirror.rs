@@ -1,0 +1,158 @@
+//! A copy of an inbox on another node than its holder.
+
+use std::time::Duration;
+
+use super::candidacy::{self, Candidacy};
+use super::ledger::{Aftermath, Ledger};
+use crate::context::Context;
+use crate::id::{InboxId, NodeId};
+use crate::limits::{DEADLINE, ms};
+use crate::marks::Mark;
+use crate::time::Time;
+use crate::wire::*;
+
+/// Later than the holder bids; see there.
+const BID_AFTER: Duration = ms(1_200);
+/// A dismissed mirror stays this long, as the second copy until its successor is seeded.
+const DISMISSAL: Duration = ms(2_000);
+
+pub(super) struct Mirror {
+    pub address: Address,
+    pub ledger: Ledger,
+    pub index: u64,
+    /// Only a standby has one.
+    pub candidacy: Option<Candidacy>,
+    /// When the holder sent the latest feed.
+    in_touch: Time,
+    dismissed: Option<Time>,
+    /// The swap that made this node a mirror, until the new holder has been heard.
+    handover: Option<(Ticket, Handover)>,
+}
+
+pub(super) enum Fate {
+    Stays,
+    TakesOver,
+    Goes,
+}
+
+impl Mirror {
+    pub fn new(now: Time, address: Address, ledger: Ledger, index: u64, standby: bool) -> Self {
+        let candidacy = standby.then(Candidacy::default);
+        Self { address, ledger, index, candidacy, in_touch: now, dismissed: None, handover: None }
+    }
+
+    pub fn holder(&self) -> NodeId {
+        self.address.node
+    }
+
+    pub fn is_standby(&self) -> bool {
+        self.candidacy.is_some()
+    }
+
+    pub fn is_dismissed(&self) -> bool {
+        self.dismissed.is_some()
+    }
+
+    pub fn hand_over(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        ticket: Ticket,
+        handover: Handover,
+    ) {
+        self.handover = Some((ticket, handover));
+        self.on_reset(cx, inbox);
+    }
+
+    /// Returns the stamp to acknowledge, if the seed is one to act on.
+    pub fn on_seed(&mut self, cx: &Context, from: NodeId, seed: Seed) -> Option<Time> {
+        if !self.accepts(from, seed.address) || seed.index < self.index {
+            return None;
+        }
+        (self.address, self.index, self.ledger) = (seed.address, seed.index, seed.ledger);
+        self.ledger.seats.values_mut().for_each(|seat| seat.shift(cx, from));
+        Some(self.hear(cx, seed.stamp))
+    }
+
+    /// Returns the stamp to acknowledge, if the feed is one to act on.
+    ///
+    /// A standby that has bid goes on acknowledging until it hears that it won: the bid may be
+    /// needless, and the arbiter down.
+    pub fn on_feed(&mut self, cx: &Context, from: NodeId, feed: Feed) -> Option<Time> {
+        if !self.accepts(from, feed.address) || feed.after != self.index {
+            return None;
+        }
+        self.address = feed.address;
+        for command in feed.commands {
+            self.index = self.index.saturating_add(1);
+            self.ledger.apply(cx.now, command, &mut Aftermath::default());
+        }
+        self.inherit_countdowns(cx, from, &feed.in_touch);
+        if feed.demote && self.standing() == Standing::Standby {
+            self.candidacy = None;
+        }
+        Some(self.hear(cx, feed.stamp))
+    }
+
+    pub fn inherit_countdowns(&mut self, cx: &Context, from: NodeId, in_touch: &[Time]) {
+        for (seat, &time) in self.ledger.seats.values_mut().zip(in_touch) {
+            seat.inherit(cx.local(from, time));
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        match &self.candidacy {
+            None => Standing::Plain,
+            Some(candidacy) if candidacy.has_asked(self.ledger.questions()) => Standing::Asked,
+            Some(_) => Standing::Standby,
+        }
+    }
+
+    pub fn dismiss(&mut self, now: Time) {
+        self.candidacy = None;
+        self.dismissed.get_or_insert(now);
+    }
+
+    pub fn on_reset(&mut self, cx: &mut Context, inbox: InboxId) {
+        if let Some((ticket, handover)) = self.handover.clone() {
+            cx.send(
+                self.holder(),
+                Message::ToMirror { inbox, ticket, body: ToMirror::Handover(handover) },
+            );
+        } else if !self.is_standby() {
+            self.dismiss(cx.now); // The holder sees the reset too, and takes another.
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
+        let holder = self.holder();
+        let silence = cx.now.since(self.in_touch);
+        let Some(candidacy) = &mut self.candidacy else {
+            let forsaken = cx.now.since(self.in_touch.max(cx.in_touch(holder))) >= DEADLINE;
+            let over = self.dismissed.is_some_and(|since| cx.now.since(since) >= DISMISSAL);
+            return if forsaken || over { Fate::Goes } else { Fate::Stays };
+        };
+        let suspected = cx.suspects(holder) && silence >= BID_AFTER / 3;
+        let overdue = (silence >= BID_AFTER || suspected) && cx.may_suspect();
+        match candidacy.pursue(cx, inbox, self.ledger.questions(), overdue) {
+            candidacy::Result::Won => Fate::TakesOver,
+            candidacy::Result::Lost => {
+                cx.mark(Mark::StandbyLost);
+                Fate::Goes
+            }
+            // Every reference has run out of time by now, so there is nobody to take over for.
+            candidacy::Result::Open if silence >= 2 * DEADLINE => Fate::Goes,
+            candidacy::Result::Open => Fate::Stays,
+        }
+    }
+
+    fn accepts(&self, from: NodeId, address: Address) -> bool {
+        !self.is_dismissed() && address.node == from && address.rank() >= self.address.rank()
+    }
+
+    fn hear(&mut self, cx: &Context, stamp: Time) -> Time {
+        self.in_touch = self.in_touch.max(cx.local(self.holder(), stamp));
+        self.handover = None;
+        stamp
+    }
+}

@@ -1,0 +1,440 @@
+//! The inboxes that this node holds, mirrors, expects or remembers.
+
+mod absent;
+mod candidacy;
+mod holder;
+mod keeping;
+mod ledger;
+mod mirror;
+mod mirrors;
+mod placement;
+mod replication;
+mod seat;
+mod turns;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+
+use self::absent::{Absent, Parked};
+use self::holder::Holder;
+use self::keeping::Fate;
+pub(crate) use self::ledger::{Command, Ledger};
+use self::mirrors::Mirrors;
+use self::replication::{Member, Replication};
+use crate::arbiter::{Answer, Question};
+use crate::call::{Direction, Framing};
+use crate::context::{Context, Custody, Event, Parting};
+use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::marks::Mark;
+use crate::names::Name;
+use crate::time::Time;
+use crate::view::{EndView, InboxView, Place, Usage};
+use crate::wire::*;
+
+#[derive(Default)]
+pub(crate) struct Inboxes {
+    holders: BTreeMap<InboxId, Box<Holder>>,
+    mirrors: Mirrors,
+    absent: Absent,
+    /// Holders that have changed since the last `flush`, and whether each is due a pulse.
+    changed: BTreeMap<InboxId, bool>,
+    /// Holders that need looking at on every tick. The rest wait for a census.
+    restless: BTreeSet<InboxId>,
+}
+
+/// An inbox that travels with its sole reader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SealedInbox {
+    pub id: InboxId,
+    pub address: Address,
+    pub ledger: Ledger,
+    /// The source's mirrors, which stay the second copy until the move is over.
+    #[serde(skip)]
+    mirrors: Vec<(NodeId, Ticket)>,
+}
+
+/// What a copy of an inbox takes of the node's budget and of the names.
+#[derive(Default)]
+struct Footprint {
+    bytes: u64,
+    name: Option<Name>,
+}
+
+impl Footprint {
+    fn of(holder: &Holder) -> Self {
+        Self { bytes: holder.ledger.bytes(), name: holder.ledger.name().cloned() }
+    }
+
+    fn change_to(self, cx: &mut Context, after: Self, parting: Parting) {
+        cx.account(self.bytes, after.bytes);
+        if self.name != after.name {
+            cx.events.extend(after.name.map(Event::KeepName));
+            cx.events.extend(self.name.map(|name| Event::ReleaseName(name, parting)));
+        }
+    }
+}
+
+impl Inboxes {
+    /// Makes an inbox with seats for the first references of `ends`, which are on the given nodes.
+    pub fn create(
+        &mut self,
+        cx: &mut Context,
+        id: InboxId,
+        framing: Framing,
+        name: Option<Name>,
+        ends: &[(Direction, NodeId)],
+    ) {
+        let mut ledger = Ledger::new(framing, name);
+        for &(direction, node) in ends {
+            let admit = Command::Admit {
+                reference: id.first_reference(direction),
+                direction,
+                node,
+                sponsor: None,
+            };
+            ledger.apply(cx.now, admit, &mut Default::default());
+        }
+        let holder = Holder::new(cx, id, Address::first(cx.id), ledger, Replication::default());
+        self.insert(cx, holder);
+    }
+
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        inbox: InboxId,
+        from: Party,
+        body: ToInbox,
+    ) {
+        if self.holders.contains_key(&inbox) {
+            return self.update(cx, inbox, |holder, cx| holder.on_message(cx, node, from, body));
+        }
+        if self.absent.is_expected(inbox) {
+            cx.mark(Mark::FrameParked);
+            return self.absent.park(cx.now, inbox, Parked { node, from, body });
+        }
+        // Anything else follows an attach that gets this answer, or one that got a push.
+        if let ToInbox::Attach { .. } = body {
+            let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
+            let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
+            cx.tell(node, inbox, from, newest.map_or(ToReference::NotHere, ToReference::Redirect));
+        }
+    }
+
+    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {
+        self.mirrors.on_offer(cx, from, inbox);
+    }
+
+    pub fn on_to_mirror(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        inbox: InboxId,
+        ticket: Ticket,
+        body: ToMirror,
+    ) {
+        if let Some(holder) = self.mirrors.on_message(cx, from, (inbox, ticket), body) {
+            self.succeed(cx, holder);
+        }
+    }
+
+    pub fn on_to_holder(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        inbox: InboxId,
+        ticket: Ticket,
+        body: ToHolder,
+    ) {
+        self.update(cx, inbox, |holder, cx| match body {
+            ToHolder::Ticket => holder.on_ticket(cx, from, ticket),
+            ToHolder::Fed(fed) => holder.replication.on_fed(cx, from, ticket, fed),
+        });
+    }
+
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        question: Question,
+        answer: &Answer,
+    ) {
+        self.update(cx, inbox, |holder, cx| {
+            holder.replication.candidacy.on_answer(cx, question, answer)
+        });
+        self.mirrors.on_answer(cx, inbox, question, answer);
+        if let Answer::Verdict(_) = answer {
+            cx.tick_by(cx.now);
+        }
+    }
+
+    pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
+        self.absent.on_reset(node);
+        self.mirrors.on_reset(cx, node);
+        let involves = |holder: &Holder| {
+            holder.ledger.seats.values().any(|seat| seat.is_attached_at(node))
+                || holder.replication.mirrors.iter().any(|member| member.node == node)
+        };
+        let involved = self.holders.values().filter(|holder| involves(holder));
+        for id in involved.map(|holder| holder.id).collect::<Vec<_>>() {
+            self.update(cx, id, |holder, cx| holder.on_reset(cx, node));
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    /// Receipts and feeds wait until here, so that a write which is read at once costs one of each.
+    pub fn flush(&mut self, cx: &mut Context) {
+        for (id, pulse) in take(&mut self.changed) {
+            let Some(holder) = self.holders.get_mut(&id) else { continue };
+            let fate = holder.flush(cx, pulse);
+            if holder.is_restless(cx) {
+                self.restless.insert(id);
+            }
+            self.meet(cx, id, fate);
+        }
+    }
+
+    pub fn census(&mut self, cx: &mut Context) {
+        self.absent.census(cx.now);
+        self.mirrors.census(cx);
+        for (&id, holder) in &self.holders {
+            for seat in holder.ledger.seats.values().filter(|seat| seat.is_attached()) {
+                cx.watch(seat.node, holder.shared);
+            }
+            holder.replication.mirrors.iter().for_each(|member| cx.watch(member.node, false));
+            // Those who would join by name have no seat, so the holder cannot know that they seek it.
+            if holder.ledger.name().is_some() {
+                cx.raise(Event::Publish(id, holder.address));
+            }
+            if holder.is_restless(cx) {
+                self.restless.insert(id);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, beat: bool, census: bool) {
+        for holder in self.mirrors.tick(cx, census) {
+            self.succeed(cx, holder);
+        }
+        for id in take(&mut self.restless) {
+            let mut fate = Fate::Stays;
+            self.update(cx, id, |holder, cx| {
+                holder.tick_seats(cx);
+                fate = holder.tick_standbys(cx);
+            });
+            *self.changed.entry(id).or_default() |= beat;
+            self.meet(cx, id, fate);
+        }
+    }
+
+    /// The nodes that would have to reach the inbox, if it is one to travel with its reader.
+    pub fn travelling(&self, inbox: InboxId) -> Option<(u64, impl Iterator<Item = NodeId>)> {
+        let holder = self.holders.get(&inbox).filter(|holder| !holder.shared)?;
+        let attached = holder.ledger.seats.values().filter(|seat| seat.is_attached());
+        Some((holder.ledger.bytes(), attached.map(|seat| seat.node)))
+    }
+
+    /// A reader may leave: the inbox either goes along, or would outlive this node.
+    pub fn may_lose_reader(&self, inbox: InboxId) -> bool {
+        self.holders.get(&inbox).is_none_or(|holder| {
+            !holder.shared || holder.replication.mirrors.iter().any(Member::is_dependable)
+        })
+    }
+
+    pub fn is_protected(&self, cx: &Context, inbox: InboxId) -> bool {
+        self.holders.get(&inbox).is_none_or(|holder| holder.is_protected(cx))
+    }
+
+    pub fn has_every_seat_attached(&self, inbox: InboxId) -> bool {
+        self.holders
+            .get(&inbox)
+            .is_none_or(|holder| holder.ledger.seats.values().all(|seat| seat.is_attached()))
+    }
+
+    /// Stops acting for an inbox of which `reader` is the sole reader.
+    pub fn seal(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        reader: ReferenceId,
+    ) -> Option<SealedInbox> {
+        self.holders
+            .get(&inbox)
+            .filter(|holder| !holder.shared && holder.ledger.seats.get(reader).is_some())?;
+        let mut holder = self.remove(cx, inbox, Parting::ToSuccessor)?;
+        holder.tell_custody(cx, Custody::Passes);
+        holder.ledger.seats.values_mut().for_each(|seat| seat.detach(cx, cx.now));
+        self.absent.expect(inbox);
+        let mirrors =
+            holder.replication.mirrors.iter().map(|member| (member.node, member.ticket)).collect();
+        Some(SealedInbox { id: inbox, address: holder.address, ledger: holder.ledger, mirrors })
+    }
+
+    /// Parks the inbox's frames until it is installed or given up.
+    pub fn expect(&mut self, inbox: InboxId) {
+        self.absent.expect(inbox);
+    }
+
+    /// Starts acting for an inbox that `source` sealed. `announce` if nobody else will push its address.
+    pub fn install(
+        &mut self,
+        cx: &mut Context,
+        source: NodeId,
+        sealed: SealedInbox,
+        announce: bool,
+    ) -> Address {
+        let SealedInbox { id, mut address, mut ledger, .. } = sealed;
+        if source == cx.id {
+            address = address.next_epoch(cx.id); // That one was the target's to use.
+        }
+        for seat in ledger.seats.values_mut() {
+            seat.shift(cx, source);
+            if seat.reading().is_some() {
+                seat.node = cx.id;
+                seat.inherit(cx.now);
+            }
+        }
+        let address = address.next_epoch(cx.id);
+        let mut holder = Holder::new(cx, id, address, ledger, Replication::default());
+        if announce {
+            holder.announce(cx);
+        }
+        self.insert(cx, holder);
+        address
+    }
+
+    /// Ends an `expect`. With `gone_to`, leaves a tombstone.
+    pub fn stop_expecting(&mut self, cx: &mut Context, inbox: InboxId, gone_to: Option<Address>) {
+        if let Some(address) = gone_to {
+            self.absent.bury(cx.now, inbox, address);
+        }
+        for Parked { node, from, body } in self.absent.stop_expecting(inbox) {
+            self.on_message(cx, node, inbox, from, body);
+        }
+    }
+
+    pub fn add_usage(&self, usage: &mut Usage) {
+        usage.inboxes = self.holders.len() as u64;
+        usage.mirrors = self.mirrors.len() as u64;
+        usage.tombstones = self.absent.len() as u64;
+    }
+
+    pub fn ledgers(&self) -> impl Iterator<Item = (InboxId, &Ledger, Place)> {
+        let held = self.holders.iter().map(|(&id, holder)| (id, &holder.ledger, Place::Inbox));
+        held.chain(self.mirrors.ledgers().map(|(id, ledger)| (id, ledger, Place::Mirror)))
+    }
+
+    pub fn views(&self) -> Vec<InboxView> {
+        let view = |holder: &Holder| InboxView {
+            id: holder.id,
+            name: holder.ledger.name().map(|name| name.text.clone()),
+            term: holder.address.term,
+            epoch: holder.address.epoch,
+            shared: holder.shared,
+            queued_bytes: holder.ledger.queued_bytes(),
+            mirrors: holder.replication.mirrors.iter().map(|member| member.node).collect(),
+            ends: Vec::from_iter(holder.ledger.seats.iter().map(|(reference, seat)| EndView {
+                reference,
+                direction: seat.direction(),
+                node: seat.node,
+                attached: seat.is_attached(),
+            })),
+        };
+        self.holders.values().map(|holder| view(holder)).collect()
+    }
+
+    /// Takes over from another holder, by a swap or a verdict.
+    fn succeed(&mut self, cx: &mut Context, mut holder: Holder) {
+        // A holder of an earlier term can be here still, not yet knowing that it was deposed.
+        if self
+            .holders
+            .get(&holder.id)
+            .is_some_and(|held| held.address.rank() >= holder.address.rank())
+        {
+            return holder.tell_custody(cx, Custody::Passes);
+        }
+        self.meet(cx, holder.id, Fate::Deposed(cx.now));
+        holder.announce(cx);
+        self.changed.insert(holder.id, true);
+        self.insert(cx, holder);
+    }
+
+    fn meet(&mut self, cx: &mut Context, id: InboxId, fate: Fate) {
+        if let Fate::Stays = fate {
+            return;
+        }
+        let Some(mut holder) = self.remove(cx, id, Parting::ForGood) else { return };
+        match fate {
+            Fate::Stays => {}
+            Fate::SwapsWith(successor) => {
+                self.absent.bury(cx.now, id, holder.address.next_epoch(successor));
+                self.mirrors.swap(cx, holder, successor);
+            }
+            Fate::Finished => {
+                holder.tell_custody(cx, Custody::Ends);
+                holder.replication.dismiss(cx, id, |_| true);
+            }
+            Fate::Deposed(since) => {
+                holder.tell_custody(cx, Custody::Passes);
+                holder.unsettle(cx, since);
+                holder.replication.dismiss(cx, id, |member| !member.may_take_over());
+            }
+        }
+    }
+
+    fn insert(&mut self, cx: &mut Context, holder: Holder) {
+        self.remove(cx, holder.id, Parting::ForGood);
+        Footprint::default().change_to(cx, Footprint::of(&holder), Parting::ForGood);
+        self.changed.entry(holder.id).or_default();
+        self.holders.insert(holder.id, Box::new(holder));
+    }
+
+    fn remove(&mut self, cx: &mut Context, id: InboxId, parting: Parting) -> Option<Holder> {
+        let holder = self.holders.remove(&id)?;
+        self.restless.remove(&id);
+        Footprint::of(&holder).change_to(cx, Footprint::default(), parting);
+        Some(*holder)
+    }
+
+    fn update(
+        &mut self,
+        cx: &mut Context,
+        id: InboxId,
+        change: impl FnOnce(&mut Holder, &mut Context),
+    ) {
+        let Some(holder) = self.holders.get_mut(&id) else { return };
+        let before = Footprint::of(holder);
+        change(holder, cx);
+        before.change_to(cx, Footprint::of(holder), Parting::ForGood);
+        holder.call_turns(cx);
+        self.changed.entry(id).or_default();
+    }
+}
+
+impl SealedInbox {
+    /// Tells every reference that stays behind, or is elsewhere.
+    pub fn tell_seats(&self, cx: &mut Context, body: &ToReference) {
+        for (reference, seat) in
+            self.ledger.seats.iter().filter(|(_, seat)| seat.writing().is_some())
+        {
+            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body.clone());
+        }
+    }
+
+    pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
+        let address = self.address.next_epoch(target);
+        self.tell_seats(cx, &ToReference::Moved { address, since });
+        address
+    }
+
+    pub fn dismiss_mirrors(&self, cx: &mut Context) {
+        for &(node, ticket) in &self.mirrors {
+            cx.send(node, Message::ToMirror { inbox: self.id, ticket, body: ToMirror::Dismiss });
+        }
+    }
+}

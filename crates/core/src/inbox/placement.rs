@@ -1,0 +1,73 @@
+//! Where a shared inbox and its standbys ought to be. Only advice: any placement is safe.
+
+use std::cmp::Reverse;
+
+use super::ledger::Ledger;
+use super::replication::Member;
+use crate::context::Context;
+use crate::id::{InboxId, NodeId};
+use crate::roster::affinity;
+
+/// What a holder should do about its mirrors.
+#[derive(Default)]
+pub(super) struct Plan {
+    pub recruit: Option<NodeId>,
+    pub swap_with: Option<NodeId>,
+    /// The standbys that are worth having. The rest are to be demoted.
+    pub keep: Vec<NodeId>,
+}
+
+pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Member]) -> Plan {
+    let attached = || ledger.seats.values().filter(|seat| seat.is_attached());
+    let reads = |node| attached().any(|seat| seat.node == node && seat.reading().is_some());
+    let writes = |node| attached().any(|seat| seat.node == node && seat.writing().is_some());
+    // Another zone outlives this one. A reader's node can become the holder at once. And a writer's
+    // node already has a copy in its outbox, which a standby there would die with.
+    let merit = |node| (is_far(cx, node), reads(node), !writes(node));
+
+    let standbys = || mirrors.iter().filter(|member| member.may_take_over() && !member.demoting);
+    let seeded = || standbys().filter(|member| member.seeded).map(|member| member.node);
+    let best = seeded().max_by_key(|&node| (merit(node), node));
+    let mut plan = Plan { keep: Vec::from_iter(best), ..Plan::default() };
+    if standbys().any(|member| !member.seeded) {
+        plan.keep.extend(standbys().map(|member| member.node));
+        return plan;
+    }
+
+    let free = |node: &NodeId| {
+        is_usable(cx, *node) && mirrors.iter().all(|m| m.node != *node || !m.may_take_over())
+    };
+    let best_reader = || {
+        let nodes = attached().filter(|seat| seat.reading().is_some()).map(|seat| seat.node);
+        nodes
+            .filter(free)
+            .max_by_key(|&node| (is_far(cx, node), !writes(node), affinity(inbox.0, node)))
+    };
+    if !reads(cx.id) {
+        plan.swap_with =
+            seeded().filter(|&node| reads(node)).max_by_key(|&node| (merit(node), node));
+        plan.keep.extend(plan.swap_with);
+        plan.recruit = plan.swap_with.is_none().then(best_reader).flatten();
+    }
+    if plan.recruit.is_none() && !best.is_some_and(|node| is_far(cx, node)) {
+        let candidate =
+            [buddy(cx, free), best_reader()].into_iter().flatten().max_by_key(|&node| merit(node));
+        plan.recruit = candidate.filter(|&node| best.is_none() || is_far(cx, node));
+    }
+    plan
+}
+
+/// The best buddy that has never let a mirror down, or else the one that did so longest ago.
+pub(super) fn buddy(cx: &Context, free: impl Fn(&NodeId) -> bool) -> Option<NodeId> {
+    let usable =
+        cx.buddies.ranked().iter().copied().filter(|&node| is_usable(cx, node)).filter(free);
+    usable.min_by_key(|&node| (Reverse(is_far(cx, node)), cx.buddies.shunned_at(node)))
+}
+
+fn is_far(cx: &Context, node: NodeId) -> bool {
+    cx.roster.zone(node) != cx.roster.zone(cx.id)
+}
+
+fn is_usable(cx: &Context, node: NodeId) -> bool {
+    node != cx.id && !cx.suspects(node) && !cx.buddies.is_shunned(cx.now, node)
+}

@@ -1,0 +1,258 @@
+//! A holder's mirrors: what each has been fed, and what may therefore be said.
+//!
+//! A *plain* mirror is only a second copy. It never takes over, so the holder may drop it at will
+//! and nothing but a write's return waits for it. A *standby* may take over, so every answer waits for
+//! it, from the moment that its seed is sent until it is demoted or the arbiter has decided.
+
+use std::collections::VecDeque;
+use std::mem::take;
+
+use super::candidacy::Candidacy;
+use super::ledger::{Command, Ledger};
+use crate::context::Context;
+use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::marks::Mark;
+use crate::time::Time;
+use crate::wire::*;
+
+#[derive(Default)]
+pub(super) struct Replication {
+    /// How many commands the holder has applied.
+    index: u64,
+    pub mirrors: Vec<Member>,
+    /// A node that has been asked to be a mirror, and when.
+    pub offer: Option<(NodeId, Time)>,
+    pub candidacy: Candidacy,
+    /// The index of the command that added a question, while the old one remains.
+    pub renewed_at: u64,
+    /// The seats have been told that the standby is overdue.
+    pub unsettled: bool,
+    unsent: Vec<Command>,
+    /// Answers that wait until every standby has the commands before them.
+    held: VecDeque<(u64, NodeId, Party, ToReference)>,
+    /// Answers that wait until a second node has the commands before them.
+    owed: VecDeque<(u64, ReferenceId, Owed)>,
+}
+
+pub(super) struct Member {
+    pub node: NodeId,
+    pub ticket: Ticket,
+    pub standing: Standing,
+    pub demoting: bool,
+    pub in_touch: Time,
+    /// It has acknowledged its seed.
+    pub seeded: bool,
+    /// The commands that it has, or will have if it ever has any.
+    has: u64,
+    tight: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Owed {
+    Saved(u64),
+    Registered(u64),
+}
+
+impl Member {
+    pub fn may_take_over(&self) -> bool {
+        self.standing != Standing::Plain
+    }
+
+    /// It would take over, with everything.
+    pub fn is_dependable(&self) -> bool {
+        self.may_take_over() && self.seeded && !self.demoting
+    }
+}
+
+impl Replication {
+    /// For a node that has been handed the inbox, with standbys that have all of it.
+    pub fn resume(now: Time, handover: &Handover, candidacy: Candidacy) -> Self {
+        let member = |&(node, ticket)| Member {
+            node,
+            ticket,
+            standing: Standing::Standby,
+            demoting: false,
+            in_touch: now,
+            seeded: true,
+            has: handover.index,
+            tight: false,
+        };
+        let mirrors = handover.standbys.iter().map(member).collect();
+        Self {
+            index: handover.index,
+            renewed_at: handover.index,
+            mirrors,
+            candidacy,
+            ..Self::default()
+        }
+    }
+
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    pub fn standbys(&self) -> impl Iterator<Item = &Member> {
+        self.mirrors.iter().filter(|member| member.may_take_over())
+    }
+
+    /// The commands that no failover can undo.
+    pub fn agreed(&self) -> u64 {
+        self.standbys().map(|member| member.has).min().unwrap_or(self.index)
+    }
+
+    /// The commands that would outlive this node.
+    pub fn copied(&self, shared: bool) -> Option<u64> {
+        let counts = |member: &&Member| if shared { member.is_dependable() } else { member.seeded };
+        let best = self.mirrors.iter().filter(counts).map(|member| member.has).max()?;
+        Some(best.min(self.agreed()))
+    }
+
+    pub fn is_tight(&self) -> bool {
+        self.mirrors.iter().any(|member| member.tight)
+    }
+
+    pub fn owes(&self) -> bool {
+        !self.owed.is_empty()
+    }
+
+    pub fn holds_answers(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn held_parties(&self) -> impl Iterator<Item = (NodeId, Party)> {
+        self.held.iter().map(|&(_, node, party, _)| (node, party))
+    }
+
+    pub fn record(&mut self, command: &Command) {
+        self.index = self.index.saturating_add(1);
+        if !self.mirrors.is_empty() {
+            self.unsent.push(command.clone());
+        }
+    }
+
+    pub fn answer(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        node: NodeId,
+        to: Party,
+        body: ToReference,
+    ) {
+        if self.held.is_empty() && self.agreed() >= self.index {
+            cx.tell(node, inbox, to, body);
+        } else {
+            self.held.push_back((self.index, node, to, body));
+        }
+    }
+
+    pub fn owe(&mut self, reference: ReferenceId, owed: Owed) {
+        self.owed.push_back((self.index, reference, owed));
+    }
+
+    pub fn release_answers(&mut self, cx: &mut Context, inbox: InboxId) {
+        let agreed = self.agreed();
+        while let Some((_, node, to, body)) = self.held.pop_front_if(|(index, ..)| *index <= agreed)
+        {
+            cx.tell(node, inbox, to, body);
+        }
+    }
+
+    pub fn next_due(&mut self, shared: bool) -> Option<(ReferenceId, Owed)> {
+        let copied = self.copied(shared)?;
+        let (_, reference, owed) = self.owed.pop_front_if(|(index, ..)| *index <= copied)?;
+        Some((reference, owed))
+    }
+
+    /// Sends what has gathered. With `pulse`, standbys and tight mirrors are fed even if that is nothing.
+    pub fn feed(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        address: Address,
+        pulse: Option<Vec<Time>>,
+    ) {
+        let commands = take(&mut self.unsent);
+        let after = self.index - commands.len() as u64;
+        for member in &self.mirrors {
+            let pulse = pulse.as_ref().filter(|_| member.may_take_over() || member.tight);
+            if !commands.is_empty() || pulse.is_some() {
+                let feed = Feed {
+                    address,
+                    after,
+                    commands: commands.clone(),
+                    in_touch: pulse.cloned().unwrap_or_default(),
+                    demote: member.demoting,
+                    stamp: cx.now,
+                };
+                member.send(cx, inbox, ToMirror::Feed(feed));
+            }
+        }
+    }
+
+    pub fn enlist(&mut self, cx: &mut Context, node: NodeId, ticket: Ticket, standby: bool) {
+        cx.mark(if standby { Mark::StandbySeeded } else { Mark::MirrorSeeded });
+        cx.watch(node, false);
+        self.offer = None;
+        self.mirrors.push(Member {
+            node,
+            ticket,
+            standing: if standby { Standing::Standby } else { Standing::Plain },
+            demoting: false,
+            in_touch: cx.now,
+            seeded: false,
+            has: self.index,
+            tight: false,
+        });
+    }
+
+    /// Sends the whole ledger to the mirrors that `chosen` picks. Nothing may be left to feed.
+    pub fn seed(
+        &self,
+        cx: &mut Context,
+        inbox: InboxId,
+        address: Address,
+        ledger: &Ledger,
+        chosen: impl Fn(&Member) -> bool,
+    ) {
+        for member in self.mirrors.iter().filter(|member| chosen(member)) {
+            let mut ledger = ledger.clone();
+            ledger.seats.values_mut().for_each(|seat| seat.inherit(seat.in_touch(cx)));
+            let seed = Seed {
+                address,
+                index: self.index,
+                ledger,
+                standby: member.may_take_over(),
+                stamp: cx.now,
+            };
+            member.send(cx, inbox, ToMirror::Seed(Box::new(seed)));
+        }
+    }
+
+    pub fn on_fed(&mut self, cx: &mut Context, from: NodeId, ticket: Ticket, fed: Fed) {
+        let sender = |member: &&mut Member| member.node == from && member.ticket == ticket;
+        let Some(member) = self.mirrors.iter_mut().find(sender) else { return };
+        member.seeded = true;
+        member.has = member.has.max(fed.index.min(self.index));
+        member.in_touch = member.in_touch.max(fed.echo.min(cx.now));
+        member.tight = fed.tight;
+        if member.may_take_over() {
+            member.standing = fed.standing;
+            member.demoting &= fed.standing == Standing::Standby;
+            if fed.standing == Standing::Plain {
+                cx.mark(Mark::StandbyDemoted);
+            }
+        }
+    }
+
+    pub fn dismiss(&mut self, cx: &mut Context, inbox: InboxId, chosen: impl Fn(&Member) -> bool) {
+        for member in self.mirrors.extract_if(.., |member| chosen(member)) {
+            member.send(cx, inbox, ToMirror::Dismiss);
+        }
+    }
+}
+
+impl Member {
+    pub fn send(&self, cx: &mut Context, inbox: InboxId, body: ToMirror) {
+        cx.send(self.node, Message::ToMirror { inbox, ticket: self.ticket, body });
+    }
+}

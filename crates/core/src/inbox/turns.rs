@@ -1,0 +1,66 @@
+//! Whose turn it is at an inbox: the writers that were declined and the readers that were turned down.
+//!
+//! All of it is soft. A reference that attaches says again what it wants.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::id::ReferenceId;
+use crate::time::Time;
+
+/// References that wait, first come first served, and those that have been called and not yet come.
+#[derive(Default)]
+pub(super) struct Turns {
+    waiting: VecDeque<(ReferenceId, u64)>,
+    called: Vec<(ReferenceId, u64, Time)>,
+}
+
+impl Turns {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.called.is_empty()
+    }
+
+    /// `size` is how much of the room, or of the queue, the reference would take.
+    pub fn wait(&mut self, reference: ReferenceId, size: u64) {
+        if self.waiting.iter().all(|&(waiter, _)| waiter != reference) {
+            self.waiting.push_back((reference, size));
+        }
+    }
+
+    pub fn next_size(&self) -> Option<u64> {
+        self.waiting.front().map(|&(_, size)| size)
+    }
+
+    /// The sizes of all that have been called.
+    pub fn promised(&self) -> u64 {
+        self.called.iter().map(|&(_, size, _)| size).sum()
+    }
+
+    pub fn call_next(&mut self, now: Time) -> Option<ReferenceId> {
+        let (reference, size) = self.waiting.pop_front()?;
+        self.called.push((reference, size, now));
+        Some(reference)
+    }
+
+    /// Returns whether it had been called.
+    pub fn remove(&mut self, reference: ReferenceId) -> bool {
+        self.waiting.retain(|&(waiter, _)| waiter != reference);
+        let at = self.called.iter().position(|&(called, ..)| called == reference);
+        at.map(|at| self.called.swap_remove(at)).is_some()
+    }
+
+    /// Gives up on those that have not come in time. Returns whether there were any.
+    pub fn expire(&mut self, now: Time, patience: Duration) -> bool {
+        let before = self.called.len();
+        self.called.retain(|&(_, _, called)| now.since(called) < patience);
+        self.called.len() < before
+    }
+
+    pub fn has_called(&self) -> bool {
+        !self.called.is_empty()
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+}

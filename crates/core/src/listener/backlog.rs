@@ -1,0 +1,140 @@
+//! The connections to a listener that wait on the node that made them.
+//!
+//! This node alone grants them, each to the first claim, so each goes to exactly one sharer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Listener;
+use crate::call::CallError;
+use crate::context::{Caller, Context, Event};
+use crate::id::{InboxId, NodeId};
+use crate::limits::{DEADLINE, DESKS, HURRY, RETRY, ms};
+use crate::marks::Mark;
+use crate::time::Time;
+use crate::wire::{Matching, Message, Report, ToDesk};
+
+/// Covers a sign-in that is still on its way.
+const NOBODY_PATIENCE: Duration = ms(300);
+/// What it has learnt of the desks is kept this long for the next connection.
+const IDLE_LIFE: Duration = ms(30_000);
+
+pub(super) struct Backlog {
+    listener: Listener,
+    waiting: VecDeque<(Caller, Time)>,
+    /// The listener's desks, and when each last said that nobody is signed in, unless it has since
+    /// said otherwise.
+    desks: Vec<(NodeId, Option<Time>)>,
+    turn: usize,
+    /// The latest time at which a sharer is known to have been there, if busy.
+    hope: Time,
+    /// When every desk was last asked.
+    canvassed: Time,
+    last_arrival: Time,
+}
+
+impl Backlog {
+    pub fn new(cx: &mut Context, listener: Listener) -> Self {
+        let mut backlog = Self {
+            listener,
+            waiting: VecDeque::new(),
+            desks: Vec::new(),
+            turn: cx.id.0 as usize % DESKS,
+            hope: Time::LONG_AGO,
+            canvassed: Time::LONG_AGO,
+            last_arrival: cx.now,
+        };
+        backlog.choose_desks(cx);
+        backlog
+    }
+
+    pub fn choose_desks(&mut self, cx: &Context) {
+        self.desks =
+            cx.roster.top(self.listener.id.0, DESKS).into_iter().map(|node| (node, None)).collect();
+    }
+
+    pub fn connect(&mut self, cx: &mut Context, caller: Caller) -> Result<(), CallError> {
+        if self.waiting.len() >= self.listener.backlog.max(1) as usize {
+            return Err(CallError::BacklogFull);
+        }
+        self.waiting.push_back((caller, cx.now));
+        self.last_arrival = cx.now;
+        cx.hurry();
+        // One desk at first, in turn, so that none becomes a hotspot.
+        let count = self.desks.len();
+        let mut turns = (1..=count).map(|step| (self.turn + step) % count);
+        match turns.find(|&at| self.desks[at].1.is_none()) {
+            Some(at) => {
+                self.turn = at;
+                self.seek(cx, self.desks[at].0, 1);
+            }
+            None => self.canvass(cx),
+        }
+        Ok(())
+    }
+
+    pub fn withdraw(&mut self, caller: Caller) {
+        self.waiting.retain(|&(waiting, _)| waiting != caller);
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Gives the oldest connection to the claimant that will read `writes`. Returns what this end reads.
+    pub fn grant(&mut self, cx: &mut Context, writes: InboxId) -> Option<InboxId> {
+        self.hope = cx.now;
+        let (caller, _) = self.waiting.pop_front()?;
+        let reads = cx.mint.inbox();
+        cx.raise(Event::Connected { caller, framing: self.listener.framing, reads, writes });
+        Some(reads)
+    }
+
+    pub fn on_report(&mut self, cx: &mut Context, from: NodeId, report: Report) {
+        let Some((_, nobody)) = self.desks.iter_mut().find(|(node, _)| *node == from) else {
+            return;
+        };
+        *nobody = matches!(report, Report::Nobody).then_some(cx.now);
+        match report {
+            Report::Woke => return,
+            Report::Busy { as_of } => self.hope = self.hope.max(cx.local(from, as_of)),
+            Report::Nobody => {}
+        }
+        // A sharer may be idle at another desk. While older connections wait, the ticks keep asking.
+        if self.waiting.front().is_some_and(|&(_, since)| self.canvassed < since) {
+            self.canvass(cx);
+        }
+    }
+
+    /// Returns false once it is not needed.
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        let denied = self.desks.iter().map(|&(_, nobody)| nobody).min().flatten();
+        while let Some(&(caller, since)) = self.waiting.front() {
+            let nobody = denied.is_some_and(|denied| denied.since(since) >= NOBODY_PATIENCE);
+            if !nobody && cx.now.since(self.hope.max(since)) < DEADLINE {
+                cx.hurry();
+                let pause = if self.canvassed < since { HURRY } else { RETRY };
+                if cx.now.since(self.canvassed.max(since)) >= pause {
+                    self.canvass(cx);
+                }
+                break;
+            }
+            cx.mark(Mark::ConnectionRefused);
+            cx.raise(Event::ConnectionRefused { caller, nobody });
+            self.waiting.pop_front();
+        }
+        self.has_waiting() || cx.now.since(self.last_arrival) < IDLE_LIFE
+    }
+
+    fn canvass(&mut self, cx: &mut Context) {
+        self.canvassed = cx.now;
+        for &(desk, _) in &self.desks {
+            self.seek(cx, desk, self.waiting.len() as u32);
+        }
+    }
+
+    fn seek(&self, cx: &mut Context, desk: NodeId, waiting: u32) {
+        let body = Matching::Desk(ToDesk::Seek { waiting });
+        cx.send(desk, Message::Listener { id: self.listener.id, body });
+    }
+}

@@ -1,0 +1,238 @@
+//! A listener on a node that has sharers of it. It signs in once for them all, and claims for them.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{Listener, SIGN_IN_PERIOD};
+use crate::context::{Caller, Context, Event, Parting};
+use crate::id::{Id, InboxId, NodeId, ProcessId};
+use crate::limits::{DEADLINE, DESKS, LINGER, ms};
+use crate::marks::Mark;
+use crate::roster::affinity;
+use crate::time::Time;
+use crate::vec_map::VecMap;
+use crate::wire::{Matching, Message, ToDesk, ToStation};
+
+const SIGN_INS: usize = 2;
+const DESK_PATIENCE: Duration = ms(700);
+const DESK_SHUN: Duration = ms(5_000);
+/// A connector that still waits is heard of again well within this.
+const LEAD_LIFE: Duration = ms(600);
+
+pub(super) struct Station {
+    listener: Listener,
+    shares: u32,
+    /// When a sharer last left for another node, which may not have signed in yet.
+    parted: Option<Time>,
+    /// Accepts for which no claim is open.
+    idle: VecDeque<Caller>,
+    claims: VecMap<InboxId, Claim>,
+    /// Nodes on which a connection is believed to wait.
+    leads: VecDeque<(NodeId, Time)>,
+    /// Processes that wait for the listener to become readable.
+    watchers: Vec<ProcessId>,
+    /// The listener's desks, in this node's order of preference.
+    desks: Vec<DeskView>,
+}
+
+struct Claim {
+    caller: Caller,
+    connector: NodeId,
+    made: Time,
+}
+
+struct DeskView {
+    node: NodeId,
+    /// When it was last signed in at, if it is in use.
+    signed: Option<Time>,
+    thinks_idle: bool,
+    unanswered: Option<Time>,
+    shunned_until: Time,
+}
+
+impl Station {
+    pub fn new(cx: &Context, listener: Listener) -> Self {
+        let mut station = Self {
+            listener,
+            shares: 0,
+            parted: None,
+            idle: VecDeque::new(),
+            claims: VecMap::default(),
+            leads: VecDeque::new(),
+            watchers: Vec::new(),
+            desks: Vec::new(),
+        };
+        station.choose_desks(cx);
+        station
+    }
+
+    pub fn choose_desks(&mut self, cx: &Context) {
+        let mut nodes = cx.roster.top(self.listener.id.0, DESKS);
+        let key = Id { birth: cx.id, ..self.listener.id.0 };
+        nodes.sort_by_key(|&node| Reverse(affinity(key, node)));
+        let mut known = std::mem::take(&mut self.desks);
+        for node in nodes {
+            let fresh = DeskView {
+                node,
+                signed: None,
+                thinks_idle: false,
+                unanswered: None,
+                shunned_until: Time::LONG_AGO,
+            };
+            let at = known.iter().position(|desk| desk.node == node);
+            self.desks.push(at.map_or(fresh, |at| known.swap_remove(at)));
+        }
+    }
+
+    pub fn share(&mut self) {
+        self.shares += 1;
+    }
+
+    pub fn unshare(&mut self, now: Time, parting: Parting) {
+        self.shares = self.shares.saturating_sub(1);
+        if parting == Parting::ToSuccessor {
+            self.parted = Some(now);
+        }
+    }
+
+    pub fn stop_lingering(&mut self) {
+        self.parted = None;
+    }
+
+    pub fn accept(&mut self, caller: Caller) {
+        self.idle.push_back(caller);
+    }
+
+    /// Returns false if a claim is open for it, which must be answered first.
+    pub fn withdraw(&mut self, caller: Caller) -> bool {
+        self.idle.retain(|&idle| idle != caller);
+        self.claims.values().all(|claim| claim.caller != caller)
+    }
+
+    pub fn has_claim_for(&self, process: ProcessId) -> bool {
+        self.claims.values().any(|claim| claim.caller.process == process)
+    }
+
+    /// Whether a connection seems to wait. If not, `process` is stirred when one does.
+    pub fn poll(&mut self, process: ProcessId) -> bool {
+        if self.leads.is_empty() && !self.watchers.contains(&process) {
+            self.watchers.push(process);
+        }
+        !self.leads.is_empty()
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, body: ToStation) {
+        match body {
+            ToStation::SignedIn => {
+                self.desks
+                    .iter_mut()
+                    .filter(|desk| desk.node == from)
+                    .for_each(|desk| desk.unanswered = None);
+            }
+            ToStation::Wake { connector } => {
+                if let Some(caller) = self.idle.pop_front() {
+                    return self.claim(cx, caller, connector);
+                }
+                self.note_lead(cx, connector);
+                self.desks
+                    .iter_mut()
+                    .filter(|desk| desk.node == from)
+                    .for_each(|desk| desk.thinks_idle = false);
+                self.tell_desk(cx, from, ToDesk::Engaged { connector });
+            }
+            ToStation::Answer { claim: reads, granted, more } => {
+                let Some(Claim { caller, .. }) = self.claims.remove(reads) else { return };
+                let framing = self.listener.framing;
+                cx.raise(match granted {
+                    Some(writes) => Event::Connected { caller, framing, reads, writes },
+                    None => Event::Unclaimed(caller),
+                });
+                if more {
+                    self.note_lead(cx, from);
+                }
+            }
+        }
+    }
+
+    pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
+        self.leads.retain(|&(connector, _)| connector != node);
+        for (inbox, _) in self.claims.iter().filter(|(_, claim)| claim.connector == node) {
+            cx.send(node, Message::Listener { id: self.listener.id, body: Matching::Claim(inbox) });
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.parted.take_if(|parted| cx.now.since(*parted) >= LINGER);
+        self.leads.retain(|&(_, heard)| cx.now.since(heard) < LEAD_LIFE);
+        // If such a claim was granted, its connector is out of touch too, and reports the loss.
+        for inbox in self.claims.keys() {
+            if self.claims.get(inbox).is_some_and(|claim| cx.now.since(claim.made) >= DEADLINE) {
+                cx.events
+                    .extend(self.claims.remove(inbox).map(|claim| Event::Unclaimed(claim.caller)));
+            }
+        }
+        for desk in &mut self.desks {
+            if desk.unanswered.take_if(|sent| cx.now.since(*sent) >= DESK_PATIENCE).is_some() {
+                cx.mark(Mark::DeskReplaced);
+                desk.shunned_until = cx.now + DESK_SHUN;
+            }
+        }
+    }
+
+    /// Follows up leads and keeps the desks informed. Returns false once the station is not needed.
+    pub fn pump(&mut self, cx: &mut Context) -> bool {
+        while !self.idle.is_empty()
+            && let Some((connector, _)) = self.leads.pop_front()
+            && let Some(caller) = self.idle.pop_front()
+        {
+            self.claim(cx, caller, connector);
+        }
+        let as_of = if self.shares > 0 { Some(cx.now) } else { self.parted };
+        let idle = self.shares > 0 && !(self.idle.is_empty() && self.watchers.is_empty());
+        let mut order: Vec<_> = (0..self.desks.len()).collect();
+        order.sort_by_key(|&at| self.desks[at].shunned_until.max(cx.now));
+        for (rank, at) in order.into_iter().enumerate() {
+            let desk = &mut self.desks[at];
+            let body = match as_of.filter(|_| rank < SIGN_INS) {
+                None if desk.signed.take().is_some() => ToDesk::SignOut,
+                // A desk that thinks a busy station idle finds out from its first wake.
+                Some(as_of) if desk.is_due(cx.now) || (idle && !desk.thinks_idle) => {
+                    (desk.signed, desk.thinks_idle) = (Some(cx.now), idle);
+                    desk.unanswered.get_or_insert(cx.now);
+                    ToDesk::SignIn { idle, as_of }
+                }
+                _ => continue,
+            };
+            self.tell_desk(cx, self.desks[at].node, body);
+        }
+        as_of.is_some() || !self.claims.is_empty()
+    }
+
+    fn claim(&mut self, cx: &mut Context, caller: Caller, connector: NodeId) {
+        let inbox = cx.mint.inbox();
+        self.claims.insert(inbox, Claim { caller, connector, made: cx.now });
+        cx.send(
+            connector,
+            Message::Listener { id: self.listener.id, body: Matching::Claim(inbox) },
+        );
+    }
+
+    fn note_lead(&mut self, cx: &mut Context, connector: NodeId) {
+        match self.leads.iter_mut().find(|(known, _)| *known == connector) {
+            Some((_, heard)) => *heard = cx.now,
+            None => self.leads.push_back((connector, cx.now)),
+        }
+        cx.events.extend(self.watchers.drain(..).map(Event::Stirred));
+    }
+
+    fn tell_desk(&self, cx: &mut Context, desk: NodeId, body: ToDesk) {
+        cx.send(desk, Message::Listener { id: self.listener.id, body: Matching::Desk(body) });
+    }
+}
+
+impl DeskView {
+    fn is_due(&self, now: Time) -> bool {
+        self.signed.is_none_or(|signed| now.since(signed) >= SIGN_IN_PERIOD)
+    }
+}

@@ -1,0 +1,166 @@
+//! All of a process that the node itself holds, sealed for a move: one piece, so that no move can
+//! take some of its references and leave others.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::Direction;
+use crate::context::{Context, Parting};
+use crate::endpoints::{Description, Endpoints};
+use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
+use crate::inbox::SealedInbox;
+use crate::listener::Listener;
+use crate::process::{Process, Processes};
+use crate::reference::Reference;
+use crate::time::Time;
+use crate::wire::{Parcel, ToInbox};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Cargo {
+    process: Process,
+    pub references: Vec<Reference>,
+    pub inboxes: Vec<SealedInbox>,
+}
+
+/// What the target of a move waits for before it reports.
+pub(super) struct Unsettled {
+    references: Vec<ReferenceId>,
+    travelled: Vec<InboxId>,
+    /// The inboxes of all its references. Any that is on the target must have its second copy.
+    touched: Vec<InboxId>,
+    pub all_attached: bool,
+}
+
+impl Cargo {
+    /// The bytes that would travel, and the nodes that the target would have to reach.
+    pub(super) fn survey(
+        cx: &Context,
+        endpoints: &Endpoints,
+        process: ProcessId,
+    ) -> (u64, Vec<NodeId>) {
+        let (mut bytes, mut peers) = (0, BTreeSet::new());
+        for reference in endpoints.references.owned_by(process) {
+            bytes += reference.bytes();
+            peers.extend(reference.tether.holder());
+            if reference.direction() == Direction::Read
+                && let Some((held, writers)) = endpoints.inboxes.travelling(reference.tether.inbox)
+            {
+                bytes += held;
+                peers.extend(writers);
+            }
+        }
+        // One that the source cannot reach either is no reason to stay.
+        (bytes, peers.into_iter().filter(|&peer| peer != cx.id && !cx.suspects(peer)).collect())
+    }
+
+    pub(super) fn may_seal(endpoints: &Endpoints, process: ProcessId) -> bool {
+        let mut readers = endpoints
+            .references
+            .owned_by(process)
+            .filter(|half| half.direction() == Direction::Read);
+        readers.all(|reader| endpoints.inboxes.may_lose_reader(reader.tether.inbox))
+    }
+
+    pub(super) fn seal(cx: &mut Context, processes: &mut Processes, id: ProcessId) -> Option<Self> {
+        let mut cargo =
+            Self { process: processes.take(id)?, references: Vec::new(), inboxes: Vec::new() };
+        let Endpoints { references, inboxes, listeners, .. } = &mut processes.endpoints;
+        for reference in references.ids_owned_by(id) {
+            let Some(mut reference) = references.remove(cx, reference) else { continue };
+            if reference.direction() == Direction::Read {
+                cargo.inboxes.extend(inboxes.seal(cx, reference.tether.inbox, reference.tether.id));
+            }
+            reference.tether.seal(cx);
+            cargo.references.push(reference);
+        }
+        // An inbox that stays must stop counting on a reader's being here. Those elsewhere are told
+        // only if the move is slow, since the attach from the target says it all.
+        cargo.detach(cx, cx.now, true);
+        cargo
+            .listeners()
+            .for_each(|listener| listeners.unshare(cx, listener, Parting::ToSuccessor));
+        Some(cargo)
+    }
+
+    /// Starts the countdowns of its references' seats, at the inboxes here or at those elsewhere.
+    pub(super) fn detach(&self, cx: &mut Context, since: Time, here: bool) {
+        for reference in &self.references {
+            let travels = self.inboxes.iter().any(|inbox| inbox.id == reference.tether.inbox);
+            if !travels && (reference.tether.hint().node == cx.id) == here {
+                reference.tether.send(cx, ToInbox::Detach { since });
+            }
+        }
+    }
+
+    /// Makes it live on this node, still frozen. `announce` if nobody else will push the addresses.
+    pub(super) fn install(
+        self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        source: NodeId,
+        id: ProcessId,
+        announce: bool,
+    ) -> Unsettled {
+        let Endpoints { references, inboxes, listeners, names } = &mut processes.endpoints;
+        let inbox_names = self.inboxes.iter().filter_map(|inbox| inbox.ledger.name().cloned());
+        for name in self.listeners().map(Listener::name).chain(inbox_names) {
+            names.inherit(name, source);
+        }
+        self.listeners().for_each(|listener| listeners.share(cx, listener.clone()));
+        let live = self.references.iter().filter(|reference| reference.tether.ending().is_none());
+        let unsettled = Unsettled {
+            references: live.clone().map(|reference| reference.tether.id).collect(),
+            travelled: self.inboxes.iter().map(|inbox| inbox.id).collect(),
+            touched: live.map(|reference| reference.tether.inbox).collect(),
+            all_attached: true,
+        };
+        let addresses: Vec<_> = self
+            .inboxes
+            .into_iter()
+            .map(|inbox| (inbox.id, inboxes.install(cx, source, inbox, announce)))
+            .collect();
+        for mut reference in self.references {
+            let came_along = addresses.iter().find(|(inbox, _)| *inbox == reference.tether.inbox);
+            reference.tether.arrive(cx, source, came_along.map(|&(_, address)| address));
+            references.insert(cx, reference);
+        }
+        processes.install(cx, source, id, self.process);
+        unsettled
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let inboxes = self.inboxes.iter().map(|inbox| inbox.ledger.bytes());
+        self.references.iter().map(Reference::bytes).chain(inboxes).fold(0, u64::saturating_add)
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        self.references.iter().all(Reference::is_sound)
+    }
+
+    pub(super) fn inbox_ids(&self) -> Vec<InboxId> {
+        self.inboxes.iter().map(|inbox| inbox.id).collect()
+    }
+
+    fn listeners(&self) -> impl Iterator<Item = &Listener> {
+        let passed =
+            self.references.iter().flat_map(Reference::parcels).filter_map(Parcel::listener);
+        self.process.descriptors.values().filter_map(Description::listener).chain(passed)
+    }
+}
+
+impl Unsettled {
+    /// Returns whether every reference is attached and every unread byte is on two nodes again.
+    pub fn check(&mut self, cx: &Context, endpoints: &Endpoints) -> bool {
+        self.references.retain(|&id| {
+            let tether = endpoints.references.get(id).map(|reference| &reference.tether);
+            let live = tether.filter(|tether| tether.ending().is_none());
+            self.all_attached &= live.is_some();
+            live.is_some_and(|tether| !tether.is_attached())
+        });
+        self.travelled.retain(|&inbox| !endpoints.inboxes.has_every_seat_attached(inbox));
+        self.references.is_empty()
+            && self.travelled.is_empty()
+            && self.touched.iter().all(|&inbox| endpoints.inboxes.is_protected(cx, inbox))
+    }
+}

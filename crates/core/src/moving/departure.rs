@@ -1,0 +1,374 @@
+//! A move, on its source.
+
+use std::mem::replace;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::cargo::Cargo;
+use super::{DOUBT_MAX, Doubt, RESERVE_PATIENCE, Winner};
+use crate::arbiter::{Answer, Question};
+use crate::call::{MoveOutcome, MoveRefusal};
+use crate::context::Context;
+use crate::driver::{Effect, MoveStep};
+use crate::id::{MoveId, NodeId, ProcessId};
+use crate::limits::{DEADLINE, RETRY, STATE_BYTES_MAX, ms};
+use crate::marks::Mark;
+use crate::process::Processes;
+use crate::time::Time;
+use crate::wire::*;
+
+/// Sooner than the target asks, so that a cut between the two leaves the process where it was.
+const ASK_AFTER: Duration = ms(500);
+/// From here on, peers are told to count down from the seal.
+const WARN_AFTER: Duration = ms(300);
+/// Saving and restoring a real program can be slow, but a move must end.
+const COPY_MAX: Duration = ms(300_000);
+
+pub(super) struct Departure {
+    id: MoveId,
+    pub process: ProcessId,
+    pub target: NodeId,
+    tag: u64,
+    phase: Phase,
+    /// When the phase began. From the seal on, the seal's time.
+    since: Time,
+    /// What is to be remembered, for a target that may still be in doubt.
+    pub winner: Option<Winner>,
+    killed: bool,
+    /// The peers have been told to count down.
+    warned: bool,
+}
+
+enum Phase {
+    Reserving,
+    /// Waits for calls that cannot be sealed halfway, and for an earlier move to settle.
+    Quieting(Ticket),
+    Freezing(Ticket),
+    Copying(Ticket, Bytes),
+    /// The target is ready; waits until every reader may leave.
+    Sealing(Ticket),
+    /// From here on the source may not resume alone.
+    Sealed(Box<Seal>, Option<Doubt>),
+    /// The cargo stays as the second copy until the target reports.
+    Committed(Cargo, Time),
+    Over,
+}
+
+impl Departure {
+    pub fn begin(
+        cx: &mut Context,
+        processes: &mut Processes,
+        process: ProcessId,
+        target: NodeId,
+        tag: u64,
+    ) -> (MoveId, Self) {
+        let id = cx.mint.id();
+        let (phase, since) = (Phase::Reserving, cx.now);
+        let departure = Self {
+            id,
+            process,
+            target,
+            tag,
+            phase,
+            since,
+            winner: None,
+            killed: false,
+            warned: false,
+        };
+        departure.step(cx, MoveStep::Begun { target });
+        departure.repeat(cx, processes);
+        cx.watch(target, false);
+        (id, departure)
+    }
+
+    pub fn is_over(&self) -> bool {
+        matches!(self.phase, Phase::Over)
+    }
+
+    /// The process is here or may yet be, so no other move of it can begin.
+    pub fn has_process(&self) -> bool {
+        !matches!(self.phase, Phase::Committed(..) | Phase::Over)
+    }
+
+    pub fn is_waiting_on_node(&self) -> bool {
+        matches!(self.phase, Phase::Quieting(_) | Phase::Sealing(_))
+    }
+
+    pub fn cargo(&self) -> Option<&Cargo> {
+        match &self.phase {
+            Phase::Sealed(seal, _) => Some(&seal.cargo),
+            Phase::Committed(cargo, _) => Some(cargo),
+            _ => None,
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        if let Phase::Copying(_, state) = &self.phase {
+            state.len() as u64
+        } else {
+            self.cargo().map_or(0, Cargo::bytes)
+        }
+    }
+
+    /// Sends the phase's message. The target answers a repeat as it did the first, so this is also
+    /// the cure for a broken link.
+    pub fn repeat(&self, cx: &mut Context, processes: &Processes) {
+        let body = match &self.phase {
+            Phase::Reserving => {
+                let (bytes, peers) = Cargo::survey(cx, &processes.endpoints, self.process);
+                ToTarget::Reserve { process: self.process, bytes, peers }
+            }
+            Phase::Copying(_, state) => ToTarget::State(state.clone()),
+            Phase::Sealed(seal, None) => ToTarget::Seal(seal.clone()),
+            Phase::Sealed(_, Some(_)) => ToTarget::Doubt,
+            Phase::Committed(..) => ToTarget::Commit,
+            Phase::Quieting(_) | Phase::Freezing(_) | Phase::Sealing(_) | Phase::Over => return,
+        };
+        self.send(cx, body);
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, processes: &mut Processes, body: ToSource) {
+        match (&self.phase, body) {
+            (Phase::Reserving, ToSource::Ticket(ticket)) => {
+                processes.quiet(cx, self.process);
+                self.enter(cx, Phase::Quieting(ticket));
+            }
+            (&Phase::Copying(ticket, _), ToSource::Ready) => self.enter(cx, Phase::Sealing(ticket)),
+            (Phase::Sealed(_, None), ToSource::Prepared) | (Phase::Sealed(..), ToSource::Taken) => {
+                self.commit(cx, processes)
+            }
+            // It has run the process and moved on, and the word that it had won was lost.
+            (Phase::Sealed(..), ToSource::Settled { attached }) => {
+                self.commit(cx, processes);
+                self.settle(cx, Some(attached));
+            }
+            (Phase::Sealed(_, Some(_)), ToSource::Yield) => self.resume(cx, processes),
+            // Not even a target that disowns the move lets the source resume: it may have run the
+            // process and forgotten. And a source that has proposed itself may have won.
+            (Phase::Sealed(..), _) => {}
+            (Phase::Committed(..), ToSource::Settled { attached }) => {
+                self.settle(cx, Some(attached))
+            }
+            (Phase::Committed(..), ToSource::Prepared | ToSource::Yield) => {
+                self.repeat(cx, processes)
+            }
+            (Phase::Committed(..) | Phase::Over, _) => {}
+            (_, ToSource::Refuse(refusal)) => self.call_off(cx, processes, refusal),
+            _ => {} // The answer to a repeat.
+        }
+    }
+
+    pub fn on_frozen(
+        &mut self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        state: Result<Bytes, String>,
+    ) {
+        let Phase::Freezing(ticket) = self.phase else { return };
+        let too_large = || format!("its state is over the limit of {STATE_BYTES_MAX} bytes");
+        match state.and_then(|state| {
+            if state.len() > STATE_BYTES_MAX { Err(too_large()) } else { Ok(state) }
+        }) {
+            Ok(state) => {
+                self.enter(cx, Phase::Copying(ticket, state));
+                self.repeat(cx, processes);
+            }
+            Err(reason) => self.call_off(cx, processes, MoveRefusal::SaveFailed(reason)),
+        }
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, processes: &mut Processes, answer: &Answer) {
+        let Phase::Sealed(_, Some(doubt)) = &mut self.phase else { return };
+        match doubt.on_answer(cx, answer) {
+            Some(winner) if winner == cx.id => {
+                cx.mark(Mark::SourceWon);
+                self.resume(cx, processes);
+            }
+            Some(_) => self.commit(cx, processes),
+            None => {}
+        }
+    }
+
+    /// The process has died. If it is sealed, that counts only should the source resume.
+    pub fn on_killed(&mut self, cx: &mut Context, processes: &mut Processes) {
+        self.killed = true;
+        if self.cargo().is_none() {
+            self.call_off(cx, processes, MoveRefusal::NoSuchProcess);
+        }
+    }
+
+    /// Goes on from a phase that waits for this node itself. Nothing may be left to route.
+    pub fn advance(&mut self, cx: &mut Context, processes: &mut Processes, settled: bool) {
+        if processes.get(self.process).is_none_or(|process| process.is_exiting()) {
+            return self.call_off(cx, processes, MoveRefusal::NoSuchProcess);
+        }
+        match self.phase {
+            Phase::Quieting(ticket) if settled && processes.is_quiet(self.process) => {
+                processes.freeze(cx, self.process);
+                cx.effects.push(Effect::Freeze { id: self.id, process: self.process });
+                self.enter(cx, Phase::Freezing(ticket));
+            }
+            Phase::Sealing(ticket) if Cargo::may_seal(&processes.endpoints, self.process) => {
+                let Some(cargo) = Cargo::seal(cx, processes, self.process) else { return };
+                self.step(cx, MoveStep::Sealed { buffered: cargo.bytes() });
+                let question = Question { era: cx.era, subject: self.id.0 };
+                self.enter(cx, Phase::Sealed(Box::new(Seal { ticket, question, cargo }), None));
+                self.repeat(cx, processes);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, processes: &mut Processes) {
+        cx.watch(self.target, false);
+        let waited = cx.now.since(self.since);
+        let suspected = cx.suspects(self.target);
+        if waited >= WARN_AFTER {
+            self.warn(cx);
+        }
+        match &mut self.phase {
+            Phase::Sealed(seal, doubt) => {
+                cx.hurry();
+                if doubt.is_none() && (waited >= ASK_AFTER || suspected) && cx.may_suspect() {
+                    cx.mark(Mark::SourceAsked);
+                    cx.effects.push(Effect::MoveStep {
+                        id: self.id,
+                        process: self.process,
+                        step: MoveStep::Asked,
+                    });
+                    *doubt = Some(Doubt::new(cx.now));
+                }
+                if waited >= DOUBT_MAX {
+                    self.give_up(cx, processes);
+                } else if doubt
+                    .as_mut()
+                    .is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question, RETRY))
+                {
+                    self.repeat(cx, processes);
+                }
+            }
+            &mut Phase::Committed(_, at) if cx.now.since(at) >= DEADLINE + DEADLINE / 4 => {
+                self.settle(cx, None)
+            }
+            Phase::Committed(..) | Phase::Over => {}
+            Phase::Quieting(_) | Phase::Sealing(_) if waited >= DEADLINE + DEADLINE / 2 => {
+                self.call_off(cx, processes, MoveRefusal::NotQuiet);
+            }
+            Phase::Reserving if waited >= RESERVE_PATIENCE + ms(1_000) => {
+                self.call_off(cx, processes, MoveRefusal::TargetSilent)
+            }
+            _ if waited >= COPY_MAX
+                || (suspected
+                    && cx.now.since(cx.in_touch(self.target).max(self.since))
+                        >= RESERVE_PATIENCE) =>
+            {
+                self.call_off(cx, processes, MoveRefusal::TargetSilent);
+            }
+            _ => {}
+        }
+    }
+
+    /// This node's signs of life would go on vouching for what it has sealed.
+    fn warn(&mut self, cx: &mut Context) {
+        let Some(cargo) = self.cargo().filter(|_| !self.warned) else { return };
+        cargo.detach(cx, self.since, false);
+        if let Phase::Sealed(..) = self.phase {
+            cargo.inboxes.iter().for_each(|inbox| {
+                inbox.tell_seats(cx, &ToReference::Unsettled { since: self.since })
+            });
+        }
+        self.warned = true;
+    }
+
+    fn call_off(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
+        let frozen =
+            matches!(self.phase, Phase::Freezing(_) | Phase::Copying(..) | Phase::Sealing(_));
+        let held = frozen || matches!(self.phase, Phase::Quieting(_));
+        self.send(cx, ToTarget::Abort);
+        if frozen && !self.killed {
+            cx.effects.push(Effect::Thaw { id: self.id, process: self.process });
+        }
+        if held && !self.killed {
+            processes.thaw(cx, self.process);
+        }
+        self.end(cx, MoveOutcome::Refused(refusal));
+    }
+
+    fn resume(&mut self, cx: &mut Context, processes: &mut Processes) {
+        let Phase::Sealed(seal, _) = replace(&mut self.phase, Phase::Over) else { return };
+        self.send(cx, ToTarget::Abort);
+        self.winner = Some(Winner::Source);
+        let inboxes = seal.cargo.inbox_ids();
+        seal.cargo.inboxes.iter().for_each(|inbox| inbox.dismiss_mirrors(cx));
+        seal.cargo.install(cx, processes, cx.id, self.process, true);
+        inboxes
+            .into_iter()
+            .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox, None));
+        if self.killed {
+            processes.kill(cx, self.process);
+        } else {
+            cx.effects.push(Effect::Thaw { id: self.id, process: self.process });
+            processes.thaw(cx, self.process);
+        }
+        self.end(cx, MoveOutcome::Refused(MoveRefusal::TargetSilent));
+    }
+
+    fn commit(&mut self, cx: &mut Context, processes: &mut Processes) {
+        let Phase::Sealed(seal, _) = replace(&mut self.phase, Phase::Over) else { return };
+        self.step(cx, MoveStep::Committed);
+        self.send(cx, ToTarget::Commit);
+        for inbox in &seal.cargo.inboxes {
+            let address = inbox.push(cx, self.target, self.since);
+            processes.endpoints.inboxes.stop_expecting(cx, inbox.id, Some(address));
+        }
+        cx.effects.push(Effect::Departed { id: self.id, process: self.process });
+        self.phase = Phase::Committed(seal.cargo, cx.now);
+    }
+
+    /// Nobody can say who has the process. To drop it is safe whoever does.
+    fn give_up(&mut self, cx: &mut Context, processes: &mut Processes) {
+        self.commit(cx, processes);
+        self.settle(cx, None);
+    }
+
+    /// `attached` is what the target reported, if it did.
+    fn settle(&mut self, cx: &mut Context, attached: Option<bool>) {
+        if attached != Some(true) {
+            self.warn(cx);
+        }
+        self.cargo()
+            .iter()
+            .flat_map(|cargo| &cargo.inboxes)
+            .for_each(|inbox| inbox.dismiss_mirrors(cx));
+        if attached.is_some() {
+            self.step(cx, MoveStep::Settled);
+            self.end(cx, MoveOutcome::Completed);
+        } else {
+            self.winner = Some(Winner::Target);
+            self.end(cx, MoveOutcome::Unconfirmed);
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context, outcome: MoveOutcome) {
+        match outcome {
+            MoveOutcome::Completed => cx.mark(Mark::MoveCompleted),
+            MoveOutcome::Refused(_) => cx.mark(Mark::MoveRefused),
+            MoveOutcome::Unconfirmed => {}
+        }
+        self.phase = Phase::Over;
+        cx.effects.push(Effect::MoveEnded { process: self.process, tag: self.tag, outcome });
+    }
+
+    fn enter(&mut self, cx: &Context, phase: Phase) {
+        (self.phase, self.since) = (phase, cx.now);
+    }
+
+    fn send(&self, cx: &mut Context, body: ToTarget) {
+        cx.send(self.target, Message::ToTarget { id: self.id, body });
+    }
+
+    fn step(&self, cx: &mut Context, step: MoveStep) {
+        cx.effects.push(Effect::MoveStep { id: self.id, process: self.process, step });
+    }
+}

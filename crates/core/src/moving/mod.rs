@@ -1,0 +1,307 @@
+//! Moves of processes to and from this node: copy, seal, prepared, commit, settled.
+//!
+//! `models/move.pml` checks the part from the seal on.
+
+mod arrival;
+mod cargo;
+mod departure;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::arrival::Arrival;
+pub(crate) use self::cargo::Cargo;
+use self::departure::Departure;
+use crate::arbiter::{Answer, Query, Question};
+use crate::call::{MoveOutcome, MoveRefusal};
+use crate::context::{Asker, Context};
+use crate::driver::Effect;
+use crate::id::{MoveId, NodeId, ProcessId};
+use crate::limits::ms;
+use crate::marks::Mark;
+use crate::process::Processes;
+use crate::time::Time;
+use crate::wire::{Message, ToSource, ToTarget};
+
+/// Outlasts a short pause or cut.
+const RESERVE_PATIENCE: Duration = ms(2_500);
+/// A move stays in doubt this long at most, when neither the arbiter nor the other side will say.
+const DOUBT_MAX: Duration = ms(600_000);
+const MOVES_MAX: usize = 10_000;
+
+#[derive(Default)]
+pub(crate) struct Moves {
+    departures: BTreeMap<MoveId, Departure>,
+    arrivals: BTreeMap<MoveId, Arrival>,
+    /// Moves whose phase ends by something other than a message of their own.
+    waiting: BTreeSet<MoveId>,
+    /// How moves ended that the other side may not know to have ended.
+    remembered: BTreeMap<MoveId, (Winner, Time)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Winner {
+    Source,
+    Target,
+}
+
+/// One side's question to the arbiter.
+struct Doubt {
+    since: Time,
+    /// The question is in flight, or has had an answer that will not change.
+    asked: bool,
+    said: Time,
+}
+
+impl Doubt {
+    fn new(now: Time) -> Self {
+        Self { since: now, asked: false, said: Time::LONG_AGO }
+    }
+
+    /// Asks until there is an answer. Returns whether the other side is due another word.
+    fn pursue(
+        &mut self,
+        cx: &mut Context,
+        id: MoveId,
+        question: Question,
+        period: Duration,
+    ) -> bool {
+        if !std::mem::replace(&mut self.asked, true) {
+            cx.ask(Asker::Move(id), Query::Propose(question));
+        }
+        let due = cx.now.since(self.said) >= period;
+        if due {
+            self.said = cx.now;
+        }
+        due
+    }
+
+    fn on_answer(&mut self, cx: &mut Context, answer: &Answer) -> Option<NodeId> {
+        match answer {
+            Answer::Verdict(winner) => return Some(*winner),
+            Answer::Refused => cx.mark(Mark::QuestionRefused),
+            _ => self.asked = false,
+        }
+        None
+    }
+}
+
+impl Moves {
+    pub fn len(&self) -> usize {
+        self.departures.len() + self.arrivals.len() + self.remembered.len()
+    }
+
+    pub fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
+        self.departures
+            .values()
+            .filter_map(Departure::cargo)
+            .chain(self.arrivals.values().filter_map(Arrival::cargo))
+    }
+
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        process: ProcessId,
+        target: NodeId,
+        tag: u64,
+    ) {
+        let refusal = if self.departure_of(process).is_some() {
+            MoveRefusal::AlreadyMoving
+        } else if processes.get(process).is_none_or(|process| process.is_exiting()) {
+            MoveRefusal::NoSuchProcess
+        } else if target == cx.id {
+            MoveRefusal::AlreadyThere
+        } else if !cx.roster.contains(target) {
+            MoveRefusal::NoSuchNode(target)
+        } else {
+            let (id, departure) = Departure::begin(cx, processes, process, target, tag);
+            return drop(self.departures.insert(id, departure));
+        };
+        cx.effects.push(Effect::MoveEnded { process, tag, outcome: MoveOutcome::Refused(refusal) });
+    }
+
+    pub fn on_to_source(
+        &mut self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        from: NodeId,
+        id: MoveId,
+        body: ToSource,
+    ) {
+        if self.departures.get(&id).is_some_and(|departure| departure.target == from) {
+            return self.depart(cx, id, |departure, cx| departure.on_message(cx, processes, body));
+        }
+        let body = match (self.remembered.get(&id), body) {
+            (Some((Winner::Target, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Commit,
+            (Some((Winner::Source, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Abort,
+            _ => return,
+        };
+        cx.send(from, Message::ToTarget { id, body });
+    }
+
+    pub fn on_to_target(
+        &mut self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        from: NodeId,
+        id: MoveId,
+        body: ToTarget,
+    ) {
+        if id.0.birth != from {
+            return;
+        }
+        if self.arrivals.contains_key(&id) {
+            return self.arrive(cx, id, |arrival, cx| arrival.on_message(cx, processes, body));
+        }
+        let full = cx.free_bytes() == 0 || self.arrivals.len() >= MOVES_MAX;
+        let body = match (self.remembered.get(&id), body) {
+            (_, ToTarget::Reserve { bytes, .. }) if full || bytes > cx.free_bytes() => {
+                ToSource::Refuse(MoveRefusal::TargetFull { free: cx.free_bytes(), held: bytes })
+            }
+            (_, ToTarget::Reserve { process, bytes, peers }) => {
+                self.arrivals.insert(id, Arrival::begin(cx, from, id, process, bytes, peers));
+                self.waiting.insert(id);
+                return cx.account(0, bytes);
+            }
+            (Some((Winner::Source, _)), ToTarget::Doubt) => ToSource::Yield,
+            (Some((Winner::Target, _)), ToTarget::Doubt | ToTarget::Seal(_)) => {
+                ToSource::Settled { attached: false }
+            }
+            (_, ToTarget::State(_)) => ToSource::Refuse(MoveRefusal::TargetSilent),
+            // Only a target that was prepared is told to commit, so it has run the process.
+            (_, ToTarget::Commit) => ToSource::Settled { attached: false },
+            _ => return,
+        };
+        cx.send(from, Message::ToSource { id, body });
+    }
+
+    pub fn on_frozen(
+        &mut self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        id: MoveId,
+        state: Result<Bytes, String>,
+    ) {
+        self.depart(cx, id, |departure, cx| departure.on_frozen(cx, processes, state));
+    }
+
+    pub fn on_restored(
+        &mut self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        id: MoveId,
+        result: Result<(), String>,
+    ) {
+        self.arrive(cx, id, |arrival, cx| arrival.on_restored(cx, processes, result));
+    }
+
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        id: MoveId,
+        answer: &Answer,
+    ) {
+        self.depart(cx, id, |departure, cx| departure.on_answer(cx, processes, answer));
+        self.arrive(cx, id, |arrival, cx| arrival.on_answer(cx, processes, answer));
+    }
+
+    pub fn on_killed(&mut self, cx: &mut Context, processes: &mut Processes, process: ProcessId) {
+        if let Some(id) = self.departure_of(process) {
+            self.depart(cx, id, |departure, cx| departure.on_killed(cx, processes));
+        }
+    }
+
+    pub fn on_reset(&mut self, cx: &mut Context, processes: &Processes, node: NodeId) {
+        for departure in self.departures.values().filter(|departure| departure.target == node) {
+            cx.mark(Mark::MoveRepeated);
+            departure.repeat(cx, processes);
+        }
+        self.arrivals.values().for_each(|arrival| arrival.on_reset(cx, node));
+    }
+
+    /// Stops at the first move that leaves something to route, since a seal must find nothing in flight.
+    pub fn advance(&mut self, cx: &mut Context, processes: &mut Processes) {
+        for id in self.waiting.iter().copied().collect::<Vec<_>>() {
+            self.arrive(cx, id, |arrival, cx| arrival.advance(cx, processes));
+        }
+        for id in self.waiting.iter().copied().collect::<Vec<_>>() {
+            let Some(process) = self.departures.get(&id).map(|departure| departure.process) else {
+                continue;
+            };
+            let mut earlier = self.waiting.iter().filter_map(|id| self.arrivals.get(id));
+            let settled =
+                !earlier.any(|arrival| arrival.process == process && arrival.is_settling());
+            self.depart(cx, id, |departure, cx| departure.advance(cx, processes, settled));
+            if !cx.events.is_empty() {
+                return;
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, processes: &mut Processes) {
+        for id in self.departures.keys().copied().collect::<Vec<_>>() {
+            self.depart(cx, id, |departure, cx| departure.tick(cx, processes));
+        }
+        for id in self.arrivals.keys().copied().collect::<Vec<_>>() {
+            self.arrive(cx, id, |arrival, cx| arrival.tick(cx, processes));
+        }
+    }
+
+    pub fn census(&mut self, now: Time) {
+        self.remembered.retain(|_, (_, ended)| now.since(*ended) < DOUBT_MAX);
+    }
+
+    fn departure_of(&self, process: ProcessId) -> Option<MoveId> {
+        let mut departures = self.departures.iter();
+        departures
+            .find(|(_, departure)| departure.process == process && departure.has_process())
+            .map(|(&id, _)| id)
+    }
+
+    fn depart(
+        &mut self,
+        cx: &mut Context,
+        id: MoveId,
+        change: impl FnOnce(&mut Departure, &mut Context),
+    ) {
+        let Some(departure) = self.departures.get_mut(&id) else { return };
+        let before = departure.bytes();
+        change(departure, cx);
+        cx.account(before, departure.bytes());
+        let (waiting, winner) = (departure.is_waiting_on_node(), departure.winner);
+        if departure.is_over() {
+            self.departures.remove(&id);
+        }
+        self.note(cx.now, id, waiting, winner);
+    }
+
+    fn arrive(
+        &mut self,
+        cx: &mut Context,
+        id: MoveId,
+        change: impl FnOnce(&mut Arrival, &mut Context),
+    ) {
+        let Some(arrival) = self.arrivals.get_mut(&id) else { return };
+        let before = arrival.bytes();
+        change(arrival, cx);
+        cx.account(before, arrival.bytes());
+        let (waiting, winner) = (arrival.is_waiting_on_node(), arrival.winner);
+        if arrival.is_over() {
+            self.arrivals.remove(&id);
+        }
+        self.note(cx.now, id, waiting, winner);
+    }
+
+    fn note(&mut self, now: Time, id: MoveId, waiting: bool, winner: Option<Winner>) {
+        if waiting {
+            self.waiting.insert(id);
+        } else {
+            self.waiting.remove(&id);
+        }
+        self.remembered.extend(winner.map(|winner| (id, (winner, now))));
+    }
+}

@@ -1,0 +1,166 @@
+//! The names that this node keeps alive at the arbiter.
+//!
+//! Every node that has a named endpoint is one of the name's keepers, so the name outlives any one
+//! of them and is free when the last is gone. The arbiter is told in the background: nothing that
+//! moves or fails over waits for it.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::arbiter::{Answer, Binding, Query};
+use crate::context::{Asker, Context, Parting};
+use crate::id::NodeId;
+use crate::limits::{LINGER, ms};
+use crate::time::Time;
+use crate::wire::Message;
+
+/// A query that went unanswered may yet take effect, and undo a later one. So the later one is made
+/// once more after this long.
+const RECHECK: Duration = ms(5_000);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Name {
+    pub text: String,
+    pub binding: Binding,
+}
+
+#[derive(Default)]
+pub(crate) struct Names {
+    names: BTreeMap<Name, Keeping>,
+    changed: Vec<Name>,
+}
+
+#[derive(Default)]
+struct Keeping {
+    users: u32,
+    linger: Option<Time>,
+    /// Whether the arbiter counts this node as a keeper, if that is known.
+    counted: Option<bool>,
+    /// What the query in flight would make of `counted`.
+    asking: Option<bool>,
+    recheck: Option<Time>,
+    /// Nodes that linger until this one is counted.
+    predecessors: Vec<NodeId>,
+}
+
+impl Names {
+    pub fn len(&self) -> usize {
+        self.names.len()
+    }
+
+    pub fn keep(&mut self, name: Name) {
+        self.entry(name).users += 1;
+    }
+
+    pub fn release(&mut self, now: Time, name: Name, parting: Parting) {
+        let keeping = self.entry(name);
+        keeping.users = keeping.users.saturating_sub(1);
+        if parting == Parting::ToSuccessor {
+            keeping.linger = Some(now + LINGER);
+        }
+    }
+
+    /// Notes a `Query::Keep` that an opening made. Unless the name is then kept, it is released.
+    pub fn proposed(&mut self, now: Time, name: Name, answer: &Answer) {
+        match answer {
+            Answer::Bound { binding, .. } if *binding == name.binding => {
+                self.entry(name).counted = Some(true);
+            }
+            Answer::Unavailable => self.entry(name).doubt(now),
+            _ => {}
+        }
+    }
+
+    pub fn inherit(&mut self, name: Name, predecessor: NodeId) {
+        self.entry(name).predecessors.push(predecessor);
+    }
+
+    pub fn on_kept_elsewhere(&mut self, name: Name) {
+        if self.names.contains_key(&name) {
+            self.entry(name).linger = None;
+        }
+    }
+
+    pub fn on_answer(&mut self, now: Time, name: Name, answer: &Answer) {
+        let stands = matches!(answer, Answer::Bound { binding, .. } if *binding == name.binding);
+        let Some(keeping) = self.names.get_mut(&name) else { return };
+        match (keeping.asking.take(), answer) {
+            // The next census asks again; at once, it could spin.
+            (None, _) | (_, Answer::Unavailable) => return keeping.doubt(now),
+            (Some(keep), _) => {
+                keeping.counted = Some(keep);
+                // Another took the name while this node was out of the roster; it may yet let go.
+                if keep && !stands {
+                    keeping.recheck = Some(now + RECHECK);
+                }
+            }
+        }
+        self.changed.push(name);
+    }
+
+    pub fn on_reregistered(&mut self, now: Time) {
+        for (name, keeping) in &mut self.names {
+            keeping.doubt(now);
+            self.changed.push(name.clone());
+        }
+    }
+
+    pub fn census(&mut self, now: Time) {
+        for (name, keeping) in &mut self.names {
+            let lapsed = keeping.linger.take_if(|until| *until <= now).is_some();
+            if keeping.recheck.take_if(|time| *time <= now).is_some() {
+                keeping.counted = None;
+            }
+            if lapsed || keeping.counted.is_none() {
+                self.changed.push(name.clone());
+            }
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    /// Brings the arbiter into line with what has changed.
+    pub fn flush(&mut self, cx: &mut Context) {
+        for name in take(&mut self.changed) {
+            let Some(keeping) =
+                self.names.get_mut(&name).filter(|keeping| keeping.asking.is_none())
+            else {
+                continue;
+            };
+            let wanted = keeping.users > 0 || keeping.linger.is_some();
+            if keeping.counted != Some(wanted) {
+                keeping.asking = Some(wanted);
+                let Name { text, binding } = name.clone();
+                let query = match wanted {
+                    true => Query::Keep { name: text, binding },
+                    false => Query::Release { name: text, binding },
+                };
+                cx.ask(Asker::Name(name), query);
+                continue;
+            }
+            for predecessor in take(&mut keeping.predecessors) {
+                cx.send(predecessor, Message::NameKept(name.clone()));
+            }
+            if !wanted && keeping.recheck.is_none() {
+                self.names.remove(&name);
+            }
+        }
+    }
+
+    fn entry(&mut self, name: Name) -> &mut Keeping {
+        self.changed.push(name.clone());
+        self.names.entry(name).or_insert(Keeping { counted: Some(false), ..Keeping::default() })
+    }
+}
+
+impl Keeping {
+    fn doubt(&mut self, now: Time) {
+        self.counted = None;
+        self.recheck = Some(now + RECHECK);
+    }
+}

@@ -1,0 +1,364 @@
+//! One node: routes each input, and all that follows from it, to the part that owns the state.
+
+use crate::arbiter::{Answer, Era, QueryId};
+use crate::context::{Asker, Caller, Context, Event};
+use crate::directory::Directory;
+use crate::driver::{Effect, Input};
+use crate::id::{NodeId, ProcessId};
+use crate::limits::{BEAT, CENSUS, Limits};
+use crate::marks::{Mark, Marks};
+use crate::moving::Moves;
+use crate::process::Processes;
+use crate::reference::Reference;
+use crate::roster::Roster;
+use crate::time::Time;
+use crate::view::{CopyView, InboxView, Place, ProcessView, ReferenceView, Usage};
+use crate::wire::{Message, Sign};
+
+pub struct Config {
+    pub id: NodeId,
+    pub limits: Limits,
+    pub era: Era,
+    pub roster: Roster,
+}
+
+pub struct Node {
+    cx: Context,
+    processes: Processes,
+    moves: Moves,
+    directory: Directory,
+    next_beat: Time,
+    next_census: Time,
+}
+
+impl Node {
+    pub fn new(now: Time, config: Config) -> Self {
+        let mut node = Self {
+            cx: Context::new(now, config.id, config.limits, config.era),
+            processes: Processes::default(),
+            moves: Moves::default(),
+            directory: Directory::default(),
+            next_beat: now + BEAT,
+            next_census: now,
+        };
+        node.on_roster(config.roster);
+        node
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.cx.id
+    }
+
+    /// Makes a process with no descriptors, running here.
+    pub fn start_process(&mut self) -> ProcessId {
+        let id = self.cx.mint.id();
+        self.processes.start(id);
+        id
+    }
+
+    /// Appends to `out` all that follows from `input`.
+    pub fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Effect>) {
+        self.cx.advance_to(now);
+        std::mem::swap(&mut self.cx.effects, out);
+        self.on_input(input);
+        self.settle();
+        std::mem::swap(&mut self.cx.effects, out);
+    }
+
+    /// When the next `Input::Tick` is due: a quarter of a second away at most.
+    pub fn next_deadline(&self) -> Time {
+        self.processes.next_deadline().map_or(self.cx.next_tick, |call| call.min(self.cx.next_tick))
+    }
+
+    pub fn marks(&self) -> &Marks {
+        &self.cx.marks
+    }
+
+    pub fn processes(&self) -> Vec<ProcessView> {
+        self.processes.views()
+    }
+
+    pub fn inboxes(&self) -> Vec<InboxView> {
+        self.processes.endpoints.inboxes.views()
+    }
+
+    pub fn references(&self, now: Time) -> Vec<ReferenceView> {
+        let view = |reference: &Reference| ReferenceView {
+            id: reference.tether.id,
+            inbox: reference.tether.inbox,
+            direction: reference.direction(),
+            process: reference.owner,
+            holder: reference.tether.hint().node,
+            attached: reference.tether.is_attached(),
+            failed: reference.tether.ending().is_some(),
+            out_of_touch: now.since(reference.tether.in_touch(&self.cx)),
+            outbox_bytes: reference.bytes(),
+        };
+        self.processes.endpoints.references.iter().map(view).collect()
+    }
+
+    pub fn copies(&self) -> Vec<CopyView> {
+        let endpoints = &self.processes.endpoints;
+        let mut references: Vec<_> =
+            endpoints.references.iter().map(|half| (half, Place::Outbox)).collect();
+        let mut ledgers: Vec<_> = endpoints.inboxes.ledgers().collect();
+        for cargo in self.moves.cargoes() {
+            references.extend(cargo.references.iter().map(|half| (half, Place::Cargo)));
+            ledgers
+                .extend(cargo.inboxes.iter().map(|inbox| (inbox.id, &inbox.ledger, Place::Cargo)));
+        }
+        let mut copies = Vec::new();
+        for (reference, place) in references {
+            let (inbox, writer) = (reference.tether.inbox, reference.tether.id);
+            let writes = reference.outbox().into_iter().flat_map(|outbox| outbox.writes());
+            copies.extend(writes.map(|(number, data)| CopyView {
+                inbox,
+                writer,
+                number,
+                place,
+                data,
+            }));
+        }
+        for (inbox, ledger, place) in ledgers {
+            copies.extend(ledger.writes().map(|((writer, number), data)| CopyView {
+                inbox,
+                writer,
+                number,
+                place,
+                data,
+            }));
+        }
+        copies
+    }
+
+    pub fn usage(&self) -> Usage {
+        let endpoints = &self.processes.endpoints;
+        let mut usage = Usage {
+            buffered_bytes: self.cx.buffered_bytes(),
+            processes: self.processes.len() as u64,
+            references: endpoints.references.len() as u64,
+            moves: self.moves.len() as u64,
+            directory_entries: self.directory.len() as u64,
+            listeners: endpoints.listeners.len() as u64,
+            names: endpoints.names.len() as u64,
+            queries: self.cx.queries() as u64,
+            peers: self.cx.peers.len() as u64,
+            ..Usage::default()
+        };
+        endpoints.inboxes.add_usage(&mut usage);
+        usage
+    }
+
+    fn on_input(&mut self, input: Input) {
+        let Self { cx, processes, moves, .. } = self;
+        match input {
+            Input::Frame { from, .. } | Input::Sign { from, .. } | Input::LinkReset(from)
+                if from == cx.id => {}
+            Input::Frame { from, frame } => match frame.0 {
+                Message::Sign(sign) => self.on_sign(from, sign, true),
+                message if cx.peers.admit_frame(cx.now, from) => self.on_message(from, message),
+                _ => {}
+            },
+            Input::Sign { from, sign } => self.on_sign(from, sign, false),
+            Input::LinkReset(node) => {
+                cx.mark(Mark::LinkReset);
+                if let Some(time) = cx.peers.on_link_reset(cx.now, node, &mut cx.effects) {
+                    cx.tick_by(time);
+                }
+                self.on_reset(node);
+            }
+            Input::Tick => self.tick(),
+            Input::Roster(roster) => self.on_roster(roster),
+            Input::Era(era) => cx.era = era,
+            Input::Reregistered => processes.endpoints.names.on_reregistered(cx.now),
+            Input::Answer { query, answer } => self.on_answer(query, answer),
+            Input::Call { process, call } => processes.call(cx, process, call),
+            Input::Cancel { process, call } => processes.cancel(cx, Caller { process, call }),
+            Input::Kill(process) => {
+                moves.on_killed(cx, processes, process);
+                processes.kill(cx, process);
+            }
+            Input::Move { process, target, tag } => {
+                moves.begin(cx, processes, process, target, tag)
+            }
+            Input::Frozen { id, state } => moves.on_frozen(cx, processes, id, state),
+            Input::Restored { id, result } => moves.on_restored(cx, processes, id, result),
+        }
+    }
+
+    /// Works until nothing is left to do. Each stage runs only once those before it are at rest.
+    fn settle(&mut self) {
+        loop {
+            while let Some(event) = self.cx.events.pop_front() {
+                self.on_event(event);
+            }
+            let Self { cx, processes, moves, directory, .. } = self;
+            processes.endpoints.inboxes.flush(cx);
+            processes.endpoints.listeners.flush(cx);
+            if cx.events.is_empty() {
+                processes.endpoints.names.flush(cx);
+                directory.flush(cx);
+            }
+            if cx.events.is_empty() {
+                processes.expire_calls(cx);
+            }
+            if cx.events.is_empty() {
+                moves.advance(cx, processes);
+            }
+            if cx.events.is_empty() && !processes.endpoints.has_changes() {
+                return;
+            }
+        }
+    }
+
+    fn on_event(&mut self, event: Event) {
+        let Self { cx, processes, directory, .. } = self;
+        let endpoints = &mut processes.endpoints;
+        match event {
+            Event::Message(message) => self.on_message(self.cx.id, message),
+            Event::Done(caller, result) => processes.on_done(cx, caller, result),
+            Event::Read { caller, chunks, parcels } => {
+                processes.on_read(cx, caller, chunks, parcels)
+            }
+            Event::Stirred(process) => processes.on_stirred(cx, process),
+            Event::Connected { caller, framing, reads, writes } => {
+                processes.on_connected(cx, caller, framing, reads, writes)
+            }
+            Event::Unclaimed(caller) => processes.on_unclaimed(cx, caller),
+            Event::ConnectionRefused { caller, nobody } => processes.on_refused(cx, caller, nobody),
+            Event::Born { child, hint, in_touch, ending } => {
+                endpoints.references.on_born(cx, child, hint, in_touch, ending)
+            }
+            Event::Custody(parcel, keeper, custody) => {
+                endpoints.on_custody(cx, parcel, keeper, custody)
+            }
+            Event::KeepName(name) => endpoints.names.keep(name),
+            Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
+            Event::Publish(inbox, address) => directory.publish(inbox, address),
+            Event::Lookup(inbox) => directory.look_up(inbox),
+        }
+    }
+
+    fn on_message(&mut self, node: NodeId, message: Message) {
+        let Self { cx, processes, moves, directory, .. } = self;
+        let endpoints = &mut processes.endpoints;
+        match message {
+            Message::Sign(_) => {} // Taken on arrival.
+            Message::ToInbox { inbox, from, body } => {
+                endpoints.inboxes.on_message(cx, node, inbox, from, body)
+            }
+            Message::ToReference { inbox, to, body } => {
+                endpoints.references.update(cx, to.reference, |reference, cx| {
+                    if reference.tether.inbox == inbox {
+                        reference.on_message(cx, node, to.epoch, body);
+                    }
+                });
+            }
+            Message::Offer { inbox } => endpoints.inboxes.on_offer(cx, node, inbox),
+            Message::ToMirror { inbox, ticket, body } => {
+                endpoints.inboxes.on_to_mirror(cx, node, inbox, ticket, body)
+            }
+            Message::ToHolder { inbox, ticket, body } => {
+                endpoints.inboxes.on_to_holder(cx, node, inbox, ticket, body)
+            }
+            Message::ToTarget { id, body } => moves.on_to_target(cx, processes, node, id, body),
+            Message::ToSource { id, body } => moves.on_to_source(cx, processes, node, id, body),
+            Message::Listener { id, body } => endpoints.listeners.on_message(cx, node, id, body),
+            Message::Publish(batch) => directory.on_publish(cx.now, batch),
+            Message::Lookup(batch) => directory.on_lookup(cx, node, batch),
+            Message::Found(found) => endpoints.references.on_found(cx, found),
+            Message::NameKept(name) => {
+                endpoints.listeners.on_kept_elsewhere(&name);
+                endpoints.names.on_kept_elsewhere(name);
+            }
+        }
+    }
+
+    fn on_answer(&mut self, query: QueryId, answer: Answer) {
+        let Self { cx, processes, moves, .. } = self;
+        match cx.take_asker(query) {
+            Some(Asker::Move(id)) => moves.on_answer(cx, processes, id, &answer),
+            Some(Asker::Inbox(inbox, question)) => {
+                processes.endpoints.inboxes.on_answer(cx, inbox, question, &answer)
+            }
+            Some(Asker::Name(name)) => processes.endpoints.names.on_answer(cx.now, name, &answer),
+            Some(Asker::Opening(caller, proposed)) => {
+                processes.on_answer(cx, caller, query, proposed, answer)
+            }
+            None => {}
+        }
+    }
+
+    fn on_sign(&mut self, from: NodeId, sign: Sign, on_link: bool) {
+        let cx = &mut self.cx;
+        if cx.peers.on_sign(cx.now, from, sign, on_link, &mut cx.effects) {
+            cx.mark(Mark::SessionChanged);
+            self.on_reset(from);
+        }
+    }
+
+    /// Frames to or from `node` may have been lost, and nothing is attached across to it any more.
+    fn on_reset(&mut self, node: NodeId) {
+        let Self { cx, processes, moves, .. } = self;
+        processes.endpoints.inboxes.on_reset(cx, node);
+        processes.endpoints.references.on_reset(cx, node);
+        processes.endpoints.listeners.on_reset(cx, node);
+        moves.on_reset(cx, processes, node);
+    }
+
+    fn on_roster(&mut self, roster: Roster) {
+        self.directory.choose_shards(&roster);
+        self.cx.buddies.choose(self.cx.id, &roster);
+        self.cx.roster = roster;
+        self.processes.endpoints.listeners.on_roster(&self.cx);
+    }
+
+    fn tick(&mut self) {
+        let now = self.cx.now;
+        if now < self.cx.next_tick {
+            return; // Only a call's deadline has come.
+        }
+        let beat = now >= self.next_beat;
+        if beat {
+            self.next_beat = now + BEAT;
+        }
+        self.cx.next_tick = self.next_beat;
+        // The census goes first: after a pause it renews the watches that the peers' tick would find lapsed.
+        let census = now >= self.next_census;
+        if census {
+            self.next_census = now + (CENSUS - BEAT / 2);
+            self.census();
+        }
+        self.tick_peers(beat);
+        let Self { cx, processes, moves, .. } = self;
+        processes.endpoints.references.tick(cx);
+        processes.endpoints.inboxes.tick(cx, beat, census);
+        processes.endpoints.listeners.tick(cx);
+        moves.tick(cx, processes);
+    }
+
+    fn tick_peers(&mut self, beat: bool) {
+        let cx = &mut self.cx;
+        let findings = cx.peers.tick(cx.now, beat, cx.may_suspect(), &mut cx.effects);
+        (0..findings.newly_suspected).for_each(|_| cx.mark(Mark::PeerSuspected));
+        (0..findings.revived).for_each(|_| cx.mark(Mark::PeerRevived));
+        if findings.any_suspected {
+            cx.hurry();
+        }
+        if findings.newly_suspected > 0 {
+            self.census();
+        }
+        findings.dropped.into_iter().for_each(|node| self.on_reset(node));
+    }
+
+    fn census(&mut self) {
+        let Self { cx, processes, moves, directory, .. } = self;
+        processes.endpoints.references.census(cx);
+        processes.endpoints.inboxes.census(cx);
+        processes.endpoints.listeners.census(cx.now);
+        processes.endpoints.names.census(cx.now);
+        processes.census(cx.now);
+        moves.census(cx.now);
+        directory.census(cx.now);
+    }
+}

@@ -1,0 +1,304 @@
+//! Signs of life, and the sessions that they vouch for.
+//!
+//! A sign vouches for every attachment between two nodes at once, so the cost follows the number of
+//! peers and not of streams. That is sound only while both nodes agree on what is attached. So a node
+//! that may have missed or dropped a frame starts a new *session*, every sign names the sender's
+//! session, and seeing it change is as good as seeing the link break.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::driver::Effect;
+use crate::id::NodeId;
+use crate::limits::*;
+use crate::time::{Skew, Time};
+use crate::wire::{Frame, Message, Pace, Sign};
+
+const WATCH: Duration = ms(1_600);
+/// A peer that asked for signs gets them for this long after it was last heard.
+const COURTESY: Duration = ms(3_000);
+const PROBE_PERIOD: Duration = ms(100);
+/// A live node answers sooner than this after its link broke.
+const SUSPECT_BROKEN: Duration = ms(250);
+const LINK_IDLE_MAX: Duration = ms(60_000);
+/// Lets the estimate of a peer's clock follow one that runs slow.
+const DRIFT_PER_SIGN: Duration = ms(1);
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    sessions: u64,
+}
+
+struct Peer {
+    session: u64,
+    /// When this session's first frame was sent.
+    greeted: Option<Time>,
+    their_session: Option<u64>,
+    /// The link has delivered the first frame of `their_session`.
+    link_current: bool,
+    their_stamp: Option<Time>,
+    their_pace: Pace,
+    skew: Option<Skew>,
+    heard: Time,
+    in_touch: Time,
+    signalled: Time,
+    used: Time,
+    watched_since: Time,
+    watched_until: Time,
+    keen_until: Time,
+    broke: Option<Time>,
+    suspected: bool,
+}
+
+/// What a tick found.
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub newly_suspected: usize,
+    pub revived: usize,
+    pub any_suspected: bool,
+    pub dropped: Vec<NodeId>,
+}
+
+impl Peers {
+    pub fn len(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn in_touch(&self, node: NodeId) -> Time {
+        self.peers.get(&node).map_or(Time::LONG_AGO, |peer| peer.in_touch)
+    }
+
+    pub fn skew(&self, node: NodeId) -> Skew {
+        self.peers.get(&node).and_then(|peer| peer.skew).unwrap_or_default()
+    }
+
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.suspected)
+    }
+
+    /// The link is up, and both directions worked at `since` or later.
+    pub fn is_linked(&self, node: NodeId, since: Time) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.link_current && peer.in_touch >= since)
+    }
+
+    pub fn watch(&mut self, now: Time, node: NodeId, keen: bool) {
+        let peer = self.entry(now, node);
+        if peer.watched_until < now {
+            peer.watched_since = now;
+        }
+        peer.watched_until = now + WATCH;
+        if keen {
+            peer.keen_until = now + WATCH;
+        }
+    }
+
+    /// Opens the session, if this is its first frame.
+    pub fn before_frame(&mut self, now: Time, to: NodeId, out: &mut Vec<Effect>) {
+        let peer = self.entry(now, to);
+        peer.used = now;
+        if peer.greeted.is_none() {
+            peer.sign_on_link(now, to, false, out);
+        }
+    }
+
+    pub fn probe(&mut self, now: Time, to: NodeId, out: &mut Vec<Effect>) {
+        self.entry(now, to).sign_on_link(now, to, true, out);
+    }
+
+    /// False for a frame of a session that its sender has since given up: to act on it could
+    /// revive an attachment that only this side believes in.
+    pub fn admit_frame(&mut self, now: Time, from: NodeId) -> bool {
+        self.peers.get_mut(&from).is_some_and(|peer| {
+            peer.used = now;
+            peer.link_current
+        })
+    }
+
+    /// Returns whether the peer has started a new session.
+    pub fn on_sign(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        sign: Sign,
+        on_link: bool,
+        out: &mut Vec<Effect>,
+    ) -> bool {
+        if !on_link && sign.pace == Pace::Never && !self.peers.contains_key(&from) {
+            return false;
+        }
+        let peer = self.entry(now, from);
+        if peer.their_session > Some(sign.session) {
+            return false;
+        }
+        let previous = peer.their_session.replace(sign.session);
+        let changed = previous.is_some_and(|previous| previous != sign.session);
+        peer.link_current = on_link || (peer.link_current && !changed);
+        peer.hear(now, sign);
+        if on_link && (sign.probe || peer.greeted.is_none()) {
+            peer.sign_on_link(now, from, false, out);
+        } else if sign.probe && peer.signalled < now {
+            peer.signal(now, from, out);
+        }
+        changed
+    }
+
+    /// Returns when to look at the peer again, if it matters.
+    pub fn on_link_reset(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        out: &mut Vec<Effect>,
+    ) -> Option<Time> {
+        self.sessions += 1;
+        let peer = self.peers.get_mut(&node)?;
+        peer.session = self.sessions;
+        peer.greeted = None;
+        peer.their_session = None;
+        peer.link_current = false;
+        if peer.watched_until < now {
+            return None;
+        }
+        peer.sign_on_link(now, node, true, out);
+        Some(*peer.broke.get_or_insert(now) + SUSPECT_BROKEN)
+    }
+
+    pub fn tick(
+        &mut self,
+        now: Time,
+        beat: bool,
+        may_suspect: bool,
+        out: &mut Vec<Effect>,
+    ) -> Findings {
+        let mut findings = Findings::default();
+        for (&node, peer) in &mut self.peers {
+            let silent = peer.is_silent(now);
+            if silent && !peer.suspected && may_suspect {
+                peer.suspected = true;
+                findings.newly_suspected += 1;
+            } else if !silent && peer.suspected && peer.watched_until >= now {
+                peer.suspected = false;
+                findings.revived += 1;
+                out.push(Effect::Revived(node));
+            }
+            findings.any_suspected |= silent;
+            let due = peer.period(now).is_some_and(|period| now.since(peer.signalled) >= period);
+            if (beat && due) || (silent && now.since(peer.signalled) >= PROBE_PERIOD) {
+                peer.signal(now, node, out);
+            }
+            if peer.is_done_with(now) {
+                findings.dropped.push(node);
+            }
+        }
+        for &node in &findings.dropped {
+            self.peers.remove(&node);
+            out.push(Effect::Disconnect(node));
+        }
+        findings
+    }
+
+    fn entry(&mut self, now: Time, node: NodeId) -> &mut Peer {
+        self.peers.entry(node).or_insert_with(|| {
+            self.sessions += 1;
+            Peer::new(now, self.sessions)
+        })
+    }
+}
+
+impl Peer {
+    fn new(now: Time, session: u64) -> Self {
+        Self {
+            session,
+            greeted: None,
+            their_session: None,
+            link_current: false,
+            their_stamp: None,
+            their_pace: Pace::Never,
+            skew: None,
+            heard: Time::LONG_AGO,
+            in_touch: Time::LONG_AGO,
+            signalled: Time::LONG_AGO,
+            used: now,
+            watched_since: now,
+            watched_until: Time::LONG_AGO,
+            keen_until: Time::LONG_AGO,
+            broke: None,
+            suspected: false,
+        }
+    }
+
+    fn hear(&mut self, now: Time, sign: Sign) {
+        // The least delayed sign gives the best estimate of the peer's clock.
+        let sample = Skew::between(sign.stamp, now);
+        let skew = self.skew.map_or(sample, |skew| skew.plus(DRIFT_PER_SIGN).min(sample));
+        self.skew = Some(skew);
+        if self.their_stamp <= Some(sign.stamp) {
+            self.their_stamp = Some(sign.stamp);
+            self.their_pace = sign.pace;
+            self.heard = self.heard.max(skew.apply(sign.stamp));
+        }
+        if let Some(echo) = sign.echo {
+            self.in_touch = self.in_touch.max(echo.min(now));
+            self.broke = self.broke.filter(|&broke| self.in_touch < broke);
+        }
+        if self.watched_until < now && now.since(self.in_touch) < SUSPECT_UNHEARD {
+            self.suspected = false;
+        }
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        // A peer under suspicion gets no fresh benefit of the doubt from being watched anew.
+        let grace = if self.suspected { Time::LONG_AGO } else { self.watched_since };
+        self.watched_until >= now
+            && (now.since(self.heard.max(grace)) >= SUSPECT_UNHEARD
+                || now.since(self.in_touch.max(grace)) >= SUSPECT_UNPROVEN
+                || self.broke.is_some_and(|broke| now.since(broke) >= SUSPECT_BROKEN))
+    }
+
+    fn is_done_with(&self, now: Time) -> bool {
+        let unanswered =
+            !self.link_current && self.greeted.is_some_and(|sent| now.since(sent) > DEADLINE);
+        let idle = self.period(now).is_none() && now.since(self.used) > LINK_IDLE_MAX;
+        let given_up = self.suspected && now.since(self.watched_until) > SIGN_PERIOD;
+        self.watched_until < now && (unanswered || idle || given_up)
+    }
+
+    fn pace(&self, now: Time) -> Pace {
+        match (self.keen_until >= now, self.watched_until >= now) {
+            (true, _) => Pace::Keen,
+            (false, true) => Pace::Calm,
+            (false, false) => Pace::Never,
+        }
+    }
+
+    /// Less half a beat, so that a beat that comes early does not put a sign off to the next.
+    fn period(&self, now: Time) -> Option<Duration> {
+        let theirs = if now.since(self.heard) < COURTESY { self.their_pace } else { Pace::Never };
+        match self.pace(now).max(theirs) {
+            Pace::Never => None,
+            Pace::Calm => Some(SIGN_PERIOD - BEAT / 2),
+            Pace::Keen => Some(BEAT / 2),
+        }
+    }
+
+    fn sign(&self, now: Time, probe: bool) -> Sign {
+        Sign {
+            session: self.session,
+            stamp: now,
+            echo: self.their_stamp,
+            pace: self.pace(now),
+            probe,
+        }
+    }
+
+    fn signal(&mut self, now: Time, to: NodeId, out: &mut Vec<Effect>) {
+        self.signalled = now;
+        out.push(Effect::Signal { to, sign: self.sign(now, self.is_silent(now)) });
+    }
+
+    fn sign_on_link(&mut self, now: Time, to: NodeId, probe: bool, out: &mut Vec<Effect>) {
+        self.greeted.get_or_insert(now);
+        self.used = now;
+        out.push(Effect::Send { to, frame: Frame(Message::Sign(self.sign(now, probe))) });
+    }
+}

@@ -1,0 +1,442 @@
+//! Starts, expires and completes the calls of one process.
+
+use bytes::Bytes;
+
+use super::record::{Exit, Hold, Pending, Process, Task, can_expire};
+use super::{Shared, opening};
+use crate::call::*;
+use crate::context::{Caller, Context, Parting};
+use crate::driver::Effect;
+use crate::endpoints::{Description, Endpoints};
+use crate::id::{ProcessId, ReferenceId};
+use crate::limits::{CALLS_MAX, PARCELS_MAX, WRITE_BYTES_MAX};
+use crate::wire::{Item, Parcel, Want};
+
+/// One process, with all that its calls can touch.
+pub(super) struct Calls<'a> {
+    pub id: ProcessId,
+    pub process: &'a mut Process,
+    pub shared: &'a mut Shared,
+    pub endpoints: &'a mut Endpoints,
+    pub cx: &'a mut Context,
+}
+
+/// How a call stands once it has been started.
+pub(super) enum Started {
+    Replied(Reply),
+    Pending(Task),
+}
+
+impl Calls<'_> {
+    pub fn make(&mut self, call: Call) {
+        if self.process.must_park(&call.request) && self.process.parked.len() < CALLS_MAX {
+            return self.process.parked.push(call);
+        }
+        let Call { id, request, timeout } = call;
+        let timeout = timeout.filter(|_| can_expire(&request));
+        match self.start(id, request) {
+            Err(error) => self.deliver(id, Err(error)),
+            Ok(Started::Replied(reply)) => self.deliver(id, Ok(reply)),
+            Ok(Started::Pending(task)) => {
+                let deadline = timeout.map(|timeout| (self.cx.now + timeout, timeout.is_zero()));
+                self.process.calls.insert(id, Pending { task, deadline, expiry: None });
+                self.pursue(id);
+                self.arm(id);
+            }
+        }
+    }
+
+    /// Sees to a call's deadline.
+    pub fn arm(&mut self, call: CallId) {
+        if let Some((deadline, _)) =
+            self.process.calls.get(call).and_then(|pending| pending.deadline)
+        {
+            self.shared.deadlines.insert((deadline, self.caller(call)));
+        }
+    }
+
+    /// Does for a call whatever can be done now.
+    pub fn pursue(&mut self, call: CallId) {
+        let Some(pending) = self.process.calls.get(call) else { return };
+        match &pending.task {
+            Task::Transfer(_) | Task::Closing { remaining: 1.., .. } => {}
+            Task::Closing { error, .. } => {
+                let result = error.clone().map_or(Ok(Reply::Done), |error| Err(*error));
+                self.complete(call, result);
+            }
+            &Task::Duplicating(descriptor) => {
+                if self.is_seated(descriptor) {
+                    self.complete(call, self.opened(descriptor).map(Reply::Opened));
+                }
+            }
+            Task::Wait(interests) => {
+                let mut ready = Vec::new();
+                for &(descriptor, interest) in interests {
+                    let Some(description) = self.process.descriptors.get(descriptor) else {
+                        return self.complete(call, Err(CallError::Cancelled));
+                    };
+                    if self.endpoints.poll(self.cx, self.id, description, interest) {
+                        ready.push((descriptor, interest));
+                    }
+                }
+                if !ready.is_empty() {
+                    self.complete(call, Ok(Reply::Ready(ready)));
+                }
+            }
+            &Task::Accept(_, listener) => match pending.expiry.clone() {
+                Some(error) => self.complete(call, Err(*error)),
+                None if self.process.hold != Hold::Free => {}
+                None => self.endpoints.listeners.accept(self.cx, listener, self.caller(call)),
+            },
+            Task::Opening(_) => opening::pursue(self, call),
+        }
+    }
+
+    pub fn on_stirred(&mut self) {
+        let waits =
+            |task: &Task| matches!(task, Task::Wait(_) | Task::Duplicating(_) | Task::Opening(_));
+        for call in self.calls_where(waits) {
+            self.pursue(call);
+        }
+    }
+
+    pub fn expire(&mut self, call: CallId, error: CallError) {
+        let parked = &mut self.process.parked;
+        if let Some(at) =
+            parked.iter().position(|parked| parked.id == call && can_expire(&parked.request))
+        {
+            // A parked write cannot be taken from among others without leaving a gap.
+            parked[at].timeout = Some(std::time::Duration::ZERO);
+            return;
+        }
+        let caller = self.caller(call);
+        let Some(pending) = self.process.calls.get_mut(call) else { return };
+        match pending.task {
+            Task::Transfer(id) => {
+                self.endpoints
+                    .references
+                    .update(self.cx, id, |reference, cx| reference.expire(cx, call, error));
+            }
+            Task::Accept(_, listener)
+                if !self.endpoints.listeners.withdraw_accept(listener, caller) =>
+            {
+                pending.expiry.get_or_insert(Box::new(error));
+            }
+            Task::Accept(..) | Task::Wait(_) => self.complete(call, Err(error)),
+            Task::Opening(_) => opening::expire(self, call, error),
+            Task::Closing { .. } | Task::Duplicating(_) => {}
+        }
+    }
+
+    /// A reference has done its part.
+    pub fn on_done(&mut self, call: CallId, result: Result<Reply, CallError>) {
+        match self.process.calls.get_mut(call).map(|pending| &mut pending.task) {
+            Some(Task::Closing { remaining, error }) => {
+                *remaining = remaining.saturating_sub(1);
+                *error = error.take().or(result.err().map(Box::new));
+                self.pursue(call);
+            }
+            _ => self.complete(call, result),
+        }
+    }
+
+    pub fn on_read(&mut self, call: CallId, chunks: Vec<Bytes>, parcels: Vec<Parcel>) {
+        let mut passed = Vec::new();
+        for parcel in parcels {
+            let description = self.endpoints.unpack(self.cx, parcel, self.id);
+            passed.push(self.open(description));
+        }
+        self.complete(call, Ok(Reply::Data { chunks, passed }));
+    }
+
+    pub fn complete(&mut self, call: CallId, result: Result<Reply, CallError>) {
+        let Some(pending) = self.process.calls.remove(call) else { return };
+        if let Some((deadline, _)) = pending.deadline {
+            self.shared.deadlines.remove(&(deadline, self.caller(call)));
+        }
+        match &mut self.process.exit {
+            Some(exit) if exit.call == call => exit.error = result.err(),
+            _ => self.deliver(call, result),
+        }
+    }
+
+    pub fn deliver(&mut self, call: CallId, result: Result<Reply, CallError>) {
+        if self.process.is_frozen() {
+            self.process.mailbox.push((call, result));
+        } else {
+            self.cx.effects.push(Effect::Complete { process: self.id, call, result });
+        }
+    }
+
+    pub fn open(&mut self, description: Description) -> Opened {
+        let endpoint = self.endpoints.endpoint(&description);
+        Opened { descriptor: self.process.add(description), endpoint }
+    }
+
+    pub fn opened(&self, descriptor: Descriptor) -> Result<Opened, CallError> {
+        Ok(Opened {
+            descriptor,
+            endpoint: self.endpoints.endpoint(self.process.description(descriptor)?),
+        })
+    }
+
+    pub fn is_seated(&self, descriptor: Descriptor) -> bool {
+        let description = self.process.descriptors.get(descriptor);
+        description
+            .is_none_or(|found| self.endpoints.halves(found).all(|half| half.tether.is_seated()))
+    }
+
+    pub fn caller(&self, call: CallId) -> Caller {
+        Caller { process: self.id, call }
+    }
+
+    pub fn calls_where(&self, chosen: impl Fn(&Task) -> bool) -> Vec<CallId> {
+        self.process
+            .calls
+            .iter()
+            .filter(|(_, pending)| chosen(&pending.task))
+            .map(|(call, _)| call)
+            .collect()
+    }
+
+    /// Closes what a descriptor stood for. Returns how many references will report to `call`.
+    pub fn release(&mut self, description: &Description, call: Option<CallId>) -> u32 {
+        if let Some(listener) = description.listener() {
+            self.endpoints.listeners.unshare(self.cx, listener, Parting::ForGood);
+        }
+        description.halves().map(|id| self.close_reference(id, call)).sum()
+    }
+
+    fn start(&mut self, call: CallId, request: Request) -> Result<Started, CallError> {
+        if self.process.is_exiting() {
+            return Err(CallError::NoSuchProcess);
+        }
+        if self.process.calls.get(call).is_some() {
+            return Err(CallError::Invalid(format!("call {} is already in progress", call.0)));
+        }
+        let frees =
+            matches!(request, Request::Close(_) | Request::Exit) && self.process.parked.is_empty();
+        let crowded =
+            self.process.calls.len() >= CALLS_MAX || self.process.parked.len() >= CALLS_MAX;
+        let full = self.endpoints.references.len() >= self.cx.limits.references_max;
+        let overloaded = (crowded && !frees) || (full && makes_references(&request));
+        match request {
+            Request::Write { to, data, pass, chained } => {
+                self.write(call, to, data, &pass, chained, overloaded)
+            }
+            _ if overloaded => Err(CallError::Overloaded),
+            Request::Pipe => Ok(self.pipe()),
+            Request::SocketPair(framing) => Ok(self.socket_pair(framing)),
+            Request::Duplicate(descriptor) => {
+                let duplicate =
+                    self.endpoints.duplicate(self.cx, self.process.description(descriptor)?);
+                Ok(Started::Pending(Task::Duplicating(self.process.add(duplicate))))
+            }
+            Request::Spawn { give } => self.spawn(&give),
+            Request::Read { max: 0, .. } => {
+                Err(CallError::Invalid("a read must ask for a byte at least".into()))
+            }
+            Request::Read { from, max } => self.read(call, from, Want::Read { max }),
+            Request::Recover(from) => self.read(call, from, Want::SetAside),
+            Request::Shutdown(descriptor, direction) => {
+                let half = self
+                    .process
+                    .descriptors
+                    .get_mut(descriptor)
+                    .and_then(|found| found.take_half(direction));
+                let remaining = self
+                    .close_reference(half.ok_or(CallError::BadDescriptor(descriptor))?, Some(call));
+                Ok(Started::Pending(Task::Closing { remaining, error: None }))
+            }
+            Request::Close(descriptor) => {
+                self.process.description(descriptor)?;
+                Ok(self.close(call, &[descriptor]))
+            }
+            Request::Status(descriptor) => Ok(Started::Replied(Reply::Status(
+                self.endpoints.status(self.process.description(descriptor)?),
+            ))),
+            Request::Wait(interests) => {
+                interests.iter().try_for_each(|&(descriptor, _)| {
+                    self.process.description(descriptor).map(drop)
+                })?;
+                Ok(Started::Pending(Task::Wait(interests)))
+            }
+            Request::Accept(descriptor) => {
+                let listener = self.process.description(descriptor)?.listener();
+                Ok(Started::Pending(Task::Accept(
+                    descriptor,
+                    listener.ok_or(CallError::BadDescriptor(descriptor))?.id,
+                )))
+            }
+            Request::Exit => Ok(self.exit(call)),
+            Request::OpenFifo { .. }
+            | Request::BindDatagram { .. }
+            | Request::Listen { .. }
+            | Request::JoinListener { .. }
+            | Request::Connect { .. } => opening::start(self.cx.now, request),
+        }
+    }
+
+    fn pipe(&mut self) -> Started {
+        let inbox = self.cx.mint.inbox();
+        let ends = [Direction::Read, Direction::Write];
+        self.endpoints.inboxes.create(
+            self.cx,
+            inbox,
+            Framing::Bytes,
+            None,
+            &ends.map(|end| (end, self.cx.id)),
+        );
+        let [reader, writer] = ends.map(|end| {
+            let half = self.endpoints.first_reference(self.cx, self.id, inbox, end);
+            self.open(Description::of([half]))
+        });
+        Started::Replied(Reply::Pair(reader, writer))
+    }
+
+    fn socket_pair(&mut self, framing: Framing) -> Started {
+        let (there, back) = (self.cx.mint.inbox(), self.cx.mint.inbox());
+        let [one, other] = [(back, there), (there, back)].map(|(reads, writes)| {
+            let socket = self.endpoints.socket(self.cx, self.id, framing, reads, writes);
+            self.open(socket)
+        });
+        Started::Replied(Reply::Pair(one, other))
+    }
+
+    fn spawn(&mut self, give: &[Descriptor]) -> Result<Started, CallError> {
+        for (at, &descriptor) in give.iter().enumerate() {
+            let description = self.process.description(descriptor)?;
+            let in_use = self
+                .endpoints
+                .halves(description)
+                .any(|half| half.has_calls() || !half.tether.is_seated());
+            let accepting =
+                |pending: &Pending| matches!(pending.task, Task::Accept(on, _) if on == descriptor);
+            if in_use
+                || give[..at].contains(&descriptor)
+                || self.process.calls.values().any(accepting)
+            {
+                return Err(CallError::Busy(descriptor));
+            }
+        }
+        let (id, mut child) = (self.cx.mint.id(), Process::default());
+        for description in
+            give.iter().filter_map(|&descriptor| self.process.descriptors.remove(descriptor))
+        {
+            for half in description.halves() {
+                self.endpoints
+                    .references
+                    .update(self.cx, half, |reference, _| reference.owner = Some(id));
+            }
+            child.add(description);
+        }
+        self.shared.newborn.push((id, child));
+        self.on_stirred();
+        Ok(Started::Replied(Reply::Spawned(id)))
+    }
+
+    fn half(&self, descriptor: Descriptor, direction: Direction) -> Result<ReferenceId, CallError> {
+        let half = self.process.description(descriptor)?.half(direction);
+        half.filter(|&id| self.endpoints.references.get(id).is_some())
+            .ok_or(CallError::BadDescriptor(descriptor))
+    }
+
+    fn read(&mut self, call: CallId, from: Descriptor, want: Want) -> Result<Started, CallError> {
+        let reader = self.half(from, Direction::Read)?;
+        self.endpoints
+            .references
+            .update(self.cx, reader, |reference, cx| reference.read(cx, call, want));
+        Ok(Started::Pending(Task::Transfer(reader)))
+    }
+
+    fn write(
+        &mut self,
+        call: CallId,
+        to: Descriptor,
+        bytes: Bytes,
+        pass: &[Descriptor],
+        chained: bool,
+        overloaded: bool,
+    ) -> Result<Started, CallError> {
+        let writer = self.half(to, Direction::Write)?;
+        let size = bytes.len() as u64;
+        let problem = if bytes.len() > WRITE_BYTES_MAX {
+            Some(CallError::TooLarge { size, max: WRITE_BYTES_MAX as u64 })
+        } else if pass.len() > PARCELS_MAX {
+            Some(CallError::Invalid(format!("a write may pass {PARCELS_MAX} descriptors at most")))
+        } else if bytes.is_empty() && !pass.is_empty() {
+            Some(CallError::Invalid("descriptors need a byte at least to travel with".into()))
+        } else {
+            let unknown =
+                pass.iter().find_map(|&descriptor| self.process.description(descriptor).err());
+            unknown.or(overloaded.then_some(CallError::Overloaded))
+        };
+        let references = &mut self.endpoints.references;
+        references
+            .update(self.cx, writer, |reference, cx| reference.admit(cx, size, chained, problem))
+            .transpose()?;
+        let passed = pass.iter().filter_map(|&descriptor| self.process.descriptors.get(descriptor));
+        let parcels: Vec<_> =
+            passed.map(|description| self.endpoints.pack(self.cx, description, writer)).collect();
+        let unborn =
+            parcels.iter().flat_map(Parcel::halves).filter(|half| half.ending.is_none()).count()
+                as u32;
+        let item = Item::Data { bytes, parcels };
+        self.endpoints
+            .references
+            .update(self.cx, writer, |reference, cx| reference.write(cx, call, item, unborn));
+        Ok(Started::Pending(Task::Transfer(writer)))
+    }
+
+    fn close(&mut self, call: CallId, descriptors: &[Descriptor]) -> Started {
+        for accept in
+            self.calls_where(|task| matches!(task, Task::Accept(on, _) if descriptors.contains(on)))
+        {
+            self.expire(accept, CallError::Cancelled);
+        }
+        let closed: Vec<_> = descriptors
+            .iter()
+            .filter_map(|&closed| self.process.descriptors.remove(closed))
+            .collect();
+        let remaining =
+            closed.iter().map(|description| self.release(description, Some(call))).sum();
+        self.on_stirred();
+        Started::Pending(Task::Closing { remaining, error: None })
+    }
+
+    fn close_reference(&mut self, id: ReferenceId, call: Option<CallId>) -> u32 {
+        let abrupt = self.process.is_exiting();
+        u32::from(
+            self.endpoints
+                .references
+                .update(self.cx, id, |reference, cx| reference.close(cx, call, abrupt))
+                .is_some(),
+        )
+    }
+
+    fn exit(&mut self, call: CallId) -> Started {
+        self.process.exit = Some(Box::new(Exit { call, error: None }));
+        for other in self.calls_where(|task| {
+            matches!(task, Task::Wait(_) | Task::Opening(_) | Task::Duplicating(_))
+        }) {
+            opening::withdraw(self, other);
+            self.complete(other, Err(CallError::Cancelled));
+        }
+        self.close(call, &self.process.descriptors.keys())
+    }
+}
+
+fn makes_references(request: &Request) -> bool {
+    use Request::*;
+    match request {
+        Write { pass, .. } => !pass.is_empty(),
+        Pipe
+        | SocketPair(_)
+        | Duplicate(_)
+        | Accept(_)
+        | Connect { .. }
+        | OpenFifo { .. }
+        | BindDatagram { .. } => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,299 @@
+//! The processes that run on this node: their descriptors and their calls.
+
+mod calls;
+mod opening;
+mod record;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use bytes::Bytes;
+
+use self::calls::Calls;
+pub(crate) use self::record::Process;
+use self::record::{Hold, Stage, Task};
+use crate::arbiter::{Answer, QueryId};
+use crate::call::{Call, CallError, Framing, Opened, Reply};
+use crate::context::{Caller, Context, Parting};
+use crate::driver::Effect;
+use crate::endpoints::{Description, Endpoints};
+use crate::id::{InboxId, NodeId, ProcessId};
+use crate::names::Name;
+use crate::time::Time;
+use crate::view::ProcessView;
+use crate::wire::Parcel;
+
+/// The processes of a node, and the endpoints that they hold.
+#[derive(Default)]
+pub(crate) struct Processes {
+    pub endpoints: Endpoints,
+    processes: BTreeMap<ProcessId, Box<Process>>,
+    shared: Shared,
+}
+
+/// What the calls of all processes have in common.
+#[derive(Default)]
+struct Shared {
+    deadlines: BTreeSet<(Time, Caller)>,
+    /// Openings that are to start again.
+    retries: Vec<(Time, Caller)>,
+    resolved: opening::Resolved,
+    newborn: Vec<(ProcessId, Process)>,
+}
+
+impl Processes {
+    pub fn len(&self) -> usize {
+        self.processes.len()
+    }
+
+    pub fn get(&self, id: ProcessId) -> Option<&Process> {
+        self.processes.get(&id).map(Box::as_ref)
+    }
+
+    pub fn start(&mut self, id: ProcessId) {
+        self.processes.insert(id, Box::default());
+    }
+
+    pub fn call(&mut self, cx: &mut Context, process: ProcessId, call: Call) {
+        if self.processes.contains_key(&process) {
+            self.with(cx, process, |calls| calls.make(call));
+        } else {
+            cx.effects.push(Effect::Complete {
+                process,
+                call: call.id,
+                result: Err(CallError::NoSuchProcess),
+            });
+        }
+    }
+
+    pub fn cancel(&mut self, cx: &mut Context, caller: Caller) {
+        self.with(cx, caller.process, |calls| calls.expire(caller.call, CallError::Cancelled));
+    }
+
+    pub fn kill(&mut self, cx: &mut Context, id: ProcessId) {
+        self.quiet(cx, id);
+        let Some(process) = self.take(id) else { return };
+        let Endpoints { references, listeners, .. } = &mut self.endpoints;
+        for listener in process.descriptors.values().filter_map(Description::listener) {
+            listeners.unshare(cx, listener, Parting::ForGood);
+        }
+        for reference in references.ids_owned_by(id) {
+            references.update(cx, reference, |reference, cx| reference.disown(cx));
+        }
+    }
+
+    pub fn on_done(&mut self, cx: &mut Context, caller: Caller, result: Result<Reply, CallError>) {
+        self.with(cx, caller.process, |calls| calls.on_done(caller.call, result));
+    }
+
+    pub fn on_read(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        chunks: Vec<Bytes>,
+        parcels: Vec<Parcel>,
+    ) {
+        self.with(cx, caller.process, |calls| calls.on_read(caller.call, chunks, parcels));
+    }
+
+    pub fn on_stirred(&mut self, cx: &mut Context, process: ProcessId) {
+        self.with(cx, process, |calls| calls.on_stirred());
+    }
+
+    pub fn on_connected(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        framing: Framing,
+        reads: InboxId,
+        writes: InboxId,
+    ) {
+        let socket = self.endpoints.socket(cx, caller.process, framing, reads, writes);
+        if self.get(caller.process).is_none_or(Process::is_exiting) {
+            // Nobody is left to take it. The other end is told, as by a reset.
+            for half in socket.halves() {
+                self.endpoints.references.update(cx, half, |reference, cx| reference.disown(cx));
+            }
+            return self.on_done(cx, caller, Err(CallError::Cancelled));
+        }
+        self.with(cx, caller.process, |calls| {
+            let opened = calls.open(socket);
+            calls.complete(caller.call, Ok(Reply::Opened(opened)));
+        });
+    }
+
+    pub fn on_unclaimed(&mut self, cx: &mut Context, caller: Caller) {
+        self.with(cx, caller.process, |calls| calls.pursue(caller.call));
+    }
+
+    pub fn on_refused(&mut self, cx: &mut Context, caller: Caller, nobody: bool) {
+        self.with(cx, caller.process, |calls| opening::on_refused(calls, caller.call, nobody));
+    }
+
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        query: QueryId,
+        proposed: Option<Name>,
+        answer: Answer,
+    ) {
+        if let Some(name) = proposed.clone() {
+            self.endpoints.names.proposed(cx.now, name, &answer);
+        }
+        self.with(cx, caller.process, |calls| {
+            opening::on_answer(calls, caller.call, query, proposed, answer)
+        });
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        let retries = self.shared.retries.iter().map(|&(time, _)| time);
+        self.shared.deadlines.first().map(|&(time, _)| time).into_iter().chain(retries).min()
+    }
+
+    /// Runs when nothing else is left to do, so that a non-blocking call has had its chance.
+    pub fn expire_calls(&mut self, cx: &mut Context) {
+        while let Some(&(_, caller)) =
+            self.shared.deadlines.first().filter(|(time, _)| *time <= cx.now)
+        {
+            self.shared.deadlines.pop_first();
+            self.with(cx, caller.process, |calls| {
+                let deadline = calls
+                    .process
+                    .calls
+                    .get_mut(caller.call)
+                    .and_then(|pending| pending.deadline.take());
+                if let Some((_, non_blocking)) = deadline {
+                    calls.expire(
+                        caller.call,
+                        if non_blocking { CallError::WouldBlock } else { CallError::TimedOut },
+                    );
+                }
+            });
+        }
+        let due: BTreeSet<_> =
+            self.shared.retries.extract_if(.., |(time, _)| *time <= cx.now).collect();
+        for (_, caller) in due {
+            self.with(cx, caller.process, |calls| opening::pursue(calls, caller.call));
+        }
+    }
+
+    pub fn census(&mut self, now: Time) {
+        self.shared.resolved.census(now);
+    }
+
+    /// The first step of a move: the process starts nothing more that could not be sealed halfway.
+    pub fn quiet(&mut self, cx: &mut Context, id: ProcessId) {
+        self.with(cx, id, |calls| {
+            calls.process.hold = Hold::Quieting;
+            for call in calls.process.calls.keys() {
+                opening::withdraw(calls, call);
+                if let Some(&Task::Accept(_, listener)) =
+                    calls.process.calls.get(call).map(|pending| &pending.task)
+                {
+                    calls.endpoints.listeners.withdraw_accept(listener, calls.caller(call));
+                }
+            }
+        });
+    }
+
+    pub fn is_quiet(&self, id: ProcessId) -> bool {
+        let Endpoints { references, listeners, .. } = &self.endpoints;
+        let asking = |task: &Task| matches!(task, Task::Opening(opening) if !matches!(opening.stage, Stage::Due(_)));
+        self.get(id)
+            .is_some_and(|process| !process.calls.values().any(|pending| asking(&pending.task)))
+            && references
+                .owned_by(id)
+                .all(|reference| reference.tether.is_seated() && !reference.tether.has_children())
+            && !listeners.has_claim_for(id)
+    }
+
+    pub fn freeze(&mut self, cx: &mut Context, id: ProcessId) {
+        self.with(cx, id, |calls| calls.process.hold = Hold::Frozen);
+        self.pause_reads(cx, id, true);
+    }
+
+    /// Lets a process go on that was quieted or frozen, here or on the node that it came from.
+    pub fn thaw(&mut self, cx: &mut Context, id: ProcessId) {
+        self.pause_reads(cx, id, false);
+        self.with(cx, id, |calls| {
+            calls.process.hold = Hold::Free;
+            for (call, result) in take(&mut calls.process.mailbox) {
+                calls.deliver(call, result);
+            }
+            for call in calls.process.calls.keys() {
+                let task = calls.process.calls.get(call).map(|pending| &pending.task);
+                let claiming = matches!(task, Some(&Task::Accept(_, listener))
+                    if !calls.endpoints.listeners.withdraw_accept(listener, calls.caller(call)));
+                if !claiming {
+                    calls.pursue(call);
+                }
+                calls.arm(call);
+            }
+            take(&mut calls.process.parked).into_iter().for_each(|call| calls.make(call));
+        });
+    }
+
+    pub fn take(&mut self, id: ProcessId) -> Option<Process> {
+        let process = self.processes.remove(&id)?;
+        for (call, pending) in process.calls.iter() {
+            if let Some((deadline, _)) = pending.deadline {
+                self.shared.deadlines.remove(&(deadline, Caller { process: id, call }));
+            }
+        }
+        Some(*process)
+    }
+
+    /// Takes in a process that `source` sealed, still frozen.
+    pub fn install(&mut self, cx: &Context, source: NodeId, id: ProcessId, mut process: Process) {
+        let skew = cx.peers.skew(source);
+        for pending in process.calls.values_mut() {
+            pending.deadline.iter_mut().for_each(|(deadline, _)| *deadline = skew.apply(*deadline));
+            if let Task::Opening(opening) = &mut pending.task {
+                (opening.stage, opening.started) =
+                    (Stage::Due(cx.now), cx.local(source, opening.started));
+            }
+        }
+        self.processes.insert(id, Box::new(process));
+    }
+
+    pub fn views(&self) -> Vec<ProcessView> {
+        let opened = |(descriptor, description)| Opened {
+            descriptor,
+            endpoint: self.endpoints.endpoint(description),
+        };
+        Vec::from_iter(self.processes.iter().map(|(&id, process)| ProcessView {
+            id,
+            frozen: process.is_frozen(),
+            descriptors: process.descriptors.iter().map(opened).collect(),
+        }))
+    }
+
+    fn pause_reads(&mut self, cx: &mut Context, id: ProcessId, paused: bool) {
+        for reference in self.endpoints.references.ids_owned_by(id) {
+            self.endpoints
+                .references
+                .update(cx, reference, |reference, _| reference.set_paused(paused));
+        }
+    }
+
+    fn with(&mut self, cx: &mut Context, id: ProcessId, work: impl FnOnce(&mut Calls)) {
+        let Some(process) = self.processes.get_mut(&id) else { return };
+        work(&mut Calls {
+            id,
+            process,
+            shared: &mut self.shared,
+            endpoints: &mut self.endpoints,
+            cx,
+        });
+        if process.calls.is_empty()
+            && let Some(exit) = process.exit.take()
+        {
+            self.processes.remove(&id);
+            let result = exit.error.map_or(Ok(Reply::Done), Err);
+            cx.effects.push(Effect::Complete { process: id, call: exit.call, result });
+        }
+        self.processes
+            .extend(self.shared.newborn.drain(..).map(|(id, child)| (id, Box::new(child))));
+    }
+}

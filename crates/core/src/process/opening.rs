@@ -1,0 +1,261 @@
+//! The calls that start from a name: they ask the arbiter, and then make, join or connect.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::calls::{Calls, Started};
+use super::record::{Hold, Opening, Stage, Task};
+use crate::arbiter::{Answer, Binding, Query, QueryId};
+use crate::call::{CallError, CallId, Descriptor, Direction, Framing, Reply, Request};
+use crate::context::Asker;
+use crate::endpoints::Description;
+use crate::id::{InboxId, NodeId};
+use crate::limits::{HURRY, NAME_BYTES_MAX, ms};
+use crate::listener::Listener;
+use crate::names::Name;
+use crate::reference::{Reference, Tether};
+use crate::time::Time;
+use crate::wire::{Address, Keeper};
+
+/// Outlasts an election at the arbiter, and leaves time for one more try within five seconds.
+const PATIENCE: Duration = ms(3_000);
+/// A name is released in the background, so one that was just closed may seem in use for a moment.
+const IN_USE_PATIENCE: Duration = ms(200);
+const RESOLVED_LIFE: Duration = ms(30_000);
+
+/// The listeners that names were last found to stand for, so that connecting needs no arbiter.
+#[derive(Default)]
+pub(super) struct Resolved(BTreeMap<String, (Listener, Time)>);
+
+impl Resolved {
+    pub fn census(&mut self, now: Time) {
+        self.0.retain(|_, (_, used)| now.since(*used) < RESOLVED_LIFE);
+    }
+
+    fn get(&mut self, now: Time, name: &str) -> Option<Listener> {
+        let (listener, used) = self.0.get_mut(name)?;
+        *used = now;
+        Some(listener.clone())
+    }
+}
+
+pub(super) fn start(now: Time, request: Request) -> Result<Started, CallError> {
+    if !(1..=NAME_BYTES_MAX).contains(&name_of(&request).len()) {
+        return Err(CallError::Invalid(format!("a name has 1 to {NAME_BYTES_MAX} bytes")));
+    }
+    Ok(Started::Pending(Task::Opening(Box::new(Opening {
+        request,
+        stage: Stage::Due(now),
+        started: now,
+    }))))
+}
+
+pub(super) fn pursue(calls: &mut Calls, call: CallId) {
+    let Some(Opening { request, stage, .. }) = opening(calls, call).cloned() else { return };
+    match stage {
+        Stage::Due(time) if time > calls.cx.now => {
+            calls.shared.retries.push((time, calls.caller(call)))
+        }
+        Stage::Due(_) if calls.process.hold == Hold::Free => ask(calls, call, &request),
+        Stage::Joining(descriptor) if calls.is_seated(descriptor) => {
+            on_joined(calls, call, &request, descriptor)
+        }
+        _ => {}
+    }
+}
+
+pub(super) fn on_answer(
+    calls: &mut Calls,
+    call: CallId,
+    query: QueryId,
+    proposed: Option<Name>,
+    answer: Answer,
+) {
+    let Some(opening) =
+        opening(calls, call).filter(|opening| opening.stage == Stage::Asking(query))
+    else {
+        return;
+    };
+    let (request, text) = (opening.request.clone(), name_of(&opening.request).to_owned());
+    let (binding, keeper) = match answer {
+        Answer::Bound { binding, keeper } => (binding, keeper),
+        Answer::Unbound => return calls.complete(call, Err(CallError::NoSuchName(text))),
+        _ => return retry(calls, call, PATIENCE, CallError::ArbiterUnavailable),
+    };
+    let name = Name { text, binding };
+    let ours = proposed.is_some_and(|proposed| proposed == name);
+    match (request, binding, Listener::named(&name)) {
+        (Request::OpenFifo { end, .. }, Binding::Fifo(inbox), _) if ours => {
+            create(calls, call, inbox, Framing::Bytes, name, end)
+        }
+        (Request::OpenFifo { end, .. }, Binding::Fifo(inbox), _) => {
+            join(calls, call, inbox, keeper, end)
+        }
+        (Request::BindDatagram { .. }, Binding::Datagram(inbox), _) if ours => {
+            create(calls, call, inbox, Framing::Messages, name, Direction::Read);
+        }
+        (Request::Listen { .. }, _, Some(listener)) if ours => share(calls, call, listener),
+        (Request::BindDatagram { .. } | Request::Listen { .. }, ..) => {
+            retry(calls, call, IN_USE_PATIENCE, CallError::NameInUse(name.text));
+        }
+        (Request::JoinListener { .. }, _, Some(listener)) => share(calls, call, listener),
+        (Request::Connect { .. }, Binding::Datagram(inbox), _) => {
+            join(calls, call, inbox, keeper, Direction::Write)
+        }
+        (Request::Connect { .. }, _, Some(listener)) => {
+            calls.shared.resolved.0.insert(name.text, (listener.clone(), calls.cx.now));
+            connect(calls, call, listener, false);
+        }
+        _ => calls.complete(call, Err(CallError::WrongKind(name.text))),
+    }
+}
+
+pub(super) fn on_refused(calls: &mut Calls, call: CallId, nobody: bool) {
+    let Some(opening) = opening(calls, call).cloned() else { return };
+    calls.shared.resolved.0.remove(name_of(&opening.request));
+    match opening.stage {
+        // The name may stand for a new listener by now.
+        Stage::Connecting { doubtful: true, .. } if nobody => {
+            advance(calls, call, Stage::Due(calls.cx.now))
+        }
+        _ => calls.complete(call, Err(CallError::ConnectionRefused)),
+    }
+}
+
+pub(super) fn expire(calls: &mut Calls, call: CallId, error: CallError) {
+    let expires = |opening: &Opening| {
+        matches!(opening.request, Request::Connect { .. })
+            && !matches!(opening.stage, Stage::Joining(_))
+    };
+    if opening(calls, call).is_some_and(|opening| expires(opening)) {
+        withdraw(calls, call);
+        calls.complete(call, Err(error));
+    }
+}
+
+/// Takes a connection out of its backlog. It starts over when next pursued.
+pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
+    let (caller, now) = (calls.caller(call), calls.cx.now);
+    if let Some(opening) = opening(calls, call)
+        && let Stage::Connecting { listener, .. } = opening.stage
+    {
+        (opening.stage, opening.started) = (Stage::Due(now), now);
+        calls.endpoints.listeners.withdraw_connect(listener, caller);
+    }
+}
+
+fn ask(calls: &mut Calls, call: CallId, request: &Request) {
+    let text = name_of(request).to_owned();
+    let binding = match *request {
+        Request::OpenFifo { .. } => Some(Binding::Fifo(calls.cx.mint.inbox())),
+        Request::BindDatagram { .. } => Some(Binding::Datagram(calls.cx.mint.inbox())),
+        Request::Listen { framing, backlog, .. } => {
+            Some(Binding::Listener { id: calls.cx.mint.id(), framing, backlog })
+        }
+        Request::Connect { .. } => match calls.shared.resolved.get(calls.cx.now, &text) {
+            Some(listener) => return connect(calls, call, listener, true),
+            None => None,
+        },
+        _ => None,
+    };
+    let proposed = binding.map(|binding| Name { text: text.clone(), binding });
+    let query = match binding {
+        Some(binding) => Query::Keep { name: text, binding },
+        None => Query::Resolve { name: text },
+    };
+    let query = calls.cx.ask(Asker::Opening(calls.caller(call), proposed), query);
+    advance(calls, call, Stage::Asking(query));
+}
+
+fn create(
+    calls: &mut Calls,
+    call: CallId,
+    inbox: InboxId,
+    framing: Framing,
+    name: Name,
+    end: Direction,
+) {
+    calls.endpoints.inboxes.create(calls.cx, inbox, framing, Some(name), &[(end, calls.cx.id)]);
+    let half = calls.endpoints.first_reference(calls.cx, calls.id, inbox, end);
+    let opened = calls.open(Description::of([half]));
+    calls.complete(call, Ok(Reply::Opened(opened)));
+}
+
+fn share(calls: &mut Calls, call: CallId, listener: Listener) {
+    let description = calls.endpoints.share(calls.cx, listener);
+    let opened = calls.open(description);
+    calls.complete(call, Ok(Reply::Opened(opened)));
+}
+
+fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Direction) {
+    let id = calls.cx.mint.id();
+    let tether =
+        Tether::new(id, inbox, Address::first(keeper), Keeper::Owner, calls.cx.now).joining(end);
+    calls.endpoints.references.insert(calls.cx, Reference::new(tether, end, Some(calls.id)));
+    let descriptor = calls.process.add(Description::of([(end, id)]));
+    advance(calls, call, Stage::Joining(descriptor));
+}
+
+fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Descriptor) {
+    let seated = |description| {
+        calls.endpoints.halves(description).all(|half| half.tether.ending().is_none())
+    };
+    if calls.process.descriptors.get(descriptor).is_some_and(seated) {
+        return calls.complete(call, calls.opened(descriptor).map(Reply::Opened));
+    }
+    if let Some(description) = calls.process.descriptors.remove(descriptor) {
+        calls.release(&description, None);
+    }
+    // The inbox has ended and its name is about to be free, or it has died with its keepers.
+    let error = if let Request::Connect { .. } = request {
+        CallError::ConnectionRefused
+    } else {
+        CallError::Lost
+    };
+    retry(calls, call, PATIENCE, error);
+}
+
+fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {
+    if calls.process.hold != Hold::Free {
+        return advance(calls, call, Stage::Due(calls.cx.now));
+    }
+    let stage = Stage::Connecting { listener: listener.id, doubtful };
+    match calls.endpoints.listeners.connect(calls.cx, listener, calls.caller(call)) {
+        Ok(()) => advance(calls, call, stage),
+        Err(error) => calls.complete(call, Err(error)),
+    }
+}
+
+fn retry(calls: &mut Calls, call: CallId, patience: Duration, error: CallError) {
+    let now = calls.cx.now;
+    if opening(calls, call).is_some_and(|opening| now.since(opening.started) < patience) {
+        advance(calls, call, Stage::Due(now + HURRY));
+    } else {
+        calls.complete(call, Err(error));
+    }
+}
+
+fn advance(calls: &mut Calls, call: CallId, stage: Stage) {
+    if let Some(opening) = opening(calls, call) {
+        opening.stage = stage;
+        pursue(calls, call);
+    }
+}
+
+fn opening<'a>(calls: &'a mut Calls, call: CallId) -> Option<&'a mut Opening> {
+    match &mut calls.process.calls.get_mut(call)?.task {
+        Task::Opening(opening) => Some(opening),
+        _ => None,
+    }
+}
+
+fn name_of(request: &Request) -> &str {
+    match request {
+        Request::OpenFifo { name, .. }
+        | Request::BindDatagram { name }
+        | Request::Listen { name, .. }
+        | Request::JoinListener { name }
+        | Request::Connect { name } => name,
+        _ => "",
+    }
+}

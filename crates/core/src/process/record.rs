@@ -1,0 +1,133 @@
+//! All that a node knows of a process. It is plain data, because it travels in a move.
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Call, CallError, CallId, Descriptor, Interest, Reply, Request};
+use crate::endpoints::Description;
+use crate::id::{ListenerId, ReferenceId};
+use crate::time::Time;
+use crate::vec_map::VecMap;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Process {
+    pub descriptors: VecMap<Descriptor, Description>,
+    next_descriptor: u64,
+    pub(super) calls: VecMap<CallId, Pending>,
+    pub(super) hold: Hold,
+    /// Calls that are to be made once the move is over, on whichever node.
+    pub(super) parked: Vec<Call>,
+    /// Completions that came after the state was saved.
+    pub(super) mailbox: Vec<(CallId, Result<Reply, CallError>)>,
+    pub(super) exit: Option<Box<Exit>>,
+}
+
+/// How far a move has got hold of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Hold {
+    #[default]
+    Free,
+    /// It runs, but starts nothing that could not be sealed halfway.
+    Quieting,
+    Frozen,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Exit {
+    pub call: CallId,
+    pub error: Option<CallError>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Pending {
+    pub task: Task,
+    /// When it runs out of time, and whether it had none to begin with.
+    pub deadline: Option<(Time, bool)>,
+    /// It has run out of time, and fails with this unless an exchange that it began succeeds.
+    pub expiry: Option<Box<CallError>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Task {
+    /// A read or a write.
+    Transfer(ReferenceId),
+    /// Waits for this many references.
+    Closing {
+        remaining: u32,
+        error: Option<Box<CallError>>,
+    },
+    /// Waits until the descriptor's references have seats.
+    Duplicating(Descriptor),
+    Wait(Vec<(Descriptor, Interest)>),
+    Accept(Descriptor, ListenerId),
+    Opening(Box<Opening>),
+}
+
+/// A call that starts from a name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Opening {
+    pub request: Request,
+    pub stage: Stage,
+    pub started: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Stage {
+    /// It starts, or starts again, at this time.
+    Due(Time),
+    Asking(crate::arbiter::QueryId),
+    /// Waits for a seat at a named inbox.
+    Joining(Descriptor),
+    /// Waits in a listener's backlog. `doubtful` if the name was not resolved afresh.
+    Connecting {
+        listener: ListenerId,
+        doubtful: bool,
+    },
+}
+
+impl Process {
+    pub(super) fn add(&mut self, description: Description) -> Descriptor {
+        let descriptor = Descriptor(self.next_descriptor);
+        self.next_descriptor = self.next_descriptor.wrapping_add(1);
+        self.descriptors.insert(descriptor, description);
+        descriptor
+    }
+
+    pub(super) fn description(&self, descriptor: Descriptor) -> Result<&Description, CallError> {
+        self.descriptors.get(descriptor).ok_or(CallError::BadDescriptor(descriptor))
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.hold == Hold::Frozen
+    }
+
+    pub fn is_exiting(&self) -> bool {
+        self.exit.is_some()
+    }
+
+    /// Calls are made in order, so once one is parked all are.
+    pub(super) fn must_park(&self, request: &Request) -> bool {
+        match self.hold {
+            Hold::Free => false,
+            Hold::Quieting => !self.parked.is_empty() || !is_sealable(request),
+            Hold::Frozen => true,
+        }
+    }
+}
+
+/// Whether the call can be carried to another node at any point of its progress.
+fn is_sealable(request: &Request) -> bool {
+    match request {
+        Request::Write { pass, .. } => pass.is_empty(),
+        Request::Duplicate(_)
+        | Request::OpenFifo { .. }
+        | Request::BindDatagram { .. }
+        | Request::Listen { .. }
+        | Request::JoinListener { .. } => false,
+        _ => true,
+    }
+}
+
+pub(super) fn can_expire(request: &Request) -> bool {
+    use Request::*;
+    matches!(request, Read { .. } | Write { .. } | Accept(_) | Connect { .. } | Wait(_))
+}

@@ -1,0 +1,237 @@
+//! A reading reference's reads: wake, claim, grant.
+//!
+//! A claim is made only for a read in progress, and a read with an open claim cannot time out. So no
+//! byte is ever here without a caller to take it.
+
+use serde::{Deserialize, Serialize};
+
+use super::outbox::Line;
+use crate::call::{CallError, CallId, Reply};
+use crate::context::Event;
+use crate::wire::{Grant, Losses, ToInbox, Want};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Intake {
+    reads: Vec<Read>,
+    /// How many claims have been granted. Only a grant uses up a number, so a claim that is repeated
+    /// after a move or a failover gets the same bytes.
+    granted: u64,
+    /// There is an open claim, for the first of `reads`.
+    claiming: bool,
+    /// The inbox will send a wake when there is something to claim.
+    awaiting_wake: bool,
+    /// A wake has come since the last claim was sent. It can overtake that claim's answer.
+    woken: bool,
+    readable: bool,
+    /// The process is stopped for a move, so bytes are better left in the inbox.
+    paused: bool,
+    losses: Losses,
+    stream: Stream,
+    closing: Option<Closing>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Read {
+    call: CallId,
+    want: Want,
+    /// The call has run out of time, and fails with this if its claim is turned down.
+    expiry: Option<Box<CallError>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Stream {
+    #[default]
+    Open,
+    /// Over, with a loss that no read has returned yet.
+    CutShort,
+    Finished,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Closing {
+    call: Option<CallId>,
+    sent: bool,
+}
+
+impl Intake {
+    pub fn losses(&self) -> Losses {
+        self.losses
+    }
+
+    pub fn has_calls(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing.is_some()
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.readable || self.stream != Stream::Open
+    }
+
+    pub fn set_paused(&mut self, paused: bool) {
+        self.paused = paused;
+    }
+
+    pub fn read(&mut self, call: CallId, want: Want) {
+        // Recovery does not wait behind a read that is blocked.
+        let at = if want == Want::SetAside { usize::from(self.claiming) } else { self.reads.len() };
+        self.reads.reserve_exact(1);
+        self.reads.insert(at, Read { call, want, expiry: None });
+        // The wake for what is there now may have gone to another sharer.
+        self.awaiting_wake &= at > 0;
+    }
+
+    pub fn expire(&mut self, line: &mut Line, call: CallId, error: CallError) {
+        match self.reads.iter().position(|read| read.call == call) {
+            Some(0) if self.claiming => self.reads[0].expiry = Some(Box::new(error)),
+            Some(at) => line.finish(Some(self.reads.remove(at).call), Err(error)),
+            None => {}
+        }
+    }
+
+    /// An orderly close lets an open claim finish, so that its bytes reach the caller. An `abrupt`
+    /// one has no caller to give them to, and leaves them to the inbox.
+    pub fn close(&mut self, line: &mut Line, call: Option<CallId>, abrupt: bool) {
+        self.claiming &= !abrupt;
+        for read in self.reads.split_off(usize::from(self.claiming)) {
+            line.finish(Some(read.call), Err(CallError::Cancelled));
+        }
+        if let Some(read) = self.reads.first_mut() {
+            read.expiry = Some(Box::new(CallError::Cancelled));
+        }
+        self.closing = Some(Closing { call, sent: false });
+    }
+
+    /// Starts over in a new attachment. The inbox has forgotten who was waiting.
+    pub fn rewind(&mut self, line: &mut Line) {
+        self.awaiting_wake = false;
+        if let Some(closing) = &mut self.closing {
+            closing.sent = false;
+        }
+        if self.claiming {
+            self.claim(line);
+        } else if self.granted > 0 {
+            line.send(ToInbox::Confirm { number: self.granted });
+        }
+    }
+
+    /// `watched` says that the process waits for the reference to become readable.
+    pub fn pump(&mut self, line: &mut Line, watched: bool) {
+        self.answer_at_end(line);
+        if self.claiming || !line.tether.can_send() {
+            return;
+        }
+        if let Some(closing) = &mut self.closing {
+            // Its duplicates' seats are asked for in its name.
+            if !closing.sent && !line.tether.has_children() {
+                closing.sent = true;
+                line.send(ToInbox::Leave { seen: self.granted });
+            }
+        } else if self.has_calls() && !self.paused && !self.awaiting_wake {
+            self.claim(line);
+        } else if watched && !self.has_calls() && !self.is_readable() && !self.awaiting_wake {
+            self.awaiting_wake = true;
+            line.send(ToInbox::Watch);
+        }
+    }
+
+    pub fn on_wake(&mut self, line: &mut Line) {
+        (self.awaiting_wake, self.woken, self.readable) = (false, true, true);
+        if !self.claiming && (self.paused || !self.has_calls()) {
+            line.send(ToInbox::Pass);
+        }
+    }
+
+    pub fn on_granted(&mut self, line: &mut Line, number: u64, grant: Grant, more: bool) {
+        if !self.answers_claim(number) {
+            return;
+        }
+        let read = self.reads.remove(0);
+        self.granted = number;
+        let Grant { chunks, parcels, maybe_delivered } = grant;
+        if read.want == Want::SetAside {
+            line.finish(Some(read.call), Ok(Reply::SetAside { chunks, maybe_delivered }));
+        } else if let Some(caller) = line.caller(read.call) {
+            line.cx.raise(Event::Read { caller, chunks, parcels });
+        }
+        (self.readable, self.awaiting_wake) = (more, false);
+        line.send(ToInbox::Confirm { number });
+    }
+
+    pub fn on_turned_down(&mut self, line: &mut Line, number: u64) {
+        if !self.answers_claim(number) {
+            return;
+        }
+        let read = &mut self.reads[0];
+        let error = if read.want == Want::SetAside {
+            self.awaiting_wake = false;
+            Some(CallError::WouldBlock)
+        } else {
+            (self.awaiting_wake, self.readable) = (!self.woken, self.woken);
+            read.expiry.take().map(|error| *error)
+        };
+        if let Some(error) = error {
+            line.finish(Some(self.reads.remove(0).call), Err(error));
+            if self.woken && !self.has_calls() {
+                line.send(ToInbox::Pass);
+            }
+        }
+    }
+
+    pub fn on_finished(&mut self, losses: Losses) {
+        self.on_notice(losses);
+        self.claiming = false;
+        if self.stream == Stream::Open {
+            self.stream = if losses.writers > 0 { Stream::CutShort } else { Stream::Finished };
+        }
+    }
+
+    pub fn on_notice(&mut self, losses: Losses) {
+        self.losses.writers = self.losses.writers.max(losses.writers);
+        self.losses.set_aside = self.losses.set_aside.max(losses.set_aside);
+    }
+
+    /// The reference has no seat any more, whether it left or was lost.
+    pub fn fail(&mut self, line: &mut Line) {
+        self.claiming = false;
+        self.answer_at_end(line);
+        for read in self.reads.drain(..) {
+            line.finish(Some(read.call), Err(CallError::Lost));
+        }
+        if let Some(closing) = &mut self.closing {
+            line.finish(closing.call.take(), Ok(Reply::Done));
+        }
+    }
+
+    /// Whether what a peer sent as an intake can be worked with.
+    pub fn is_sound(&self) -> bool {
+        (self.has_calls() || !self.claiming) && self.granted < u64::MAX / 2
+    }
+
+    fn claim(&mut self, line: &mut Line) {
+        (self.claiming, self.woken) = (true, false);
+        line.send(ToInbox::Claim { number: self.granted + 1, want: self.reads[0].want });
+    }
+
+    fn answers_claim(&mut self, number: u64) -> bool {
+        let answers = self.claiming && number == self.granted + 1;
+        self.claiming &= !answers;
+        answers
+    }
+
+    /// After the end of the stream, reads need the inbox no more.
+    fn answer_at_end(&mut self, line: &mut Line) {
+        while self.stream != Stream::Open
+            && self.reads.first().is_some_and(|read| read.want != Want::SetAside)
+        {
+            let result = match self.stream {
+                Stream::CutShort => Err(CallError::WriterLost),
+                _ => Ok(Reply::End),
+            };
+            self.stream = Stream::Finished;
+            line.finish(Some(self.reads.remove(0).call), result);
+        }
+    }
+}

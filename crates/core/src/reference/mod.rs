@@ -1,0 +1,208 @@
+//! The references that live on this node.
+//!
+//! Every change to one goes through `References::update`, which keeps the budget, the indexes and the
+//! owner's waits in step with it.
+
+mod hold;
+mod intake;
+mod outbox;
+mod tether;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) use self::{hold::Reference, tether::Tether};
+use crate::context::{Context, Custody, Event};
+use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId};
+use crate::marks::Mark;
+use crate::time::Time;
+use crate::wire::{Address, Ending, Keeper, Passed, ToInbox};
+
+#[derive(Default)]
+pub(crate) struct References {
+    references: BTreeMap<ReferenceId, Box<Reference>>,
+    owned: BTreeSet<(ProcessId, ReferenceId)>,
+    /// Those that need looking at on every tick. The rest wait for a census.
+    restless: BTreeSet<ReferenceId>,
+}
+
+impl References {
+    pub fn len(&self) -> usize {
+        self.references.len()
+    }
+
+    pub fn get(&self, id: ReferenceId) -> Option<&Reference> {
+        self.references.get(&id).map(Box::as_ref)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Reference> {
+        self.references.values().map(Box::as_ref)
+    }
+
+    pub fn owned_by(&self, process: ProcessId) -> impl Iterator<Item = &Reference> {
+        let all = (process, ReferenceId(Id::MIN))..=(process, ReferenceId(Id::MAX));
+        self.owned.range(all).filter_map(|&(_, id)| self.get(id))
+    }
+
+    pub fn ids_owned_by(&self, process: ProcessId) -> Vec<ReferenceId> {
+        self.owned_by(process).map(|reference| reference.tether.id).collect()
+    }
+
+    /// Adds a reference and attaches it from here.
+    pub fn insert(&mut self, cx: &mut Context, reference: Reference) {
+        let id = reference.tether.id;
+        // Two keepers of a passed reference can meet on one node. The later speaks for it.
+        if self.get(id).is_some_and(|known| known.tether.epoch() >= reference.tether.epoch()) {
+            return;
+        }
+        self.remove(cx, id);
+        cx.account(0, reference.bytes());
+        self.owned.extend(reference.owner.map(|owner| (owner, id)));
+        self.references.insert(id, Box::new(reference));
+        self.update(cx, id, |reference, cx| reference.attach(cx));
+    }
+
+    pub fn remove(&mut self, cx: &mut Context, id: ReferenceId) -> Option<Reference> {
+        let reference = self.references.remove(&id)?;
+        cx.account(reference.bytes(), 0);
+        self.restless.remove(&id);
+        if let Some(owner) = reference.owner {
+            self.owned.remove(&(owner, id));
+        }
+        Some(*reference)
+    }
+
+    pub fn update<T>(
+        &mut self,
+        cx: &mut Context,
+        id: ReferenceId,
+        change: impl FnOnce(&mut Reference, &mut Context) -> T,
+    ) -> Option<T> {
+        let reference = self.references.get_mut(&id)?;
+        let (bytes, owner, readiness) =
+            (reference.bytes(), reference.owner, reference.readiness(cx));
+        let was_attached = reference.tether.is_attached();
+        let result = change(reference, cx);
+        reference.pump(cx);
+        cx.account(bytes, reference.bytes());
+        if reference.owner != owner {
+            owner.inspect(|&owner| _ = self.owned.remove(&(owner, id)));
+            self.owned.extend(reference.owner.map(|owner| (owner, id)));
+        }
+        if let Some(owner) = reference.owner
+            && reference.readiness(cx) & !readiness != 0
+        {
+            cx.raise(Event::Stirred(owner));
+        }
+        if reference.is_spent() {
+            self.remove(cx, id);
+        } else if !reference.tether.is_attached() {
+            self.restless.insert(id);
+        } else if !was_attached && !reference.tether.is_restless(cx) {
+            self.restless.remove(&id);
+        }
+        Some(result)
+    }
+
+    /// Takes up a reference that has come in a message.
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        passed: Passed,
+        keeper: Keeper,
+        owner: Option<ProcessId>,
+    ) {
+        let tether = Tether::new(passed.reference, passed.inbox, passed.hint, keeper, cx.now);
+        self.insert(cx, Reference::new(tether.ended(passed.ending), passed.direction, owner));
+    }
+
+    pub fn on_custody(
+        &mut self,
+        cx: &mut Context,
+        passed: Passed,
+        keeper: Keeper,
+        custody: Custody,
+    ) {
+        let id = passed.reference;
+        let kept = self.get(id).is_some_and(|known| known.tether.epoch().keeper == keeper);
+        match custody {
+            Custody::Begins => self.receive(cx, passed, keeper, None),
+            Custody::Passes if kept => {
+                if let Some(reference) = self.remove(cx, id) {
+                    reference.tether.send(cx, ToInbox::Detach { since: cx.now });
+                }
+            }
+            Custody::Ends if kept => {
+                cx.mark(Mark::ParcelDropped);
+                self.update(cx, id, |reference, cx| {
+                    reference.owner = None;
+                    reference.close(cx, None, true);
+                });
+            }
+            Custody::Passes | Custody::Ends => {} // A later keeper is on this node too.
+        }
+    }
+
+    pub fn on_born(
+        &mut self,
+        cx: &mut Context,
+        child: ReferenceId,
+        hint: Address,
+        in_touch: Time,
+        ending: Option<Ending>,
+    ) {
+        let writer = self.update(cx, child, |reference, cx| {
+            reference.on_born(cx, hint, in_touch, ending);
+            reference.escorts.take()
+        });
+        if let Some(Some(writer)) = writer {
+            self.update(cx, *writer, |writer, _| writer.on_parcel_born(child, hint, ending));
+        }
+    }
+
+    pub fn on_found(&mut self, cx: &mut Context, found: Vec<(InboxId, Address)>) {
+        let found: BTreeMap<_, _> = found.into_iter().collect();
+        for id in self.restless.clone() {
+            self.update(cx, id, |reference, cx| {
+                // A node that said "not here" is asked again on a tick; at once, it would spin.
+                if let Some(&address) = found.get(&reference.tether.inbox)
+                    && address != reference.tether.hint()
+                    && reference.follow(cx, address, cx.now)
+                {
+                    cx.mark(Mark::DirectoryFound);
+                }
+            });
+        }
+    }
+
+    pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
+        let across = self.iter().filter(|reference| reference.tether.holder() == Some(node));
+        for id in across.map(|reference| reference.tether.id).collect::<Vec<_>>() {
+            self.update(cx, id, |reference, cx| reference.attach(cx));
+        }
+    }
+
+    pub fn census(&mut self, cx: &mut Context) {
+        for (&id, reference) in &self.references {
+            if let Some(holder) = reference.tether.holder() {
+                cx.watch(holder, false);
+            }
+            // Nothing tells an outbox that the node's budget has room again, so a tick must.
+            let blocked = reference.outbox().is_some_and(|outbox| !outbox.is_empty());
+            if blocked && let Some(owner) = reference.owner {
+                cx.raise(Event::Stirred(owner));
+            }
+            if blocked || reference.tether.is_restless(cx) {
+                self.restless.insert(id);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        for id in self.restless.clone() {
+            self.update(cx, id, |reference, cx| reference.tick(cx));
+            if !self.get(id).is_some_and(|reference| reference.tether.is_restless(cx)) {
+                self.restless.remove(&id);
+            }
+        }
+    }
+}

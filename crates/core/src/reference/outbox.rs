@@ -1,0 +1,297 @@
+//! A writing reference's numbered writes, kept until they have been read.
+//!
+//! Credit is optimistic. Writes go out within a window without asking; an inbox that has no room
+//! declines one and invites it again later. So an idle stream ties up nothing at its inbox.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::tether::Tether;
+use crate::call::{CallError, CallId, Reply};
+use crate::context::{Caller, Context, Custody, Event};
+use crate::id::{ProcessId, ReferenceId};
+use crate::limits::OUTBOX_BYTES_MAX;
+use crate::marks::Mark;
+use crate::wire::{Address, Ending, Item, Keeper, Parcel, ToInbox};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outbox {
+    writes: VecDeque<Write>,
+    /// How many writes have been dropped from the front, once read.
+    dropped: u64,
+    /// How many of `writes` are saved.
+    saved: usize,
+    /// How many are saved, or sent in this attachment.
+    sent: usize,
+    /// How many the inbox may have appended. Any after these can still be withdrawn.
+    exposed: usize,
+    bytes: u64,
+    /// The cost of the first `sent`.
+    sent_bytes: u64,
+    /// Set after a decline: how many unsaved writes may be in flight. It grows as they are saved.
+    flight: Option<usize>,
+    awaiting_resume: bool,
+    /// The last write was refused, so those chained to it must be.
+    refusing: bool,
+    closing: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Write {
+    item: Item,
+    call: Option<CallId>,
+    /// The call has run out of time, and fails with this if the write is declined.
+    expiry: Option<Box<CallError>>,
+    /// How many references in its parcels have no seat yet.
+    unborn: u32,
+    redirects: u32,
+}
+
+/// The rest of the reference, for the duration of one step.
+pub(crate) struct Line<'a> {
+    pub cx: &'a mut Context,
+    pub tether: &'a Tether,
+    pub owner: Option<ProcessId>,
+}
+
+impl Line<'_> {
+    pub fn send(&mut self, body: ToInbox) {
+        self.tether.send(self.cx, body);
+    }
+
+    pub fn caller(&self, call: CallId) -> Option<Caller> {
+        self.owner.map(|process| Caller { process, call })
+    }
+
+    pub fn finish(&mut self, call: Option<CallId>, result: Result<Reply, CallError>) {
+        if let Some(caller) = call.and_then(|call| self.caller(call)) {
+            self.cx.raise(Event::Done(caller, result));
+        }
+    }
+}
+
+impl Outbox {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The writes of data that it still has, by number.
+    pub fn writes(&self) -> impl Iterator<Item = (u64, Bytes)> {
+        (self.dropped + 1..).zip(&self.writes).filter_map(|(number, write)| match &write.item {
+            Item::Data { bytes, .. } => Some((number, bytes.clone())),
+            Item::Close => None,
+        })
+    }
+
+    /// The parcels for which the sender is still the keeper.
+    pub fn parcels(&self) -> impl Iterator<Item = &Parcel> {
+        self.writes.iter().skip(self.saved).flat_map(|write| write.item.parcels())
+    }
+
+    pub fn has_calls(&self) -> bool {
+        self.saved < self.writes.len()
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    pub fn is_writable(&self, cx: &Context) -> bool {
+        self.sent == self.writes.len() && self.has_credit(cx)
+    }
+
+    /// Says why a write of `size` bytes would be refused, if it would.
+    pub fn admit(&mut self, cx: &Context, size: u64, chained: bool) -> Result<(), CallError> {
+        if chained && self.refusing {
+            return Err(CallError::EarlierRefused);
+        }
+        // One write is always taken: it may be the very one that would free the memory.
+        self.refusing =
+            self.has_calls() && (size > cx.free_bytes() || self.bytes + size > OUTBOX_BYTES_MAX);
+        if self.refusing { Err(CallError::Overloaded) } else { Ok(()) }
+    }
+
+    pub fn note_refusal(&mut self) {
+        self.refusing = true;
+    }
+
+    pub fn push(&mut self, line: &mut Line, item: Item, call: Option<CallId>, unborn: u32) {
+        self.closing |= matches!(item, Item::Close);
+        self.bytes += item.cost();
+        self.writes.push_back(Write { item, call, expiry: None, unborn, redirects: 0 });
+        self.pump(line);
+    }
+
+    pub fn on_parcel_born(&mut self, child: ReferenceId, hint: Address, ending: Option<Ending>) {
+        for write in self.writes.iter_mut().filter(|write| write.unborn > 0) {
+            let Item::Data { parcels, .. } = &mut write.item else { continue };
+            for parcel in parcels {
+                let Parcel::Stream(halves) = parcel else { continue };
+                if let Some(half) = halves.iter_mut().find(|half| half.reference == child) {
+                    (half.hint, half.ending) = (hint, ending);
+                    write.unborn -= 1;
+                }
+            }
+        }
+    }
+
+    /// Starts over in a new attachment.
+    pub fn rewind(&mut self) {
+        self.awaiting_resume = false;
+        self.set_sent(self.saved);
+    }
+
+    pub fn note_redirect(&mut self) {
+        for write in self.writes.iter_mut().skip(self.saved) {
+            write.redirects = write.redirects.saturating_add(1);
+        }
+    }
+
+    pub fn pump(&mut self, line: &mut Line) {
+        while let Some(write) = self.writes.get(self.sent) {
+            let is_close = matches!(write.item, Item::Close);
+            if !line.tether.can_send()
+                || write.unborn > 0
+                || !(is_close || self.has_credit(line.cx))
+            {
+                break;
+            }
+            self.sent += 1;
+            self.sent_bytes += write.item.cost();
+            self.exposed = self.exposed.max(self.sent);
+            let number = self.dropped + self.sent as u64;
+            line.send(ToInbox::Write { number, item: write.item.clone() });
+        }
+    }
+
+    pub fn on_receipt(&mut self, line: &mut Line, saved: u64, released: u64) {
+        let saved = self.position(saved).min(self.exposed);
+        for write in self.writes.iter_mut().take(saved).skip(self.saved) {
+            let reply = match write.item {
+                Item::Data { .. } => Reply::Saved { redirects: write.redirects },
+                Item::Close => Reply::Done,
+            };
+            write.conclude(line, Ok(reply), Custody::Passes);
+            self.flight = self.flight.map(|flight| flight + 1).filter(|&flight| flight < 64);
+        }
+        self.saved = self.saved.max(saved);
+        if self.sent < self.saved {
+            self.set_sent(self.saved);
+        }
+        let read = self.position(released).min(self.saved);
+        let freed: u64 = self.writes.drain(..read).map(|write| write.item.cost()).sum();
+        self.dropped += read as u64;
+        (self.saved, self.sent, self.exposed) =
+            (self.saved - read, self.sent - read, self.exposed - read);
+        (self.bytes, self.sent_bytes) = (self.bytes - freed, self.sent_bytes - freed);
+        if self.writes.is_empty() {
+            self.writes = VecDeque::new();
+        }
+    }
+
+    /// The inbox has neither this write nor any later one, and will not until they are sent again.
+    pub fn on_declined(&mut self, line: &mut Line, number: u64) {
+        let before = self.position(number.saturating_sub(1));
+        if before < self.saved || before >= self.sent {
+            return;
+        }
+        self.set_sent(before);
+        self.exposed = before;
+        self.awaiting_resume = true;
+        self.flight = Some(1);
+        self.withdraw_expired(line);
+    }
+
+    pub fn on_resume(&mut self) {
+        self.awaiting_resume = false;
+    }
+
+    pub fn expire(&mut self, line: &mut Line, call: CallId, error: CallError) {
+        let mut unsaved = self.writes.iter_mut().skip(self.saved);
+        if let Some(write) = unsaved.find(|write| write.call == Some(call)) {
+            write.expiry = Some(Box::new(error));
+            self.withdraw_expired(line);
+        }
+    }
+
+    /// Fails every write that is not saved, and drops those that are.
+    pub fn fail(&mut self, line: &mut Line, ending: Ending) {
+        for (at, write) in self.writes.iter_mut().enumerate().skip(self.saved) {
+            let (result, custody) = match (ending, &write.item) {
+                (Ending::Broken, Item::Close) => (Ok(Reply::Done), Custody::Ends),
+                (Ending::Broken, _) => (Err(CallError::BrokenPipe), Custody::Ends),
+                (Ending::Lost, _) if at >= self.exposed => (Err(CallError::Lost), Custody::Ends),
+                (Ending::Lost, _) => {
+                    line.cx.mark(Mark::WriteUnknown);
+                    (Err(CallError::Unknown), Custody::Passes)
+                }
+            };
+            write.conclude(line, result, custody);
+        }
+        *self = Self { closing: self.closing, ..Self::default() };
+    }
+
+    /// Whether what a peer sent as an outbox can be worked with.
+    pub fn is_sound(&self) -> bool {
+        self.saved <= self.exposed
+            && self.exposed <= self.writes.len()
+            && self.dropped < u64::MAX / 2
+            && self.flight.is_none_or(|flight| flight < 64)
+            && self.bytes == self.cost_of(self.writes.len())
+            && (self.saved..=self.exposed).contains(&self.sent)
+            && self.sent_bytes == self.cost_of(self.sent)
+    }
+
+    /// Takes back the first expired write that cannot have been appended, and all data after it.
+    fn withdraw_expired(&mut self, line: &mut Line) {
+        let expired = |&at: &usize| self.writes[at].expiry.is_some();
+        let Some(first) = (self.exposed..self.writes.len()).find(expired) else { return };
+        line.cx.mark(Mark::WriteWithdrawn);
+        self.refusing = true;
+        for mut write in self.writes.split_off(first) {
+            if let Item::Close = write.item {
+                self.writes.push_back(write);
+                continue;
+            }
+            self.bytes -= write.item.cost();
+            let error = write.expiry.take().map_or(CallError::EarlierRefused, |error| *error);
+            write.conclude(line, Err(error), Custody::Ends);
+        }
+    }
+
+    fn has_credit(&self, cx: &Context) -> bool {
+        let window = if cx.free_bytes() > 0 { cx.limits.window_bytes } else { 0 };
+        !self.awaiting_resume
+            && (self.sent == 0 || self.sent_bytes < window)
+            && self.flight.is_none_or(|flight| self.sent - self.saved < flight)
+    }
+
+    /// How many of `writes` have this number or a lower one.
+    fn position(&self, number: u64) -> usize {
+        number.saturating_sub(self.dropped).min(self.writes.len() as u64) as usize
+    }
+
+    fn set_sent(&mut self, sent: usize) {
+        self.sent = sent;
+        self.sent_bytes = self.cost_of(sent);
+    }
+
+    fn cost_of(&self, count: usize) -> u64 {
+        self.writes.iter().take(count).map(|write| write.item.cost()).sum()
+    }
+}
+
+impl Write {
+    fn conclude(&mut self, line: &mut Line, result: Result<Reply, CallError>, custody: Custody) {
+        for parcel in self.item.parcels() {
+            line.cx.raise(Event::Custody(parcel.clone(), Keeper::Sender, custody));
+        }
+        line.finish(self.call.take(), result);
+    }
+}

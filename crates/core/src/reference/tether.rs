@@ -1,0 +1,274 @@
+//! What ties a reference to its inbox: finding it, attaching, and the deadline.
+//!
+//! Nothing is ever sent twice in one attachment. The cure for every doubt is a new attachment, with a
+//! new epoch, in which the reference says again all that has not been answered.
+
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::Direction;
+use crate::context::{Context, Event};
+use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::limits::{AILING, DEADLINE, RETRY};
+use crate::time::Time;
+use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, ToInbox};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Tether {
+    pub id: ReferenceId,
+    pub inbox: InboxId,
+    hint: Address,
+    epoch: Epoch,
+    bond: Bond,
+    /// The start of the countdown, unless attached, when the holder's signs of life stand in for it.
+    in_touch: Time,
+    /// When the search last asked the holder or the directory.
+    asked: Time,
+    /// Set until a named inbox has given the reference a seat.
+    joining: Option<Direction>,
+    registered: u64,
+    /// Duplicates that have no seat yet, in the order of their numbers.
+    children: Vec<ReferenceId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Bond {
+    /// A duplicate that has no seat yet.
+    Unborn,
+    /// The hinted node does not have the inbox, or has not been asked.
+    Adrift,
+    Seeking {
+        sent: Time,
+    },
+    Attached,
+    Ended(Ending),
+}
+
+/// What a tick calls for.
+pub(crate) enum Due {
+    Nothing,
+    Attach,
+    Loss,
+}
+
+impl Tether {
+    pub fn new(id: ReferenceId, inbox: InboxId, hint: Address, keeper: Keeper, now: Time) -> Self {
+        Self {
+            id,
+            inbox,
+            hint,
+            epoch: Epoch::first(keeper),
+            bond: Bond::Adrift,
+            in_touch: now,
+            asked: now,
+            joining: None,
+            registered: 0,
+            children: Vec::new(),
+        }
+    }
+
+    pub fn joining(self, direction: Direction) -> Self {
+        Self { joining: Some(direction), ..self }
+    }
+
+    pub fn ended(self, ending: Option<Ending>) -> Self {
+        Self { bond: ending.map_or(self.bond, Bond::Ended), ..self }
+    }
+
+    pub fn hint(&self) -> Address {
+        self.hint
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn ending(&self) -> Option<Ending> {
+        if let Bond::Ended(ending) = self.bond { Some(ending) } else { None }
+    }
+
+    pub fn is_attached(&self) -> bool {
+        self.bond == Bond::Attached
+    }
+
+    /// Whatever is sent now follows an attach, so it need not wait for the answer.
+    pub fn can_send(&self) -> bool {
+        matches!(self.bond, Bond::Seeking { .. } | Bond::Attached)
+    }
+
+    /// The inbox has a seat for it, or it has ended.
+    pub fn is_seated(&self) -> bool {
+        self.ending().is_some() || (self.bond != Bond::Unborn && self.joining.is_none())
+    }
+
+    pub fn has_children(&self) -> bool {
+        !self.children.is_empty()
+    }
+
+    pub fn in_touch(&self, cx: &Context) -> Time {
+        match self.bond {
+            Bond::Attached => self.in_touch.max(cx.in_touch(self.hint.node)),
+            _ => self.in_touch,
+        }
+    }
+
+    pub fn send(&self, cx: &mut Context, body: ToInbox) {
+        if self.can_send() {
+            let from = Party { reference: self.id, epoch: self.epoch };
+            cx.send(self.hint.node, Message::ToInbox { inbox: self.inbox, from, body });
+        }
+    }
+
+    /// Starts a new attachment at the hinted node. Returns false if there can be none.
+    pub fn attach(&mut self, cx: &mut Context) -> bool {
+        if matches!(self.bond, Bond::Unborn | Bond::Ended(_)) {
+            return false;
+        }
+        self.detach(cx, cx.now);
+        self.epoch.attempt = self.epoch.attempt.saturating_add(1);
+        self.bond = Bond::Seeking { sent: cx.now };
+        self.asked = cx.now;
+        cx.watch(self.hint.node, false);
+        self.send(cx, ToInbox::Attach { in_touch: self.in_touch, join: self.joining });
+        for (at, &child) in self.children.iter().enumerate() {
+            self.register(cx, at, child);
+        }
+        true
+    }
+
+    /// Starts the countdown, from the last sign of life or from `since` if that is earlier.
+    pub fn detach(&mut self, cx: &Context, since: Time) {
+        if self.is_attached() {
+            self.in_touch = self.in_touch.max(cx.in_touch(self.hint.node).min(since));
+            self.bond = Bond::Adrift;
+        }
+    }
+
+    /// Takes a hint. Returns whether it is worth attaching there.
+    pub fn learn(&mut self, cx: &Context, address: Address, since: Time) -> bool {
+        let newer = address.rank() > self.hint.rank();
+        // A guess, such as a name's keeper, has the rank of the first address and may be wrong.
+        let corrects = self.joining.is_some()
+            && address.rank() == self.hint.rank()
+            && address.node != self.hint.node;
+        if newer || corrects {
+            self.detach(cx, since);
+            self.hint = address;
+        }
+        newer || corrects || (address == self.hint && self.bond == Bond::Adrift)
+    }
+
+    pub fn on_attached(&mut self, address: Address) {
+        if let Bond::Seeking { sent } = self.bond {
+            self.in_touch = self.in_touch.max(sent);
+            self.hint = address;
+            self.bond = Bond::Attached;
+            self.joining = None;
+        }
+    }
+
+    pub fn on_not_here(&mut self, cx: &mut Context) {
+        if let Bond::Seeking { .. } = self.bond {
+            self.bond = Bond::Adrift;
+            cx.raise(Event::Lookup(self.inbox));
+            cx.tick_by(self.asked + RETRY);
+        }
+    }
+
+    /// Makes a duplicate, which is unborn until the inbox has given it a seat.
+    pub fn beget(&mut self, cx: &mut Context, keeper: Keeper) -> Self {
+        let child = Self::new(cx.mint.id(), self.inbox, self.hint, keeper, cx.now);
+        if self.ending().is_some() {
+            return child.ended(self.ending());
+        }
+        self.register(cx, self.children.len(), child.id);
+        self.children.push(child.id);
+        Self { bond: Bond::Unborn, ..child }
+    }
+
+    pub fn on_registered(&mut self, cx: &mut Context, number: u64) {
+        while self.registered < number && self.has_children() {
+            self.registered += 1;
+            let child = self.children.remove(0);
+            cx.raise(Event::Born {
+                child,
+                hint: self.hint,
+                in_touch: self.in_touch(cx),
+                ending: None,
+            });
+        }
+    }
+
+    pub fn on_born(&mut self, hint: Address, in_touch: Time) {
+        if self.bond == Bond::Unborn {
+            (self.hint, self.in_touch, self.bond) = (hint, in_touch, Bond::Adrift);
+        }
+    }
+
+    pub fn end(&mut self, cx: &mut Context, ending: Ending) {
+        self.bond = Bond::Ended(ending);
+        for child in take(&mut self.children) {
+            cx.raise(Event::Born {
+                child,
+                hint: self.hint,
+                in_touch: cx.now,
+                ending: Some(ending),
+            });
+        }
+    }
+
+    /// The node whose signs of life matter.
+    pub fn holder(&self) -> Option<NodeId> {
+        self.can_send().then_some(self.hint.node)
+    }
+
+    /// Whether it needs looking at on every tick.
+    pub fn is_restless(&self, cx: &Context) -> bool {
+        match self.bond {
+            Bond::Unborn | Bond::Ended(_) => false,
+            Bond::Adrift | Bond::Seeking { .. } => true,
+            Bond::Attached => {
+                cx.suspects(self.hint.node) || cx.now.since(self.in_touch(cx)) >= AILING
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) -> Due {
+        if !self.is_restless(cx) {
+            return Due::Nothing;
+        }
+        if cx.now.since(self.in_touch(cx)) >= DEADLINE {
+            return Due::Loss;
+        }
+        cx.hurry();
+        if cx.now.since(self.asked) < RETRY {
+            return Due::Nothing;
+        }
+        if self.bond == Bond::Adrift {
+            return Due::Attach;
+        }
+        self.asked = cx.now;
+        cx.raise(Event::Lookup(self.inbox));
+        Due::Nothing
+    }
+
+    /// Freezes the countdown's start, for a move. The epoch stays, for `ToInbox::Detach`.
+    pub fn seal(&mut self, cx: &Context) {
+        if self.is_attached() {
+            self.in_touch = self.in_touch(cx);
+            self.bond = Bond::Seeking { sent: cx.now };
+        }
+    }
+
+    /// Takes up the countdown that `source` kept. `came_along` is the address of an inbox that moved too.
+    pub fn arrive(&mut self, cx: &Context, source: NodeId, came_along: Option<Address>) {
+        self.in_touch = came_along.map_or(cx.local(source, self.in_touch), |_| cx.now);
+        self.hint = came_along.unwrap_or(self.hint);
+    }
+
+    fn register(&self, cx: &mut Context, at: usize, child: ReferenceId) {
+        let number = self.registered.saturating_add(at as u64 + 1);
+        self.send(cx, ToInbox::Register { number, child });
+    }
+}

@@ -1,0 +1,70 @@
+//! Among the backlogs, the desks and the stations of a listener.
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{InboxId, NodeId};
+use crate::time::Time;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Matching {
+    Desk(ToDesk),
+    Station(ToStation),
+    /// A claim is named by the inbox that the claimant will read if it is granted.
+    Claim(InboxId),
+    Report(Report),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ToDesk {
+    /// `as_of` is when the sender last had a sharer.
+    SignIn {
+        idle: bool,
+        as_of: Time,
+    },
+    SignOut,
+    Seek {
+        waiting: u32,
+    },
+    /// Answers a wake when no sharer is idle after all.
+    Engaged {
+        connector: NodeId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ToStation {
+    SignedIn,
+    Wake {
+        connector: NodeId,
+    },
+    /// Answers a claim with the inbox that the connector reads, or with nothing if it is turned down.
+    Answer {
+        claim: InboxId,
+        granted: Option<InboxId>,
+        more: bool,
+    },
+}
+
+/// A desk's answer to a seek.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Report {
+    Woke,
+    Busy { as_of: Time },
+    Nobody,
+}
+
+impl Matching {
+    pub(super) fn kind(&self) -> &'static str {
+        match self {
+            Self::Desk(ToDesk::SignIn { .. }) => "sign-in",
+            Self::Desk(ToDesk::SignOut) => "sign-out",
+            Self::Desk(ToDesk::Seek { .. }) => "seek",
+            Self::Desk(ToDesk::Engaged { .. }) => "engaged",
+            Self::Station(ToStation::SignedIn) => "signed-in",
+            Self::Station(ToStation::Wake { .. }) => "wake-sharer",
+            Self::Station(ToStation::Answer { .. }) => "connection-answer",
+            Self::Claim(_) => "connection-claim",
+            Self::Report(_) => "report",
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Between the source and the target of a move.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Ticket;
+use crate::arbiter::Question;
+use crate::call::MoveRefusal;
+use crate::id::{NodeId, ProcessId};
+use crate::moving::Cargo;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToTarget {
+    /// `peers` are the nodes that the process shares a stream with.
+    Reserve {
+        process: ProcessId,
+        bytes: u64,
+        peers: Vec<NodeId>,
+    },
+    State(Bytes),
+    Seal(Box<Seal>),
+    Commit,
+    /// The source runs the process, or is sure to.
+    Abort,
+    /// The source has asked the arbiter, and would as gladly settle it by agreement.
+    Doubt,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    pub ticket: Ticket,
+    pub question: Question,
+    pub cargo: Cargo,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToSource {
+    Ticket(Ticket),
+    Ready,
+    Refuse(MoveRefusal),
+    Prepared,
+    /// The target will not run the process unless the source commits.
+    Yield,
+    /// The target runs the process, by the arbiter's verdict.
+    Taken,
+    /// `attached` is false if a reference ended without attaching from the target.
+    Settled {
+        attached: bool,
+    },
+}
+
+impl ToTarget {
+    pub(super) fn kind(&self) -> &'static str {
+        match self {
+            Self::Reserve { .. } => "reserve",
+            Self::State(_) => "state",
+            Self::Seal(_) => "seal",
+            Self::Commit => "commit",
+            Self::Abort => "abort",
+            Self::Doubt => "doubt",
+        }
+    }
+}
+
+impl ToSource {
+    pub(super) fn kind(&self) -> &'static str {
+        match self {
+            Self::Ticket(_) => "ticket",
+            Self::Ready => "ready",
+            Self::Refuse(_) => "refuse",
+            Self::Prepared => "prepared",
+            Self::Yield => "yield",
+            Self::Taken => "taken",
+            Self::Settled { .. } => "settled",
+        }
+    }
+}
