@@ -84,7 +84,7 @@ impl Broken {
             Self::Misrouted => (16, "something reached the wrong stream"),
             Self::ErrorNotFinal => (17, "a stream resumed after a terminal error"),
             Self::PartialWrite => (18, "part of a write was delivered"),
-            Self::RefusedButDelivered => (18, "a refused write was delivered"),
+            Self::RefusedButDelivered => (18, "a refused write or connection was delivered"),
             Self::RanTwice => (19, "a process acted where it does not run"),
             Self::StateChanged => (19, "a move changed a process's state"),
             Self::ProcessLost => (19, "a move lost a process"),

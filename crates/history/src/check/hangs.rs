@@ -83,9 +83,11 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
             overdue(call.holds.iter().flat_map(writes).max().unwrap_or(0))
         }
         Request::Connect { name } => unserved(model, names, name, during),
-        _ => None,
+        _ if call.waits_for_peer() => None,
+        _ => overdue(during.from),
     };
-    match stuck.or_else(|| overdue(during.from + call.patience()?)) {
+    let timeout = call.timeout.filter(|_| call.waits_for_peer());
+    match stuck.or_else(|| overdue(during.from + timeout?)) {
         Some(stuck) => hung(format!("and nothing was in its way {stuck}")),
         None => Ok(()),
     }

@@ -13,6 +13,8 @@ mod reach;
 mod refusals;
 
 use std::path::PathBuf;
+use std::sync::mpsc;
+use std::{mem, thread};
 
 use rayon::prelude::*;
 
@@ -25,6 +27,7 @@ use crate::span::SECOND;
 
 /// A loss must show, and service must be back, within this.
 const PROMISED: Nanos = 5 * SECOND;
+const BATCH_EVENTS: usize = 1_024;
 
 /// Checks events that are in memory, on this thread.
 pub fn check(events: &[Event]) -> Report {
@@ -36,7 +39,20 @@ pub fn check(events: &[Event]) -> Report {
 /// Checks the events of all the files together, on all cores.
 pub fn check_files(paths: &[PathBuf]) -> Result<Report, FileError> {
     let mut builder = Builder::default();
-    read_files(paths, |event| builder.observe(event))?;
+    // Decoding and merging run beside the building of the model, which cannot be divided.
+    let (batches, decoded) = mpsc::sync_channel::<Vec<Event>>(16);
+    thread::scope(|scope| {
+        scope.spawn(|| decoded.into_iter().flatten().for_each(|event| builder.observe(event)));
+        let (batches, mut batch) = (batches, Vec::new());
+        let read = read_files(paths, |event| {
+            batch.push(event);
+            if batch.len() == BATCH_EVENTS {
+                batches.send(mem::replace(&mut batch, Vec::with_capacity(BATCH_EVENTS))).ok();
+            }
+        });
+        batches.send(batch).ok();
+        read
+    })?;
     Ok(judge(builder, |model, streams| {
         streams.par_chunks(16).map(|streams| check_streams(model, streams)).collect()
     }))
@@ -74,7 +90,10 @@ fn judge(builder: Builder, streams: impl FnOnce(&Model, &[Stream]) -> Vec<Part>)
     });
     let of_attempts = model.processes.attempts.iter().map(|a| moves::check_attempt(&model, a));
     let of_asks = model.processes.asks.iter().map(|ask| moves::check_ask(&model, ask));
-    for breach in of_calls.chain(of_attempts).chain(of_asks).filter_map(Result::err) {
+    let of_sockets = model.streams.iter().map(|s| refusals::check_connected(&model, &names, s));
+    for breach in
+        of_calls.chain(of_sockets).chain(of_attempts).chain(of_asks).filter_map(Result::err)
+    {
         found.add(breach.broken, breach.at, breach.evidence);
     }
     let (mut writes, mut errors) = (Vec::new(), Vec::new());

@@ -207,3 +207,31 @@ fn check_accepted(model: &Model, names: &Names, call: &Call) -> Verdict {
     let evidence = format!("{:?} connected to `{name}` with {:?}", caller.id, stream.id);
     breach(Broken::NeverAccepted, settled, evidence)
 }
+
+/// An accepted socket whose other end nobody got must stem from a call whose outcome is in doubt.
+pub fn check_connected(model: &Model, names: &Names, stream: &Stream) -> Verdict {
+    let (Some(listener), &[writer], &[reader, ..]) =
+        (stream.accepted_from, &stream.writers[..], &stream.readers[..])
+    else {
+        return Ok(());
+    };
+    let (name, reader) = (model.streams[listener].name.as_deref(), &model.holds[reader]);
+    let in_doubt = |call: &Call| match (&call.request, call.failure) {
+        (Request::Dial { .. }, _) => true,
+        (Request::Connect { .. }, None) => call.during.to == NEVER,
+        (Request::Connect { .. }, Some(failure)) => failure.is_loss(),
+        _ => false,
+    };
+    let mut calls = name.into_iter().flat_map(|name| names.calls(name));
+    if !model.holds[writer].is_unseen()
+        || calls.any(|call| call.during.from < reader.opened && in_doubt(call))
+    {
+        return Ok(());
+    }
+    let evidence = format!(
+        "{} was accepted with {:?}, but every call to connect had another outcome",
+        model.name(reader),
+        stream.id
+    );
+    breach(Broken::RefusedButDelivered, reader.opened, evidence)
+}

@@ -8,6 +8,7 @@ mod descriptors;
 mod faults;
 mod outside;
 mod processes;
+mod rows;
 
 use std::fmt;
 use std::sync::OnceLock;
@@ -246,6 +247,20 @@ impl Hold {
     /// Whether an orderly close could have taken effect by `at`.
     pub fn may_have_closed(&self, at: Nanos) -> bool {
         self.is_unseen() || self.closing < at.min(self.told_lost)
+    }
+}
+
+impl Call {
+    /// Whether it may rightly wait for as long as another process pleases.
+    pub fn waits_for_peer(&self) -> bool {
+        matches!(
+            self.request,
+            Request::Read { .. }
+                | Request::Write { .. }
+                | Request::Accept(_)
+                | Request::Connect { .. }
+                | Request::Wait(_)
+        )
     }
 }
 

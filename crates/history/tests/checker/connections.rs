@@ -207,3 +207,17 @@ fn a_datagram_socket_never_ends() {
         }
     });
 }
+
+#[test]
+fn a_connection_that_was_called_off_is_accepted() {
+    planted(RefusedButDelivered, |s, bug| {
+        let ([sharer, _], caller, [_, far]) = (listener(s, "api"), s.process(0), s.socket());
+        let call = s.begin(caller, connect());
+        if bug {
+            s.cancel(call);
+            s.end(call, Err(Failure::Cancelled));
+        }
+        s.crash(0);
+        accept(s, sharer, far);
+    });
+}

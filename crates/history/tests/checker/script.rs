@@ -122,6 +122,10 @@ impl Script {
         self.on(node, What::Return { process, call, result });
     }
 
+    pub fn cancel(&mut self, Pending(process, call): Pending) {
+        self.note(What::Cancel { process, call });
+    }
+
     pub fn call(&mut self, process: ProcessId, request: Request, result: Result<Reply, Failure>) {
         let pending = self.begin(process, request);
         self.end(pending, result);
