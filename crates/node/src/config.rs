@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use driftline_core::NodeId;
+use driftline_core::{NodeId, WRITE_BYTES_MAX};
 use driftline_pki::Credentials;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,34 @@ pub struct Config {
 
 impl Config {
     pub const BUDGET_BYTES_DEFAULT: u64 = 256 << 20;
+    /// The largest write must fit several times over.
+    pub const BUDGET_BYTES_MIN: u64 = 4 * WRITE_BYTES_MAX as u64;
+
+    pub(crate) fn bounds(&self) -> Bounds {
+        let budget = usize::try_from(self.budget_bytes).unwrap_or(usize::MAX / 2);
+        Bounds {
+            // Queued frames mostly share their bytes with the core, which may send each to a reader
+            // and to mirrors. Only a link that has stopped should ever get this far.
+            link_bytes: budget.saturating_mul(2),
+            control_bytes: budget / 2,
+            parked_bytes: budget / 8,
+            door_bytes: budget / 4,
+            processes: budget / PROCESS_BYTES,
+        }
+    }
+}
+
+/// What an idle process with a few streams is reckoned to cost.
+const PROCESS_BYTES: usize = 4 << 10;
+
+/// The most that each part of the daemon may hold, besides what the core does.
+pub(crate) struct Bounds {
+    pub link_bytes: usize,
+    pub control_bytes: usize,
+    /// Messages for processes that are moving.
+    pub parked_bytes: usize,
+    pub door_bytes: usize,
+    pub processes: usize,
 }
 
 /// One run of a node.

@@ -1,7 +1,51 @@
-//! The daemon. One thread drives one `driftline_core::Node`, and does all of its I/O.
+//! The daemon. One thread drives one `driftline_core::Node`, and does all of its I/O but the
+//! arbiter's. It decides nothing about streams or moves: it carries out what the core asks.
 
+#![deny(unsafe_code)]
+
+mod clock;
 mod config;
 pub mod control;
+mod daemon;
+pub mod door;
+mod host;
+mod link;
+mod peers;
 pub mod program;
+mod rota;
+mod signs;
+#[allow(unsafe_code)]
+mod sys;
+mod tcp;
+mod token;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 
 pub use config::{Config, Identity};
+
+/// Runs a node on this thread, until a control client stops it.
+pub fn run(config: Config, programs: program::Programs) -> Result<(), Error> {
+    Ok(daemon::Daemon::start(config, programs)?.run()?)
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {address}: {source}; stop what uses it, or choose another address")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("other nodes cannot dial {0}; listen on one of this machine's own addresses")]
+    Unspecified(SocketAddr),
+    #[error("cannot make the control socket {}: {source}; is another node using it?", path.display())]
+    Control { path: PathBuf, source: io::Error },
+    #[error("the certificate was not issued for `{0}`; use this node's own, or the name in it")]
+    WrongName(String),
+    #[error("a budget of {0} bytes is too small; give at least {min}", min = Config::BUDGET_BYTES_MIN)]
+    Budget(u64),
+    #[error(transparent)]
+    Credentials(#[from] driftline_pki::Error),
+    #[error(transparent)]
+    Arbiter(#[from] driftline_arbiter::Error),
+    #[error("the operating system failed the node: {0}")]
+    System(#[from] io::Error),
+}

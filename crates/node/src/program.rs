@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use driftline_core::{
-    Call, CallError, CallId, Descriptor, MoveId, NodeId, ProcessId, Reply, Request,
+    Call, CallError, CallId, Descriptor, MoveId, MoveStep, NodeId, ProcessId, Reply, Request,
 };
 use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
+use mio::{Interest, Registry};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
+use crate::token::Source;
 
 pub trait Program {
     /// The process runs for the first time. What its parent gave it are descriptors 0, 1, 2...
@@ -56,16 +57,21 @@ pub struct Launch {
 }
 
 /// What the node did to a process, for histories. Each is reported before it takes effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     Started,
-    Frozen(MoveId),
+    /// A move to this target has begun.
+    Begun(MoveId, Identity),
+    /// With a checksum of the state that was saved, as has `Arrived` of the state restored.
+    Frozen(MoveId, u64),
     Thawed(MoveId),
     Departed(MoveId),
     Restored(MoveId),
     /// It runs here after a move. If the move only placed it, `Started` follows.
-    Arrived(MoveId),
+    Arrived(MoveId, u64),
     Discarded(MoveId),
+    /// Any but `MoveStep::Begun`.
+    Move(MoveId, MoveStep),
     Exited,
     Killed,
 }
@@ -102,17 +108,17 @@ impl Programs {
         self.observers.push(Box::new(observer));
     }
 
-    pub fn launch(&self, kind: &str, arguments: Bytes) -> Result<Box<dyn Program>, String> {
+    pub(crate) fn launch(&self, kind: &str, arguments: Bytes) -> Result<Box<dyn Program>, String> {
         (self.kind(kind)?.launch)(arguments)
     }
 
-    pub fn restore(&self, kind: &str, state: Bytes) -> Result<Box<dyn Program>, String> {
+    pub(crate) fn restore(&self, kind: &str, state: Bytes) -> Result<Box<dyn Program>, String> {
         (self.kind(kind)?.restore)(state)
     }
 
-    pub fn report(&mut self, node: &Identity, process: ProcessId, step: Step) {
+    pub(crate) fn report(&mut self, node: &Identity, process: ProcessId, step: Step) {
         for observer in &mut self.observers {
-            observer(node, process, step);
+            observer(node, process, step.clone());
         }
     }
 
@@ -129,12 +135,12 @@ pub struct Context<'a> {
     pub(crate) node: &'a Identity,
     pub(crate) process: ProcessId,
     pub(crate) calls_made: &'a mut u64,
-    pub(crate) orders: &'a mut Vec<Order>,
+    pub(crate) orders: Vec<Order>,
     pub(crate) registry: &'a Registry,
-    pub(crate) token: Token,
+    pub(crate) watch: usize,
 }
 
-pub enum Order {
+pub(crate) enum Order {
     Call(Call),
     Cancel(CallId),
     Spawn { call: Call, launch: Launch, on: Option<NodeId> },
@@ -142,6 +148,8 @@ pub enum Order {
     Timer { key: u64, at: Option<Instant> },
     Emit(Bytes),
     Abort,
+    Watch(usize),
+    Opened(Result<(), String>),
 }
 
 impl Context<'_> {
@@ -205,7 +213,14 @@ impl Context<'_> {
     /// Calls [`Program::ready`] on each edge of a non-blocking socket, until that is closed.
     pub fn watch(&mut self, socket: &impl AsFd) -> io::Result<()> {
         let both = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut SourceFd(&socket.as_fd().as_raw_fd()), self.token, both)
+        let token = Source::Process(self.watch).into();
+        self.orders.push(Order::Watch(self.watch));
+        self.registry.register(&mut SourceFd(&socket.as_fd().as_raw_fd()), token, both)
+    }
+
+    /// Answers the control client that asked for this door.
+    pub(crate) fn opened(&mut self, result: Result<(), String>) {
+        self.orders.push(Order::Opened(result));
     }
 
     fn order(

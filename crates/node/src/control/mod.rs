@@ -5,6 +5,7 @@
 
 mod client;
 mod pipe;
+mod server;
 
 use std::net::SocketAddr;
 
@@ -13,6 +14,7 @@ use driftline_core::{InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, U
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientError};
+pub(crate) use server::{Asker, Notice, Server};
 
 use crate::Identity;
 use crate::program::Launch;

@@ -55,6 +55,10 @@ impl Pipe {
         self.unsent.rest().len()
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.unsent_bytes() + self.received.rest().len()
+    }
+
     /// Writes as much as the socket takes.
     pub fn flush(&mut self) -> io::Result<()> {
         while self.unsent_bytes() > 0 {

@@ -1,0 +1,216 @@
+//! The event loop: it gives the core its inputs, and carries out its effects.
+//!
+//! Each kind of work gets a bounded slice of every turn, and what is left over waits for the next.
+//! So no flood of one kind can delay ticks and signs of life, and a busy node stays visibly alive.
+
+mod requests;
+mod start;
+
+use std::io::{self, ErrorKind};
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use driftline_core::{Effect, Input, Node, Sign};
+use mio::{Events, Poll};
+
+use crate::clock::Clock;
+use crate::control::Server;
+use crate::door::Allowance;
+use crate::host::Host;
+use crate::link::Links;
+use crate::peers::Peers;
+use crate::signs::Signs;
+use crate::token::Source;
+
+const SLICE: Duration = Duration::from_millis(1);
+const EVENTS_PER_TURN: usize = 256;
+/// With this many calls waiting for the core, timers and clients get only one go in each turn.
+const BACKLOG_MAX: usize = 256;
+const CHORES_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Daemon {
+    core: Node,
+    effects: Vec<Effect>,
+    poll: Poll,
+    clock: Clock,
+    peers: Peers,
+    links: Links,
+    signs: Signs,
+    host: Host,
+    control: Server,
+    doors: Allowance,
+    arbiter: driftline_arbiter::Client,
+    arbiter_events: Receiver<driftline_arbiter::Event>,
+    processes_max: usize,
+    chores_at: Instant,
+    stopping: bool,
+}
+
+impl Daemon {
+    pub fn run(mut self) -> io::Result<()> {
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        while !self.stopping {
+            self.wait(&mut events)?;
+            self.hear_arbiter();
+            self.read_links();
+            self.serve_clients();
+            self.run_programs();
+            self.keep_time();
+            self.write();
+        }
+        Ok(())
+    }
+
+    fn wait(&mut self, events: &mut Events) -> io::Result<()> {
+        let requests = self.control.has_requests().then(Instant::now);
+        let deadlines = [requests, self.links.next_deadline(), self.host.next_deadline()];
+        let tick = self.clock.instant(self.core.next_deadline());
+        let timeout =
+            self.clock.wake_by(deadlines.into_iter().flatten().fold(tick, Instant::min))?;
+        match self.poll.poll(events, timeout) {
+            // Waking from a pause: look again, so that waiting input is not taken for silence.
+            Err(error) if error.kind() == ErrorKind::Interrupted => return self.wait(events),
+            polled => polled?,
+        }
+        for event in events.iter() {
+            match event.token().into() {
+                Source::Wake => {}
+                Source::LinkListener => self.links.on_listener_event(),
+                Source::ControlListener => self.control.accept(),
+                Source::Connection(number) => self.links.on_event(number, event),
+                Source::Client(number) => self.control.on_event(number, event),
+                Source::Process(number) => self.host.on_socket_event(number),
+            }
+        }
+        Ok(())
+    }
+
+    fn hear_arbiter(&mut self) {
+        use driftline_arbiter::Event;
+        while let Ok(event) = self.arbiter_events.try_recv() {
+            let input = match event {
+                Event::Roster { joined, left } => {
+                    self.peers.update(joined, &left);
+                    self.signs.forget_unknown(&self.peers);
+                    Input::Roster(self.peers.roster())
+                }
+                Event::Era(era) => Input::Era(era),
+                Event::Reregistered => Input::Reregistered,
+                Event::Answer { query, answer } => Input::Answer { query, answer },
+            };
+            self.give(input);
+        }
+    }
+
+    fn read_links(&mut self) {
+        self.for_a_slice(self.links.readable_count(), |daemon| {
+            daemon.links.read_next(&mut daemon.peers);
+            daemon.give_from_links();
+            true
+        });
+    }
+
+    fn serve_clients(&mut self) {
+        self.for_a_slice(usize::MAX, |daemon| {
+            let Some((asker, request)) = daemon.control.next_request() else { return false };
+            daemon.on_request(asker, request);
+            daemon.host.inputs.len() < BACKLOG_MAX
+        });
+    }
+
+    fn run_programs(&mut self) {
+        let now = Instant::now();
+        self.host.fire_timer(now);
+        self.for_a_slice(usize::MAX, |daemon| {
+            let gave = daemon.host.inputs.pop_front().map(|input| daemon.give(input)).is_some();
+            let fired = daemon.host.inputs.len() < BACKLOG_MAX && daemon.host.fire_timer(now);
+            gave || fired
+        });
+    }
+
+    fn keep_time(&mut self) {
+        let now = Instant::now();
+        self.links.on_time(now, &mut self.peers);
+        if self.chores_at <= now {
+            self.chores_at = now + CHORES_GAP;
+            self.control.accept();
+        }
+        if self.core.next_deadline() <= self.clock.now() {
+            let mut signs = Vec::new();
+            self.signs.drain(&mut self.peers, |from, bytes| {
+                signs.extend(Sign::decode(bytes).map(|sign| Input::Sign { from, sign }));
+            });
+            signs.into_iter().chain([Input::Tick]).for_each(|input| self.give(input));
+        }
+    }
+
+    fn write(&mut self) {
+        self.for_a_slice(self.links.writable_count(), |daemon| {
+            daemon.links.write_next();
+            daemon.give_from_links();
+            true
+        });
+        self.signs.flush();
+        self.post_notices();
+        self.control.flush();
+    }
+
+    fn post_notices(&mut self) {
+        self.host.notices.drain(..).for_each(|notice| self.control.post(notice));
+    }
+
+    /// Repeats `step` while it finds work, at most `times`, and for about one slice.
+    fn for_a_slice(&mut self, times: usize, mut step: impl FnMut(&mut Self) -> bool) {
+        let until = Instant::now() + SLICE;
+        for _ in 0..times {
+            if !step(self) || Instant::now() > until {
+                return;
+            }
+        }
+    }
+
+    fn give(&mut self, input: Input) {
+        self.handle(input);
+        self.give_from_links();
+    }
+
+    fn give_from_links(&mut self) {
+        while let Some(input) = self.links.next_input() {
+            self.handle(input);
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        let mut effects = std::mem::take(&mut self.effects);
+        self.core.handle(self.clock.now(), input, &mut effects);
+        effects.drain(..).for_each(|effect| self.carry_out(effect));
+        self.effects = effects;
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send { to, frame } => self.links.send(to, frame, &mut self.peers),
+            Effect::Signal { to, sign } => {
+                self.signs.send(to, &mut self.peers, |into| sign.encode(into));
+            }
+            Effect::Disconnect(peer) => self.links.disconnect(peer),
+            Effect::Revived(peer) => self.links.on_revived(peer),
+            Effect::Query { id, query } => self.arbiter.query(id, query),
+            Effect::Complete { process, call, result } => {
+                self.host.on_complete(process, call, result);
+            }
+            Effect::Freeze { id, process } => self.host.on_freeze(id, process),
+            Effect::Thaw { id, process } => self.host.on_thaw(id, process),
+            Effect::Departed { id, process } => self.host.on_departed(id, process),
+            Effect::Restore { id, process, state } => self.host.on_restore(id, process, &state),
+            Effect::Run { id, .. } => self.host.on_run(id),
+            Effect::Discard { id, .. } => self.host.on_discard(id),
+            Effect::MoveEnded { process, tag, outcome } => {
+                self.host.on_move_ended(process, tag, outcome);
+            }
+            Effect::MoveStep { id, process, step } => {
+                self.host.on_move_step(id, process, step, &mut self.peers)
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Starting a node: its identity, its sockets, and its joining the cluster.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use driftline_arbiter::{Client, ClientConfig, Entry, Event};
+use driftline_core::{Era, Limits, Node, NodeId};
+use mio::net::TcpListener;
+use mio::{Poll, Waker};
+use ring::rand::{self, RandomlyConstructable, SystemRandom};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing::{info, warn};
+
+use super::Daemon;
+use crate::clock::Clock;
+use crate::control::Server;
+use crate::door::Allowance;
+use crate::host::Host;
+use crate::link::{Introduction, Links};
+use crate::peers::Peers;
+use crate::program::Programs;
+use crate::signs::Signs;
+use crate::token::Source;
+use crate::{Config, Error, Identity, tcp};
+
+const JOIN_COMPLAINT_GAP: Duration = Duration::from_secs(10);
+
+impl Daemon {
+    pub fn start(config: Config, programs: Programs) -> Result<Self, Error> {
+        check(&config)?;
+        let bounds = config.bounds();
+        let descriptors = raise_descriptor_limit();
+        let poll = Poll::new()?;
+        let registry = || poll.registry().try_clone();
+
+        let id = NodeId(u64::from_le_bytes(random()?));
+        let (listener, signs) = listen(id, config.listen)
+            .map_err(|source| Error::Listen { address: config.listen, source })?;
+        let control = Server::bind(&config.control, registry()?, bounds.control_bytes)
+            .map_err(|source| Error::Control { path: config.control.clone(), source })?;
+        let Config { name, zone, credentials, arbiter: members, budget_bytes, .. } = config;
+        let (address, sign_key) = (listener.local_addr()?, signs.public_key());
+        let me = Entry { id, name, zone, address, sign_key };
+        let identity = Identity::from(&me);
+        let us = Introduction::new(me.clone(), &credentials)?;
+
+        let waker = Waker::new(poll.registry(), Source::Wake.into())?;
+        let client = ClientConfig { arbiter: members.clone(), me, credentials };
+        let (arbiter, arbiter_events) = Client::start(client, move || drop(waker.wake()))?;
+        let mut peers = Peers::default();
+        let era = join(&arbiter_events, &mut peers, &members)?;
+        info!("{} runs at {address} as node {id}", identity.name);
+
+        let clock = Clock::new(poll.registry())?;
+        let limits = Limits { budget_bytes, ..Limits::default() };
+        let core = driftline_core::Config { id, limits, era, roster: peers.roster() };
+        Ok(Self {
+            core: Node::new(clock.now(), core),
+            effects: Vec::new(),
+            links: Links::new(us, listener, registry()?, bounds.link_bytes)?,
+            host: Host::new(identity, programs, registry()?, bounds.parked_bytes),
+            doors: Allowance::new(bounds.door_bytes, descriptors / 2),
+            processes_max: bounds.processes,
+            chores_at: Instant::now(),
+            stopping: false,
+            poll,
+            clock,
+            peers,
+            signs,
+            control,
+            arbiter,
+            arbiter_events,
+        })
+    }
+}
+
+fn check(config: &Config) -> Result<(), Error> {
+    if config.listen.ip().is_unspecified() {
+        Err(Error::Unspecified(config.listen))
+    } else if config.budget_bytes < Config::BUDGET_BYTES_MIN {
+        Err(Error::Budget(config.budget_bytes))
+    } else if !config.credentials.is_for(&config.name)? {
+        Err(Error::WrongName(config.name.clone()))
+    } else {
+        Ok(())
+    }
+}
+
+/// Links and signs of life share a port number.
+fn listen(id: NodeId, address: SocketAddr) -> io::Result<(TcpListener, Signs)> {
+    loop {
+        let listener = tcp::listen(address)?;
+        match Signs::bind(id, random()?, listener.local_addr()?) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && address.port() == 0 => {}
+            bound => return Ok((listener, bound?)),
+        }
+    }
+}
+
+fn join(events: &Receiver<Event>, peers: &mut Peers, members: &[SocketAddr]) -> io::Result<Era> {
+    loop {
+        match events.recv_timeout(JOIN_COMPLAINT_GAP) {
+            Ok(Event::Roster { joined, left }) => peers.update(joined, &left),
+            Ok(Event::Era(era)) => return Ok(era),
+            Ok(Event::Reregistered | Event::Answer { .. }) => {}
+            Err(RecvTimeoutError::Timeout) => warn!("still waiting for the arbiter at {members:?}"),
+            Err(error @ RecvTimeoutError::Disconnected) => return Err(io::Error::other(error)),
+        }
+    }
+}
+
+/// Returns the limit that is then in force.
+fn raise_descriptor_limit() -> usize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let limit = if raised.is_ok() { maximum } else { current };
+    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
+}
+
+fn random<T: RandomlyConstructable>() -> io::Result<T> {
+    let drawn = rand::generate(&SystemRandom::new());
+    drawn.map(rand::Random::expose).map_err(|_| io::Error::other("no source of random numbers"))
+}

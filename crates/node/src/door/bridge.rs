@@ -1,0 +1,262 @@
+//! One TCP connection joined to one Driftline socket.
+//!
+//! Each direction holds one chunk at most, so back-pressure passes straight through, and each ends
+//! by itself, so half-close does too. The TCP side closes cleanly only if nothing went wrong in
+//! either direction: until then, even the death of the node resets it.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::net::Shutdown;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
+use mio::net::TcpStream;
+use socket2::{SockRef, TcpKeepalive};
+
+use super::{CHUNK_BYTES_MAX, RETRY, Share};
+use crate::program::Context;
+use crate::sys;
+use crate::tcp::{set_reset_on_close, unless_blocked};
+
+/// After a loss, saved bytes still go out, unless the outside takes none for this long. It fits in
+/// what the core's deadline leaves of five seconds.
+const STALL_AFTER_LOSS_MAX: Duration = Duration::from_millis(300);
+/// A peer that vanishes in silence must not hold its share for ever.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
+
+/// Readies a socket from the instant that it is ours.
+pub(super) fn prepare(socket: &TcpStream) -> io::Result<()> {
+    set_reset_on_close(socket, true)?;
+    socket.set_nodelay(true)?;
+    SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))
+}
+
+pub(super) struct Bridge {
+    socket: TcpStream,
+    inside: Descriptor,
+    share: Share,
+    inward: Inward,
+    outward: Outward,
+    /// Read from the inside, and not yet taken by TCP.
+    unsent: VecDeque<Bytes>,
+    /// Set once the inside has lost something, so that this must end in a reset.
+    doom: Option<Doom>,
+    /// The outside refused a write. What it had already sent still goes in.
+    outside_failed: bool,
+    exiting: bool,
+}
+
+/// From TCP to Driftline.
+enum Inward {
+    Idle,
+    Writing(CallId, Bytes),
+    /// The node was at its limit.
+    Waiting(Bytes, Instant),
+    Ended,
+    /// Nobody reads any more, and bytes were turned away.
+    Refused,
+}
+
+/// From Driftline to TCP.
+#[derive(PartialEq)]
+enum Outward {
+    Idle,
+    Reading(CallId),
+    Waiting(Instant),
+    Ended,
+}
+
+struct Doom {
+    undelivered: usize,
+    since: Instant,
+}
+
+impl Bridge {
+    /// The caller already watches the socket. `outward` and `inward` go first, each its way.
+    pub fn start(
+        cx: &mut Context,
+        (socket, share): (TcpStream, Share),
+        inside: Descriptor,
+        outward: Option<Bytes>,
+        inward: Option<Bytes>,
+    ) -> Self {
+        cx.call(Request::Wait(vec![(inside, Interest::Loss)]));
+        let mut bridge = Self {
+            socket,
+            inside,
+            share,
+            inward: Inward::Idle,
+            outward: Outward::Idle,
+            unsent: outward.into_iter().collect(),
+            doom: None,
+            outside_failed: false,
+            exiting: false,
+        };
+        if let Some(data) = inward {
+            bridge.write_inward(cx, data);
+        }
+        bridge.pump(cx);
+        bridge
+    }
+
+    pub fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
+        let retry_at = Instant::now() + RETRY;
+        if self.outward == Outward::Reading(call) {
+            self.outward = match result {
+                Ok(Reply::Data { chunks, passed }) => {
+                    // Endpoints cannot cross TCP, and their peers must not wait on us.
+                    for opened in passed {
+                        cx.call(Request::Close(opened.descriptor));
+                    }
+                    self.unsent.extend(chunks);
+                    Outward::Idle
+                }
+                Ok(Reply::End) => {
+                    self.outside_failed = self.socket.shutdown(Shutdown::Write).is_err();
+                    Outward::Ended
+                }
+                Err(CallError::Overloaded) => Outward::Waiting(retry_at),
+                _ => {
+                    self.doom();
+                    Outward::Ended
+                }
+            };
+        } else if let Inward::Writing(writing, data) = &self.inward
+            && *writing == call
+        {
+            self.inward = match result {
+                Ok(_) => Inward::Idle,
+                Err(CallError::Overloaded) => Inward::Waiting(data.clone(), retry_at),
+                Err(CallError::BrokenPipe) => Inward::Refused,
+                Err(_) => {
+                    self.doom();
+                    Inward::Refused
+                }
+            };
+        } else if let Ok(Reply::Ready(_)) = result {
+            self.doom();
+        }
+        self.pump(cx);
+    }
+
+    /// Does whatever can be done now.
+    pub fn pump(&mut self, cx: &mut Context) {
+        if self.exiting {
+            return;
+        }
+        if self.pump_outward(cx).is_err() {
+            self.outside_failed = true;
+            self.unsent.clear();
+            self.outward = Outward::Ended;
+            // The writer gets a broken pipe, as it would from TCP itself.
+            cx.call(Request::Shutdown(self.inside, Direction::Read));
+        }
+        if self.pump_inward(cx).is_err() {
+            return cx.abort();
+        }
+        let outward_done = self.outward == Outward::Ended;
+        if outward_done && matches!(self.inward, Inward::Refused) {
+            self.doom();
+        }
+        if self.doom.is_some() {
+            if self.has_delivered_what_it_can(outward_done) {
+                return cx.abort();
+            }
+        } else if outward_done && matches!(self.inward, Inward::Ended) {
+            self.exiting = true;
+            set_reset_on_close(&self.socket, false).ok();
+            cx.call(Request::Exit);
+            return;
+        }
+        let waiting = matches!(self.inward, Inward::Waiting(..))
+            || matches!(self.outward, Outward::Waiting(_));
+        if waiting || self.doom.is_some() {
+            cx.set_timer(0, Instant::now() + RETRY);
+        }
+    }
+
+    fn pump_outward(&mut self, cx: &mut Context) -> io::Result<()> {
+        while !self.unsent.is_empty() {
+            let slices: Vec<_> = self.unsent.iter().map(|chunk| IoSlice::new(chunk)).collect();
+            let Some(mut count) = unless_blocked(self.socket.write_vectored(&slices))? else {
+                return Ok(());
+            };
+            if let Some(doom) = &mut self.doom {
+                doom.since = Instant::now();
+            }
+            while let Some(chunk) = self.unsent.pop_front_if(|chunk| chunk.len() <= count) {
+                count -= chunk.len();
+            }
+            if let Some(chunk) = self.unsent.front_mut() {
+                chunk.advance(count);
+            }
+        }
+        match self.outward {
+            Outward::Waiting(at) if Instant::now() < at => {}
+            Outward::Idle | Outward::Waiting(_) => {
+                let max = self.share.chunk_bytes() as u32;
+                self.outward = Outward::Reading(cx.call(Request::Read { from: self.inside, max }));
+            }
+            Outward::Reading(_) | Outward::Ended => {}
+        }
+        Ok(())
+    }
+
+    /// Fails once the outside has failed, and all that it sent has gone in.
+    fn pump_inward(&mut self, cx: &mut Context) -> io::Result<()> {
+        let failed = || Err(io::ErrorKind::ConnectionReset.into());
+        match &self.inward {
+            Inward::Writing(..) => {}
+            Inward::Waiting(_, at) if Instant::now() < *at => {}
+            Inward::Waiting(data, _) => self.write_inward(cx, data.clone()),
+            Inward::Ended | Inward::Refused => {
+                if self.outside_failed || self.socket.take_error()?.is_some() {
+                    return failed();
+                }
+            }
+            Inward::Idle => {
+                let mut buffer = [MaybeUninit::uninit(); CHUNK_BYTES_MAX];
+                let read = rustix::io::read(&self.socket, &mut buffer[..self.share.chunk_bytes()]);
+                match unless_blocked(read.map_err(io::Error::from))? {
+                    Some((data, _)) if !data.is_empty() => {
+                        self.write_inward(cx, Bytes::copy_from_slice(data));
+                    }
+                    // The failed write took the error, so that this only looks like a clean end.
+                    _ if self.outside_failed => return failed(),
+                    Some(_) => {
+                        cx.call(Request::Shutdown(self.inside, Direction::Write));
+                        self.inward = Inward::Ended;
+                    }
+                    None => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn write_inward(&mut self, cx: &mut Context, data: Bytes) {
+        let write = Request::Write {
+            to: self.inside,
+            data: data.clone(),
+            pass: Vec::new(),
+            chained: false,
+        };
+        self.inward = Inward::Writing(cx.call(write), data);
+    }
+
+    fn doom(&mut self) {
+        self.doom.get_or_insert(Doom { undelivered: 0, since: Instant::now() });
+    }
+
+    /// A reset discards what the kernel still holds, so that has to drain first.
+    fn has_delivered_what_it_can(&mut self, outward_done: bool) -> bool {
+        let undelivered = sys::unacknowledged_bytes(&self.socket).unwrap_or(0);
+        let Some(doom) = &mut self.doom else { return false };
+        if undelivered != doom.undelivered {
+            *doom = Doom { undelivered, since: Instant::now() };
+        }
+        (outward_done && undelivered == 0) || doom.since.elapsed() > STALL_AFTER_LOSS_MAX
+    }
+}

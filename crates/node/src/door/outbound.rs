@@ -1,0 +1,184 @@
+//! The way out: a listener, each of whose connections names a TCP server and is joined to it.
+//!
+//! The request is the server's address and a newline. The answer is one byte: zero, or `errno`.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
+use mio::net::TcpStream;
+
+use super::bridge::{self, Bridge};
+use super::{Allowance, RETRY, Share};
+use crate::program::{Context, Program};
+use crate::tcp;
+
+const BACKLOG: u32 = 1024;
+const REQUEST_BYTES_MAX: usize = 80;
+/// Time for two lost SYNs, within the five seconds that any error may take.
+const DIAL_FOR_MAX: Duration = Duration::from_secs(4);
+/// The first and only descriptor of a connection's process.
+const INSIDE: Descriptor = Descriptor(0);
+
+/// What to write first to an outbound door.
+pub fn dial_request(server: SocketAddr) -> Bytes {
+    format!("{server}\n").into()
+}
+
+/// What the first byte from an outbound door means: the result of its `connect(2)`.
+pub fn dial_result(answer: u8) -> io::Result<()> {
+    if answer == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(answer.into())) }
+}
+
+pub(crate) struct OutboundDoor {
+    name: String,
+    allowance: Allowance,
+    listener: Option<Descriptor>,
+    accepting: Option<CallId>,
+    /// The socket that each spawn is to hand over.
+    spawning: Vec<(CallId, Descriptor)>,
+}
+
+impl OutboundDoor {
+    pub fn new(name: String, allowance: Allowance) -> Self {
+        Self { name, allowance, listener: None, accepting: None, spawning: Vec::new() }
+    }
+
+    fn accept(&mut self, cx: &mut Context) {
+        self.accepting = self.listener.map(|listener| cx.call(Request::Accept(listener)));
+    }
+}
+
+impl Program for OutboundDoor {
+    fn start(&mut self, cx: &mut Context) {
+        let name = self.name.clone();
+        cx.call(Request::Listen { name, framing: Framing::Bytes, backlog: BACKLOG });
+    }
+
+    fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
+        match (result, self.listener) {
+            (Ok(Reply::Opened(listener)), None) => {
+                cx.opened(Ok(()));
+                self.listener = Some(listener.descriptor);
+                self.accept(cx);
+            }
+            (Err(error), None) => {
+                cx.opened(Err(error.to_string()));
+                cx.abort();
+            }
+            (Ok(Reply::Opened(socket)), Some(_)) => {
+                let traveller = Traveller::Asking(Vec::new(), self.allowance.clone());
+                let command = format!("connection from {}", self.name);
+                let spawn = cx.spawn_pinned(vec![socket.descriptor], command, Box::new(traveller));
+                self.spawning.push((spawn, socket.descriptor));
+                self.accept(cx);
+            }
+            (Err(_), Some(_)) if self.accepting == Some(call) => {
+                cx.set_timer(0, Instant::now() + RETRY);
+            }
+            (result, _) => {
+                for (_, socket) in self.spawning.extract_if(.., |(spawn, _)| *spawn == call) {
+                    if result.is_err() {
+                        answer_with_error(cx, socket, libc::EAGAIN);
+                        cx.call(Request::Close(socket));
+                    }
+                }
+            }
+        }
+    }
+
+    fn timer(&mut self, cx: &mut Context, _: u64) {
+        self.accept(cx);
+    }
+}
+
+/// One connection to the outside.
+enum Traveller {
+    Asking(Vec<u8>, Allowance),
+    Dialling { outside: (TcpStream, Share), early: Bytes },
+    Joined(Bridge),
+    Leaving,
+}
+
+impl Traveller {
+    fn on_request(&mut self, cx: &mut Context, chunks: &[Bytes]) -> io::Result<()> {
+        let Self::Asking(request, allowance) = self else { return Ok(()) };
+        request.extend(chunks.iter().flatten());
+        let invalid = || io::Error::from_raw_os_error(libc::EINVAL);
+        let Some(end) = request.iter().position(|&byte| byte == b'\n') else {
+            if request.len() > REQUEST_BYTES_MAX {
+                return Err(invalid());
+            }
+            self.start(cx);
+            return Ok(());
+        };
+        let server = String::from_utf8_lossy(&request[..end]).parse().map_err(|_| invalid())?;
+        let share = allowance.share().ok_or(io::Error::from_raw_os_error(libc::EAGAIN))?;
+        let socket = TcpStream::connect(server)?;
+        bridge::prepare(&socket)?;
+        cx.watch(&socket)?;
+        cx.set_timer(0, Instant::now() + DIAL_FOR_MAX);
+        let early = Bytes::copy_from_slice(&request[end + 1..]);
+        *self = Self::Dialling { outside: (socket, share), early };
+        Ok(())
+    }
+
+    fn leave(&mut self, cx: &mut Context, error: &io::Error) {
+        answer_with_error(cx, INSIDE, error.raw_os_error().unwrap_or(libc::EIO));
+        cx.call(Request::Exit);
+        *self = Self::Leaving;
+    }
+}
+
+impl Program for Traveller {
+    fn start(&mut self, cx: &mut Context) {
+        cx.call(Request::Read { from: INSIDE, max: REQUEST_BYTES_MAX as u32 });
+    }
+
+    fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
+        match (&mut *self, result) {
+            (Self::Joined(bridge), result) => bridge.completed(cx, call, result),
+            (Self::Asking(..), Ok(Reply::Data { chunks, .. })) => {
+                if let Err(error) = self.on_request(cx, &chunks) {
+                    self.leave(cx, &error);
+                }
+            }
+            (Self::Asking(..), _) => cx.abort(),
+            (Self::Dialling { .. } | Self::Leaving, _) => {}
+        }
+    }
+
+    fn ready(&mut self, cx: &mut Context) {
+        match std::mem::replace(self, Self::Leaving) {
+            Self::Dialling { outside, early } => match tcp::is_connected(&outside.0) {
+                Ok(true) => {
+                    cx.clear_timer(0);
+                    let connected = Some(Bytes::from_static(&[0]));
+                    *self =
+                        Self::Joined(Bridge::start(cx, outside, INSIDE, Some(early), connected));
+                }
+                Ok(false) => *self = Self::Dialling { outside, early },
+                Err(error) => self.leave(cx, &error),
+            },
+            Self::Joined(mut bridge) => {
+                bridge.pump(cx);
+                *self = Self::Joined(bridge);
+            }
+            other => *self = other,
+        }
+    }
+
+    fn timer(&mut self, cx: &mut Context, _: u64) {
+        self.ready(cx);
+        if let Self::Dialling { .. } = self {
+            self.leave(cx, &io::Error::from_raw_os_error(libc::ETIMEDOUT));
+        }
+    }
+}
+
+fn answer_with_error(cx: &mut Context, to: Descriptor, errno: i32) {
+    let data = vec![u8::try_from(errno).unwrap_or(libc::EIO as u8)].into();
+    cx.call(Request::Write { to, data, pass: Vec::new(), chained: false });
+}

@@ -1,0 +1,332 @@
+//! The processes that run inside this node: their programs, timers and children.
+//!
+//! The host never calls the core. It queues inputs, in the order that the programs acted, so a saved
+//! state always comes after the calls that it remembers having made.
+
+mod moves;
+mod process;
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::time::Instant;
+
+use bytes::Bytes;
+use driftline_core::{CallError, CallId, Input, NodeId, ProcessId, Reply, Request};
+use mio::Registry;
+use tracing::warn;
+
+use self::moves::Moves;
+use self::process::{Body, Process, Wake};
+use crate::Identity;
+use crate::control::{Asker, Event, Notice, ProcessInfo, Refusal, Response};
+use crate::program::{Context, Launch, Order, Program, Programs, Step};
+
+pub(crate) struct Host {
+    identity: Identity,
+    programs: Programs,
+    registry: Registry,
+    processes: HashMap<ProcessId, Process>,
+    moves: Moves,
+    timers: BTreeSet<(Instant, ProcessId, u64)>,
+    watchers: HashMap<usize, ProcessId>,
+    watches_made: usize,
+    parked_bytes: usize,
+    parked_bytes_max: usize,
+    /// For the core.
+    pub inputs: VecDeque<Input>,
+    /// For control clients.
+    pub notices: Vec<Notice>,
+}
+
+/// A program that is ready to be given a process.
+pub(crate) struct Newborn(Process);
+
+impl Newborn {
+    pub fn pinned(command: String, program: Box<dyn Program>, opener: Option<Asker>) -> Self {
+        Self(Process { opener, ..Process::pinned(command, program) })
+    }
+}
+
+impl Host {
+    pub fn new(
+        identity: Identity,
+        programs: Programs,
+        registry: Registry,
+        parked_bytes_max: usize,
+    ) -> Self {
+        Self {
+            identity,
+            programs,
+            registry,
+            processes: HashMap::new(),
+            moves: Moves::default(),
+            timers: BTreeSet::new(),
+            watchers: HashMap::new(),
+            watches_made: 0,
+            parked_bytes: 0,
+            parked_bytes_max,
+            inputs: VecDeque::new(),
+            notices: Vec::new(),
+        }
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn process_count(&self) -> usize {
+        self.processes.len()
+    }
+
+    pub fn processes(&self) -> Vec<ProcessInfo> {
+        let info = |(&id, process): (&ProcessId, &Process)| ProcessInfo {
+            id,
+            command: process.passport.command.clone(),
+            moves: process.passport.moves,
+            frozen: process.frozen.is_some(),
+        };
+        let mut all: Vec<_> = self.processes.iter().map(info).collect();
+        all.sort_by_key(|process| process.id);
+        all
+    }
+
+    pub fn prepare(&self, launch: Launch) -> Result<Newborn, String> {
+        let mut process = Process::unborn(launch);
+        process.bear(&self.programs)?;
+        Ok(Newborn(process))
+    }
+
+    pub fn adopt(&mut self, id: ProcessId, Newborn(process): Newborn) {
+        self.processes.insert(id, process);
+        self.start(id);
+    }
+
+    pub fn message(&mut self, asker: Asker, id: ProcessId, message: Bytes) {
+        self.wake(id, Wake::Message(asker, message));
+    }
+
+    pub fn kill(&mut self, asker: Asker, id: ProcessId) {
+        self.wake(id, Wake::Kill(asker));
+    }
+
+    pub fn on_socket_event(&mut self, watch: usize) {
+        if let Some(&id) = self.watchers.get(&watch) {
+            self.wake(id, Wake::Ready);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        if self.inputs.is_empty() {
+            self.timers.first().map(|it| it.0)
+        } else {
+            Some(Instant::now())
+        }
+    }
+
+    /// Says whether one was due.
+    pub fn fire_timer(&mut self, now: Instant) -> bool {
+        let Some(&(_, id, key)) = self.timers.first().filter(|it| it.0 <= now) else {
+            return false;
+        };
+        self.set_timer(id, key, None);
+        self.wake(id, Wake::Timer(key));
+        true
+    }
+
+    pub fn on_complete(&mut self, id: ProcessId, call: CallId, result: Result<Reply, CallError>) {
+        let (mut launch, mut pinned, mut exited) = (None, None, false);
+        if let Some(process) = self.processes.get_mut(&id) {
+            launch = process.passport.spawns.remove(&call);
+            pinned = process.pinned_spawns.remove(&call);
+            exited = process.passport.exit == Some(call);
+        }
+        let child = if let Ok(Reply::Spawned(child)) = result { Some(child) } else { None };
+        self.run(id, |program, cx| program.completed(cx, call, result));
+        if exited && self.remove(id, None) {
+            self.report(id, Step::Exited);
+            self.announce(Event::Exited(id));
+        }
+        match (child, launch, pinned) {
+            (None, ..) => {}
+            (Some(child), Some((launch, on)), _) => {
+                self.processes.insert(child, Process::unborn(launch));
+                match on.filter(|&on| on != self.identity.id) {
+                    Some(target) => self.place(child, target),
+                    None => self.start(child),
+                }
+            }
+            (Some(child), None, Some((command, program))) => {
+                self.adopt(child, Newborn::pinned(command, program, None));
+            }
+            // Nothing would ever run it, and the peers of what it was given must not hang.
+            (Some(child), None, None) => self.inputs.push_back(Input::Kill(child)),
+        }
+    }
+
+    fn start(&mut self, id: ProcessId) {
+        let Some(process) = self.processes.get_mut(&id) else { return };
+        if let Err(reason) = process.bear(&self.programs) {
+            warn!("cannot start `{}`: {reason}", process.passport.command);
+            return self.abort(id);
+        }
+        process.passport.started = true;
+        self.report(id, Step::Started);
+        self.announce(Event::Started(id));
+        self.run(id, |program, cx| program.start(cx));
+        self.unpark(id);
+    }
+
+    fn wake(&mut self, id: ProcessId, wake: Wake) {
+        let can_run = self.processes.get(&id).is_some_and(Process::can_run);
+        match wake {
+            wake if !can_run => self.park(id, wake),
+            Wake::Timer(key) => self.run(id, |program, cx| program.timer(cx, key)),
+            Wake::Ready => self.run(id, |program, cx| program.ready(cx)),
+            Wake::Message(asker, message) => {
+                self.reply(asker, Ok(Response::Done));
+                self.run(id, |program, cx| program.message(cx, message));
+            }
+            Wake::Kill(asker) => {
+                self.abort(id);
+                self.reply(asker, Ok(Response::Done));
+            }
+        }
+    }
+
+    fn park(&mut self, id: ProcessId, wake: Wake) {
+        let full = self.parked_bytes + wake.bytes() > self.parked_bytes_max;
+        let process = self.processes.get_mut(&id).or_else(|| self.moves.arriving(id));
+        match (process, wake.asker()) {
+            (None, _) => self.turn_away(id, &wake, None),
+            (Some(_), Some(asker)) if full => self.reply(asker, Err(Refusal::Overloaded)),
+            (Some(process), _) => {
+                self.parked_bytes += wake.bytes();
+                process.parked.push(wake);
+            }
+        }
+    }
+
+    fn unpark(&mut self, id: ProcessId) {
+        let parked = self.processes.get_mut(&id).map(|process| std::mem::take(&mut process.parked));
+        for wake in parked.unwrap_or_default() {
+            self.parked_bytes -= wake.bytes();
+            self.wake(id, wake);
+        }
+    }
+
+    fn turn_away(&mut self, process: ProcessId, wake: &Wake, went_to: Option<NodeId>) {
+        if let Some(asker) = wake.asker() {
+            self.reply(asker, Err(Refusal::NoSuchProcess { process, went_to }));
+        }
+    }
+
+    fn run(&mut self, id: ProcessId, callback: impl FnOnce(&mut dyn Program, &mut Context)) {
+        let Some(Process { passport, body: Body::Alive(program), watch, .. }) =
+            self.processes.get_mut(&id)
+        else {
+            return;
+        };
+        let mut cx = Context {
+            node: &self.identity,
+            process: id,
+            calls_made: &mut passport.calls_made,
+            orders: Vec::new(),
+            registry: &self.registry,
+            watch: watch.unwrap_or(self.watches_made),
+        };
+        callback(program.as_mut(), &mut cx);
+        for order in cx.orders {
+            self.obey(id, order);
+        }
+    }
+
+    fn obey(&mut self, id: ProcessId, order: Order) {
+        let Some(process) = self.processes.get_mut(&id) else { return };
+        let call = match order {
+            Order::Call(call) => {
+                if matches!(call.request, Request::Exit) {
+                    process.passport.exit.get_or_insert(call.id);
+                }
+                call
+            }
+            Order::Spawn { call, launch, on } => {
+                process.passport.spawns.insert(call.id, (launch, on));
+                call
+            }
+            Order::SpawnPinned { call, command, program } => {
+                process.pinned_spawns.insert(call.id, (command, program));
+                call
+            }
+            Order::Cancel(call) => {
+                return self.inputs.push_back(Input::Cancel { process: id, call });
+            }
+            Order::Timer { key, at } => return self.set_timer(id, key, at),
+            Order::Emit(data) => return self.announce(Event::Emitted { process: id, data }),
+            Order::Abort => return self.abort(id),
+            Order::Watch(watch) => {
+                process.watch = Some(watch);
+                self.watchers.insert(watch, id);
+                self.watches_made = self.watches_made.max(watch + 1);
+                return;
+            }
+            Order::Opened(result) => {
+                let Some(asker) = process.opener.take() else { return };
+                let result = result.map(|()| Response::Launched(id)).map_err(Refusal::Failed);
+                return self.reply(asker, result);
+            }
+        };
+        self.inputs.push_back(Input::Call { process: id, call });
+    }
+
+    fn set_timer(&mut self, id: ProcessId, key: u64, at: Option<Instant>) {
+        let Some(process) = self.processes.get_mut(&id) else { return };
+        if let Some(old) = process.timers.remove(&key) {
+            self.timers.remove(&(old, id, key));
+        }
+        if let Some(at) = at {
+            process.timers.insert(key, at);
+            self.timers.insert((at, id, key));
+        }
+    }
+
+    fn abort(&mut self, id: ProcessId) {
+        self.report(id, Step::Killed);
+        self.remove(id, None);
+        self.inputs.push_back(Input::Kill(id));
+        self.announce(Event::Killed(id));
+    }
+
+    /// Says whether it was here.
+    fn remove(&mut self, id: ProcessId, went_to: Option<NodeId>) -> bool {
+        let Some(process) = self.processes.remove(&id) else { return false };
+        self.dispose(id, process, went_to);
+        true
+    }
+
+    fn dispose(&mut self, id: ProcessId, process: Process, went_to: Option<NodeId>) {
+        for (&key, &at) in &process.timers {
+            self.timers.remove(&(at, id, key));
+        }
+        if let Some(watch) = process.watch {
+            self.watchers.remove(&watch);
+        }
+        for wake in &process.parked {
+            self.parked_bytes -= wake.bytes();
+            self.turn_away(id, wake, went_to);
+        }
+        if let Some(asker) = process.opener {
+            self.reply(asker, Err(Refusal::Failed("it ended before it had opened".to_owned())));
+        }
+    }
+
+    fn report(&mut self, id: ProcessId, step: Step) {
+        self.programs.report(&self.identity, id, step);
+    }
+
+    fn reply(&mut self, asker: Asker, result: Result<Response, Refusal>) {
+        self.notices.push(Notice::Reply(asker, result));
+    }
+
+    fn announce(&mut self, event: Event) {
+        self.notices.push(Notice::Event(event));
+    }
+}

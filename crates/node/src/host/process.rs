@@ -1,0 +1,125 @@
+//! One hosted process: its program, what the host knows about it, and its form in transit.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use bytes::Bytes;
+use driftline_core::{CallId, MoveId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::control::Asker;
+use crate::program::{Launch, Program, Programs};
+
+pub(super) struct Process {
+    pub passport: Passport,
+    pub body: Body,
+    pub frozen: Option<MoveId>,
+    /// The target of its latest move from here.
+    pub bound_for: Option<NodeId>,
+    pub timers: BTreeMap<u64, Instant>,
+    /// What came for it while it could not run.
+    pub parked: Vec<Wake>,
+    /// Children that are pinned, by the call that spawns them.
+    pub pinned_spawns: BTreeMap<CallId, (String, Box<dyn Program>)>,
+    /// Its number in the poll set, once it watches a socket.
+    pub watch: Option<usize>,
+    /// Who waits to hear that it is open for business.
+    pub opener: Option<Asker>,
+}
+
+pub(super) enum Body {
+    /// It is being placed, and is no more than its arguments until it gets there.
+    Unborn(Bytes),
+    Alive(Box<dyn Program>),
+}
+
+/// The host's part of the state that travels.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Passport {
+    pub kind: String,
+    pub command: String,
+    pub moves: u32,
+    pub started: bool,
+    pub calls_made: u64,
+    pub exit: Option<CallId>,
+    pub spawns: BTreeMap<CallId, (Launch, Option<NodeId>)>,
+}
+
+/// A reason to run a program, other than a completion.
+pub(super) enum Wake {
+    Timer(u64),
+    Ready,
+    Message(Asker, Bytes),
+    Kill(Asker),
+}
+
+impl Process {
+    pub fn new(passport: Passport, body: Body) -> Self {
+        Self {
+            passport,
+            body,
+            frozen: None,
+            bound_for: None,
+            timers: BTreeMap::new(),
+            parked: Vec::new(),
+            pinned_spawns: BTreeMap::new(),
+            watch: None,
+            opener: None,
+        }
+    }
+
+    pub fn unborn(Launch { kind, command, arguments }: Launch) -> Self {
+        Self::new(Passport { kind, command, ..Passport::default() }, Body::Unborn(arguments))
+    }
+
+    pub fn pinned(command: String, program: Box<dyn Program>) -> Self {
+        Self::new(Passport { command, ..Passport::default() }, Body::Alive(program))
+    }
+
+    pub fn can_run(&self) -> bool {
+        self.frozen.is_none() && self.passport.started
+    }
+
+    /// Makes its program, if that is still to do.
+    pub fn bear(&mut self, programs: &Programs) -> Result<(), String> {
+        if let Body::Unborn(arguments) = &self.body {
+            self.body = Body::Alive(programs.launch(&self.passport.kind, arguments.clone())?);
+        }
+        Ok(())
+    }
+
+    pub fn save(&self) -> Result<Bytes, String> {
+        let mut state = postcard::to_stdvec(&self.passport).map_err(|error| error.to_string())?;
+        match &self.body {
+            Body::Unborn(arguments) => state.extend_from_slice(arguments),
+            Body::Alive(program) => program.save(&mut state)?,
+        }
+        Ok(state.into())
+    }
+
+    pub fn restore(state: &Bytes, programs: &Programs) -> Result<Self, String> {
+        let (mut passport, rest): (Passport, _) = postcard::take_from_bytes(state)
+            .map_err(|error| format!("its state is malformed: {error}"))?;
+        let rest = state.slice_ref(rest);
+        let program = if passport.started {
+            passport.moves = passport.moves.saturating_add(1);
+            programs.restore(&passport.kind, rest)?
+        } else {
+            programs.launch(&passport.kind, rest)?
+        };
+        Ok(Self::new(passport, Body::Alive(program)))
+    }
+}
+
+impl Wake {
+    pub fn asker(&self) -> Option<Asker> {
+        match self {
+            Self::Message(asker, _) | Self::Kill(asker) => Some(*asker),
+            Self::Timer(_) | Self::Ready => None,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + if let Self::Message(_, message) = self { message.len() } else { 0 }
+    }
+}

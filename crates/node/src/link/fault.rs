@@ -1,0 +1,41 @@
+//! Why a connection was given up.
+
+use std::io;
+
+use driftline_core::{NodeId, PROTOCOL_VERSION};
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the other end closed it")]
+    Closed,
+    #[error("TLS failed ({0}); every node needs a certificate from this cluster's authority")]
+    Tls(#[from] rustls::Error),
+    #[error("it sent {0}")]
+    Malformed(&'static str),
+    #[error("it speaks protocol {0} and this node {PROTOCOL_VERSION}; run one release on both")]
+    Version(u32),
+    #[error("it claims to be `{0}`, but its certificate was issued for another name")]
+    Impostor(String),
+    #[error("node {0} has ended, and another runs at its address")]
+    Restarted(NodeId),
+    #[error("another connection between the same two nodes won")]
+    Crossed,
+    #[error("it did not finish its handshake in time")]
+    Slow,
+    #[error("it is waiting to retransmit, although the peer can be heard again")]
+    BackingOff,
+    #[error("more is queued for it than the node's budget allows")]
+    Backlogged,
+}
+
+impl Fault {
+    /// Whether it can happen between healthy nodes of one cluster, as they come and go.
+    pub fn is_routine(&self) -> bool {
+        matches!(
+            self,
+            Self::Io(_) | Self::Closed | Self::Restarted(_) | Self::Crossed | Self::BackingOff
+        )
+    }
+}

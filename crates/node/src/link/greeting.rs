@@ -1,0 +1,46 @@
+//! The first frame in each direction, which decides whether a connection becomes the link.
+//!
+//! It starts with the protocol's version, which is all that different releases need agree on.
+
+use driftline_arbiter::Entry;
+use driftline_core::{NodeId, PROTOCOL_VERSION};
+use serde::{Deserialize, Serialize};
+
+use super::fault::Fault;
+use super::pieces;
+
+/// A `serial` rises with every greeting that its node sends, so it tells a late hello from a new one.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Greeting {
+    /// From the dialler, which sends nothing more until it is welcomed.
+    Hello {
+        from: Entry,
+        to: NodeId,
+        serial: u64,
+    },
+    Welcome {
+        serial: u64,
+    },
+    /// The hello was meant for an earlier run of this node, or was of another version.
+    Stranger,
+}
+
+impl Greeting {
+    pub fn to_piece(&self) -> Vec<u8> {
+        let mut piece = Vec::new();
+        pieces::put_whole(&mut piece, |into| {
+            into.extend(PROTOCOL_VERSION.to_le_bytes());
+            postcard::to_io(self, into).expect("a greeting can be encoded");
+        });
+        piece
+    }
+
+    pub fn decode(frame: &[u8]) -> Result<Self, Fault> {
+        let malformed = || Fault::Malformed("a malformed greeting");
+        let (version, body) = frame.split_first_chunk().ok_or_else(malformed)?;
+        match u32::from_le_bytes(*version) {
+            PROTOCOL_VERSION => postcard::from_bytes(body).map_err(|_| malformed()),
+            other => Err(Fault::Version(other)),
+        }
+    }
+}

@@ -1,0 +1,323 @@
+//! Links: one authenticated, ordered connection to each node that we have something to say to.
+//!
+//! This keeps the contract in the core's `driver` module. No frame is sent until both nodes have
+//! settled on one connection, so dials that cross lose nothing and reset nothing.
+
+mod connection;
+mod fault;
+mod greeting;
+mod handshake;
+mod pieces;
+mod porch;
+mod queue;
+mod session;
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::time::Instant;
+
+use driftline_core::{Frame, Input, NodeId};
+use mio::Registry;
+use mio::event::Event;
+use mio::net::TcpListener;
+use tracing::{debug, warn};
+
+pub(crate) use handshake::Introduction;
+
+use self::connection::Connection;
+use self::fault::Fault;
+use self::handshake::Greeted;
+use self::porch::Porch;
+use self::queue::Queue;
+use self::session::{Received, Scratch};
+use crate::control::LinkUsage;
+use crate::peers::Peers;
+use crate::rota::Rota;
+use crate::{sys, tcp};
+
+pub(crate) struct Links {
+    porch: Porch,
+    links: HashMap<NodeId, Link>,
+    /// The peer of each open connection.
+    owners: HashMap<usize, NodeId>,
+    /// Connections that may have input.
+    readable: Rota<usize>,
+    /// Those among them whose other end has closed, which a short read does not reveal.
+    closing: Vec<usize>,
+    writable: Rota<NodeId>,
+    scratch: Scratch,
+    inputs: VecDeque<Input>,
+    /// Until the core has taken its `LinkReset`, what it sends was meant for the broken link.
+    resets_owed: Vec<NodeId>,
+    queued_bytes: usize,
+    queued_bytes_max: usize,
+    resets: u64,
+}
+
+#[derive(Default)]
+struct Link {
+    queue: Queue,
+    /// `None` while we dial.
+    open: Option<Open>,
+}
+
+struct Open {
+    number: usize,
+    connection: Box<Connection>,
+    /// Of the peer's greeting.
+    serial: u64,
+}
+
+impl Links {
+    pub fn new(
+        us: Introduction,
+        listener: TcpListener,
+        registry: Registry,
+        queued_bytes_max: usize,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            porch: Porch::new(us, listener, registry)?,
+            links: HashMap::new(),
+            owners: HashMap::new(),
+            readable: Rota::default(),
+            closing: Vec::new(),
+            writable: Rota::default(),
+            scratch: Scratch::default(),
+            inputs: VecDeque::new(),
+            resets_owed: Vec::new(),
+            queued_bytes: 0,
+            queued_bytes_max,
+            resets: 0,
+        })
+    }
+
+    pub fn send(&mut self, to: NodeId, frame: Frame, peers: &mut Peers) {
+        if self.resets_owed.contains(&to) {
+            return;
+        }
+        let link = self.links.entry(to).or_insert_with(|| {
+            self.porch.dial(to, peers);
+            Link::default()
+        });
+        let before = link.queue.bytes();
+        link.queue.push(frame);
+        self.queued_bytes += link.queue.bytes() - before;
+        self.writable.push(to);
+        // The core keeps whatever it may have to send again, so a reset costs only time.
+        if self.queued_bytes > self.queued_bytes_max
+            && let Some((&worst, _)) = self.links.iter().max_by_key(|(_, link)| link.queue.bytes())
+        {
+            self.reset(worst, &Fault::Backlogged);
+        }
+    }
+
+    pub fn disconnect(&mut self, peer: NodeId) {
+        self.close(peer);
+        self.inputs.retain(|input| !matches!(input, Input::Frame { from, .. } if *from == peer));
+    }
+
+    pub fn on_revived(&mut self, peer: NodeId) {
+        match self.links.get(&peer).and_then(|link| link.open.as_ref()) {
+            Some(open) if sys::is_backing_off(&open.connection.session.socket) => {
+                self.reset(peer, &Fault::BackingOff);
+            }
+            Some(_) => {}
+            None => self.porch.hurry(peer),
+        }
+    }
+
+    /// The core must be given each of these before any more is read or written.
+    pub fn next_input(&mut self) -> Option<Input> {
+        let input = self.inputs.pop_front()?;
+        if let Input::LinkReset(peer) = input
+            && let Some(index) = self.resets_owed.iter().position(|&owed| owed == peer)
+        {
+            self.resets_owed.swap_remove(index);
+        }
+        Some(input)
+    }
+
+    pub fn on_listener_event(&mut self) {
+        self.porch.on_listener_event();
+    }
+
+    pub fn on_event(&mut self, number: usize, event: &Event) {
+        let owner = self.owners.get(&number);
+        let closed = event.is_read_closed() || event.is_error();
+        if closed && !self.closing.contains(&number) {
+            self.closing.push(number);
+        }
+        if closed || event.is_readable() || owner.is_none() {
+            self.readable.push(number);
+        }
+        if let Some(&peer) = owner
+            && event.is_writable()
+            && self.links[&peer].has_output()
+        {
+            self.writable.push(peer);
+        }
+    }
+
+    pub fn on_time(&mut self, now: Instant, peers: &mut Peers) {
+        self.porch.on_time(now, peers, |number| self.readable.contains(number));
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        let busy = !self.readable.is_empty() || !self.writable.is_empty();
+        if busy { Some(Instant::now()) } else { self.porch.next_deadline() }
+    }
+
+    pub fn readable_count(&self) -> usize {
+        self.readable.len()
+    }
+
+    pub fn writable_count(&self) -> usize {
+        self.writable.len()
+    }
+
+    /// Reads once from the connection whose turn it is.
+    pub fn read_next(&mut self, peers: &mut Peers) {
+        let Some(number) = self.readable.pop() else { return };
+        let received = match self.owners.get(&number) {
+            Some(&peer) => self.read(peer).unwrap_or_else(|fault| {
+                self.reset(peer, &fault);
+                Received::Nothing
+            }),
+            None => {
+                let (received, greeted) = self.porch.advance(number, &mut self.scratch);
+                if let Some(greeted) = greeted {
+                    self.on_greeted(number, greeted, peers);
+                }
+                received
+            }
+        };
+        match received {
+            Received::Nothing => self.closing.retain(|&other| other != number),
+            Received::Short if !self.closing.contains(&number) => {}
+            Received::Short | Received::Full => self.readable.push(number),
+        }
+    }
+
+    /// Writes once to the link whose turn it is.
+    pub fn write_next(&mut self) {
+        let Some(peer) = self.writable.pop() else { return };
+        if let Err(fault) = self.write(peer) {
+            self.reset(peer, &fault);
+        }
+    }
+
+    pub fn usage(&self) -> LinkUsage {
+        LinkUsage {
+            open: self.owners.len() as u64,
+            queued_bytes: self.queued_bytes as u64,
+            resets: self.resets,
+            rejected: self.porch.rejected,
+        }
+    }
+
+    fn read(&mut self, from: NodeId) -> Result<Received, Fault> {
+        let Some(Link { open: Some(open), .. }) = self.links.get_mut(&from) else {
+            return Ok(Received::Nothing);
+        };
+        open.connection.receive(&mut self.scratch, &mut |bytes| {
+            self.inputs.push_back(decode(from, bytes)?);
+            Ok(())
+        })
+    }
+
+    fn write(&mut self, peer: NodeId) -> Result<(), Fault> {
+        let Some(Link { queue, open: Some(open) }) = self.links.get_mut(&peer) else {
+            return Ok(());
+        };
+        let session = &mut open.connection.session;
+        session.flush()?;
+        if session.is_blocked() || queue.is_empty() {
+            return Ok(());
+        }
+        self.queued_bytes -= queue.bytes();
+        let sent = queue.pop(|plain| session.send(plain, &mut self.scratch));
+        self.queued_bytes += queue.bytes();
+        if !session.is_blocked() && !queue.is_empty() {
+            self.writable.push(peer);
+        }
+        sent
+    }
+
+    fn on_greeted(&mut self, number: usize, greeted: Greeted, peers: &mut Peers) {
+        let Greeted { mut connection, peer, serial, caller, frames } = greeted;
+        if let Some(caller) = caller {
+            if !self.may_welcome(&caller, serial, peers) {
+                return debug!("dropped a connection from {}: {}", caller.name, Fault::Crossed);
+            }
+            let welcome = self.porch.us.welcome().to_piece();
+            if connection.session.send(&welcome, &mut self.scratch).is_err() {
+                return;
+            }
+            peers.meet(caller);
+        }
+        if self.links.get(&peer).is_some_and(|link| link.open.is_some()) {
+            self.reset(peer, &Fault::Crossed);
+        }
+        self.porch.stop_dialling(peer);
+        self.links.entry(peer).or_default().open = Some(Open { number, connection, serial });
+        self.owners.insert(number, peer);
+        self.writable.push(peer);
+        match frames.iter().map(|bytes| decode(peer, bytes)).collect::<Result<Vec<_>, _>>() {
+            Ok(inputs) => self.inputs.extend(inputs),
+            Err(fault) => self.reset(peer, &fault),
+        }
+    }
+
+    fn may_welcome(
+        &self,
+        caller: &driftline_arbiter::Entry,
+        serial: u64,
+        peers: &mut Peers,
+    ) -> bool {
+        // The certificate vouches for the name; the roster, for the name's id.
+        if peers.find(caller.id).is_some_and(|known| known.name != caller.name) {
+            return false;
+        }
+        match self.links.get(&caller.id).and_then(|link| link.open.as_ref()) {
+            // Otherwise it said hello before it agreed to the present link, and has since hung up.
+            Some(open) => serial > open.serial,
+            // When two hellos cross, the lower id's stands.
+            None => caller.id < self.porch.us.me.id || !self.porch.has_said_hello(caller.id),
+        }
+    }
+
+    fn reset(&mut self, peer: NodeId, fault: &Fault) {
+        if fault.is_routine() {
+            debug!("reset the link to node {peer}: {fault}");
+        } else {
+            warn!("reset the link to node {peer}: {fault}");
+        }
+        self.disconnect(peer);
+        self.resets += 1;
+        self.resets_owed.push(peer);
+        self.inputs.push_back(Input::LinkReset(peer));
+    }
+
+    fn close(&mut self, peer: NodeId) {
+        self.porch.stop_dialling(peer);
+        let Some(link) = self.links.remove(&peer) else { return };
+        self.queued_bytes -= link.queue.bytes();
+        if let Some(open) = link.open {
+            self.owners.remove(&open.number);
+            // The kernel would otherwise go on trying to deliver what we have given up.
+            tcp::set_reset_on_close(&open.connection.session.socket, true).ok();
+        }
+    }
+}
+
+impl Link {
+    fn has_output(&self) -> bool {
+        let blocked = self.open.as_ref().is_some_and(|open| open.connection.session.is_blocked());
+        blocked || !self.queue.is_empty()
+    }
+}
+
+fn decode(from: NodeId, bytes: &[u8]) -> Result<Input, Fault> {
+    let frame = Frame::decode(bytes).map_err(|_| Fault::Malformed("a malformed frame"))?;
+    Ok(Input::Frame { from, frame })
+}

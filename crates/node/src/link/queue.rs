@@ -1,0 +1,254 @@
+//! What waits to be sent on one link: small frames first, then large ones, a chunk from each lane
+//! in turn. Frames of one lane keep their order, and nothing overtakes a small frame that was free
+//! to go. An empty queue holds no memory.
+
+use std::collections::{HashMap, VecDeque};
+
+use driftline_core::{Frame, WRITE_BYTES_MAX};
+
+use super::pieces::{self, CHUNK_BYTES, LANES_MAX};
+use super::session::TURN_BYTES;
+
+/// What the queue needs to know of a frame.
+pub(super) trait Parcel {
+    fn lane(&self) -> u64;
+    fn estimated_bytes(&self) -> usize;
+    fn encode(&self, into: &mut Vec<u8>);
+}
+
+impl Parcel for Frame {
+    fn lane(&self) -> u64 {
+        self.lane()
+    }
+
+    fn estimated_bytes(&self) -> usize {
+        self.payload_bytes()
+    }
+
+    fn encode(&self, into: &mut Vec<u8>) {
+        self.encode(into);
+    }
+}
+
+pub(super) struct Queue<P = Frame> {
+    /// Pieces in their final order, of which the first `taken` bytes have gone.
+    pieces: Vec<u8>,
+    taken: usize,
+    /// Small frames that have come since `pieces` was made up.
+    small: Vec<u8>,
+    /// The lanes that a large frame holds up.
+    lanes: HashMap<u64, Lane<P>>,
+    /// Those under way, in the order of their turns, and those that wait to be.
+    turns: VecDeque<u64>,
+    waiting: VecDeque<u64>,
+    lane_bytes: usize,
+}
+
+struct Lane<P> {
+    /// The frame under way. Those behind it stay unencoded, and share their bytes with the core.
+    encoded: Vec<u8>,
+    offset: usize,
+    behind: VecDeque<P>,
+}
+
+impl<P> Default for Queue<P> {
+    fn default() -> Self {
+        Self {
+            pieces: Vec::new(),
+            taken: 0,
+            small: Vec::new(),
+            lanes: HashMap::new(),
+            turns: VecDeque::new(),
+            waiting: VecDeque::new(),
+            lane_bytes: 0,
+        }
+    }
+}
+
+impl<P: Parcel> Queue<P> {
+    pub fn push(&mut self, frame: P) {
+        let id = frame.lane();
+        if !self.lanes.contains_key(&id) {
+            if frame.estimated_bytes() <= CHUNK_BYTES
+                && pieces::put_whole(&mut self.small, |into| frame.encode(into)).is_none()
+            {
+                return;
+            }
+            self.waiting.push_back(id);
+        }
+        self.lane_bytes += weight(&frame);
+        let empty = || Lane { encoded: Vec::new(), offset: 0, behind: VecDeque::new() };
+        self.lanes.entry(id).or_insert_with(empty).behind.push_back(frame);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty() && self.small.is_empty() && self.lanes.is_empty()
+    }
+
+    /// Roughly; the frames under way are not counted.
+    pub fn bytes(&self) -> usize {
+        self.pieces.len() - self.taken + self.small.len() + self.lane_bytes
+    }
+
+    /// Hands the next `TURN_BYTES` or fewer to `send`.
+    pub fn pop<T>(&mut self, send: impl FnOnce(&[u8]) -> T) -> T {
+        if self.pieces.is_empty() {
+            self.pieces = std::mem::take(&mut self.small);
+            // At least one chunk, so that a flood of small frames cannot starve the large ones.
+            while self.put_chunk() && self.pieces.len() + 2 * CHUNK_BYTES <= TURN_BYTES {}
+        }
+        let end = self.pieces.len().min(self.taken + TURN_BYTES);
+        let result = send(&self.pieces[self.taken..end]);
+        self.taken = end;
+        if end == self.pieces.len() {
+            (self.pieces, self.taken) = (Vec::new(), 0);
+        }
+        if self.is_empty() {
+            *self = Self::default();
+        }
+        result
+    }
+
+    /// Gives the next lane its turn, if there is one.
+    fn put_chunk(&mut self) -> bool {
+        if self.turns.len() < LANES_MAX {
+            self.turns.extend(self.waiting.pop_front());
+        }
+        let Some(id) = self.turns.pop_front() else { return false };
+        let lane = self.lanes.get_mut(&id).expect("a lane has a turn only while it has frames");
+        // A turn is a chunk's worth, also when it is made of small frames.
+        let enough = self.pieces.len() + CHUNK_BYTES;
+        while lane.encoded.is_empty() && self.pieces.len() < enough {
+            let Some(frame) = lane.behind.pop_front() else { break };
+            self.lane_bytes -= weight(&frame);
+            if frame.estimated_bytes() > CHUNK_BYTES {
+                lane.encoded.reserve(frame.estimated_bytes() + CHUNK_BYTES / 16);
+                frame.encode(&mut lane.encoded);
+            } else {
+                let large = pieces::put_whole(&mut self.pieces, |into| frame.encode(into));
+                lane.encoded = large.unwrap_or_default();
+            }
+        }
+        if !lane.encoded.is_empty() {
+            lane.offset = pieces::put_chunk(&mut self.pieces, id, &lane.encoded, lane.offset);
+            if lane.offset < lane.encoded.len() {
+                self.turns.push_back(id);
+                return true;
+            }
+            (lane.encoded, lane.offset) = (Vec::new(), 0);
+        }
+        if lane.behind.is_empty() {
+            self.lanes.remove(&id);
+        } else {
+            self.waiting.push_back(id);
+        }
+        true
+    }
+}
+
+/// A process's state may exceed any budget, and must not make its link look backlogged.
+fn weight<P: Parcel>(frame: &P) -> usize {
+    size_of::<P>() + frame.estimated_bytes().min(WRITE_BYTES_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::super::pieces::Reassembly;
+    use super::*;
+
+    #[derive(Clone, Copy)]
+    struct Sample {
+        number: u32,
+        lane: u64,
+        bytes: usize,
+        estimate: usize,
+    }
+
+    impl Parcel for Sample {
+        fn lane(&self) -> u64 {
+            self.lane
+        }
+
+        fn estimated_bytes(&self) -> usize {
+            self.estimate
+        }
+
+        fn encode(&self, into: &mut Vec<u8>) {
+            into.extend(self.number.to_le_bytes().iter().cycle().take(self.bytes));
+        }
+    }
+
+    /// Sends one turn's worth in slices of `slice` bytes, and notes which frames arrive whole.
+    fn carry(
+        queue: &mut Queue<Sample>,
+        (reassembly, arrived): &mut (Reassembly, Vec<usize>),
+        samples: &[Sample],
+        slice: usize,
+    ) {
+        let deliver = &mut |frame: &[u8]| {
+            let number = u32::from_le_bytes(*frame.first_chunk().unwrap()) as usize;
+            let mut expected = Vec::new();
+            samples[number].encode(&mut expected);
+            assert!(frame == expected);
+            arrived.push(number);
+            Ok(())
+        };
+        queue.pop(|bytes| {
+            assert!(bytes.len() <= TURN_BYTES);
+            bytes.chunks(slice).for_each(|bytes| reassembly.feed(bytes, deliver).unwrap());
+        });
+    }
+
+    #[test]
+    fn frames_overtake_only_what_the_contract_allows() {
+        for seed in 0..20u64 {
+            let draw = |n: u32, salt: u64| {
+                xxh3_64([seed, n.into(), salt].map(u64::to_le_bytes).as_flattened()) as usize
+            };
+            let sample = |number| {
+                let sizes = [4, 100, 4096, CHUNK_BYTES, CHUNK_BYTES + 1, 200_000];
+                let bytes = sizes[draw(number, 0) % sizes.len()];
+                let estimate = if draw(number, 1) % 8 == 0 { 0 } else { bytes };
+                Sample { number, lane: draw(number, 2) as u64 % (1 + seed * 5), bytes, estimate }
+            };
+            let samples: Vec<_> = (0..300).map(sample).collect();
+            let (mut queue, mut receiver) = (Queue::default(), Default::default());
+            let mut free_to_go = Vec::new();
+            for &sample in &samples {
+                free_to_go
+                    .push(sample.bytes <= CHUNK_BYTES && !queue.lanes.contains_key(&sample.lane));
+                queue.push(sample);
+                if draw(sample.number, 3) % 10 == 0 {
+                    carry(&mut queue, &mut receiver, &samples, 1 + draw(sample.number, 4) % 9);
+                }
+            }
+            while !queue.is_empty() {
+                carry(&mut queue, &mut receiver, &samples, 16_384);
+            }
+
+            let arrived = receiver.1;
+            assert_eq!((arrived.len(), queue.bytes()), (samples.len(), 0));
+            for (place, &first) in arrived.iter().enumerate() {
+                for &overtaken in arrived[place..].iter().filter(|&&later| later < first) {
+                    assert!(
+                        !free_to_go[overtaken] && samples[overtaken].lane != samples[first].lane
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_huge_frame_holds_up_only_its_own_lane() {
+        let sample = |number, lane, bytes| Sample { number, lane, bytes, estimate: bytes };
+        let samples =
+            [sample(0, 1, 16 << 20), sample(1, 1, 8), sample(2, 2, 40_000), sample(3, 3, 8)];
+        let (mut queue, mut receiver) = (Queue::default(), Default::default());
+        samples.iter().for_each(|&sample| queue.push(sample));
+        carry(&mut queue, &mut receiver, &samples, 1000);
+        carry(&mut queue, &mut receiver, &samples, 1000);
+        assert_eq!(receiver.1, [3, 2]);
+    }
+}

@@ -1,0 +1,70 @@
+//! How to reach other nodes: those in the roster, and those still in use that have left it.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use driftline_arbiter::Entry;
+use driftline_core::{NodeId, Roster, Zone};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Identity;
+
+/// Longer than the core remembers anything about a silent node.
+const UNLISTED_FOR_MAX: Duration = Duration::from_secs(15 * 60);
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    listed: HashMap<NodeId, Entry>,
+    /// A node that has left may only be cut off from the arbiter, and a node may dial before its
+    /// joining is heard of. Each comes with the time of its last use.
+    unlisted: HashMap<NodeId, (Entry, Instant)>,
+}
+
+impl Peers {
+    pub fn update(&mut self, joined: Vec<Entry>, left: &[NodeId]) {
+        let now = Instant::now();
+        self.unlisted.retain(|_, (_, used)| now - *used < UNLISTED_FOR_MAX);
+        for entry in left.iter().filter_map(|node| self.listed.remove(node)) {
+            self.unlisted.insert(entry.id, (entry, now));
+        }
+        for entry in joined {
+            self.unlisted.remove(&entry.id);
+            self.listed.insert(entry.id, entry);
+        }
+    }
+
+    /// Notes a node that has introduced itself over a link.
+    pub fn meet(&mut self, entry: Entry) {
+        if !self.listed.contains_key(&entry.id) {
+            self.unlisted.insert(entry.id, (entry, Instant::now()));
+        }
+    }
+
+    pub fn find(&mut self, node: NodeId) -> Option<&Entry> {
+        self.listed.get(&node).or_else(|| {
+            let (entry, used) = self.unlisted.get_mut(&node)?;
+            *used = Instant::now();
+            Some(&*entry)
+        })
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.listed.contains_key(&node) || self.unlisted.contains_key(&node)
+    }
+
+    pub fn listed(&self) -> impl ExactSizeIterator<Item = Identity> {
+        self.listed.values().map(Identity::from)
+    }
+
+    pub fn roster(&self) -> Roster {
+        let zone = |entry: &Entry| Zone(xxh3_64(entry.zone.as_bytes()) as u32);
+        self.listed.values().map(|entry| (entry.id, zone(entry))).collect()
+    }
+}
+
+impl From<&Entry> for Identity {
+    fn from(entry: &Entry) -> Self {
+        let (name, zone) = (entry.name.clone(), entry.zone.clone());
+        Self { id: entry.id, name, zone, address: entry.address }
+    }
+}

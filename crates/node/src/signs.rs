@@ -1,0 +1,193 @@
+//! Signs of life, as authenticated datagrams.
+//!
+//! Each run of a node draws an X25519 key, and publishes the public half in the roster. So any two
+//! members of a cluster share a secret without having spoken, and no third node has it.
+//!
+//! A datagram is the sender's id, the receiver's id, a rising number, the sign, and a truncated
+//! HMAC-SHA256 of all those. A number no greater than the last is a replay, or late, and is dropped.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, UdpSocket};
+
+use driftline_core::NodeId;
+use ring::{hkdf, hmac};
+use socket2::{SockAddr, SockRef};
+use subtle::ConstantTimeEq;
+use x25519_dalek::{PublicKey, StaticSecret};
+
+use crate::peers::Peers;
+use crate::sys;
+
+const TAG_BYTES: usize = 16;
+const DATAGRAM_BYTES_MAX: usize = 128;
+const BATCH: usize = 128;
+/// So that a flood cannot hold up the tick.
+const BATCHES_MAX: usize = 128;
+/// Room for a tick's worth from thousands of peers. The kernel lowers it to `net.core.rmem_max`.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+
+pub(crate) struct Signs {
+    me: NodeId,
+    secret: StaticSecret,
+    socket: UdpSocket,
+    pairs: HashMap<NodeId, Pair>,
+    sent: u64,
+    unsent: Vec<(SockAddr, Vec<u8>)>,
+}
+
+struct Pair {
+    key: hmac::Key,
+    heard: u64,
+}
+
+impl Signs {
+    pub fn bind(me: NodeId, secret: [u8; 32], address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        socket.set_nonblocking(true)?;
+        SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+        let (secret, pairs) = (secret.into(), HashMap::new());
+        Ok(Self { me, secret, socket, pairs, sent: 0, unsent: Vec::new() })
+    }
+
+    pub fn public_key(&self) -> [u8; 32] {
+        PublicKey::from(&self.secret).to_bytes()
+    }
+
+    /// Queues what `encode` appends for the next `flush`, unless `to` is unknown.
+    pub fn send(&mut self, to: NodeId, peers: &mut Peers, encode: impl FnOnce(&mut Vec<u8>)) {
+        let Some(address) = peers.find(to).map(|entry| entry.address) else { return };
+        self.sent += 1;
+        let mut datagram = Vec::with_capacity(DATAGRAM_BYTES_MAX);
+        datagram.extend([self.me.0, to.0, self.sent].map(u64::to_le_bytes).as_flattened());
+        encode(&mut datagram);
+        let Some(pair) = self.pair(to, peers) else { return };
+        let tag = hmac::sign(&pair.key, &datagram);
+        datagram.extend(&tag.as_ref()[..TAG_BYTES]);
+        self.unsent.push((address.into(), datagram));
+    }
+
+    pub fn flush(&mut self) {
+        let mut rest = &self.unsent[..];
+        while !rest.is_empty() {
+            // One peer's error, such as a missing route, must not silence us to the others.
+            let done = sys::send_datagrams(&self.socket, rest).unwrap_or(1);
+            rest = &rest[done.max(1)..];
+        }
+        self.unsent.clear();
+    }
+
+    /// Passes on every genuine sign that is waiting.
+    pub fn drain(&mut self, peers: &mut Peers, mut each: impl FnMut(NodeId, &[u8])) {
+        let mut buffers = [[0; DATAGRAM_BYTES_MAX]; BATCH];
+        for _ in 0..BATCHES_MAX {
+            let datagrams = match sys::receive_datagrams(&self.socket, &mut buffers) {
+                Ok(datagrams) => datagrams,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(_) => continue,
+            };
+            for datagram in &datagrams {
+                if let Some((from, sign)) = self.verify(datagram, peers) {
+                    each(from, sign);
+                }
+            }
+            if datagrams.len() < BATCH {
+                return;
+            }
+        }
+    }
+
+    pub fn forget_unknown(&mut self, peers: &Peers) {
+        self.pairs.retain(|&node, _| peers.knows(node));
+    }
+
+    fn verify<'a>(&mut self, datagram: &'a [u8], peers: &mut Peers) -> Option<(NodeId, &'a [u8])> {
+        let (signed, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
+        let (from, rest) = signed.split_first_chunk()?;
+        let (to, rest) = rest.split_first_chunk()?;
+        let (number, sign) = rest.split_first_chunk()?;
+        let [from, to, number] = [*from, *to, *number].map(u64::from_le_bytes);
+        if NodeId(to) != self.me {
+            return None;
+        }
+        let pair = self.pair(NodeId(from), peers)?;
+        let genuine = hmac::sign(&pair.key, signed).as_ref()[..TAG_BYTES].ct_eq(tag);
+        if !bool::from(genuine) || number <= pair.heard {
+            return None;
+        }
+        pair.heard = number;
+        Some((NodeId(from), sign))
+    }
+
+    fn pair(&mut self, node: NodeId, peers: &mut Peers) -> Option<&mut Pair> {
+        match self.pairs.entry(node) {
+            Entry::Occupied(known) => Some(known.into_mut()),
+            Entry::Vacant(vacant) => {
+                let shared = self.secret.diffie_hellman(&peers.find(node)?.sign_key.into());
+                let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(shared.as_bytes());
+                let key = secret.expand(&[b"driftline signs of life"], hmac::HMAC_SHA256).ok()?;
+                Some(vacant.insert(Pair { key: key.into(), heard: 0 }))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(id: u64, secret: u8, peers: &mut Peers) -> Signs {
+        let signs = Signs::bind(NodeId(id), [secret; 32], ([127, 0, 0, 1], 0).into()).unwrap();
+        peers.meet(driftline_arbiter::Entry {
+            id: NodeId(id),
+            name: format!("n{id}"),
+            zone: String::new(),
+            address: signs.socket.local_addr().unwrap(),
+            sign_key: signs.public_key(),
+        });
+        signs
+    }
+
+    fn datagram(from: &mut Signs, to: u64, peers: &mut Peers) -> Vec<u8> {
+        from.send(NodeId(to), peers, |into| into.extend(b"alive"));
+        from.unsent.pop().unwrap().1
+    }
+
+    #[test]
+    fn only_a_genuine_sign_is_heard_and_only_once() {
+        let peers = &mut Peers::default();
+        let [mut a, mut b, mut c] = [1, 2, 3].map(|id| node(id, id as u8 * 8, peers));
+        let mut impostor = node(1, 99, &mut Peers::default());
+        let genuine = datagram(&mut a, 2, peers);
+
+        assert_eq!(b.verify(&datagram(&mut impostor, 2, peers), peers), None);
+        assert_eq!(c.verify(&genuine, peers), None, "it was meant for another");
+        assert_eq!(a.verify(&genuine, peers), None, "it was reflected");
+        for index in 0..genuine.len() {
+            let mut altered = genuine.clone();
+            altered[index] ^= 1;
+            assert_eq!(b.verify(&altered, peers), None);
+            assert_eq!(b.verify(&genuine[..index], peers), None);
+        }
+        assert_eq!(b.verify(&genuine, peers), Some((NodeId(1), &b"alive"[..])));
+        assert_eq!(b.verify(&genuine, peers), None, "it was replayed");
+    }
+
+    #[test]
+    fn an_unsendable_sign_does_not_stop_the_rest() {
+        let peers = &mut Peers::default();
+        let [mut a, mut b] = [1, 2].map(|id| node(id, id as u8 * 8, peers));
+        a.unsent.push((SocketAddr::from(([127, 0, 0, 1], 0)).into(), vec![0]));
+        for _ in 0..=BATCH {
+            a.send(NodeId(2), peers, |into| into.push(7));
+        }
+        a.flush();
+
+        let (mut heard, started) = (0, std::time::Instant::now());
+        while heard <= BATCH {
+            assert!(started.elapsed().as_secs() < 10, "heard only {heard}");
+            b.drain(peers, |_, _| heard += 1);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
+
+use std::io;
+use std::mem::zeroed;
+use std::os::fd::AsRawFd;
+use std::ptr;
+
+use socket2::SockAddr;
+
+/// Lets `connect` choose the port, so that binding to an address does not use up a port for every
+/// connection, whatever its destination.
+pub(crate) fn defer_port_choice(socket: &impl AsRawFd) -> io::Result<()> {
+    let on: libc::c_int = 1;
+    // SAFETY: the pointer and the length describe `on`, which outlives the call.
+    check(unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_IP,
+            libc::IP_BIND_ADDRESS_NO_PORT,
+            (&raw const on).cast(),
+            size_of_val(&on) as libc::socklen_t,
+        )
+    })
+    .map(drop)
+}
+
+/// Whether TCP has gone unanswered, and is waiting to try again.
+pub(crate) fn is_backing_off(socket: &impl AsRawFd) -> bool {
+    // SAFETY: `tcp_info` holds only integers.
+    let mut info: libc::tcp_info = unsafe { zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `info`.
+    let result = unsafe {
+        let info = (&raw mut info).cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, info, &mut length)
+    };
+    result == 0 && (info.tcpi_retransmits > 0 || info.tcpi_probes > 0)
+}
+
+/// How many bytes were written to a TCP socket and not yet acknowledged.
+pub(crate) fn unacknowledged_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
+    let mut count: libc::c_int = 0;
+    // SAFETY: this request writes one `int`.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut count) })?;
+    check(count)
+}
+
+/// Sends as many as it can in one call, and says how many. An error belongs to the first.
+pub(crate) fn send_datagrams(
+    socket: &impl AsRawFd,
+    datagrams: &[(SockAddr, Vec<u8>)],
+) -> io::Result<usize> {
+    let mut vectors: Vec<_> =
+        datagrams.iter().map(|(_, bytes)| vector(bytes.as_ptr().cast_mut(), bytes.len())).collect();
+    let mut headers: Vec<_> = vectors.iter_mut().map(header).collect();
+    for (header, (address, _)) in headers.iter_mut().zip(datagrams) {
+        header.msg_hdr.msg_name = address.as_ptr().cast_mut().cast();
+        header.msg_hdr.msg_namelen = address.len();
+    }
+    // SAFETY: the headers point into `vectors` and `datagrams`, which outlive the call, and which
+    // the kernel only reads.
+    check(unsafe {
+        libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0)
+    })
+}
+
+/// Fills as many buffers as there are datagrams waiting, in one call. Longer ones are cut short.
+pub(crate) fn receive_datagrams<'a, const N: usize>(
+    socket: &impl AsRawFd,
+    buffers: &'a mut [[u8; N]],
+) -> io::Result<Vec<&'a [u8]>> {
+    let mut vectors: Vec<_> =
+        buffers.iter_mut().map(|bytes| vector(bytes.as_mut_ptr(), N)).collect();
+    let mut headers: Vec<_> = vectors.iter_mut().map(header).collect();
+    // SAFETY: the headers point into `vectors`, and those into `buffers`; all outlive the call.
+    let count = check(unsafe {
+        let (first, count) = (headers.as_mut_ptr(), headers.len() as _);
+        libc::recvmmsg(socket.as_raw_fd(), first, count, 0, ptr::null_mut())
+    })?;
+    let filled = buffers.iter().zip(&headers).take(count);
+    Ok(filled.map(|(bytes, header)| &bytes[..header.msg_len as usize]).collect())
+}
+
+fn vector(start: *mut u8, length: usize) -> libc::iovec {
+    libc::iovec { iov_base: start.cast(), iov_len: length }
+}
+
+fn header(vector: &mut libc::iovec) -> libc::mmsghdr {
+    // SAFETY: `mmsghdr` holds only integers and pointers, which may be null.
+    let mut header: libc::mmsghdr = unsafe { zeroed() };
+    header.msg_hdr.msg_iov = vector;
+    header.msg_hdr.msg_iovlen = 1;
+    header
+}
+
+fn check(result: libc::c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}

@@ -1,0 +1,43 @@
+//! What each descriptor in the daemon's one poll set stands for.
+
+use mio::Token;
+
+/// The numbers are never reused, so a late event cannot reach a stranger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// The alarm, or the arbiter's client. Waking the loop is all that they need.
+    Wake,
+    LinkListener,
+    ControlListener,
+    Connection(usize),
+    Client(usize),
+    Process(usize),
+}
+
+const KINDS: usize = 8;
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Self {
+        Self(match source {
+            Source::Wake => 0,
+            Source::LinkListener => 1,
+            Source::ControlListener => 2,
+            Source::Connection(number) => number * KINDS + 3,
+            Source::Client(number) => number * KINDS + 4,
+            Source::Process(number) => number * KINDS + 5,
+        })
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(token): Token) -> Self {
+        match token % KINDS {
+            1 => Self::LinkListener,
+            2 => Self::ControlListener,
+            3 => Self::Connection(token / KINDS),
+            4 => Self::Client(token / KINDS),
+            5 => Self::Process(token / KINDS),
+            _ => Self::Wake,
+        }
+    }
+}

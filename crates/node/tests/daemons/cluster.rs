@@ -1,0 +1,309 @@
+//! Starts daemons, and drives their processes through the control API.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::os::fd::FromRawFd;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use driftline_arbiter::{CERTIFICATE_NAME, Embedded};
+use driftline_core::{
+    CallError, CallId, Descriptor, MoveOutcome, ProcessId, Reply, Request as Call,
+};
+use driftline_node::control::{Client, ClientError, Event, Incoming, NodeUsage, Request, Response};
+use driftline_node::{Config, Error, Identity};
+use driftline_pki::Authority;
+use socket2::Socket;
+use tempfile::TempDir;
+
+use crate::heap::Heap;
+use crate::programs::{self, Command, Report, Role};
+
+/// Only a hang should ever use this up.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub authority: Authority,
+    pub budget_bytes: u64,
+    arbiter: Embedded,
+    directory: TempDir,
+    subnet: u8,
+    homes: HashMap<ProcessId, usize>,
+    reports: Vec<(ProcessId, Report)>,
+}
+
+pub struct Node {
+    pub identity: Identity,
+    pub client: Client,
+    pub heap: &'static Heap,
+    thread: Option<JoinHandle<Result<(), Error>>>,
+}
+
+/// A descriptor and its process.
+#[derive(Clone, Copy)]
+pub struct End(pub ProcessId, pub Descriptor);
+
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        thread::sleep(Duration::from_micros(300));
+    }
+}
+
+impl Cluster {
+    pub fn start(nodes: usize) -> Self {
+        Self::with_budget(nodes, Config::BUDGET_BYTES_DEFAULT)
+    }
+
+    pub fn with_budget(nodes: usize, budget_bytes: u64) -> Self {
+        static SUBNETS: AtomicU8 = AtomicU8::new(0);
+        let authority = Authority::generate().unwrap();
+        let credentials = authority.issue(CERTIFICATE_NAME, &[]).unwrap();
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            arbiter: Embedded::start((Ipv4Addr::LOCALHOST, 0).into(), &credentials).unwrap(),
+            authority,
+            budget_bytes,
+            directory: tempfile::tempdir().unwrap(),
+            subnet: SUBNETS.fetch_add(1, Ordering::Relaxed),
+            homes: HashMap::new(),
+            reports: Vec::new(),
+        };
+        cluster.nodes = (0..nodes).map(|index| Node::start(cluster.config(index))).collect();
+        cluster.await_roster();
+        cluster
+    }
+
+    pub fn config(&self, index: usize) -> Config {
+        let name = format!("n{index}");
+        Config {
+            zone: format!("z{}", index % 4),
+            listen: (Ipv4Addr::new(127, 254, self.subnet, 1 + index as u8), 0).into(),
+            control: self.directory.path().join(&name),
+            arbiter: vec![self.arbiter.address()],
+            credentials: self.authority.issue(&name, &[]).unwrap(),
+            budget_bytes: self.budget_bytes,
+            name,
+        }
+    }
+
+    /// It says nothing to its peers.
+    pub fn stop(&mut self, index: usize) {
+        self.nodes[index].stop();
+    }
+
+    pub fn restart(&mut self, index: usize) {
+        self.stop(index);
+        let listen = self.nodes[index].identity.address;
+        self.nodes[index] = Node::start(Config { listen, ..self.config(index) });
+        self.await_roster();
+    }
+
+    fn await_roster(&mut self) {
+        let all: Vec<_> = self.nodes.iter().map(|node| node.identity.clone()).collect();
+        for index in 0..all.len() {
+            eventually("the roster", || match self.ask(index, Request::Roster) {
+                Response::Roster(known) => all.iter().all(|it| known.contains(it)).then_some(()),
+                other => panic!("{other:?}"),
+            });
+        }
+    }
+
+    pub fn try_ask(&mut self, index: usize, request: Request) -> Result<Response, ClientError> {
+        self.nodes[index].client.call(request, PATIENCE)
+    }
+
+    pub fn ask(&mut self, index: usize, request: Request) -> Response {
+        self.try_ask(index, request).unwrap()
+    }
+
+    pub fn usage(&mut self, index: usize) -> NodeUsage {
+        let Response::Usage(usage) = self.ask(index, Request::Usage) else { panic!() };
+        usage
+    }
+
+    pub fn home(&self, process: ProcessId) -> usize {
+        self.homes[&process]
+    }
+
+    pub fn puppet(&mut self, index: usize) -> ProcessId {
+        let launch = Request::Launch(Role::Puppet.launch());
+        let Response::Launched(process) = self.ask(index, launch) else { panic!() };
+        self.homes.insert(process, index);
+        process
+    }
+
+    pub fn try_move(&mut self, process: ProcessId, to: usize) -> MoveOutcome {
+        let request = Request::Move { process, target: self.nodes[to].identity.id };
+        let Response::Moved(outcome) = self.ask(self.home(process), request) else { panic!() };
+        if outcome == MoveOutcome::Completed {
+            self.homes.insert(process, to);
+        }
+        outcome
+    }
+
+    /// Moves it to the next node, round and round.
+    pub fn move_on(&mut self, process: ProcessId) {
+        let next = (self.home(process) + 1) % self.nodes.len();
+        assert_eq!(self.try_move(process, next), MoveOutcome::Completed);
+    }
+
+    pub fn command(&mut self, process: ProcessId, command: &Command) {
+        let message = postcard::to_stdvec(command).unwrap().into();
+        self.ask(self.home(process), Request::Message { process, message });
+    }
+
+    pub fn begin(&mut self, process: ProcessId, command: &Command) -> CallId {
+        self.command(process, command);
+        self.expect(process, |report| if let Report::Made(id) = report { Some(*id) } else { None })
+    }
+
+    pub fn finish(&mut self, process: ProcessId, call: CallId) -> Result<Reply, CallError> {
+        self.expect(process, |report| match report {
+            Report::Completed(id, result) if *id == call => Some(result.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn call(&mut self, process: ProcessId, request: Call) -> Result<Reply, CallError> {
+        let call = self.begin(process, &Command::Call(request));
+        self.finish(process, call)
+    }
+
+    pub fn open(&mut self, process: ProcessId, request: Call) -> End {
+        match self.call(process, request) {
+            Ok(Reply::Opened(opened)) => End(process, opened.descriptor),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Hands `end` to a new process on node `on`.
+    pub fn spawn(&mut self, End(parent, given): End, role: Role, on: usize) -> End {
+        let call = self.begin(parent, &Command::Spawn(given, role, self.nodes[on].identity.id));
+        let child = self.child(parent, call);
+        assert_eq!(self.home(child.0), on);
+        child
+    }
+
+    /// Waits for a spawn's child to start.
+    pub fn child(&mut self, parent: ProcessId, call: CallId) -> End {
+        let Ok(Reply::Spawned(child)) = self.finish(parent, call) else { panic!("no child") };
+        self.expect(child, |report| matches!(report, Report::Started).then_some(()));
+        End(child, Descriptor(0))
+    }
+
+    /// Returns the writing end and the reading end.
+    pub fn pipe(&mut self, writer: (Role, usize), reader: (Role, usize)) -> (End, End) {
+        let parent = self.puppet(writer.1);
+        let Ok(Reply::Pair(read, write)) = self.call(parent, Call::Pipe) else { panic!("no pipe") };
+        let reader = self.spawn(End(parent, read.descriptor), reader.0, reader.1);
+        let writer = self.spawn(End(parent, write.descriptor), writer.0, writer.1);
+        self.call(parent, Call::Exit).unwrap();
+        (writer, reader)
+    }
+
+    pub fn write(&mut self, End(process, to): End, data: &[u8]) -> Result<(), CallError> {
+        let data = Bytes::copy_from_slice(data);
+        self.call(process, Call::Write { to, data, pass: Vec::new(), chained: false }).map(drop)
+    }
+
+    /// Empty at the end of the stream.
+    pub fn read(&mut self, End(process, from): End, max: u32) -> Result<Vec<u8>, CallError> {
+        self.call(process, Call::Read { from, max }).map(|reply| match reply {
+            Reply::Data { chunks, .. } => chunks.concat(),
+            Reply::End => Vec::new(),
+            other => panic!("{other:?}"),
+        })
+    }
+
+    /// What a source, a sink or an echo made of its stream, once it has ended.
+    pub fn outcome(&mut self, End(process, _): End) -> Result<u64, CallError> {
+        self.expect(process, |report| match report {
+            Report::Ended(outcome) => Some(outcome.clone()),
+            _ => None,
+        })
+    }
+
+    /// Breaks every connection between two nodes from under them, and says how many ends it hit.
+    pub fn break_links(&self, a: usize, b: usize) -> usize {
+        let pair = [a, b].map(|index| Some(self.nodes[index].identity.address.ip()));
+        let ip = |address: std::io::Result<socket2::SockAddr>| -> Option<IpAddr> {
+            address.ok()?.as_socket().as_ref().map(SocketAddr::ip)
+        };
+        let numbers = std::fs::read_dir("/proc/self/fd").unwrap();
+        let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        let sockets = numbers.collect::<Vec<i32>>().into_iter().filter_map(|number| {
+            // SAFETY: duplicating any number is harmless, and the duplicate is ours alone.
+            unsafe {
+                Some(libc::dup(number)).filter(|&it| it >= 0).map(|it| Socket::from_raw_fd(it))
+            }
+        });
+        let links =
+            sockets.filter(|socket| [ip(socket.local_addr()), ip(socket.peer_addr())] == pair);
+        links.filter(|socket| socket.shutdown(std::net::Shutdown::Both).is_ok()).count()
+    }
+
+    fn expect<T>(&mut self, process: ProcessId, pick: impl Fn(&Report) -> Option<T>) -> T {
+        eventually("a report", || {
+            self.collect();
+            let mut reports = self.reports.iter().enumerate().filter(|(_, it)| it.0 == process);
+            let (index, found) = reports.find_map(|(index, it)| Some((index, pick(&it.1)?)))?;
+            self.reports.remove(index);
+            Some(found)
+        })
+    }
+
+    fn collect(&mut self) {
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            while let Ok(Some(incoming)) = node.client.receive() {
+                match incoming {
+                    Incoming::Event(Event::Started(process)) => {
+                        self.homes.insert(process, index);
+                        self.reports.push((process, Report::Started));
+                    }
+                    Incoming::Event(Event::Emitted { process, data }) => {
+                        self.reports.push((process, postcard::from_bytes(&data).unwrap()));
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+impl Node {
+    fn start(config: Config) -> Self {
+        let path = config.control.clone();
+        let heap = Heap::new();
+        let thread = Some(thread::spawn(|| {
+            heap.count_this_thread();
+            driftline_node::run(config, programs::all())
+        }));
+        let mut client = eventually("the control socket", || Client::connect(&path).ok());
+        client.call(Request::Subscribe, PATIENCE).unwrap();
+        let Ok(Response::Info(info)) = client.call(Request::Info, PATIENCE) else { panic!() };
+        Self { identity: info.identity, client, heap, thread }
+    }
+
+    fn stop(&mut self) {
+        let Some(daemon) = self.thread.take() else { return };
+        let stopped = self.client.call(Request::Stop, PATIENCE);
+        if !thread::panicking() {
+            stopped.unwrap();
+            daemon.join().unwrap().unwrap();
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,155 @@
+//! Links: crossing dials, breaks, and strangers on a node's port.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::sync::Arc;
+
+use driftline_core::{MoveOutcome, NodeId, PROTOCOL_VERSION};
+use driftline_node::control::{Incoming, Request, Response};
+use driftline_pki::{Authority, Credentials, server_name};
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::cluster::{Cluster, PATIENCE, eventually};
+use crate::programs::pattern;
+use crate::streams::{assert_all_arrives, flowing};
+
+type Tls = StreamOwned<ClientConnection, TcpStream>;
+
+fn connect(address: SocketAddr) -> TcpStream {
+    let socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+/// Says hello to node 0, as the node `name` would.
+fn hello(
+    cluster: &Cluster,
+    credentials: &Credentials,
+    name: &str,
+    version: u32,
+    serial: u64,
+) -> Tls {
+    let to = &cluster.nodes[0].identity;
+    let config = Arc::new(credentials.client_config().unwrap());
+    let client = ClientConnection::new(config, server_name(&to.name).unwrap()).unwrap();
+    let mut tls = StreamOwned::new(client, connect(to.address));
+    let entry = (NodeId(7), name, "zone", to.address, [9u8; 32]);
+    let body = postcard::to_stdvec(&(0u8, entry, to.id, serial)).unwrap();
+    let header = [4 + body.len() as u32, version].map(u32::to_le_bytes);
+    tls.write_all(&[header.as_flattened(), &body].concat()).ok();
+    tls
+}
+
+fn is_welcomed(tls: &mut Tls) -> bool {
+    let mut answer = [0; 10];
+    tls.read_exact(&mut answer).is_ok() && answer[8] == 1
+}
+
+fn assert_dropped(mut connection: impl Read) {
+    let timed_out = |error: std::io::Error| error.kind() == std::io::ErrorKind::WouldBlock;
+    assert!(!connection.read_to_end(&mut Vec::new()).is_err_and(timed_out));
+}
+
+#[test]
+fn dials_that_cross_make_one_link_and_no_reset() {
+    const NODES: usize = 12;
+    let mut cluster = Cluster::start(NODES);
+    let pairs = (0..NODES).flat_map(|from| (1..NODES).map(move |gap| (from, (from + gap) % NODES)));
+    let movers: Vec<_> = pairs.map(|(from, to)| (from, to, cluster.puppet(from))).collect();
+    for &(from, to, process) in &movers {
+        let target = cluster.nodes[to].identity.id;
+        cluster.nodes[from].client.send(Request::Move { process, target });
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.client.flush().unwrap());
+
+    for &(from, ..) in &movers {
+        let reply =
+            eventually("a move", || match cluster.nodes[from].client.receive().unwrap()? {
+                Incoming::Reply(_, reply) => Some(reply),
+                Incoming::Event(_) => None,
+            });
+        assert_eq!(reply, Ok(Response::Moved(MoveOutcome::Completed)));
+    }
+    for node in 0..NODES {
+        let links = cluster.usage(node).links;
+        assert_eq!((links.open, links.resets, links.rejected), (NODES as u64 - 1, 0, 0));
+    }
+}
+
+#[test]
+fn broken_links_cost_only_time() {
+    let mut cluster = Cluster::start(3);
+    let streams = [100, 300_000].map(|size| flowing(&mut cluster, size, 0, 1));
+    for round in 0..30 {
+        let resets = cluster.usage(0).links.resets;
+        eventually("a link to break", || {
+            cluster.break_links(round % 2, 1 - round % 2);
+            (cluster.usage(0).links.resets > resets).then_some(())
+        });
+        std::thread::sleep(std::time::Duration::from_millis(round as u64));
+    }
+    for stream in streams {
+        assert_all_arrives(&mut cluster, stream);
+    }
+}
+
+#[test]
+fn strangers_are_dropped_and_disturb_nothing() {
+    let mut cluster = Cluster::start(2);
+    let stream = flowing(&mut cluster, 1000, 1, 0);
+    let address = cluster.nodes[0].identity.address;
+    let ours = cluster.authority.issue("guest", &[]).unwrap();
+    let theirs = Authority::generate().unwrap().issue("guest", &[]).unwrap();
+    let theirs = Credentials { ca_pem: ours.ca_pem.clone(), ..theirs };
+
+    let silent = connect(address);
+    let mut garbage = connect(address);
+    garbage.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    assert_dropped(garbage);
+    assert!(!is_welcomed(&mut hello(&cluster, &theirs, "guest", PROTOCOL_VERSION, 1)));
+    assert!(!is_welcomed(&mut hello(&cluster, &ours, "n1", PROTOCOL_VERSION, 1)));
+    assert!(!is_welcomed(&mut hello(&cluster, &ours, "guest", PROTOCOL_VERSION + 1, 1)));
+    let datagrams = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for length in 0..300 {
+        datagrams.send_to(&pattern(length as u64, length), address).unwrap();
+    }
+    assert_dropped(silent);
+
+    let links = cluster.usage(0).links;
+    assert_eq!((links.rejected, links.resets), (5, 0));
+    assert_all_arrives(&mut cluster, stream);
+}
+
+#[test]
+fn a_late_hello_is_ignored_a_new_one_replaces_the_link_and_garbage_resets_it() {
+    let mut cluster = Cluster::start(1);
+    let guest = cluster.authority.issue("guest", &[]).unwrap();
+    let mut first = hello(&cluster, &guest, "guest", PROTOCOL_VERSION, 5);
+    assert!(is_welcomed(&mut first));
+
+    assert!(!is_welcomed(&mut hello(&cluster, &guest, "guest", PROTOCOL_VERSION, 4)));
+    assert_eq!(cluster.usage(0).links.resets, 0);
+
+    let mut second = hello(&cluster, &guest, "guest", PROTOCOL_VERSION, 6);
+    assert!(is_welcomed(&mut second));
+    assert_dropped(first);
+    assert_eq!(cluster.usage(0).links.resets, 1);
+
+    // A link lives through a change of keys, which TLS makes by itself after enough traffic.
+    second.conn.refresh_traffic_keys().unwrap();
+    second.write_all(&[1, 0]).unwrap();
+    assert_eq!(cluster.usage(0).links.open, 1);
+
+    second.write_all(&[0xff; 100]).unwrap();
+    assert_dropped(second);
+    assert_eq!(cluster.usage(0).links.resets, 2);
+}
+
+#[test]
+fn idle_connections_cannot_lock_a_real_node_out() {
+    let mut cluster = Cluster::start(2);
+    let crowd: Vec<_> = (0..700).map(|_| connect(cluster.nodes[0].identity.address)).collect();
+    let stream = flowing(&mut cluster, 1000, 1, 0);
+    assert_all_arrives(&mut cluster, stream);
+    crowd.into_iter().for_each(assert_dropped);
+}
