@@ -1,4 +1,18 @@
 //! The laboratory: workloads, the simulated processes that carry them out on real nodes, faults,
-//! and reports.
+//! and reports. `docs/bench.md` describes a run.
 
+mod archive;
+mod bench;
+mod clients;
+mod clock;
+mod harness;
+mod meter;
+mod process;
+mod progress;
+mod random;
+pub mod report;
 pub mod workload;
+mod yardstick;
+
+pub use bench::{BenchError, BenchOptions, bench};
+pub use process::{Tally, register};

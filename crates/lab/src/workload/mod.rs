@@ -56,6 +56,12 @@ impl Workload {
     pub fn range_of(&self, group: &Group) -> NodeRange {
         group.on.unwrap_or(NodeRange { first: 0, last: self.nodes - 1 })
     }
+
+    /// How much of the measured time passes before the first move, if any does.
+    pub fn quiet_s(&self) -> Option<f64> {
+        let firsts = self.moves.iter().map(|plan| plan.schedule(self.duration_s).at_s);
+        firsts.min_by(f64::total_cmp).filter(|&first_s| first_s > 0.0)
+    }
 }
 
 impl FromStr for Workload {

@@ -1,0 +1,109 @@
+//! One run of a workload, from starting its cluster to its report.
+
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use driftline_cluster::{Cluster, ClusterError, Network, Plan};
+use driftline_history::FileError;
+use driftline_node::control::ClientError;
+
+use crate::archive::Archive;
+use crate::harness::{Harness, Ledger, Timeline};
+use crate::meter::{self, Readings};
+use crate::progress::Progress;
+use crate::report::{Report, Run};
+use crate::workload::{Workload, WorkloadError};
+
+pub struct BenchOptions {
+    pub workload: PathBuf,
+    pub seed: u64,
+    /// Where to keep the history.
+    pub history: Option<PathBuf>,
+    /// The `driftline` binary, which the nodes run.
+    pub binary: PathBuf,
+    /// Added to each packet between nodes.
+    pub delay: Duration,
+    /// Show progress, if standard error is a terminal.
+    pub progress: bool,
+}
+
+/// The run could not be made or judged. A broken promise is no error: it is in the report.
+#[derive(Debug, thiserror::Error)]
+pub enum BenchError {
+    #[error(transparent)]
+    Workload(#[from] WorkloadError),
+    #[error(transparent)]
+    Cluster(#[from] ClusterError),
+    #[error(transparent)]
+    Control(#[from] ClientError),
+    #[error(transparent)]
+    History(#[from] FileError),
+    #[error("cannot write the history to {}: {cause}", path.display())]
+    HistoryPath { path: PathBuf, cause: io::Error },
+    #[error("could not open the workload's groups: {0}")]
+    Opening(String),
+    #[error("node n{node} failed the harness: {problem}")]
+    Node { node: u32, problem: String },
+    #[error("nodes may be started at most {0} times in a run; restart fewer")]
+    TooManyStarts(u32),
+    #[error("`bench` cannot run [[fault]] tables yet")]
+    Faults,
+    #[error("the harness failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// Call this on the main thread, before any other exists: it may enter a network namespace.
+pub fn bench(options: BenchOptions) -> Result<Report, BenchError> {
+    let workload = Workload::load(&options.workload)?;
+    if !workload.faults.is_empty() {
+        return Err(BenchError::Faults);
+    }
+    if let Some(path) = &options.history {
+        File::create(path)
+            .map_err(|cause| BenchError::HistoryPath { path: path.clone(), cause })?;
+    }
+    let network = (!options.delay.is_zero()).then(|| Network::enter(options.delay)).transpose()?;
+    let progress = Progress::new(options.progress);
+    progress.say(format!("starting {} nodes", workload.nodes));
+    let plan = Plan::new(workload.nodes as usize, options.binary.clone());
+    let cluster = Cluster::start(Plan { network, ..plan })?;
+    let archive = Archive::create(cluster.dir())?;
+    let harness = Harness::new(&workload, options.seed, &cluster, &archive, &progress)?;
+    let (timeline, mut ledger, readings) = drive(&workload, harness, &cluster)?;
+    ledger.violations.extend(cluster.crashed().iter().map(ClusterError::to_string));
+
+    // The files go with the cluster's directory, so its nodes are ended one by one.
+    (0..cluster.size()).for_each(|node| cluster.pause(node));
+    (0..cluster.size()).for_each(|node| cluster.kill(node));
+    progress.say("checking the history".to_owned());
+    let files = archive.files()?;
+    if let Some(path) = &options.history {
+        driftline_history::write_file(&files, path)?;
+    }
+    let checked = driftline_history::check_files(&files)?;
+    let run = Run { workload: &workload, seed: options.seed, timeline, ledger, readings, checked };
+    Ok(Report::of(&run)?)
+}
+
+fn drive(
+    workload: &Workload,
+    mut harness: Harness,
+    cluster: &Cluster,
+) -> Result<(Timeline, Ledger, Readings), BenchError> {
+    let timeline = harness.open()?;
+    let split = workload.quiet_s().map(|time_s| timeline.at(time_s));
+    let times: Vec<_> =
+        [Some(timeline.zero), split, Some(timeline.end)].into_iter().flatten().collect();
+    thread::scope(|scope| {
+        let (running, abort) = mpsc::channel();
+        let meter = scope.spawn(move || meter::measure(cluster, &times, &abort));
+        let ledger = harness.run(timeline)?;
+        let readings = meter.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        drop(running);
+        Ok((timeline, ledger, readings))
+    })
+}

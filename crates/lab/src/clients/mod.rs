@@ -1,0 +1,240 @@
+//! The listeners' clients: real TCP connections, made open loop by one thread outside the nodes.
+
+mod client;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread::{self, JoinHandle};
+
+use driftline_history::{Nanos, Records};
+use mio::{Token, Waker};
+use rustc_hash::FxHashMap;
+
+use self::client::{Client, Errand, Next, Tools};
+use crate::clock::{Agenda, Poller, SECOND, nanos, now};
+use crate::harness::{Slot, Timeline, instance_name};
+use crate::process::{Arrivals, Assignment};
+use crate::random::Random;
+use crate::workload::{Shape, Workload};
+
+/// Clients have the tokens from 1.
+const WAKER: usize = 0;
+
+/// The harness's hold on the thread.
+pub struct Clients {
+    orders: Sender<Order>,
+    waker: Waker,
+    thread: JoinHandle<io::Result<Vec<Visit>>>,
+}
+
+pub enum Order {
+    /// Puts a door in one of the listener's places for them.
+    Door {
+        slot: Slot,
+        place: usize,
+        node: u32,
+        address: SocketAddr,
+    },
+    Begin(Timeline),
+    Probe {
+        slot: Slot,
+        due: Nanos,
+    },
+    /// No more probes will come: finish once every client is served.
+    End,
+}
+
+/// What came of one connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Visit {
+    pub due: Nanos,
+    /// When the first echo had been read.
+    pub first_reply: Option<Nanos>,
+    /// Every record was echoed.
+    pub served: bool,
+}
+
+struct Crowd {
+    orders: Receiver<Order>,
+    tools: Tools,
+    random: Random,
+    listeners: BTreeMap<Slot, Listener>,
+    clients: FxHashMap<usize, Client>,
+    clients_made: usize,
+    agenda: Agenda<Alarm>,
+    visits: Vec<Visit>,
+    ending: bool,
+}
+
+struct Listener {
+    name: String,
+    label: u32,
+    rate: f64,
+    exchanges: u32,
+    think: Nanos,
+    arrivals: Arrivals,
+    doors: BTreeMap<usize, (u32, SocketAddr)>,
+}
+
+enum Alarm {
+    Arrival(Slot),
+    Client(usize),
+}
+
+impl Clients {
+    pub fn start(
+        workload: &Workload,
+        records: Records,
+        mut random: Random,
+        history: &Assignment,
+    ) -> io::Result<Self> {
+        let (orders, received) = mpsc::channel();
+        let poller = Poller::new()?;
+        let waker = Waker::new(poller.registry(), Token(WAKER))?;
+        let crowd = Crowd {
+            orders: received,
+            tools: Tools { poller, records, history: history.open()? },
+            listeners: listeners(workload, &mut random),
+            random,
+            clients: FxHashMap::default(),
+            clients_made: 0,
+            agenda: Agenda::default(),
+            visits: Vec::new(),
+            ending: false,
+        };
+        let thread = thread::Builder::new().name("clients".into()).spawn(|| crowd.run())?;
+        Ok(Self { orders, waker, thread })
+    }
+
+    pub fn order(&self, order: Order) {
+        // If the thread has failed, `finish` says why.
+        let _ = self.orders.send(order);
+        let _ = self.waker.wake();
+    }
+
+    pub fn are_finished(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    /// Ends the thread. Any client that is still waiting has failed.
+    pub fn finish(self) -> io::Result<Vec<Visit>> {
+        drop(self.orders);
+        self.waker.wake()?;
+        self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+fn listeners(workload: &Workload, random: &mut Random) -> BTreeMap<Slot, Listener> {
+    let mut listeners = BTreeMap::new();
+    for (index, group) in workload.groups.iter().enumerate() {
+        let Shape::Listener { exchanges, think_ms, .. } = group.shape() else { continue };
+        for (rank, rate) in group.instance_rates().into_iter().enumerate() {
+            let slot = Slot { group: index, rank };
+            let listener = Listener {
+                name: instance_name(workload, slot),
+                label: slot.label(workload),
+                rate,
+                exchanges,
+                think: nanos(think_ms / 1e3),
+                arrivals: Arrivals::of(group, random.fork()),
+                doors: BTreeMap::new(),
+            };
+            listeners.insert(slot, listener);
+        }
+    }
+    listeners
+}
+
+impl Crowd {
+    fn run(mut self) -> io::Result<Vec<Visit>> {
+        while self.take_orders() {
+            let time = now();
+            while let Some((_, alarm)) = self.agenda.take_due(time) {
+                match alarm {
+                    Alarm::Arrival(slot) => self.admit(slot, true),
+                    Alarm::Client(token) => self.advance(token),
+                }
+            }
+            if self.ending && self.clients.is_empty() && self.agenda.next_at().is_none() {
+                break;
+            }
+            for token in self.tools.poller.wait(self.agenda.next_at().unwrap_or(time + SECOND))? {
+                self.advance(token);
+            }
+        }
+        self.visits.extend(self.clients.values().map(Client::visit));
+        Ok(self.visits)
+    }
+
+    /// Returns false once the harness has let go.
+    fn take_orders(&mut self) -> bool {
+        loop {
+            match self.orders.try_recv() {
+                Ok(order) => self.obey(order),
+                Err(TryRecvError::Empty) => return true,
+                Err(TryRecvError::Disconnected) => return false,
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Door { slot, place, node, address } => {
+                if let Some(listener) = self.listeners.get_mut(&slot) {
+                    listener.doors.insert(place, (node, address));
+                }
+            }
+            Order::Begin(timeline) => {
+                for (&slot, listener) in &mut self.listeners {
+                    listener.arrivals.load(timeline.start, listener.rate);
+                    listener.arrivals.stop(timeline.end);
+                    self.agenda.add(timeline.start, Alarm::Arrival(slot));
+                }
+            }
+            Order::Probe { slot, due } => {
+                if let Some(listener) = self.listeners.get_mut(&slot) {
+                    listener.arrivals.probe(due);
+                    self.admit(slot, false);
+                }
+            }
+            Order::End => self.ending = true,
+        }
+    }
+
+    /// Makes a client for each arrival that is due. `rearm` is set when the listener's alarm rang.
+    fn admit(&mut self, slot: Slot, rearm: bool) {
+        let time = now();
+        while let Some(listener) = self.listeners.get_mut(&slot) {
+            let Some((due, first_size)) = listener.arrivals.take(time) else {
+                if let Some(next) = listener.arrivals.next_due(time).filter(|_| rearm) {
+                    self.agenda.add(next.at, Alarm::Arrival(slot));
+                }
+                return;
+            };
+            let exchanges = if due.probe { 1 } else { listener.exchanges };
+            let mut sizes: Vec<_> = (1..exchanges).map(|_| listener.arrivals.size()).collect();
+            sizes.push(first_size);
+            let mut doors: Vec<_> = listener.doors.values().copied().collect();
+            self.random.shuffle(&mut doors);
+            let Listener { label, think, .. } = *listener;
+            let errand = Errand { name: listener.name.clone(), label, due, think, sizes, doors };
+            self.clients_made += 1;
+            let token = self.clients_made;
+            self.clients.insert(token, Client::new(token, errand, &mut self.tools));
+            self.advance(token);
+        }
+    }
+
+    fn advance(&mut self, token: usize) {
+        let Some(client) = self.clients.get_mut(&token) else { return };
+        match client.advance(&mut self.tools) {
+            Next::OnEdge => {}
+            Next::At(at) => self.agenda.add(at, Alarm::Client(token)),
+            Next::Done => {
+                self.visits.extend(self.clients.remove(&token).as_ref().map(Client::visit))
+            }
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! Runs a workload on a cluster: one thread, one event loop, and no call that waits for a node.
+//!
+//! Sources draw their own arrivals, so only launches, moves and probes pass through here. The loop
+//! hands what the nodes say to the `Population`, the `Mover`, the `Doors` and the `Post`, which share
+//! a `Rig`. A node counts as killed from when its connection ends, whoever ended it.
+
+mod casting;
+mod control;
+mod doors;
+mod hearing;
+mod marks;
+mod mover;
+mod picker;
+mod population;
+mod post;
+mod rig;
+mod world;
+
+use driftline_cluster::Cluster;
+use driftline_history::{Nanos, Node, Records, What};
+use driftline_node::control::Request;
+
+pub use casting::instance_name;
+pub use marks::Counts;
+pub use rig::Timeline;
+pub use world::Slot;
+
+use self::casting::Casting;
+use self::control::{Asked, Control};
+use self::doors::Doors;
+use self::marks::Marks;
+use self::mover::Mover;
+use self::population::Population;
+use self::rig::{Alarm, Rig};
+use self::world::World;
+use crate::BenchError;
+use crate::archive::Archive;
+use crate::clients::{Clients, Order, Visit};
+use crate::clock::{MILLISECOND, Poller, SECOND, nanos, now, seconds};
+use crate::process::Due;
+use crate::progress::Progress;
+use crate::random::Random;
+use crate::workload::{GroupKind, Workload};
+
+/// Whatever is unfinished this long after the load stopped has hung.
+const DRAIN_LIMIT: Nanos = 15 * SECOND;
+/// Opening the groups fails when no process has started for this long.
+const OPENING_SILENCE_MAX: Nanos = 60 * SECOND;
+/// The longest sleep, so that progress is shown and the clients' end is seen.
+const NAP: Nanos = 50 * MILLISECOND;
+
+pub struct Harness<'w> {
+    cluster: &'w Cluster,
+    archive: &'w Archive,
+    progress: &'w Progress,
+    poller: Poller,
+    rig: Rig<'w>,
+    population: Population,
+    mover: Mover<'w>,
+    doors: Doors,
+    marks: Marks,
+}
+
+/// What the harness saw that the history does not hold.
+#[derive(Debug, Default)]
+pub struct Ledger {
+    pub streams_open: u64,
+    /// When each was due.
+    pub skipped_moves: Vec<Nanos>,
+    pub abandoned: Vec<(Slot, Due)>,
+    pub visits: Vec<Visit>,
+    /// By node.
+    pub counts: Vec<Counts>,
+    pub faults_injected: u64,
+    pub violations: Vec<String>,
+}
+
+impl<'w> Harness<'w> {
+    pub fn new(
+        workload: &'w Workload,
+        seed: u64,
+        cluster: &'w Cluster,
+        archive: &'w Archive,
+        progress: &'w Progress,
+    ) -> Result<Self, BenchError> {
+        let (mut random, records) = (Random::new(seed), Records::new(seed));
+        let world = World::new(workload);
+        let casting = Casting::new(random.fork(), records, workload.groups.len());
+        let population = Population::new(workload, casting, random.fork(), world.slots().collect());
+        let mover = Mover::new(workload, &mut random);
+        let doors = Doors::new(&world, random.fork());
+        let clients =
+            Clients::start(workload, records, random.fork(), &archive.assign(Node::OUTSIDE)?)?;
+        let rig = Rig {
+            world,
+            control: Control::new(workload.nodes),
+            post: Default::default(),
+            agenda: Default::default(),
+            clients,
+            history: archive.assign(Node::OUTSIDE)?.open()?,
+            ledger: Ledger::default(),
+            timeline: None,
+            draining: false,
+        };
+        let (poller, marks) = (Poller::new()?, Marks::new(workload.nodes));
+        Ok(Self { cluster, archive, progress, poller, rig, population, mover, doors, marks })
+    }
+
+    /// Opens every group, and sets the time at which the load begins.
+    pub fn open(&mut self) -> Result<Timeline, BenchError> {
+        let workload = self.rig.world.workload;
+        (0..workload.nodes).try_for_each(|node| self.node_started(node))?;
+        self.open_until(|it| (0..workload.nodes).all(|node| it.rig.world.node_id(node).is_some()))?;
+        self.open_until(|it| it.population.open(&mut it.rig))?;
+        self.doors.repair(&mut self.rig, self.cluster);
+        self.open_until(|it| it.doors.are_open())?;
+        // Every source must have been told before its first arrival is due.
+        let start = now() + 100 * MILLISECOND + 3_000 * self.rig.world.running_count() as Nanos;
+        let zero = start + nanos(workload.warmup_s);
+        let timeline = Timeline { start, zero, end: zero + nanos(workload.duration_s) };
+        self.rig.timeline = Some(timeline);
+        Ok(timeline)
+    }
+
+    /// Runs the warm-up, the measured time and the drain.
+    pub fn run(mut self, timeline: Timeline) -> Result<Ledger, BenchError> {
+        self.population.begin(&mut self.rig, timeline.start);
+        self.mover.begin(&mut self.rig);
+        self.rig.clients.order(Order::Begin(timeline));
+        self.turn_until(timeline.zero, |_| false)?;
+        self.rig.ledger.streams_open = self.streams_open();
+        self.marks.read_all(&mut self.rig);
+        self.turn_until(timeline.end, |_| false)?;
+        self.marks.read_all(&mut self.rig);
+        self.drain(timeline.end)?;
+        self.rig.history.record(&What::Finished { drained: true });
+        let visits = self.rig.clients.finish()?;
+        Ok(Ledger { visits, counts: self.marks.totals, ..self.rig.ledger })
+    }
+
+    /// Takes a node that is ready, or ready again, into the run. It is used once it has answered.
+    fn node_started(&mut self, node: u32) -> Result<(), BenchError> {
+        // Its last run's final words come first.
+        self.hear(node)?;
+        let control = &mut self.rig.control;
+        control.connect(node, &self.cluster.node(node as usize).socket, &self.poller)?;
+        control.ask(node, Asked::Subscription, Request::Subscribe);
+        control.ask(
+            node,
+            Asked::History,
+            Request::Launch(self.archive.assign(Node(node))?.launch()),
+        );
+        control.ask(node, Asked::Identity, Request::Info);
+        Ok(())
+    }
+
+    fn drain(&mut self, end: Nanos) -> Result<(), BenchError> {
+        self.rig.draining = true;
+        self.rig.clients.order(Order::End);
+        for member in self.rig.world.running().collect::<Vec<_>>() {
+            population::wind_down(&mut self.rig, member, end);
+        }
+        let limit = end + DRAIN_LIMIT;
+        self.turn_until(limit, |it| it.rig.clients.are_finished())?;
+        for member in self.rig.world.running().collect::<Vec<_>>() {
+            if self.rig.group(self.rig.world.slot(member)).kind == GroupKind::Listener {
+                population::stop(&mut self.rig, member, end);
+            }
+        }
+        let finished = |it: &mut Self| it.unfinished().next().is_none() && it.mover.is_idle();
+        self.turn_until(limit, |it| finished(it) && it.marks.are_read())?;
+        let hung: Vec<_> = self.unfinished().map(|member| self.describe(member)).collect();
+        self.rig.ledger.violations.extend(hung.into_iter().map(|member| {
+            format!("promise 14: {member} had not finished 15 s after the load stopped")
+        }));
+        Ok(())
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = world::MemberId> {
+        self.rig.world.running().chain(self.population.launching())
+    }
+
+    fn describe(&self, member: world::MemberId) -> String {
+        let world::Member { process, position, node, .. } = self.rig.world[member];
+        let name = instance_name(self.rig.world.workload, self.rig.world.slot(member));
+        let process = process.map(driftline_transcript::process);
+        let process = process.map_or("never started".to_owned(), |process| format!("{process:?}"));
+        format!("process {position} of {name} ({process}, on n{node})")
+    }
+
+    fn streams_open(&self) -> u64 {
+        let world = &self.rig.world;
+        let open = world.slots().filter(|&slot| world.current(slot).is_some());
+        open.map(|slot| u64::from(self.rig.group(slot).shape().streams())).sum()
+    }
+
+    fn open_until(&mut self, mut done: impl FnMut(&mut Self) -> bool) -> Result<(), BenchError> {
+        loop {
+            let before = self.rig.world.running_count();
+            if self.turn_until(now() + OPENING_SILENCE_MAX, &mut done)? {
+                return Ok(());
+            }
+            if self.rig.world.running_count() == before {
+                let example =
+                    self.population.launching().next().map(|member| self.describe(member));
+                return Err(BenchError::Opening(format!(
+                    "{} made no progress for a minute",
+                    example.unwrap_or("a node".to_owned())
+                )));
+            }
+        }
+    }
+
+    /// Returns whether `done` held before `limit`.
+    fn turn_until(
+        &mut self,
+        limit: Nanos,
+        mut done: impl FnMut(&mut Self) -> bool,
+    ) -> Result<bool, BenchError> {
+        loop {
+            let time = now();
+            while let Some((due, alarm)) = self.rig.agenda.take_due(time.min(limit)) {
+                self.ring(due, alarm);
+            }
+            let done = done(self);
+            self.rig.control.flush();
+            if done || time >= limit {
+                return Ok(done);
+            }
+            self.progress.update(|| self.status(time));
+            let wake = self.rig.agenda.next_at().unwrap_or(limit).min(limit).min(time + NAP);
+            for node in self.poller.wait(wake)? {
+                self.hear(node as u32)?;
+            }
+        }
+    }
+
+    fn ring(&mut self, due: Nanos, alarm: Alarm) {
+        let rig = &mut self.rig;
+        match alarm {
+            Alarm::ExpireInstance(instance) => self.population.replace(rig, instance, due),
+            Alarm::ExpireWorker(worker) => self.population.replace_worker(rig, worker, due),
+            Alarm::Repair => self.population.repair(rig),
+            Alarm::Mover(alarm) => {
+                let lost = self.mover.ring(rig, due, alarm);
+                self.write_off(lost);
+            }
+        }
+    }
+
+    fn write_off(&mut self, lost: impl IntoIterator<Item = mover::WriteOff>) {
+        for mover::WriteOff(member) in lost {
+            self.population.gone(&mut self.rig, member);
+        }
+    }
+
+    fn status(&self, time: Nanos) -> String {
+        let (running, moves) = (self.rig.world.running_count(), self.mover.requests_made());
+        let phase = match self.rig.timeline {
+            None => return format!("opening the groups: {running} processes run"),
+            Some(it) if time < it.zero => {
+                format!("warming up for {:.0} s", seconds(it.zero - time))
+            }
+            Some(it) if time < it.end => {
+                format!("{:.0} of {:.0} s", seconds(time - it.zero), seconds(it.end - it.zero))
+            }
+            Some(_) => "draining".to_owned(),
+        };
+        format!("{phase}: {running} processes, {moves} moves")
+    }
+}

@@ -1,0 +1,107 @@
+//! Measures CPU and memory from outside, on a thread of its own, with the harness apart.
+//!
+//! A node that is killed takes with it the CPU that it used since the last sample, a second at most.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use driftline_cluster::{Cluster, cpu_time};
+
+use crate::clock::{Nanos, SECOND, now};
+
+/// Reading a process's PSS walks its page tables, so each sample reads only a share of them.
+const SAMPLES_PER_SWEEP: usize = 5;
+
+/// What had been used by each of the times asked for, since the first.
+#[derive(Debug, Default)]
+pub struct Readings {
+    pub cluster: Usage,
+    pub harness: Usage,
+}
+
+#[derive(Debug, Default)]
+pub struct Usage {
+    pub cpu: Vec<Duration>,
+    pub memory_bytes_peak: u64,
+}
+
+#[derive(Default)]
+struct Meter {
+    /// The latest CPU time of every process that was ever part of the cluster.
+    cpu: BTreeMap<u32, Duration>,
+    memory: BTreeMap<u32, u64>,
+    samples: usize,
+    readings: Readings,
+}
+
+/// Returns at the last of `times`, or as soon as the sender of `abort` is dropped.
+pub fn measure(cluster: &Cluster, times: &[Nanos], abort: &Receiver<()>) -> Readings {
+    let mut meter = Meter::default();
+    for (index, &time) in times.iter().enumerate() {
+        loop {
+            let next = if index == 0 { time } else { time.min(now() + SECOND) };
+            let pause = Duration::from_nanos(next.saturating_sub(now()));
+            if abort.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
+                return meter.readings;
+            }
+            let nodes = (0..cluster.size()).filter_map(|node| cluster.node(node).pid);
+            let pids: Vec<u32> = nodes.chain(cluster.arbiter_pids()).collect();
+            meter
+                .cpu
+                .extend(pids.iter().map(|&pid| (pid, cpu_time(pid))).filter(|it| !it.1.is_zero()));
+            if next == time {
+                meter.note_cpu();
+            }
+            meter.sample_memory(&pids);
+            if next == time {
+                break;
+            }
+        }
+    }
+    for usage in [&mut meter.readings.cluster, &mut meter.readings.harness] {
+        let first = usage.cpu.first().copied().unwrap_or_default();
+        usage.cpu.iter_mut().for_each(|cpu| *cpu = cpu.saturating_sub(first));
+    }
+    meter.readings
+}
+
+impl Meter {
+    fn note_cpu(&mut self) {
+        let arbiter = embedded_arbiter_cpu();
+        self.readings.cluster.cpu.push(self.cpu.values().sum::<Duration>() + arbiter);
+        self.readings.harness.cpu.push(cpu_time(std::process::id()).saturating_sub(arbiter));
+    }
+
+    fn sample_memory(&mut self, pids: &[u32]) {
+        self.samples += 1;
+        let read = |(index, &pid): (usize, &u32)| {
+            let fresh = (index + self.samples).is_multiple_of(SAMPLES_PER_SWEEP);
+            let known = self.memory.get(&pid).copied().filter(|_| !fresh);
+            (pid, known.unwrap_or_else(|| pss_bytes(pid)))
+        };
+        self.memory = pids.iter().enumerate().map(read).collect();
+        let Readings { cluster, harness } = &mut self.readings;
+        cluster.memory_bytes_peak = cluster.memory_bytes_peak.max(self.memory.values().sum());
+        harness.memory_bytes_peak = harness.memory_bytes_peak.max(pss_bytes(std::process::id()));
+    }
+}
+
+/// Zero for a process that is gone.
+fn pss_bytes(pid: u32) -> u64 {
+    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap_or_default();
+    let kib = rollup.lines().find_map(|line| line.strip_prefix("Pss:")?.split_whitespace().next());
+    kib.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10
+}
+
+/// The embedded arbiter's threads are in this process, but their time is the cluster's.
+fn embedded_arbiter_cpu() -> Duration {
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let used = threads.filter_map(|thread| {
+        let read = |file| fs::read_to_string(thread.path().join(file)).ok();
+        read("comm").filter(|name| name.starts_with("arbiter"))?;
+        read("schedstat")?.split_whitespace().next()?.parse::<u64>().ok()
+    });
+    Duration::from_nanos(used.sum())
+}

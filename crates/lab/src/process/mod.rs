@@ -1,0 +1,59 @@
+//! Simulated processes. They run inside a node, use only the calls that any process has, and learn
+//! nothing of each other but through their streams.
+//!
+//! A `Launcher` makes an instance's streams and places its processes. Each of those is a
+//! `Simulated`: some `Lane`s, `Arrivals` if it is a source, a `Pace` if it is a limited sink, and an
+//! `Acceptor` if it is a worker. The node's `Scribe` records what they all do.
+
+mod acceptor;
+mod arrivals;
+mod ballast;
+mod brief;
+mod caller;
+mod lane;
+mod launcher;
+mod pace;
+mod scribe;
+mod simulated;
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use driftline_node::program::{Program, Programs};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) use arrivals::Arrivals;
+pub use brief::Tally;
+pub(crate) use brief::{Brief, Due, Mail, News, Part};
+pub(crate) use launcher::Blueprint;
+pub(crate) use pace::Pace;
+pub(crate) use scribe::{Assignment, Numbering, Recording};
+
+use self::launcher::Launcher;
+use self::scribe::{Opener, Scribe};
+use self::simulated::Simulated;
+
+type Make = fn(Bytes, Rc<Scribe>) -> Result<Box<dyn Program>, String>;
+
+/// Teaches a node to run simulated processes.
+pub fn register(programs: &mut Programs) {
+    let scribe = Rc::new(Scribe::default());
+    let pinned = |_| Err("it never moves".to_owned());
+    let maker = |make: Make| {
+        let scribe = Rc::clone(&scribe);
+        move |bytes| make(bytes, Rc::clone(&scribe))
+    };
+    programs.register(Simulated::KIND, maker(Simulated::launch), maker(Simulated::restore));
+    programs.register(Launcher::KIND, maker(Launcher::launch), pinned);
+    programs.register(Opener::KIND, maker(Opener::launch), pinned);
+    programs.observe(move |_, process, step| scribe.observe(process, step));
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("the lab's messages can be encoded").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    postcard::from_bytes(bytes).map_err(|error| format!("malformed ({error}); do versions match?"))
+}

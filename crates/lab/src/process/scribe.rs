@@ -1,0 +1,134 @@
+//! A node's part of the history. Until the harness has opened one, nothing is recorded.
+
+use std::cell::RefCell;
+use std::io;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use driftline_core::{CallError, CallId, ProcessId, Reply, Request};
+use driftline_history::{MoveStep, Nanos, Node, RecordId, Recorder, What};
+use driftline_node::program::{Context, Launch, Program, Step};
+use driftline_transcript as transcript;
+use serde::{Deserialize, Serialize};
+
+use super::{decode, encode};
+
+/// Tells a node, or a thread of the harness, where to record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub path: PathBuf,
+    pub node: Node,
+    /// Unique in the run, and below `Numbering::MAKERS_MAX`.
+    pub maker: u32,
+}
+
+/// One file of the history.
+pub struct Recording {
+    recorder: Recorder,
+    pub numbering: Numbering,
+}
+
+/// Makes records' ids, which hold their maker, a serial number, and whether the record is a probe.
+pub struct Numbering {
+    maker: u32,
+    made: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Scribe(RefCell<Option<Recording>>);
+
+/// A program that opens its node's history, and exits.
+pub(super) struct Opener;
+
+impl Assignment {
+    pub fn launch(&self) -> Launch {
+        let command = "open the history".to_owned();
+        Launch { kind: Opener::KIND.to_owned(), command, arguments: encode(self) }
+    }
+
+    pub fn open(&self) -> io::Result<Recording> {
+        let recorder = Recorder::create(&self.path, self.node)?;
+        Ok(Recording { recorder, numbering: Numbering { maker: self.maker, made: 0 } })
+    }
+}
+
+impl Recording {
+    /// # Panics
+    /// If the disk is full. To go on unrecorded would make the checker's verdict worthless.
+    pub fn record(&mut self, what: &What) -> Nanos {
+        self.recorder.record(what).expect("the history needs more room on the disk")
+    }
+}
+
+impl Numbering {
+    const SERIAL_BITS: u32 = 27;
+    pub const MAKERS_MAX: u32 = 1 << (RecordId::BITS - Self::SERIAL_BITS - 1);
+
+    /// Repeats after 134 million, which is more than a history can hold of one node.
+    pub fn next(&mut self, probe: bool) -> RecordId {
+        self.made = (self.made + 1) % (1 << Self::SERIAL_BITS);
+        RecordId((u64::from(self.maker) << Self::SERIAL_BITS | self.made) << 1 | u64::from(probe))
+    }
+
+    pub fn is_probe(record: RecordId) -> bool {
+        record.0 & 1 == 1
+    }
+}
+
+impl Scribe {
+    pub fn is_recording(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    pub fn record(&self, what: impl FnOnce() -> What) {
+        if let Some(recording) = &mut *self.0.borrow_mut() {
+            recording.record(&what());
+        }
+    }
+
+    /// `None` if nothing is recorded.
+    pub fn record_id(&self, probe: bool) -> Option<RecordId> {
+        self.0.borrow_mut().as_mut().map(|recording| recording.numbering.next(probe))
+    }
+
+    pub fn observe(&self, process: ProcessId, step: Step) {
+        let (id, step) = match step {
+            Step::Begun(id, target) => (id, MoveStep::Begun { target: number(&target.name) }),
+            Step::Frozen(id, state) => (id, MoveStep::Frozen { state }),
+            Step::Arrived(id, state) => (id, MoveStep::Running { state }),
+            Step::Thawed(id) => (id, MoveStep::Thawed),
+            Step::Departed(id) => (id, MoveStep::Departed),
+            Step::Discarded(id) => (id, MoveStep::Discarded),
+            Step::Move(id, step) => (id, transcript::move_step(step, |_| Node::OUTSIDE)),
+            Step::Started | Step::Restored(_) | Step::Exited | Step::Killed => return,
+        };
+        let (process, id) = (transcript::process(process), transcript::move_id(id));
+        self.record(|| What::MoveStep { process, id, step });
+    }
+}
+
+/// The nodes of a local cluster are named `n0`, `n1` and so on.
+fn number(name: &str) -> Node {
+    name.strip_prefix('n').and_then(|digits| digits.parse().ok()).map_or(Node::OUTSIDE, Node)
+}
+
+impl Opener {
+    pub const KIND: &str = "lab-history";
+
+    /// Opens the file here, and not in `start`, so that a failure is the launch's reply.
+    pub fn launch(arguments: Bytes, scribe: Rc<Scribe>) -> Result<Box<dyn Program>, String> {
+        let assignment: Assignment = decode(&arguments)?;
+        let failed = |error| format!("cannot create {}: {error}", assignment.path.display());
+        scribe.0.replace(Some(assignment.open().map_err(failed)?));
+        Ok(Box::new(Self))
+    }
+}
+
+impl Program for Opener {
+    fn start(&mut self, cx: &mut Context) {
+        cx.call(Request::Exit);
+    }
+
+    fn completed(&mut self, _: &mut Context, _: CallId, _: Result<Reply, CallError>) {}
+}

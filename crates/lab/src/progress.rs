@@ -1,0 +1,45 @@
+//! One line on a terminal that says how far a run has got.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::clock::{MILLISECOND, Nanos, now};
+
+const REFRESH: Nanos = 200 * MILLISECOND;
+
+/// Shows nothing unless standard error is a terminal.
+pub struct Progress {
+    bar: ProgressBar,
+    updated: Cell<Nanos>,
+}
+
+impl Progress {
+    pub fn new(wanted: bool) -> Self {
+        let bar = if wanted { ProgressBar::new_spinner() } else { ProgressBar::hidden() };
+        if let Ok(style) = ProgressStyle::with_template("{spinner} [{elapsed}] {wide_msg}") {
+            bar.set_style(style);
+        }
+        bar.enable_steady_tick(Duration::from_nanos(REFRESH));
+        Self { bar, updated: Cell::new(0) }
+    }
+
+    pub fn say(&self, message: String) {
+        self.bar.set_message(message);
+        self.updated.set(now());
+    }
+
+    /// Cheap enough to call on every turn of a loop.
+    pub fn update(&self, message: impl FnOnce() -> String) {
+        if now() >= self.updated.get() + REFRESH {
+            self.say(message());
+        }
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}

@@ -1,0 +1,210 @@
+//! What a run showed. The names here are the JSON's, which scripts depend on; `docs/bench.md` says
+//! what each means. Only what was due in the measured time counts.
+
+mod groups;
+mod spread;
+mod text;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use driftline_history::{MoveOutcome, MoveRefusal};
+use serde::Serialize;
+
+pub use groups::{GroupFigures, Half, Halves, Writes};
+use spread::Samples;
+pub use spread::Spread;
+
+use crate::harness::{Ledger, Timeline};
+use crate::meter::{Readings, Usage};
+use crate::workload::Workload;
+
+const EVIDENCE_MAX: usize = 20;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub violations: u64,
+    /// The first few violations.
+    pub evidence: Vec<String>,
+    pub seed: u64,
+    pub duration_s: f64,
+    pub nodes: u32,
+    pub streams_open: u64,
+    pub writes: Writes,
+    pub moves: Moves,
+    pub location: Location,
+    pub connections: Connections,
+    pub faults: Faults,
+    pub cost: Cost,
+    pub groups: BTreeMap<String, GroupFigures>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Moves {
+    pub requested: u64,
+    pub completed: u64,
+    pub refused: u64,
+    pub lost: u64,
+    pub skipped: u64,
+    pub due_to_running: Spread,
+    pub frozen: Spread,
+    /// The part of `due_to_running` that was spent in the harness, or behind the process's last move.
+    pub due_to_requested: Spread,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Location {
+    pub redirects_per_write_p999: u32,
+    pub redirects_per_write_max: u32,
+    pub directory_lookups: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Connections {
+    pub offered: u64,
+    pub served: u64,
+    pub failed: u64,
+    pub first_reply: Spread,
+    pub busiest_node_share: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Faults {
+    pub injected: u64,
+    pub hit_a_move: u64,
+    pub error_delay: Spread,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Cost {
+    #[serde(flatten)]
+    pub cluster: Expense,
+    pub harness: Expense,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Expense {
+    pub cpu_s: f64,
+    pub cores: f64,
+    pub memory_bytes_peak: u64,
+}
+
+/// Everything that a report is made from.
+pub(crate) struct Run<'w> {
+    pub workload: &'w Workload,
+    pub seed: u64,
+    pub timeline: Timeline,
+    pub ledger: Ledger,
+    pub readings: Readings,
+    pub checked: driftline_history::Report,
+}
+
+impl Report {
+    pub(crate) fn of(run: &Run) -> io::Result<Self> {
+        let Run { workload, ledger, checked, .. } = run;
+        let found = checked.violations.iter().map(ToString::to_string);
+        let seen = ledger.violations.iter().take(EVIDENCE_MAX / 2).cloned();
+        let (writes, groups) = groups::figures(run)?;
+        Ok(Self {
+            violations: checked.violation_count + ledger.violations.len() as u64,
+            evidence: seen.chain(found).take(EVIDENCE_MAX).collect(),
+            seed: run.seed,
+            duration_s: workload.duration_s,
+            nodes: workload.nodes,
+            streams_open: ledger.streams_open,
+            writes,
+            moves: moves(run),
+            location: location(run),
+            connections: connections(run),
+            faults: faults(run),
+            cost: Cost {
+                cluster: expense(run, &run.readings.cluster),
+                harness: expense(run, &run.readings.harness),
+            },
+            groups,
+        })
+    }
+}
+
+fn moves(run: &Run) -> Moves {
+    let measured = |due| run.timeline.measures(due);
+    let mut skipped = run.ledger.skipped_moves.iter().filter(|&&due| measured(due)).count() as u64;
+    let (mut completed, mut refused, mut lost) = (0, 0, 0);
+    let [mut to_running, mut frozen, mut to_requested]: [Samples; 3] = Default::default();
+    for fact in run.checked.moves.iter().filter(|fact| measured(fact.due)) {
+        match fact.ended.map(|(_, outcome)| outcome) {
+            // It exited while the request was on its way.
+            Some(MoveOutcome::Refused(MoveRefusal::NoSuchProcess)) => {
+                skipped += 1;
+                continue;
+            }
+            Some(MoveOutcome::Refused(_)) => refused += 1,
+            _ if fact.running.is_some() => completed += 1,
+            _ => lost += 1,
+        }
+        to_requested.add(fact.due, Some(fact.asked));
+        to_running.add(fact.due, fact.running);
+        if let (Some(stopped), Some(_)) = (fact.frozen, fact.running) {
+            frozen.add(stopped, fact.running);
+        }
+    }
+    Moves {
+        requested: completed + refused + lost,
+        completed,
+        refused,
+        lost,
+        skipped,
+        due_to_running: to_running.spread(),
+        frozen: frozen.spread(),
+        due_to_requested: to_requested.spread(),
+    }
+}
+
+fn location(run: &Run) -> Location {
+    let measured = run.checked.writes.iter().filter(|write| run.timeline.measures(write.due));
+    let mut redirects: Vec<_> = measured.map(|write| write.redirects).collect();
+    redirects.sort_unstable();
+    Location {
+        redirects_per_write_p999: spread::percentile(&redirects, 999),
+        redirects_per_write_max: spread::percentile(&redirects, 1_000),
+        directory_lookups: run.ledger.counts.iter().map(|node| node.directory_lookups).sum(),
+    }
+}
+
+fn connections(run: &Run) -> Connections {
+    let (mut offered, mut served, mut first_reply) = (0, 0, Samples::default());
+    for visit in run.ledger.visits.iter().filter(|visit| run.timeline.measures(visit.due)) {
+        offered += 1;
+        served += u64::from(visit.served);
+        first_reply.add(visit.due, visit.first_reply);
+    }
+    let received = || run.ledger.counts.iter().map(|node| node.desk_messages);
+    let (busiest, all) = (received().max().unwrap_or(0), received().sum::<u64>());
+    Connections {
+        offered,
+        served,
+        failed: offered - served,
+        first_reply: first_reply.spread(),
+        busiest_node_share: busiest as f64 / all.max(1) as f64,
+    }
+}
+
+fn faults(run: &Run) -> Faults {
+    let mut strikes: Vec<_> = run.checked.moves.iter().filter_map(|fact| fact.struck).collect();
+    strikes.sort_unstable();
+    strikes.dedup();
+    let mut delays = Samples::default();
+    run.checked.errors.iter().for_each(|error| delays.add(0, Some(error.delay)));
+    Faults {
+        injected: run.ledger.faults_injected,
+        hit_a_move: strikes.len() as u64,
+        error_delay: delays.spread(),
+    }
+}
+
+fn expense(run: &Run, usage: &Usage) -> Expense {
+    let cpu_s = usage.cpu.last().map_or(0.0, Duration::as_secs_f64);
+    let cores = cpu_s / run.workload.duration_s;
+    Expense { cpu_s, cores, memory_bytes_peak: usage.memory_bytes_peak }
+}

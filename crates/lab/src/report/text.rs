@@ -1,0 +1,100 @@
+//! The report as a person reads it. What a run did not have is left out.
+
+use std::fmt::{self, Formatter};
+
+use super::{
+    Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Report, Spread, Writes,
+};
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { nodes, streams_open, duration_s, seed, .. } = self;
+        writeln!(f, "{nodes} nodes, {streams_open} streams, {duration_s} s, seed {seed}\n")?;
+        self.counts(f)?;
+        writeln!(f, "\n{:<28}{}", "", Spread::HEADING)?;
+        waits(f, "", &self.writes)?;
+        row(f, "move: due to running", self.moves.due_to_running)?;
+        row(f, "move: due to requested", self.moves.due_to_requested)?;
+        row(f, "move: frozen", self.moves.frozen)?;
+        row(f, "connection: first reply", self.connections.first_reply)?;
+        row(f, "fault to error", self.faults.error_delay)?;
+        for (name, figures) in &self.groups {
+            group(f, name, figures)?;
+        }
+        if self.violations == 0 {
+            return writeln!(f, "\nEvery byte was checked, and no promise was broken.");
+        }
+        writeln!(f, "\nBROKEN PROMISES: {}. No figure above counts.", self.violations)?;
+        self.evidence.iter().try_for_each(|evidence| writeln!(f, "  {evidence}"))
+    }
+}
+
+impl Report {
+    fn counts(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Writes { offered, saved, failed, .. } = self.writes;
+        writeln!(f, "writes       {offered} offered, {saved} saved, {failed} failed")?;
+        let Moves { requested, completed, refused, lost, skipped, .. } = self.moves;
+        write!(f, "moves        {requested} requested, {completed} completed, {refused} refused")?;
+        writeln!(f, ", {lost} lost; {skipped} skipped")?;
+        let Location { redirects_per_write_p999: p999, redirects_per_write_max: max, .. } =
+            self.location;
+        let lookups = self.location.directory_lookups;
+        writeln!(
+            f,
+            "location     redirects a write: p99.9 {p999}, max {max}; {lookups} directory lookups"
+        )?;
+        if let Connections { offered: offered @ 1.., served, failed, .. } = self.connections {
+            write!(f, "connections  {offered} offered, {served} served, {failed} failed")?;
+            let percent = 100.0 * self.connections.busiest_node_share;
+            writeln!(f, "; the busiest node got {percent:.1}% of lookups and updates")?;
+        }
+        if let injected @ 1.. = self.faults.injected {
+            writeln!(f, "faults       {injected} injected, {} hit a move", self.faults.hit_a_move)?;
+        }
+        let (cluster, harness) = (expense(&self.cost.cluster), expense(&self.cost.harness));
+        writeln!(f, "cost         {cluster}; the harness {harness}")
+    }
+}
+
+fn group(f: &mut Formatter<'_>, name: &str, figures: &GroupFigures) -> fmt::Result {
+    let GroupFigures { records_s_offered: offered, records_s_achieved: achieved, .. } = figures;
+    write!(f, "\n{name}: {offered:.0} records/s offered, {achieved:.0} achieved")?;
+    writeln!(f, ", {} MB/s, {} writes failed", megabytes(figures.bytes_s), figures.writes.failed)?;
+    waits(f, "  ", &figures.writes)?;
+    row(f, "  end to end", figures.end_to_end)?;
+    let Some(Halves { without_moves, with_moves, kernel_pipes_bytes_s, plain_tcp_bytes_s }) =
+        &figures.halves
+    else {
+        return Ok(());
+    };
+    half(f, "without moves", without_moves)?;
+    half(f, "with moves", with_moves)?;
+    let (pipes, tcp) = (megabytes(*kernel_pipes_bytes_s), megabytes(*plain_tcp_bytes_s));
+    writeln!(f, "  {:<15}{pipes} MB/s on kernel pipes, {tcp} on plain TCP", "for scale")
+}
+
+fn half(f: &mut Formatter<'_>, name: &str, half: &Half) -> fmt::Result {
+    const SHOWN_MAX: usize = 8;
+    let mut each: Vec<_> = half.bytes_s.iter().take(SHOWN_MAX).copied().map(megabytes).collect();
+    each.extend((half.bytes_s.len() > SHOWN_MAX).then(|| "...".to_owned()));
+    let cpu_s = half.cluster_cpu_s_per_gb;
+    writeln!(f, "  {name:<15}{} MB/s; the whole cluster used {cpu_s:.2} CPU s/GB", each.join(", "))
+}
+
+fn waits(f: &mut Formatter<'_>, indent: &str, writes: &Writes) -> fmt::Result {
+    row(f, &format!("{indent}wait, meeting a move"), writes.wait_meeting_move)?;
+    row(f, &format!("{indent}wait, probes"), writes.wait_probes)?;
+    row(f, &format!("{indent}wait, all writes"), writes.wait)
+}
+
+fn row(f: &mut Formatter<'_>, name: &str, spread: Spread) -> fmt::Result {
+    if spread.count == 0 { Ok(()) } else { writeln!(f, "{name:<28}{spread}") }
+}
+
+fn expense(expense: &Expense) -> String {
+    format!("{:.2} cores and {} MiB", expense.cores, expense.memory_bytes_peak >> 20)
+}
+
+fn megabytes(bytes: f64) -> String {
+    format!("{:.1}", bytes / 1e6)
+}
