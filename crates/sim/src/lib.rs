@@ -1,0 +1,25 @@
+//! The deterministic simulator: many cores under a seeded network, clock and faults.
+//!
+//! A [`World`] drives the cores exactly as the daemon does, checks the design's rules after every
+//! input, and records a history for the checker. [`run_seed`] fills one with random processes and
+//! faults; a [`Scenario`] follows a script. Both end by healing everything, and requiring progress
+//! and that all state is freed.
+
+#![forbid(unsafe_code)]
+
+mod failure;
+mod finale;
+mod random;
+mod scenario;
+mod sweep;
+mod time;
+mod world;
+
+pub use failure::{Checked, Failure};
+pub use random::{Outcome, Weather, run_seed};
+pub use scenario::{End, Scenario, frames};
+pub use sweep::{Summary, sweep};
+pub use time::{MS, Micros, SECOND};
+pub use world::{
+    Conditions, Fault, FaultId, Frames, Machine, Notice, Setup, Stage, Trace, Traffic, World,
+};

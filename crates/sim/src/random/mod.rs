@@ -1,0 +1,228 @@
+//! One seed's run: random processes under random faults, then more of them in a healed world.
+
+mod nemesis;
+mod profile;
+mod program;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use driftline_core::Marks;
+use fastrand::Rng;
+
+use self::profile::Profile;
+pub use self::profile::Weather;
+use self::program::{Deed, Op, Program};
+use crate::failure::{Checked, Failure};
+use crate::finale;
+use crate::time::{Agenda, MS, Micros, SECOND, spread};
+use crate::world::{FaultId, Machine, Notice, Trace, World};
+
+/// How many actions show that a healed world serves again.
+const AFTERMATH: u32 = 25;
+/// Two brief faults that are closer than this might count as one long one.
+const RESPITE: Micros = 3 * SECOND;
+
+pub struct Outcome {
+    pub weather: Weather,
+    pub steps: u64,
+    pub marks: Marks,
+    pub failure: Option<Failure>,
+}
+
+/// Everything that happens follows from the seed.
+pub fn run_seed(seed: u64, trace: Trace) -> Outcome {
+    let mut rng = Rng::with_seed(seed).fork();
+    let profile = Profile::draw(seed, &mut rng);
+    let mut world = World::new(profile.setup.clone(), trace);
+    world.note(format_args!("{profile:?}"));
+    let mut run = Run {
+        rng,
+        profile: &profile,
+        world: &mut world,
+        agenda: Agenda::new(),
+        left: Left::default(),
+    };
+    let result = catch_unwind(AssertUnwindSafe(|| run.run())).unwrap_or_else(|panic| {
+        let text = panic
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(panic.downcast_ref::<&str>().copied());
+        Err(Failure { rule: "panic", evidence: text.unwrap_or_default().to_owned() })
+    });
+    Outcome {
+        weather: profile.weather,
+        steps: world.steps(),
+        marks: world.marks(),
+        failure: result.err(),
+    }
+}
+
+struct Run<'a> {
+    rng: Rng,
+    profile: &'a Profile,
+    world: &'a mut World,
+    agenda: Agenda<Action>,
+    left: Left,
+}
+
+/// What the present stretch of the run may still spend.
+#[derive(Default)]
+struct Left {
+    actions: u32,
+    sequels: u32,
+    faults: u32,
+    /// No fault strikes before this.
+    respite: Micros,
+}
+
+enum Action {
+    Improvise,
+    Perform(Deed),
+    /// At the first of these machines, in its dealings with the second.
+    Strike([Machine; 2]),
+    Heal(FaultId),
+}
+
+impl Run<'_> {
+    fn run(&mut self) -> Checked {
+        self.stretch(self.profile.actions, self.profile.faults)?;
+        finale::settle(self.world)?;
+        if self.world.has_had_faults() {
+            self.stretch(AFTERMATH, 0)?;
+        }
+        finale::wind_down(self.world)
+    }
+
+    /// Goes on until the actions are spent and every fault has run its course.
+    fn stretch(&mut self, actions: u32, faults: u32) -> Checked {
+        self.left = Left { actions, sequels: actions, faults, respite: 0 };
+        self.plan(0, Action::Improvise);
+        while let Some(next) = self.agenda.next_at() {
+            if !self.world.step(next)?
+                && let Some((_, action)) = self.agenda.pop_until(next)
+            {
+                self.act(action)?;
+            }
+            while let Some(notice) = self.world.next_notice() {
+                self.react(notice);
+            }
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, action: Action) -> Checked {
+        match action {
+            Action::Improvise if self.left.actions == 0 => {}
+            Action::Improvise => {
+                self.left.actions -= 1;
+                self.program().improvise()?;
+                let lull = spread(&mut self.rng, 10..=self.profile.lull);
+                self.plan(lull, Action::Improvise);
+                let victim = self.rng.usize(..self.world.machines());
+                let other = self.other_than(victim);
+                self.tempt(0.4, [victim, other]);
+            }
+            Action::Perform(deed) => _ = self.program().perform(deed)?,
+            Action::Strike(machines) => self.strike(machines)?,
+            Action::Heal(fault) => self.world.heal(fault),
+        }
+        Ok(())
+    }
+
+    fn react(&mut self, notice: Notice) {
+        match notice {
+            Notice::Completed { process, call, result } => {
+                if let Some(deed) = self.program().sequel(process, &call, &result) {
+                    self.follow(deed);
+                }
+            }
+            Notice::Running(process) if self.rng.u8(..3) == 0 => {
+                let op = [Op::Move, Op::Write, Op::Read][self.rng.usize(..3)];
+                self.follow(Deed { process, op, on: None });
+            }
+            Notice::MoveStep { source, target, .. } => {
+                self.tempt(0.6, [source, target]);
+                // Calls that meet a move are the ones that matter.
+                let living: Vec<_> = self.world.living().map(|(id, _)| id).collect();
+                if let Some(process) = self.rng.choice(living).filter(|_| self.rng.u8(..3) == 0) {
+                    let op = self.profile.ops[self.rng.usize(..self.profile.ops.len())];
+                    self.follow(Deed { process, op, on: None });
+                }
+            }
+            Notice::Delivered { from, to, .. } => self.tempt(0.15, [from, to]),
+            Notice::Proposed(machine) => {
+                let other = self.other_than(machine);
+                self.tempt(15.0, [machine, other]);
+            }
+            Notice::Running(_) | Notice::MoveEnded { .. } => {}
+        }
+    }
+
+    fn follow(&mut self, deed: Deed) {
+        if let Some(left) = self.left.sequels.checked_sub(1) {
+            self.left.sequels = left;
+            let delay = self.soon();
+            self.plan(delay, Action::Perform(deed));
+        }
+    }
+
+    /// Perhaps plans a fault between the two, so that the run's faults last about as long as its actions.
+    fn tempt(&mut self, weight: f32, mut machines: [Machine; 2]) {
+        let chance = weight * self.left.faults as f32 / (self.left.actions + 10) as f32;
+        if self.world.now() >= self.left.respite && self.rng.f32() < chance {
+            self.rng.shuffle(&mut machines);
+            let delay = self.soon();
+            self.plan(delay, Action::Strike(machines));
+        }
+    }
+
+    fn strike(&mut self, machines: [Machine; 2]) -> Checked {
+        if self.left.faults == 0 || self.world.now() < self.left.respite {
+            return Ok(());
+        }
+        self.left.faults -= 1;
+        let Profile { hazards, weather, setup, .. } = self.profile;
+        let hazard = hazards[self.rng.usize(..hazards.len())];
+        let length = hazard.length(&mut self.rng, *weather);
+        for fault in hazard.faults(&mut self.rng, self.world, &setup.zones, machines) {
+            if self.world.can_strike(&fault) {
+                let id = self.world.strike(fault)?;
+                self.plan(length, Action::Heal(id));
+            }
+        }
+        if *weather == Weather::Brief {
+            self.left.respite = self.world.now() + length + RESPITE;
+        }
+        // However brisk the run, things must also happen late in the fault and around its healing.
+        for at in [
+            self.rng.u64(..=length),
+            length.saturating_sub(5 * MS),
+            length + self.rng.u64(..SECOND),
+        ] {
+            let living: Vec<_> = self.world.living().map(|(id, _)| id).collect();
+            for process in living {
+                let op = self.profile.ops[self.rng.usize(..self.profile.ops.len())];
+                let delay = at + spread(&mut self.rng, 0..=50 * MS);
+                self.plan(delay, Action::Perform(Deed { process, op, on: None }));
+            }
+        }
+        Ok(())
+    }
+
+    /// At once, or within a few messages' time.
+    fn soon(&mut self) -> Micros {
+        self.rng.u64(..2) * self.rng.u64(..=3 * self.profile.setup.conditions.latency.end())
+    }
+
+    fn other_than(&mut self, machine: Machine) -> Machine {
+        (machine + self.rng.usize(1..self.world.machines())) % self.world.machines()
+    }
+
+    fn plan(&mut self, delay: Micros, action: Action) {
+        self.agenda.plan(self.world.now() + delay, action);
+    }
+
+    fn program(&mut self) -> Program<'_> {
+        Program { rng: &mut self.rng, profile: self.profile, world: self.world }
+    }
+}

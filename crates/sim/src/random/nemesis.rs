@@ -1,0 +1,131 @@
+//! Draws faults, and aims most of them at a node that is in the middle of something.
+
+use fastrand::Rng;
+
+use super::profile::Weather;
+use crate::time::{MS, Micros, SECOND, spread};
+use crate::world::{Fault, Machine, Traffic, World};
+
+/// A pause or a cut that is shorter than this must cause no error.
+const BRIEF_MAX: Micros = 1500 * MS - 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Hazard {
+    Crash,
+    PowerLoss,
+    ZoneLoss,
+    Pause,
+    /// A node is cut off from every other, but may reach the arbiter.
+    Isolation,
+    Partition,
+    PairCut,
+    /// Only links, or only signs.
+    HalfCut,
+    BrokenLink,
+    Kill,
+    ArbiterCut,
+    ArbiterDown,
+    ArbiterMute,
+    ArbiterForgets,
+    ErasPass,
+}
+
+impl Hazard {
+    pub const BRIEF: &[Self] = &[
+        Self::Pause,
+        Self::Isolation,
+        Self::Partition,
+        Self::PairCut,
+        Self::HalfCut,
+        Self::BrokenLink,
+        Self::ArbiterDown,
+    ];
+
+    /// The commonest come more than once.
+    pub const ALL: &[Self] = &[
+        Self::Crash,
+        Self::Crash,
+        Self::PowerLoss,
+        Self::PowerLoss,
+        Self::ZoneLoss,
+        Self::Pause,
+        Self::Pause,
+        Self::Isolation,
+        Self::Partition,
+        Self::PairCut,
+        Self::PairCut,
+        Self::HalfCut,
+        Self::BrokenLink,
+        Self::Kill,
+        Self::ArbiterCut,
+        Self::ArbiterDown,
+        Self::ArbiterMute,
+        Self::ArbiterForgets,
+        Self::ErasPass,
+    ];
+
+    /// The faults by which this strikes `victim`, in its dealings with `other`.
+    pub fn faults(
+        self,
+        rng: &mut Rng,
+        world: &World,
+        zones: &[u32],
+        [victim, other]: [Machine; 2],
+    ) -> Vec<Fault> {
+        let machines = 0..world.machines();
+        let one_way = rng.bool();
+        let cut = |from, to, traffic| Fault::Cut { from, to, one_way, traffic };
+        let fault = match self {
+            Self::Crash => Fault::Crash(victim),
+            Self::PowerLoss => Fault::PowerLoss(victim),
+            Self::ZoneLoss => {
+                return machines
+                    .filter(|&machine| zones[machine] == zones[victim])
+                    .map(Fault::PowerLoss)
+                    .collect();
+            }
+            Self::Pause => Fault::Pause(victim),
+            Self::Isolation => {
+                let mut sides =
+                    [vec![victim], machines.filter(|&machine| machine != victim).collect()];
+                rng.shuffle(&mut sides);
+                let [from, to] = sides;
+                cut(from, to, Traffic::All)
+            }
+            Self::Partition => {
+                let goes_along =
+                    |&machine: &Machine| machine == victim || machine != other && rng.u8(..3) == 0;
+                Fault::Partition(machines.filter(goes_along).collect())
+            }
+            Self::PairCut => cut(vec![victim], vec![other], Traffic::All),
+            Self::HalfCut => cut(
+                vec![victim],
+                vec![other],
+                if rng.bool() { Traffic::Links } else { Traffic::Signs },
+            ),
+            Self::BrokenLink => Fault::BreakLink(victim, other),
+            Self::Kill => {
+                let here =
+                    world.living().map(|(id, _)| id).filter(|&id| world.machine_of(id) == victim);
+                return rng.choice(here.collect::<Vec<_>>()).map(Fault::Kill).into_iter().collect();
+            }
+            Self::ArbiterCut => Fault::ArbiterCut(victim),
+            Self::ArbiterDown => Fault::ArbiterDown,
+            Self::ArbiterMute => Fault::ArbiterMute,
+            Self::ArbiterForgets => Fault::ArbiterForgets,
+            Self::ErasPass => Fault::ErasPass(rng.u64(1..=4)),
+        };
+        vec![fault]
+    }
+
+    pub fn length(self, rng: &mut Rng, weather: Weather) -> Micros {
+        match (weather, rng.u8(..8)) {
+            (Weather::Brief, 0..2) if self == Self::ArbiterDown => rng.u64(..10 * SECOND),
+            (Weather::Brief, 0..4) => rng.u64(SECOND..=BRIEF_MAX),
+            (Weather::Brief, _) | (_, 0..2) => spread(rng, MS..=BRIEF_MAX),
+            // About when one side gives up, and the other may not yet.
+            (_, 2..6) => rng.u64(BRIEF_MAX..5 * SECOND),
+            _ => rng.u64(5 * SECOND..13 * SECOND),
+        }
+    }
+}

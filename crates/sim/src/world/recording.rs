@@ -1,0 +1,235 @@
+//! The history of a run: what its processes did and what struck them, for the promises' checker.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use driftline_core::{
+    Call, CallError, CallId, Descriptor, Limits, MoveId, MoveOutcome, ProcessId, Reply, Request,
+    WRITE_BYTES_MAX,
+};
+use driftline_history::{self as history, Nodes, Parser, Record, RecordId, Records, What};
+use driftline_transcript::{self as transcript, Written};
+
+use super::env::{Env, HostId, Machine, Traffic};
+use super::faults::{Fault, FaultId};
+use super::setup::Setup;
+use crate::failure::{Checked, ensure};
+use crate::time::Micros;
+
+const NANOS: u64 = 1_000;
+
+pub(super) struct Recording {
+    events: Vec<history::Event>,
+    records: Records,
+    written: u64,
+    parsers: BTreeMap<(ProcessId, Descriptor), Parser>,
+    /// For each fault, its numbers in the history.
+    faults: Vec<std::ops::Range<u32>>,
+    struck: u32,
+    machines: usize,
+}
+
+/// The record that `bytes` are part of, if they begin with one of its words.
+pub(super) fn identify(records: Records, bytes: &[u8]) -> Option<RecordId> {
+    let mut pieces = Vec::new();
+    Parser::default().feed(records, bytes.get(..8)?, &mut pieces, |_| ());
+    pieces.first().map(|piece| piece.record)
+}
+
+impl Recording {
+    pub fn new(setup: &Setup) -> Self {
+        let records = Records::new(setup.seed);
+        let (events, parsers, faults) = Default::default();
+        let mut recording = Self {
+            events,
+            records,
+            written: 0,
+            parsers,
+            faults,
+            struck: 0,
+            machines: setup.zones.len(),
+        };
+        let (limits, ample) = (setup.limits, Limits::default());
+        if limits.budget_bytes < ample.budget_bytes || limits.references_max < ample.references_max
+        {
+            recording.strike(0, history::Fault::Overload(Nodes::All));
+        }
+        if setup.conditions.checkpoint_failures > 0.0 {
+            recording.strike(0, history::Fault::MovesRefused(Nodes::All));
+        }
+        recording
+    }
+
+    pub fn payload(&mut self, len: usize) -> Bytes {
+        if len > WRITE_BYTES_MAX {
+            return vec![0; len].into();
+        }
+        let id = self.fresh_record();
+        self.records.bytes(Record { id, len: len as u32 }).into()
+    }
+
+    pub fn call(&mut self, env: &Env, host: HostId, process: ProcessId, call: &Call) {
+        let written = if let Request::Write { data, .. } = &call.request {
+            let id = identify(self.records, data).filter(|_| data.len() <= WRITE_BYTES_MAX);
+            let record =
+                Record { id: id.unwrap_or_else(|| self.fresh_record()), len: data.len() as u32 };
+            Some(Written { record, due: env.now * NANOS, tag: 0 })
+        } else {
+            None
+        };
+        let request = transcript::request(&call.request, written);
+        let timeout = call.timeout.map(|timeout| timeout.as_nanos() as u64);
+        let process = transcript::process(process);
+        self.push(env, host, What::Call { process, call: call.id.0, request, timeout });
+    }
+
+    /// Returns the records of which the call read some part.
+    pub fn complete(
+        &mut self,
+        env: &Env,
+        host: HostId,
+        process: ProcessId,
+        call: &Call,
+        result: &Result<Reply, CallError>,
+    ) -> Vec<RecordId> {
+        let mut read = Vec::new();
+        let result = transcript::result(result, |chunks| {
+            let parser = match call.request {
+                Request::Read { from, .. } => self.parsers.entry((process, from)).or_default(),
+                _ => &mut Parser::default(),
+            };
+            let mut pieces = Vec::new();
+            chunks.iter().for_each(|chunk| parser.feed(self.records, chunk, &mut pieces, |_| ()));
+            read.extend(pieces.iter().map(|piece| piece.record));
+            pieces
+        });
+        self.push(
+            env,
+            host,
+            What::Return { process: transcript::process(process), call: call.id.0, result },
+        );
+        read
+    }
+
+    pub fn cancel(&mut self, env: &Env, host: HostId, process: ProcessId, call: CallId) {
+        self.push(env, host, What::Cancel { process: transcript::process(process), call: call.0 });
+    }
+
+    pub fn killed(&mut self, env: &Env, host: HostId, process: ProcessId) {
+        self.push(env, host, What::Killed { process: transcript::process(process) });
+    }
+
+    pub fn move_asked(
+        &mut self,
+        env: &Env,
+        host: HostId,
+        process: ProcessId,
+        tag: u64,
+        to: Machine,
+    ) {
+        let (process, target) = (transcript::process(process), node(to));
+        self.push(env, host, What::MoveAsked { process, tag, target, due: env.now * NANOS });
+    }
+
+    pub fn move_step(
+        &mut self,
+        env: &Env,
+        host: HostId,
+        process: ProcessId,
+        id: MoveId,
+        step: history::MoveStep,
+    ) {
+        let id = transcript::move_id(id);
+        self.push(env, host, What::MoveStep { process: transcript::process(process), id, step });
+    }
+
+    pub fn move_ended(
+        &mut self,
+        env: &Env,
+        host: HostId,
+        process: ProcessId,
+        tag: u64,
+        outcome: &MoveOutcome,
+    ) {
+        let (process, outcome) = (transcript::process(process), transcript::outcome(outcome));
+        self.push(env, host, What::MoveEnded { process, tag, outcome });
+    }
+
+    pub fn struck(&mut self, now: Micros, fault: &Fault) {
+        let first = self.struck;
+        translate(fault, self.machines).into_iter().for_each(|fault| self.strike(now, fault));
+        self.faults.push(first..self.struck);
+    }
+
+    pub fn healed(&mut self, now: Micros, id: FaultId) {
+        for id in self.faults[id.0].clone() {
+            self.push_outside(now, What::Healed { id, began: now * NANOS });
+        }
+    }
+
+    pub fn check(&mut self, now: Micros) -> Checked {
+        self.push_outside(now, What::Finished { drained: true });
+        let report = history::check(&self.events);
+        let first = report.violations.first();
+        ensure!(
+            first.is_none(),
+            "history",
+            "{}",
+            first.map(ToString::to_string).unwrap_or_default()
+        );
+        Ok(())
+    }
+
+    fn strike(&mut self, now: Micros, fault: history::Fault) {
+        self.push_outside(now, What::Struck { id: self.struck, fault, began: now * NANOS });
+        self.struck += 1;
+    }
+
+    fn push(&mut self, env: &Env, host: HostId, what: What) {
+        let node = node(env.hosts[host].machine);
+        self.events.push(history::Event { at: env.now * NANOS, node, what });
+    }
+
+    fn push_outside(&mut self, now: Micros, what: What) {
+        self.events.push(history::Event { at: now * NANOS, node: history::Node::OUTSIDE, what });
+    }
+
+    fn fresh_record(&mut self) -> RecordId {
+        self.written += 1;
+        RecordId(self.written)
+    }
+}
+
+pub(super) fn node(machine: Machine) -> history::Node {
+    history::Node(machine as u32)
+}
+
+/// One fault may be up to two in the history.
+fn translate(fault: &Fault, machines: usize) -> Vec<history::Fault> {
+    use history::Fault::{ArbiterOut, Crash, Cut, Flaky, Pause};
+    let nodes = |machines: &[Machine]| machines.iter().copied().map(node).collect();
+    let only = |machines: &[Machine]| Nodes::Only(nodes(machines));
+    match fault {
+        Fault::Crash(machine) | Fault::PowerLoss(machine) => vec![Crash(node(*machine))],
+        Fault::Pause(machine) => vec![Pause(node(*machine))],
+        Fault::Cut { from, to, one_way, traffic: Traffic::All } => {
+            let isolates = from.len() + to.len() == machines && from.len().min(to.len()) == 1;
+            let side =
+                |side: &[Machine]| if isolates && side.len() > 1 { Nodes::All } else { only(side) };
+            vec![Cut { from: side(from), to: side(to), one_way: *one_way }]
+        }
+        Fault::Cut { from, to, .. } => vec![Flaky { from: only(from), to: only(to) }],
+        Fault::Partition(side) => {
+            vec![
+                Cut { from: only(side), to: Nodes::AllBut(nodes(side)), one_way: false },
+                ArbiterOut(only(side)),
+            ]
+        }
+        Fault::BreakLink(a, b) => vec![Cut { from: only(&[*a]), to: only(&[*b]), one_way: false }],
+        Fault::Kill(_) => vec![],
+        Fault::ArbiterCut(machine) => vec![ArbiterOut(only(&[*machine]))],
+        Fault::ArbiterDown | Fault::ArbiterMute | Fault::ArbiterForgets | Fault::ErasPass(_) => {
+            vec![ArbiterOut(Nodes::All)]
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! The design's rules, checked against a core's effects and views after every input.
+//!
+//! That a process has one owner and moves whole is checked in `processes`, and what readers get by
+//! the history's checker.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftline_core::{
+    CallError, CopyView, DEADLINE, Effect, InboxId, Input, Limits, Node, Place, Query, Reply,
+    Request, Usage,
+};
+use driftline_history::{RecordId, Records};
+
+use super::env::{Env, HostId};
+use super::faults::Fault;
+use super::host::Host;
+use super::recording::identify;
+use super::setup::Setup;
+use crate::failure::{Checked, ensure};
+
+pub(super) struct Rules {
+    limits: Limits,
+    lossless: bool,
+    records: Records,
+    /// No fault has struck, and no frame has been tampered with.
+    undisturbed: bool,
+    /// Something has happened that may cost a write its second copy for a while.
+    rebuilding: bool,
+    /// What each host showed last. A dead one keeps what it had when it died.
+    pictures: Vec<Picture>,
+    writes: BTreeMap<RecordId, Write>,
+    /// Writes whose copies have changed, or that were saved, in this step.
+    touched: Vec<RecordId>,
+}
+
+#[derive(Default)]
+struct Picture {
+    usage: Usage,
+    /// With their terms.
+    inboxes: Vec<(InboxId, u32)>,
+    copies: Vec<(RecordId, Place)>,
+}
+
+/// A set of hosts, one bit each.
+type Hosts = u128;
+
+#[derive(Default, Debug)]
+struct Write {
+    saved: bool,
+    read: bool,
+    held: Hosts,
+    queued: Hosts,
+    ever_held: Hosts,
+    ever_queued: bool,
+}
+
+/// As much of an input as the rules care about.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// A sign or a tick that led to nothing but signs.
+    Quiet {
+        tick: bool,
+    },
+    Tick,
+    Other,
+}
+
+impl Cause {
+    pub fn of(input: &Input) -> Self {
+        match input {
+            Input::Sign { .. } => Self::Quiet { tick: false },
+            Input::Tick => Self::Quiet { tick: true },
+            _ => Self::Other,
+        }
+    }
+}
+
+impl Rules {
+    pub fn new(setup: &Setup) -> Self {
+        Self {
+            limits: setup.limits,
+            lossless: setup.lossless,
+            records: Records::new(setup.seed),
+            undisturbed: true,
+            rebuilding: false,
+            pictures: Vec::new(),
+            writes: BTreeMap::new(),
+            touched: Vec::new(),
+        }
+    }
+
+    pub fn struck(&mut self, fault: &Fault) {
+        self.undisturbed = false;
+        // The copies of a dead node go on counting, so a crash needs no excuse.
+        let harmless =
+            matches!(fault, Fault::Crash(_) | Fault::PowerLoss(_) | Fault::BreakLink(..));
+        self.rebuilding |= !harmless && !self.lossless;
+    }
+
+    pub fn tampered(&mut self) {
+        self.undisturbed = false;
+        self.rebuilding |= !self.lossless;
+    }
+
+    pub fn judge_effects(&mut self, cause: Cause, effects: &[Effect]) -> Checked<Cause> {
+        for effect in effects {
+            match effect {
+                Effect::Query { query: query @ Query::Propose(_), .. } => {
+                    ensure!(!self.undisturbed, "nothing central", "{query:?} without a fault");
+                    self.rebuilding = true;
+                }
+                Effect::Complete { process, result, .. } if self.lossless => {
+                    ensure!(
+                        !shows_loss(result),
+                        "no error without a fault",
+                        "{process} got {result:?}"
+                    );
+                }
+                _ => {}
+            }
+        }
+        let quiet = effects.iter().all(|effect| matches!(effect, Effect::Signal { .. }));
+        Ok(match cause {
+            Cause::Quiet { tick: true } if !quiet => Cause::Tick,
+            Cause::Quiet { tick: false } if !quiet => Cause::Other,
+            _ => cause,
+        })
+    }
+
+    pub fn completed(
+        &mut self,
+        request: &Request,
+        result: &Result<Reply, CallError>,
+        read: &[RecordId],
+    ) {
+        read.iter().for_each(|&record| self.writes.entry(record).or_default().read = true);
+        if let (Request::Write { data, .. }, Ok(_)) = (request, result)
+            && let Some(record) = identify(self.records, data)
+        {
+            self.writes.entry(record).or_default().saved = true;
+            self.touched.push(record);
+        }
+    }
+
+    pub fn judge_state(&mut self, env: &Env, host: HostId, driver: &Host, cause: Cause) -> Checked {
+        if cause == (Cause::Quiet { tick: false }) {
+            return Ok(());
+        }
+        self.pictures.resize_with(env.hosts.len(), Picture::default);
+        let core = &driver.core;
+        let usage = core.usage();
+        if matches!(cause, Cause::Tick | Cause::Quiet { .. }) && usage.references > 0 {
+            check_countdowns(env, driver)?;
+        }
+        if std::mem::replace(&mut self.pictures[host].usage, usage) == usage
+            && matches!(cause, Cause::Quiet { .. })
+        {
+            return Ok(());
+        }
+        self.check_bounds(core, usage)?;
+        self.check_one_holder(env, host, core)?;
+        self.count_copies(host, core);
+        let living = living(env);
+        self.touched.drain(..).try_for_each(|record| {
+            let write = &self.writes[&record];
+            let had_two = write.read || write.ever_queued && write.ever_held.count_ones() >= 2;
+            ensure!(
+                had_two || !write.saved,
+                "two copies",
+                "{record:?} was saved too soon: {write:x?}"
+            );
+            let alone = write.saved
+                && !write.read
+                && write.queued & living != 0
+                && write.held.count_ones() < 2;
+            ensure!(
+                !alone || self.rebuilding,
+                "two copies",
+                "{record:?} is on one node only: {write:x?}"
+            );
+            Ok(())
+        })
+    }
+
+    /// Every second copy has been rebuilt, and every reference is attached or has failed.
+    pub fn check_settled(&self, env: &Env, hosts: &[Host]) -> Checked {
+        let living = living(env);
+        for (record, write) in &self.writes {
+            let alone =
+                write.saved && write.queued & living != 0 && (write.held & living).count_ones() < 2;
+            ensure!(
+                !alone || write.read,
+                "two copies",
+                "{record:?} never got its second copy back: {write:x?}"
+            );
+        }
+        for (_, driver) in hosts.iter().enumerate().filter(|&(host, _)| env.is_alive(host)) {
+            for reference in driver.core.references(driver.time(env.now)) {
+                ensure!(
+                    reference.attached || reference.failed,
+                    "progress",
+                    "{reference:?} never attached"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn check_bounds(&self, core: &Node, usage: Usage) -> Checked {
+        let (node, Limits { budget_bytes, .. }) = (core.id(), self.limits);
+        let bytes_max = 2 * budget_bytes + driftline_core::WRITE_BYTES_MAX as u64;
+        ensure!(usage.buffered_bytes <= bytes_max, "bounded", "node {node} has {usage:?}");
+        Ok(())
+    }
+
+    /// A deposed holder may not know it yet, but it is of an earlier term and has no mirror left.
+    fn check_one_holder(&mut self, env: &Env, host: HostId, core: &Node) -> Checked {
+        let held: Vec<_> = core.inboxes().iter().map(|inbox| (inbox.id, inbox.term)).collect();
+        for inbox in held.iter().filter(|inbox| !self.pictures[host].inboxes.contains(inbox)) {
+            let holds = |&other: &HostId| {
+                env.is_alive(other) && self.pictures[other].inboxes.contains(inbox)
+            };
+            let rival = (0..self.pictures.len()).find(holds).map(|other| env.hosts[other].id);
+            ensure!(
+                rival.is_none(),
+                "one owner",
+                "{} and {rival:?} both hold {inbox:?}",
+                core.id()
+            );
+        }
+        self.pictures[host].inboxes = held;
+        Ok(())
+    }
+
+    fn count_copies(&mut self, host: HostId, core: &Node) {
+        // What a reader has left of a write may begin anywhere, and so pass for one never made.
+        let named = |copy: CopyView| Some((identify(self.records, &copy.data)?, copy.place));
+        let copies = core.copies().into_iter().filter_map(named).collect();
+        let before = std::mem::replace(&mut self.pictures[host].copies, copies);
+        let (after, bit) = (&self.pictures[host].copies, 1 << host);
+        if before == *after {
+            return;
+        }
+        for &(record, _) in &before {
+            let write = self.writes.entry(record).or_default();
+            (write.held, write.queued) = (write.held & !bit, write.queued & !bit);
+            self.touched.push(record);
+        }
+        for &(record, place) in after {
+            let write = self.writes.entry(record).or_default();
+            (write.held, write.ever_held) = (write.held | bit, write.ever_held | bit);
+            if place == Place::Inbox {
+                (write.queued, write.ever_queued) = (write.queued | bit, true);
+            }
+        }
+    }
+}
+
+/// Attached or counting down: no reference outlasts a tick that finds it past its deadline.
+fn check_countdowns(env: &Env, driver: &Host) -> Checked {
+    for reference in driver.core.references(driver.time(env.now)) {
+        let overdue =
+            !reference.failed && reference.out_of_touch > DEADLINE + Duration::from_millis(300);
+        ensure!(
+            !overdue,
+            "attached or counting down",
+            "node {} has {reference:?}",
+            driver.core.id()
+        );
+    }
+    Ok(())
+}
+
+fn living(env: &Env) -> Hosts {
+    (0..env.hosts.len()).filter(|&host| env.is_alive(host)).map(|host| 1 << host).sum()
+}
+
+fn shows_loss(result: &Result<Reply, CallError>) -> bool {
+    match result {
+        Ok(Reply::Status(status)) => status.shows_loss(),
+        Ok(Reply::Ready(ready)) => {
+            ready.iter().any(|(_, interest)| *interest == driftline_core::Interest::Loss)
+        }
+        Ok(reply) => matches!(reply, Reply::SetAside { .. }),
+        Err(error) => matches!(error, CallError::Lost | CallError::Unknown | CallError::WriterLost),
+    }
+}

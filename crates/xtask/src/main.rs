@@ -1,0 +1,79 @@
+//! `cargo xtask`: commands for those who work on Driftline.
+
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Args, Parser};
+use driftline_sim::{Summary, Trace, run_seed, sweep};
+
+/// How many seeds run between two reports of progress.
+const BATCH: u64 = 50_000;
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Command {
+    /// Runs the deterministic simulator, and prints how often each rare path ran.
+    Sim(Sim),
+}
+
+#[derive(Args)]
+struct Sim {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1_000)]
+    seeds: u64,
+    /// The first seed.
+    #[arg(long, default_value_t = 0, value_name = "SEED")]
+    from: u64,
+    /// How many threads to use [default: one for each core]
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Print every input and effect of every node.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let Command::Sim(sim) = Command::parse();
+    let began = Instant::now();
+    let summary = if sim.trace { sim.trace_each() } else { sim.sweep() };
+    print_line(&format!("{summary}, in {:.1} s", began.elapsed().as_secs_f64()));
+    if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+impl Sim {
+    fn end(&self) -> u64 {
+        self.from.saturating_add(self.seeds)
+    }
+
+    fn trace_each(&self) -> Summary {
+        let each = (self.from..self.end())
+            .map(|seed| Summary::of(seed, run_seed(seed, Trace::to(print_line))));
+        each.fold(Summary::default(), Summary::plus)
+    }
+
+    fn sweep(&self) -> Summary {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.jobs.unwrap_or(0));
+        pool.build_global().expect("threads can be started");
+        let mut summary = Summary::default();
+        for first in (self.from..self.end()).step_by(BATCH as usize) {
+            if first > self.from {
+                eprintln!(
+                    "{} of {} seeds, {} failed",
+                    first - self.from,
+                    self.seeds,
+                    summary.failures.len()
+                );
+            }
+            summary = summary.plus(sweep(first..self.end().min(first.saturating_add(BATCH))));
+        }
+        summary
+    }
+}
+
+/// Stops quietly once nobody reads any more, as under `head`.
+fn print_line(line: &str) {
+    if writeln!(std::io::stdout(), "{line}").is_err() {
+        std::process::exit(1);
+    }
+}
