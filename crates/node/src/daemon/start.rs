@@ -59,7 +59,7 @@ impl Daemon {
         Ok(Self {
             core: Node::new(clock.now(), core),
             effects: Vec::new(),
-            links: Links::new(us, listener, registry()?, bounds.link_bytes)?,
+            links: Links::new(us, listener, registry()?, &bounds)?,
             host: Host::new(identity, programs, registry()?, bounds.parked_bytes),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
             processes_max: bounds.processes,

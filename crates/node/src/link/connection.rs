@@ -15,7 +15,7 @@ const UNACKNOWLEDGED_FOR_MAX: Duration = Duration::from_secs(4);
 
 pub(super) struct Connection {
     pub session: Session,
-    reassembly: Reassembly,
+    pub reassembly: Reassembly,
 }
 
 impl Connection {

@@ -10,6 +10,7 @@ mod handshake;
 mod pieces;
 mod porch;
 mod queue;
+mod room;
 mod session;
 
 use std::collections::{HashMap, VecDeque};
@@ -27,9 +28,12 @@ pub(crate) use handshake::Introduction;
 use self::connection::Connection;
 use self::fault::Fault;
 use self::handshake::Greeted;
+use self::pieces::News;
 use self::porch::Porch;
 use self::queue::Queue;
+use self::room::Room;
 use self::session::{Received, Scratch};
+use crate::config::Bounds;
 use crate::control::LinkUsage;
 use crate::peers::Peers;
 use crate::rota::Rota;
@@ -46,6 +50,7 @@ pub(crate) struct Links {
     closing: Vec<usize>,
     writable: Rota<NodeId>,
     scratch: Scratch,
+    room: Room,
     inputs: VecDeque<Input>,
     /// Until the core has taken its `LinkReset`, what it sends was meant for the broken link.
     resets_owed: Vec<NodeId>,
@@ -73,7 +78,7 @@ impl Links {
         us: Introduction,
         listener: TcpListener,
         registry: Registry,
-        queued_bytes_max: usize,
+        bounds: &Bounds,
     ) -> io::Result<Self> {
         Ok(Self {
             porch: Porch::new(us, listener, registry)?,
@@ -83,10 +88,11 @@ impl Links {
             closing: Vec::new(),
             writable: Rota::default(),
             scratch: Scratch::default(),
+            room: Room::new(bounds.reassembly_bytes),
             inputs: VecDeque::new(),
             resets_owed: Vec::new(),
             queued_bytes: 0,
-            queued_bytes_max,
+            queued_bytes_max: bounds.link_bytes,
             resets: 0,
         })
     }
@@ -95,14 +101,11 @@ impl Links {
         if self.resets_owed.contains(&to) {
             return;
         }
-        let link = self.links.entry(to).or_insert_with(|| {
+        self.links.entry(to).or_insert_with(|| {
             self.porch.dial(to, peers);
             Link::default()
         });
-        let before = link.queue.bytes();
-        link.queue.push(frame);
-        self.queued_bytes += link.queue.bytes() - before;
-        self.writable.push(to);
+        self.enqueue(to, |queue| queue.push(frame));
         // The core keeps whatever it may have to send again, so a reset costs only time.
         if self.queued_bytes > self.queued_bytes_max
             && let Some((&worst, _)) = self.links.iter().max_by_key(|(_, link)| link.queue.bytes())
@@ -215,14 +218,37 @@ impl Links {
         }
     }
 
+    fn enqueue(&mut self, to: NodeId, push: impl FnOnce(&mut Queue)) {
+        let Some(Link { queue, .. }) = self.links.get_mut(&to) else { return };
+        let before = queue.bytes();
+        push(queue);
+        self.queued_bytes += queue.bytes() - before;
+        self.writable.push(to);
+    }
+
+    fn give_room(&mut self) {
+        while let Some((peer, lane)) = self.room.give() {
+            self.enqueue(peer, |queue| queue.push_go(lane));
+        }
+    }
+
     fn read(&mut self, from: NodeId) -> Result<Received, Fault> {
         let Some(Link { open: Some(open), .. }) = self.links.get_mut(&from) else {
             return Ok(Received::Nothing);
         };
-        open.connection.receive(&mut self.scratch, &mut |bytes| {
+        let received = open.connection.receive(&mut self.scratch, &mut |bytes| {
             self.inputs.push_back(decode(from, bytes)?);
             Ok(())
-        })
+        })?;
+        for news in open.connection.reassembly.take_news() {
+            match news {
+                News::Begun { lane, bytes } => self.room.ask(from, lane, bytes),
+                News::Whole(lane) => self.room.release(from, lane),
+                News::Go(lane) => self.enqueue(from, |queue| queue.on_go(lane)),
+            }
+        }
+        self.give_room();
+        Ok(received)
     }
 
     fn write(&mut self, peer: NodeId) -> Result<(), Fault> {
@@ -231,13 +257,13 @@ impl Links {
         };
         let session = &mut open.connection.session;
         session.flush()?;
-        if session.is_blocked() || queue.is_empty() {
+        if session.is_blocked() || !queue.has_output() {
             return Ok(());
         }
         self.queued_bytes -= queue.bytes();
         let sent = queue.pop(|plain| session.send(plain, &mut self.scratch));
         self.queued_bytes += queue.bytes();
-        if !session.is_blocked() && !queue.is_empty() {
+        if !session.is_blocked() && queue.has_output() {
             self.writable.push(peer);
         }
         sent
@@ -302,6 +328,8 @@ impl Links {
         self.porch.stop_dialling(peer);
         let Some(link) = self.links.remove(&peer) else { return };
         self.queued_bytes -= link.queue.bytes();
+        self.room.release_all(peer);
+        self.give_room();
         if let Some(open) = link.open {
             self.owners.remove(&open.number);
             // The kernel would otherwise go on trying to deliver what we have given up.
@@ -313,7 +341,7 @@ impl Links {
 impl Link {
     fn has_output(&self) -> bool {
         let blocked = self.open.as_ref().is_some_and(|open| open.connection.session.is_blocked());
-        blocked || !self.queue.is_empty()
+        blocked || self.queue.has_output()
     }
 }
 

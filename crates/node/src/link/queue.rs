@@ -6,7 +6,7 @@ use std::collections::{HashMap, VecDeque};
 
 use driftline_core::{Frame, WRITE_BYTES_MAX};
 
-use super::pieces::{self, CHUNK_BYTES, LANES_MAX};
+use super::pieces::{self, CHUNK_BYTES, LANES_MAX, UNASKED_BYTES_MAX};
 use super::session::TURN_BYTES;
 
 /// What the queue needs to know of a frame.
@@ -41,6 +41,8 @@ pub(super) struct Queue<P = Frame> {
     /// Those under way, in the order of their turns, and those that wait to be.
     turns: VecDeque<u64>,
     waiting: VecDeque<u64>,
+    /// Those under way that wait for the receiver to say go.
+    stopped: Vec<u64>,
     lane_bytes: usize,
 }
 
@@ -48,6 +50,7 @@ struct Lane<P> {
     /// The frame under way. Those behind it stay unencoded, and share their bytes with the core.
     encoded: Vec<u8>,
     offset: usize,
+    has_room: bool,
     behind: VecDeque<P>,
 }
 
@@ -60,6 +63,7 @@ impl<P> Default for Queue<P> {
             lanes: HashMap::new(),
             turns: VecDeque::new(),
             waiting: VecDeque::new(),
+            stopped: Vec::new(),
             lane_bytes: 0,
         }
     }
@@ -77,12 +81,26 @@ impl<P: Parcel> Queue<P> {
             self.waiting.push_back(id);
         }
         self.lane_bytes += weight(&frame);
-        let empty = || Lane { encoded: Vec::new(), offset: 0, behind: VecDeque::new() };
+        let empty =
+            || Lane { encoded: Vec::new(), offset: 0, has_room: false, behind: VecDeque::new() };
         self.lanes.entry(id).or_insert_with(empty).behind.push_back(frame);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.pieces.is_empty() && self.small.is_empty() && self.lanes.is_empty()
+    pub fn push_go(&mut self, lane: u64) {
+        pieces::put_go(&mut self.small, lane);
+    }
+
+    pub fn on_go(&mut self, id: u64) {
+        if let Some(lane) = self.lanes.get_mut(&id) {
+            lane.has_room = true;
+            self.turns.extend(self.stopped.extract_if(.., |stopped| *stopped == id));
+        }
+    }
+
+    /// Whether `pop` has anything to give.
+    pub fn has_output(&self) -> bool {
+        let may_begin = !self.waiting.is_empty() && self.stopped.len() < LANES_MAX;
+        !self.pieces.is_empty() || !self.small.is_empty() || !self.turns.is_empty() || may_begin
     }
 
     /// Roughly; the frames under way are not counted.
@@ -103,7 +121,7 @@ impl<P: Parcel> Queue<P> {
         if end == self.pieces.len() {
             (self.pieces, self.taken) = (Vec::new(), 0);
         }
-        if self.is_empty() {
+        if !self.has_output() && self.lanes.is_empty() {
             *self = Self::default();
         }
         result
@@ -111,7 +129,7 @@ impl<P: Parcel> Queue<P> {
 
     /// Gives the next lane its turn, if there is one.
     fn put_chunk(&mut self) -> bool {
-        if self.turns.len() < LANES_MAX {
+        if self.turns.len() + self.stopped.len() < LANES_MAX {
             self.turns.extend(self.waiting.pop_front());
         }
         let Some(id) = self.turns.pop_front() else { return false };
@@ -132,10 +150,14 @@ impl<P: Parcel> Queue<P> {
         if !lane.encoded.is_empty() {
             lane.offset = pieces::put_chunk(&mut self.pieces, id, &lane.encoded, lane.offset);
             if lane.offset < lane.encoded.len() {
-                self.turns.push_back(id);
+                if lane.has_room || lane.offset < UNASKED_BYTES_MAX {
+                    self.turns.push_back(id);
+                } else {
+                    self.stopped.push(id);
+                }
                 return true;
             }
-            (lane.encoded, lane.offset) = (Vec::new(), 0);
+            (lane.encoded, lane.offset, lane.has_room) = (Vec::new(), 0, false);
         }
         if lane.behind.is_empty() {
             self.lanes.remove(&id);
@@ -155,7 +177,7 @@ fn weight<P: Parcel>(frame: &P) -> usize {
 mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
-    use super::super::pieces::Reassembly;
+    use super::super::pieces::{News, Reassembly};
     use super::*;
 
     #[derive(Clone, Copy)]
@@ -199,6 +221,12 @@ mod tests {
             assert!(bytes.len() <= TURN_BYTES);
             bytes.chunks(slice).for_each(|bytes| reassembly.feed(bytes, deliver).unwrap());
         });
+        // There is room for all but the first lane of `a_huge_frame_holds_up_only_its_own_lane`.
+        for news in reassembly.take_news() {
+            if let News::Begun { lane, bytes: ..1_000_000 } = news {
+                queue.on_go(lane);
+            }
+        }
     }
 
     #[test]
@@ -224,7 +252,7 @@ mod tests {
                     carry(&mut queue, &mut receiver, &samples, 1 + draw(sample.number, 4) % 9);
                 }
             }
-            while !queue.is_empty() {
+            while queue.has_output() {
                 carry(&mut queue, &mut receiver, &samples, 16_384);
             }
 
@@ -250,5 +278,15 @@ mod tests {
         carry(&mut queue, &mut receiver, &samples, 1000);
         carry(&mut queue, &mut receiver, &samples, 1000);
         assert_eq!(receiver.1, [3, 2]);
+
+        for go in [false, true] {
+            if go {
+                queue.on_go(1);
+            }
+            while queue.has_output() {
+                carry(&mut queue, &mut receiver, &samples, 1000);
+            }
+            assert_eq!(receiver.1[2..], *if go { &[0, 1][..] } else { &[] });
+        }
     }
 }
