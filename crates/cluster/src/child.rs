@@ -81,16 +81,6 @@ impl Child {
         self.process.id()
     }
 
-    /// The process and its descendants. This reads all of `/proc`.
-    pub fn family(&self) -> Vec<u32> {
-        let group = self.pid().cast_signed();
-        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok());
-        // `libc`, because a kernel thread's group is 0, which is no `Pid`.
-        // SAFETY: the call takes a number and returns one.
-        pids.filter(|&pid| unsafe { libc::getpgid(pid.cast_signed()) } == group).collect()
-    }
-
     pub fn signal(&self, signal: Signal) {
         // Until it is reaped, the number cannot belong to anyone else.
         if !self.reaped {
@@ -124,6 +114,14 @@ impl Drop for Child {
         self.signal(Signal::KILL);
         let _ = self.process.wait();
     }
+}
+
+/// A child and its descendants. This reads all of `/proc`.
+pub(crate) fn family(child: u32) -> Vec<u32> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok());
+    // SAFETY: the call takes a number and returns one. `rustix` has no form for a kernel thread's 0.
+    pids.filter(|&pid| unsafe { libc::getpgid(pid.cast_signed()) } == child.cast_signed()).collect()
 }
 
 /// Zero for a process that is gone.

@@ -13,7 +13,7 @@ use driftline_pki::Credentials;
 use rustix::process::{Resource, Rlimit, Signal};
 
 use crate::block::{Block, NODES_MAX};
-use crate::child::{Child, Launcher, cpu_time, log_tail};
+use crate::child::{Child, Launcher, cpu_time, family, log_tail};
 use crate::dir::{ClusterDir, Tenancy};
 use crate::error::{ClusterError, Doing};
 use crate::network::{Cut, Filter};
@@ -122,7 +122,9 @@ impl Cluster {
 
     /// The processes of the etcd member that sits with `node`, if one does.
     pub fn member_pids(&self, node: usize) -> Vec<u32> {
-        self.machine(node).member.as_ref().map(Child::family).unwrap_or_default()
+        // The search is slow, and must not hold up a fault that wants the lock.
+        let member = self.machine(node).member.as_ref().map(Child::pid);
+        member.map(family).unwrap_or_default()
     }
 
     /// What the node's daemon has used since it last started.

@@ -3,15 +3,16 @@
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, ClusterError, Network, Plan};
+use driftline_cluster::{ArbiterKind, Cluster, ClusterError, Network, Plan};
 use driftline_history::FileError;
 use driftline_node::control::ClientError;
 
 use crate::archive::Archive;
+use crate::faults;
 use crate::harness::{Harness, Ledger, Timeline};
 use crate::meter::{self, Readings};
 use crate::progress::Progress;
@@ -50,8 +51,6 @@ pub enum BenchError {
     Node { node: u32, problem: String },
     #[error("nodes may be started at most {0} times in a run; restart fewer")]
     TooManyStarts(u32),
-    #[error("`bench` cannot run [[fault]] tables yet")]
-    Faults,
     #[error("the harness failed: {0}")]
     Io(#[from] io::Error),
 }
@@ -59,18 +58,17 @@ pub enum BenchError {
 /// Call this on the main thread, before any other exists: it may enter a network namespace.
 pub fn bench(options: BenchOptions) -> Result<Report, BenchError> {
     let workload = Workload::load(&options.workload)?;
-    if !workload.faults.is_empty() {
-        return Err(BenchError::Faults);
-    }
     if let Some(path) = &options.history {
         File::create(path)
             .map_err(|cause| BenchError::HistoryPath { path: path.clone(), cause })?;
     }
-    let network = (!options.delay.is_zero()).then(|| Network::enter(options.delay)).transpose()?;
+    let needs_network = faults::need_network(&workload) || !options.delay.is_zero();
+    let network = needs_network.then(|| Network::enter(options.delay)).transpose()?;
     let progress = Progress::new(options.progress);
     progress.say(format!("starting {} nodes", workload.nodes));
     let plan = Plan::new(workload.nodes as usize, options.binary.clone());
-    let cluster = Cluster::start(Plan { network, ..plan })?;
+    let arbiter = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
+    let cluster = Arc::new(Cluster::start(Plan { network, arbiter, ..plan })?);
     let archive = Archive::create(cluster.dir())?;
     let harness = Harness::new(&workload, options.seed, &cluster, &archive, &progress)?;
     let (timeline, mut ledger, readings) = drive(&workload, harness, &cluster)?;

@@ -5,14 +5,17 @@ mod archive;
 mod bench;
 mod clients;
 mod clock;
+mod faults;
 mod harness;
 mod meter;
 mod process;
 mod progress;
 mod random;
 pub mod report;
+mod spawn;
 pub mod workload;
 mod yardstick;
 
 pub use bench::{BenchError, BenchOptions, bench};
 pub use process::{Tally, register};
+pub use spawn::{PipelinePlan, SpawnError, spawn_pipeline, tally};

@@ -16,6 +16,8 @@ mod post;
 mod rig;
 mod world;
 
+use std::sync::Arc;
+
 use driftline_cluster::Cluster;
 use driftline_history::{Nanos, Node, Records, What};
 use driftline_node::control::Request;
@@ -37,6 +39,7 @@ use crate::BenchError;
 use crate::archive::Archive;
 use crate::clients::{Clients, Order, Visit};
 use crate::clock::{MILLISECOND, Poller, SECOND, nanos, now, seconds};
+use crate::faults::Faults;
 use crate::process::Due;
 use crate::progress::Progress;
 use crate::random::Random;
@@ -46,7 +49,7 @@ use crate::workload::{GroupKind, Workload};
 const DRAIN_LIMIT: Nanos = 15 * SECOND;
 /// Opening the groups fails when no process has started for this long.
 const OPENING_SILENCE_MAX: Nanos = 60 * SECOND;
-/// The longest sleep, so that progress is shown and the clients' end is seen.
+/// The longest sleep, so that progress is shown and the end of the clients, or of a fault, is seen.
 const NAP: Nanos = 50 * MILLISECOND;
 
 pub struct Harness<'w> {
@@ -72,6 +75,7 @@ pub struct Ledger {
     /// By node.
     pub counts: Vec<Counts>,
     pub faults_injected: u64,
+    pub faults_skipped: u64,
     pub violations: Vec<String>,
 }
 
@@ -79,7 +83,7 @@ impl<'w> Harness<'w> {
     pub fn new(
         workload: &'w Workload,
         seed: u64,
-        cluster: &'w Cluster,
+        cluster: &'w Arc<Cluster>,
         archive: &'w Archive,
         progress: &'w Progress,
     ) -> Result<Self, BenchError> {
@@ -91,12 +95,14 @@ impl<'w> Harness<'w> {
         let doors = Doors::new(&world, random.fork());
         let clients =
             Clients::start(workload, records, random.fork(), &archive.assign(Node::OUTSIDE)?)?;
+        let fault_history = archive.assign(Node::OUTSIDE)?.open()?;
         let rig = Rig {
             world,
             control: Control::new(workload.nodes),
             post: Default::default(),
             agenda: Default::default(),
             clients,
+            faults: Faults::new(workload, Arc::clone(cluster), fault_history, random.fork()),
             history: archive.assign(Node::OUTSIDE)?.open()?,
             ledger: Ledger::default(),
             timeline: None,
@@ -126,6 +132,7 @@ impl<'w> Harness<'w> {
     pub fn run(mut self, timeline: Timeline) -> Result<Ledger, BenchError> {
         self.population.begin(&mut self.rig, timeline.start);
         self.mover.begin(&mut self.rig);
+        self.rig.faults.begin(timeline.zero);
         self.rig.clients.order(Order::Begin(timeline));
         self.turn_until(timeline.zero, |_| false)?;
         self.rig.ledger.streams_open = self.streams_open();
@@ -135,7 +142,15 @@ impl<'w> Harness<'w> {
         self.drain(timeline.end)?;
         self.rig.history.record(&What::Finished { drained: true });
         let visits = self.rig.clients.finish()?;
-        Ok(Ledger { visits, counts: self.marks.totals, ..self.rig.ledger })
+        let (faults_injected, faults_skipped) =
+            (self.rig.faults.injected.into(), self.rig.faults.skipped.into());
+        Ok(Ledger {
+            visits,
+            faults_injected,
+            faults_skipped,
+            counts: self.marks.totals,
+            ..self.rig.ledger
+        })
     }
 
     /// Takes a node that is ready, or ready again, into the run. It is used once it has answered.
@@ -156,6 +171,7 @@ impl<'w> Harness<'w> {
 
     fn drain(&mut self, end: Nanos) -> Result<(), BenchError> {
         self.rig.draining = true;
+        self.rig.faults.end();
         self.rig.clients.order(Order::End);
         for member in self.rig.world.running().collect::<Vec<_>>() {
             population::wind_down(&mut self.rig, member, end);
@@ -173,6 +189,10 @@ impl<'w> Harness<'w> {
         self.rig.ledger.violations.extend(hung.into_iter().map(|member| {
             format!("promise 14: {member} had not finished 15 s after the load stopped")
         }));
+        if !self.turn_until(limit, |it| !it.rig.faults.any_in_force())? {
+            let violation = "promise 20: a node had not rejoined 15 s after its restart";
+            self.rig.ledger.violations.push(violation.to_owned());
+        }
         Ok(())
     }
 
@@ -222,13 +242,18 @@ impl<'w> Harness<'w> {
             while let Some((due, alarm)) = self.rig.agenda.take_due(time.min(limit)) {
                 self.ring(due, alarm);
             }
+            for node in self.rig.faults.reap()? {
+                self.node_started(node)?;
+            }
+            self.rig.faults.fire_due(&self.rig.world);
             let done = done(self);
             self.rig.control.flush();
             if done || time >= limit {
                 return Ok(done);
             }
             self.progress.update(|| self.status(time));
-            let wake = self.rig.agenda.next_at().unwrap_or(limit).min(limit).min(time + NAP);
+            let alarms = self.rig.agenda.next_at().into_iter().chain(self.rig.faults.next_at());
+            let wake = alarms.fold(limit.min(time + NAP), Nanos::min);
             for node in self.poller.wait(wake)? {
                 self.hear(node as u32)?;
             }

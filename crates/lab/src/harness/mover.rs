@@ -13,6 +13,7 @@ use super::picker::{Picked, Picker};
 use super::rig::{self, Rig};
 use super::world::{Life, MemberId};
 use crate::clock::{SECOND, nanos, now};
+use crate::faults::Departure;
 use crate::random::Random;
 use crate::workload::Workload;
 
@@ -227,6 +228,8 @@ impl<'w> Mover<'w> {
             Asked::Move { member, tag },
             Request::Move { process, target: target_id },
         );
+        let (group, role) = (&rig.group(rig.world.slot(member)).name, rig.world[member].role);
+        rig.faults.on_move(&Departure { group, role, source, target });
         if picker.plan.probe {
             rig.probe(member, at, &mut picker.random);
         }

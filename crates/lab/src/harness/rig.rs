@@ -8,6 +8,7 @@ use super::world::{InstanceId, Life, MemberId, Slot, World};
 use super::{Ledger, mover};
 use crate::clients::{Clients, Order};
 use crate::clock::{Agenda, nanos};
+use crate::faults::Faults;
 use crate::process::{Due, Mail, Recording};
 use crate::random::Random;
 use crate::workload::{Group, GroupKind, Role};
@@ -18,6 +19,7 @@ pub struct Rig<'w> {
     pub post: Post,
     pub agenda: Agenda<Alarm>,
     pub clients: Clients,
+    pub faults: Faults<'w>,
     pub history: Recording,
     pub ledger: Ledger,
     /// Set once every group is open.

@@ -6,6 +6,7 @@ use std::ops::{Index, IndexMut};
 use driftline_core::{NodeId, ProcessId};
 use rustc_hash::FxHashMap;
 
+use crate::faults::Scene;
 use crate::random::Random;
 use crate::workload::{Eligibility, NodeRange, Role, Workload};
 
@@ -236,6 +237,14 @@ impl<'w> World<'w> {
     fn pool(&mut self, id: MemberId) -> &mut Vec<MemberId> {
         let (group, role) = (self.slot(id).group, self[id].role);
         &mut self.pools[group][role as usize]
+    }
+}
+
+impl Scene for World<'_> {
+    fn hosts(&self, eligible: Eligibility, random: &mut Random) -> Vec<(u32, Option<u32>)> {
+        let host =
+            |id: MemberId| (self[id].node, self.peer(id, random).map(|peer| self[peer].node));
+        self.all_eligible(eligible).into_iter().map(host).collect()
     }
 }
 

@@ -72,6 +72,8 @@ pub struct Connections {
 #[derive(Clone, Debug, Serialize)]
 pub struct Faults {
     pub injected: u64,
+    /// Firings with nothing eligible.
+    pub skipped: u64,
     pub hit_a_move: u64,
     pub error_delay: Spread,
 }
@@ -198,6 +200,7 @@ fn faults(run: &Run) -> Faults {
     run.checked.errors.iter().for_each(|error| delays.add(0, Some(error.delay)));
     Faults {
         injected: run.ledger.faults_injected,
+        skipped: run.ledger.faults_skipped,
         hit_a_move: strikes.len() as u64,
         error_delay: delays.spread(),
     }

@@ -48,8 +48,12 @@ impl Report {
             let percent = 100.0 * self.connections.busiest_node_share;
             writeln!(f, "; the busiest node got {percent:.1}% of lookups and updates")?;
         }
-        if let injected @ 1.. = self.faults.injected {
-            writeln!(f, "faults       {injected} injected, {} hit a move", self.faults.hit_a_move)?;
+        let super::Faults { injected, skipped, hit_a_move, .. } = self.faults;
+        if injected + skipped > 0 {
+            writeln!(
+                f,
+                "faults       {injected} injected, {hit_a_move} hit a move, {skipped} skipped"
+            )?;
         }
         let (cluster, harness) = (expense(&self.cost.cluster), expense(&self.cost.harness));
         writeln!(f, "cost         {cluster}; the harness {harness}")

@@ -1,0 +1,127 @@
+//! One fault, from its first instant until it is undone, and its place in the history.
+//!
+//! Each has a thread of its own. So it lands when it is due, whatever the harness is doing, and a
+//! slow restart delays nothing else.
+
+use std::sync::mpsc;
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use driftline_cluster::{Cluster, ClusterError, Cut};
+use driftline_history::{Fault, Nanos, Node, Nodes, What, now};
+
+use crate::process::Recording;
+
+/// What is done, and to which nodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Blow {
+    Kill(usize),
+    Pause(usize),
+    Cut(Cut),
+}
+
+/// What all strikes share.
+pub(super) struct Stage {
+    pub cluster: Arc<Cluster>,
+    pub history: Mutex<Recording>,
+}
+
+/// Dropping it undoes the fault.
+pub(super) struct Strike {
+    pub blow: Blow,
+    /// The fault ends early when this is dropped.
+    hold: Option<mpsc::Sender<()>>,
+    thread: Option<JoinHandle<Result<(), ClusterError>>>,
+}
+
+impl Strike {
+    pub fn start(
+        stage: &Arc<Stage>,
+        id: u32,
+        blow: Blow,
+        at: Nanos,
+        lasts: Option<Duration>,
+    ) -> Self {
+        let (hold, released) = mpsc::channel();
+        let (stage, struck) = (Arc::clone(stage), blow.clone());
+        let live = move || {
+            thread::sleep(Duration::from_nanos(at.saturating_sub(now())));
+            let (fault, began) = (struck.as_fault(), now());
+            struck.apply(&stage.cluster)?;
+            stage.record(&What::Struck { id, fault, began });
+
+            let _ = released.recv_timeout(lasts.unwrap_or(Duration::MAX));
+
+            let began = now();
+            struck.undo(&stage.cluster)?;
+            stage.record(&What::Healed { id, began });
+            Ok(())
+        };
+        Self { blow, hold: Some(hold), thread: Some(thread::spawn(live)) }
+    }
+
+    pub fn end_early(&mut self) {
+        self.hold = None;
+    }
+
+    /// Whether the fault has been undone, or else why it could not be carried out.
+    pub fn is_over(&mut self) -> Result<bool, ClusterError> {
+        if let Some(thread) = self.thread.take_if(|thread| thread.is_finished()) {
+            thread.join().expect("a strike does not panic")?;
+        }
+        Ok(self.thread.is_none())
+    }
+}
+
+impl Stage {
+    pub fn record(&self, what: &What) {
+        self.history.lock().expect("the history has room").record(what);
+    }
+}
+
+impl Blow {
+    pub fn victims(&self) -> &[usize] {
+        match self {
+            Self::Kill(victim) | Self::Pause(victim) | Self::Cut(Cut::Between { victim, .. }) => {
+                std::slice::from_ref(victim)
+            }
+            Self::Cut(Cut::Apart { victims, .. }) => victims,
+        }
+    }
+
+    fn apply(&self, cluster: &Cluster) -> Result<(), ClusterError> {
+        match self {
+            Self::Kill(node) => cluster.kill(*node),
+            Self::Pause(node) => cluster.pause(*node),
+            Self::Cut(cut) => cluster.cut(cut)?,
+        }
+        Ok(())
+    }
+
+    fn undo(&self, cluster: &Cluster) -> Result<(), ClusterError> {
+        match self {
+            Self::Kill(node) => cluster.restart(*node)?,
+            Self::Pause(node) => cluster.resume(*node),
+            Self::Cut(cut) => cluster.heal(cut)?,
+        }
+        Ok(())
+    }
+
+    fn as_fault(&self) -> Fault {
+        let node = |&index: &usize| Node(index as u32);
+        let victims = || self.victims().iter().map(node).collect();
+        match *self {
+            Self::Kill(victim) => Fault::Crash(node(&victim)),
+            Self::Pause(victim) => Fault::Pause(node(&victim)),
+            Self::Cut(Cut::Apart { one_way, .. }) => {
+                Fault::Cut { from: Nodes::Only(victims()), to: Nodes::AllBut(victims()), one_way }
+            }
+            Self::Cut(Cut::Between { other, one_way, .. }) => Fault::Cut {
+                from: Nodes::Only(victims()),
+                to: Nodes::Only(vec![node(&other)]),
+                one_way,
+            },
+        }
+    }
+}
