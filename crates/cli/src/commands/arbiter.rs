@@ -1,0 +1,55 @@
+//! `driftline arbiter`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use driftline_arbiter::{MemberConfig, run_member};
+
+use crate::options::Certificates;
+use crate::output;
+
+/// Run one member of the arbiter in the foreground, for a cluster of real machines
+///
+/// Run three or five, in different zones and in any order. Each runs an etcd of its own, which needs
+/// no further port. Restart a member with the same command, whatever became of its disk.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  driftline arbiter --listen 10.0.0.1:7401 --members 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401 \\
+      --data-dir /var/lib/driftline --cacert ca.pem --cert arbiter.pem --key arbiter.key")]
+pub struct Args {
+    /// This member's address, as it stands in --members
+    #[arg(long, env = "DRIFTLINE_ARBITER_LISTEN", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Every member's address, the same list on each
+    #[arg(
+        long,
+        env = "DRIFTLINE_ARBITER",
+        required = true,
+        value_delimiter = ',',
+        value_name = "IP:PORT,..."
+    )]
+    members: Vec<SocketAddr>,
+    /// Where this member's etcd keeps its data
+    #[arg(long, env = "DRIFTLINE_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The etcd program, from the etcd-server package
+    #[arg(long, env = "DRIFTLINE_ETCD", default_value = "etcd", value_name = "PROGRAM")]
+    etcd: PathBuf,
+    #[command(flatten)]
+    certificates: Certificates,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let Self { listen, members, data_dir, etcd, certificates } = self;
+        output::start_logging();
+        Ok(run_member(MemberConfig {
+            listen,
+            members,
+            data_dir,
+            etcd,
+            credentials: certificates.load()?,
+        })?)
+    }
+}

@@ -1,0 +1,52 @@
+//! `driftline bench`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use driftline_lab::{BenchOptions, bench};
+
+use crate::options::{Format, this_binary};
+
+/// Run a workload on a cluster of its own, check every byte, and report
+///
+/// Exits 1 if a promise was broken. workloads/FORMAT.md describes the files.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  driftline bench workloads/smoke.toml
+  driftline bench workloads/pipelines.toml --seed 7 --json | jq .writes.wait_meeting_move
+  driftline bench workloads/partitions.toml --history run.history")]
+pub struct Args {
+    workload: PathBuf,
+    /// Drives every random choice, and the data
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    seed: u64,
+    /// Keep the record of every call, move and fault, for `driftline check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Hold each packet between nodes for this long, such as 2ms; needs what network faults need
+    #[arg(long, default_value = "0s", value_name = "TIME")]
+    delay: humantime::Duration,
+    /// Show no progress
+    #[arg(long, short)]
+    quiet: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let Self { workload, seed, history, delay, quiet, format } = self;
+        let binary = this_binary()?;
+        let report = bench(BenchOptions {
+            workload,
+            seed,
+            history,
+            binary,
+            delay: delay.into(),
+            progress: !quiet,
+        })?;
+        format.print(&report)?;
+        ensure!(report.violations == 0, "the run broke a promise, so its figures do not count");
+        Ok(())
+    }
+}

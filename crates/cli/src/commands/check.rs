@@ -1,0 +1,70 @@
+//! `driftline check`.
+
+use std::path::PathBuf;
+use std::{fmt, io};
+
+use anyhow::{Result, ensure};
+use driftline_history::{FileError, check_files, dump};
+use serde::Serialize;
+
+use crate::options::Format;
+
+/// Check a recorded history against the promises
+///
+/// Exits 1, and shows the evidence, if one was broken.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  driftline bench workloads/smoke.toml --history run.history
+  driftline check run.history
+  driftline check run.history --dump | less")]
+pub struct Args {
+    /// The file that `driftline bench --history` wrote; several are merged
+    #[arg(required = true)]
+    history: Vec<PathBuf>,
+    /// Print the events instead, one a line
+    #[arg(long, conflicts_with = "json")]
+    dump: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Findings {
+    events: u64,
+    writes: usize,
+    moves: usize,
+    violations: u64,
+    /// The earliest few of each kind.
+    evidence: Vec<String>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        if self.dump {
+            return match dump(&self.history, &mut io::BufWriter::new(io::stdout())) {
+                Err(FileError::Io { source, .. }) if source.kind() == io::ErrorKind::BrokenPipe => {
+                    Ok(())
+                }
+                other => Ok(other?),
+            };
+        }
+        let report = check_files(&self.history)?;
+        self.format.print(&Findings {
+            events: report.events,
+            writes: report.writes.len(),
+            moves: report.moves.len(),
+            violations: report.violation_count,
+            evidence: report.violations.iter().map(ToString::to_string).collect(),
+        })?;
+        ensure!(report.violation_count == 0, "the history breaks a promise");
+        Ok(())
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { events, writes, moves, violations, evidence } = self;
+        evidence.iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        write!(f, "{events} events, {writes} writes, {moves} moves: {violations} violations")
+    }
+}

@@ -1,0 +1,56 @@
+//! The list of commands. Each one's help is the comment on its `Args`.
+
+mod arbiter;
+mod bench;
+mod certs;
+mod check;
+mod demo;
+mod down;
+mod r#move;
+mod node;
+mod nodes;
+mod ps;
+mod spawn;
+mod streams;
+mod up;
+
+use anyhow::Result;
+use clap::Subcommand;
+use driftline_cluster::ClusterDir;
+
+#[derive(Subcommand)]
+pub enum Command {
+    Demo(demo::Args),
+    Up(up::Args),
+    Down(down::Args),
+    Nodes(nodes::Args),
+    Ps(ps::Args),
+    Streams(streams::Args),
+    Spawn(spawn::Args),
+    Move(r#move::Args),
+    Bench(bench::Args),
+    Check(check::Args),
+    Node(node::Args),
+    Arbiter(arbiter::Args),
+    Certs(certs::Args),
+}
+
+impl Command {
+    pub fn run(self, dir: &ClusterDir) -> Result<()> {
+        match self {
+            Self::Demo(args) => args.run(),
+            Self::Up(args) => args.run(dir),
+            Self::Down(args) => args.run(dir),
+            Self::Nodes(args) => args.run(dir),
+            Self::Ps(args) => args.run(dir),
+            Self::Streams(args) => args.run(dir),
+            Self::Spawn(args) => args.run(dir),
+            Self::Move(args) => args.run(dir),
+            Self::Bench(args) => args.run(),
+            Self::Check(args) => args.run(),
+            Self::Node(args) => args.run(dir),
+            Self::Arbiter(args) => args.run(),
+            Self::Certs(args) => args.run(),
+        }
+    }
+}

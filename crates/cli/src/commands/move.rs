@@ -1,0 +1,95 @@
+//! `driftline move`.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use driftline_cluster::ClusterDir;
+use driftline_core::{MoveOutcome, ProcessId};
+use driftline_node::control::{Request, Response};
+use rand::seq::IndexedRandom;
+use serde::Serialize;
+
+use crate::options::Format;
+use crate::shown_id::ShownId;
+use crate::survey::{self, Located};
+
+/// A move that meets a fault is settled by the arbiter, which may itself be recovering.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Move a process to another node, with all its streams
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  driftline move 9f3a60c1-12 --to n3
+  driftline move 9f-12")]
+pub struct Args {
+    /// The process, as `driftline ps` shows it; fewer digits before the dash will do if they are unique
+    id: String,
+    /// The node to move it to [default: any other]
+    #[arg(long, value_name = "NODE")]
+    to: Option<String>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+pub struct Moved {
+    id: ShownId,
+    from: String,
+    pub to: String,
+    pub took_us: u64,
+}
+
+impl Args {
+    pub fn run(self, dir: &ClusterDir) -> Result<()> {
+        let mut found = survey::processes(dir)?;
+        found.retain(|located| ShownId(located.process.id.0).answers_to(&self.id));
+        found.dedup_by_key(|located| located.process.id);
+        match &found[..] {
+            [Located { node, process }] => {
+                self.format.print(&relocate(dir, process.id, node, self.to.as_deref())?)
+            }
+            [] => bail!("there is no process `{}`; `driftline ps` lists them", self.id),
+            many => bail!(
+                "`{}` could be any of {} processes; give the id as `driftline ps` shows it",
+                self.id,
+                many.len()
+            ),
+        }
+    }
+}
+
+/// Moves `process` to the node named `to`, or to any other.
+pub fn relocate(
+    dir: &ClusterDir,
+    process: ProcessId,
+    from: &str,
+    to: Option<&str>,
+) -> Result<Moved> {
+    let mut targets = survey::roster(dir, from)?;
+    targets.retain(|node| to.map_or(node.name != from, |to| node.name == to));
+    let target = targets.choose(&mut rand::rng()).with_context(|| match to {
+        Some(to) => format!("there is no node `{to}` in the cluster; `driftline nodes` lists them"),
+        None => "the cluster has no other node to move to".into(),
+    })?;
+    let (id, to, began) = (ShownId(process.0), target.name.clone(), Instant::now());
+    match dir.client(from)?.call(Request::Move { process, target: target.id }, TIMEOUT)? {
+        Response::Moved(MoveOutcome::Completed) => {
+            Ok(Moved { id, from: from.into(), to, took_us: began.elapsed().as_micros() as u64 })
+        }
+        Response::Moved(MoveOutcome::Refused(why)) => bail!("{id} stays on {from}: {why}"),
+        Response::Moved(MoveOutcome::Unconfirmed) => {
+            bail!(
+                "{id} left {from}, but {to} never confirmed it; `driftline ps` shows whether it runs"
+            )
+        }
+        other => bail!("{from} answered the move with {other:?}; do versions match?"),
+    }
+}
+
+impl fmt::Display for Moved {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, from, to, took_us } = self;
+        write!(f, "moved {id} from {from} to {to} in {:.1} ms", *took_us as f64 / 1e3)
+    }
+}

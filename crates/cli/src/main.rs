@@ -1,0 +1,47 @@
+//! The `driftline` command. Each subcommand is a file under `commands/`.
+//!
+//! Data goes to stdout and everything else to stderr. The exit code is 0 for success, 1 for failure
+//! and 2 for wrong usage.
+
+mod commands;
+mod options;
+mod output;
+mod shown_id;
+mod survey;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser};
+
+/// Moves processes between machines while their pipes, sockets and connections keep working.
+#[derive(Parser)]
+#[command(version, max_term_width = 100)]
+#[command(after_help = "Examples:
+  driftline demo                     Watch pipelines keep flowing while their stages move
+  driftline up --nodes 8 --detach    Start a cluster on this machine
+  driftline spawn                    Give it a pipeline
+  driftline ps                       See what runs where
+  driftline down                     Stop it")]
+struct Cli {
+    #[command(flatten)]
+    cluster: options::WhichCluster,
+    #[command(subcommand)]
+    command: Option<commands::Command>,
+}
+
+fn main() -> ExitCode {
+    let Cli { cluster, command } = Cli::parse();
+    // Not left to clap, which takes a set DRIFTLINE_DIR for an argument and then shows no help.
+    let Some(command) = command else {
+        output::note(Cli::command().render_help());
+        return ExitCode::from(2);
+    };
+    driftline_cluster::allow_many_files();
+    match command.run(&cluster.dir()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::error(&error);
+            ExitCode::FAILURE
+        }
+    }
+}

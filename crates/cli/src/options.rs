@@ -1,0 +1,54 @@
+//! Flags that several commands share.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use driftline_cluster::ClusterDir;
+use driftline_pki::{CredentialPaths, Credentials};
+
+#[derive(Args)]
+pub struct WhichCluster {
+    /// The directory of the cluster on this machine [default: $TMPDIR/driftline-UID]
+    #[arg(long, env = "DRIFTLINE_DIR", global = true, display_order = 100)]
+    dir: Option<PathBuf>,
+}
+
+impl WhichCluster {
+    pub fn dir(&self) -> ClusterDir {
+        self.dir.as_deref().map_or_else(ClusterDir::of_this_user, ClusterDir::new)
+    }
+}
+
+#[derive(Args)]
+pub struct Format {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Certificates (`driftline certs` makes them)")]
+pub struct Certificates {
+    /// The cluster's certificate authority, in PEM
+    #[arg(long, env = "DRIFTLINE_CACERT", value_name = "FILE")]
+    cacert: PathBuf,
+    /// Our own certificate, in PEM
+    #[arg(long, env = "DRIFTLINE_CERT", value_name = "FILE")]
+    cert: PathBuf,
+    /// Its private key, in PEM
+    #[arg(long, env = "DRIFTLINE_KEY", value_name = "FILE")]
+    key: PathBuf,
+}
+
+impl Certificates {
+    pub fn load(self) -> Result<Credentials> {
+        let Self { cacert, cert, key } = self;
+        Ok(Credentials::load(&CredentialPaths { cacert, cert, key })?)
+    }
+}
+
+/// The binary that runs now, from which a local cluster's nodes start too.
+pub fn this_binary() -> Result<PathBuf> {
+    std::env::current_exe().context("cannot find the driftline binary")
+}

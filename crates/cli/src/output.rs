@@ -1,0 +1,85 @@
+//! Everything that we print. A closed stdout or stderr is never an error.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Context, Result};
+use comfy_table::Table;
+use console::style;
+use serde::Serialize;
+use tracing_subscriber::EnvFilter;
+
+use crate::options::Format;
+
+/// One object of a listing.
+pub trait Row: Serialize {
+    const COLUMNS: &[&str];
+    fn cells(&self) -> Vec<String>;
+}
+
+impl Format {
+    pub fn print(&self, value: &(impl Serialize + Display)) -> Result<()> {
+        if self.json { json(value) } else { line(value) }
+    }
+
+    pub fn list<R: Row>(&self, rows: &[R]) -> Result<()> {
+        if self.json { json(&rows) } else { line(table(rows)) }
+    }
+}
+
+pub fn line(text: impl Display) -> Result<()> {
+    line_if_read(text).map(drop)
+}
+
+/// Says whether anyone still reads stdout.
+pub fn line_if_read(text: impl Display) -> Result<bool> {
+    match writeln!(io::stdout(), "{}", text.to_string().trim_end_matches('\n')) {
+        Ok(()) => Ok(true),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        Err(error) => Err(error).context("cannot write to stdout"),
+    }
+}
+
+pub fn note(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+pub fn warning(text: impl Display) {
+    note(format_args!("{} {text}", style("warning:").for_stderr().yellow().bold()));
+}
+
+pub fn error(error: &anyhow::Error) {
+    // Many errors quote their cause, which must not be said twice.
+    let mut text = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !text.contains(&cause) {
+            text = format!("{text}: {cause}");
+        }
+    }
+    note(format_args!("{} {text}", style("error:").for_stderr().red().bold()));
+}
+
+/// Sends a daemon's log to stderr, filtered by `RUST_LOG`.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
+    let colour = io::stderr().is_terminal() && console::colors_enabled_stderr();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(colour)
+        .init();
+}
+
+fn json(value: &impl Serialize) -> Result<()> {
+    line(serde_json::to_string_pretty(value)?)
+}
+
+fn table<R: Row>(rows: &[R]) -> String {
+    let mut table = Table::new();
+    table
+        .load_style(comfy_table::presets::NOTHING)
+        .set_header(R::COLUMNS)
+        .add_rows(rows.iter().map(Row::cells));
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
