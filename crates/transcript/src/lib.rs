@@ -166,17 +166,3 @@ fn keeps_messages(framing: core::Framing) -> bool {
     framing == core::Framing::Messages
 }
 
-/// `number` gives a node's number in the history.
-pub fn move_step(
-    step: core::MoveStep,
-    number: impl FnOnce(core::NodeId) -> history::Node,
-) -> history::MoveStep {
-    match step {
-        core::MoveStep::Begun { target } => history::MoveStep::Begun { target: number(target) },
-        core::MoveStep::Sealed { buffered } => history::MoveStep::Sealed { buffered },
-        core::MoveStep::Prepared => history::MoveStep::Prepared,
-        core::MoveStep::Asked => history::MoveStep::Asked,
-        core::MoveStep::Committed => history::MoveStep::Committed,
-        core::MoveStep::Settled => history::MoveStep::Settled,
-    }
-}
