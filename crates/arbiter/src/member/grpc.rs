@@ -32,8 +32,9 @@ impl Grpc {
     }
 
     /// One of the few calls that a learner answers.
-    pub async fn ping(&self) -> io::Result<()> {
-        self.call("/etcdserverpb.Maintenance/Status", ()).await
+    pub async fn is_learner(&self) -> io::Result<bool> {
+        let status: Status = self.call("/etcdserverpb.Maintenance/Status", ()).await?;
+        Ok(status.is_learner)
     }
 
     /// A key that does not exist has version 0, and each put adds one.
@@ -119,6 +120,12 @@ pub struct Record {
     pub mod_revision: u64,
     #[prost(bytes = "vec", tag = "5")]
     pub value: Vec<u8>,
+}
+
+#[derive(Message)]
+struct Status {
+    #[prost(bool, tag = "10")]
+    is_learner: bool,
 }
 
 #[derive(Message)]

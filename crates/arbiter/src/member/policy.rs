@@ -15,7 +15,7 @@ const FOUND_STAGGER_ROUNDS: u32 = 6;
 /// Unless all are here and vacant. An absent member may be only moments behind, and a seated one may
 /// just have found its fellows again.
 const CAUTION_ROUNDS: u32 = 6;
-/// Before a stalled member starts afresh in a generation that serves without it.
+/// Before a stalled voter starts afresh in a generation that serves without it.
 const LEFT_BEHIND_ROUNDS: u32 = 200;
 /// Before a generation that has its quorum, and yet decides nothing, is given up.
 const WEDGED_ROUNDS: u32 = 600;
@@ -80,10 +80,11 @@ pub fn is_majority(count: usize, seats: usize) -> bool {
 fn prospect(seat: usize, statuses: &[Option<Status>]) -> Option<Prospect> {
     let me = statuses[seat].filter(Status::is_free)?;
     if let Some(generation) = statuses.iter().copied().find_map(serves) {
-        return Some(match me.seated_in(generation) {
-            Some(_) => Prospect::LeftBehind(generation),
-            None => Prospect::Outside(generation),
-        });
+        return match me.seated_in(generation) {
+            // A learner has a deadline of its own.
+            Some(seated) => seated.votes.then_some(Prospect::LeftBehind(generation)),
+            None => Some(Prospect::Outside(generation)),
+        };
     }
     let reached = || statuses.iter().flatten();
     if !is_majority(reached().count(), statuses.len()) || !reached().all(Status::is_free) {

@@ -18,7 +18,8 @@ use crate::service::Service;
 
 /// A healthy ledger ticks, so this much quiet is more than one election would explain.
 const STALLED_AFTER: Duration = TICK.saturating_mul(2);
-pub const JOIN_PATIENCE: Duration = Duration::from_secs(10);
+/// Long, because a learner that is merely slow would only have to start again from nothing.
+pub const JOIN_PATIENCE: Duration = Duration::from_secs(45);
 const PROMOTION_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_EVERY: Duration = Duration::from_millis(20);
 
@@ -86,13 +87,22 @@ impl Tenure {
 
     /// etcd answers no client until it has put its own name through the log and applied that.
     async fn catch_up(&self) {
-        while self.grpc.ping().await.is_err() {
+        while self.grpc.is_learner().await.is_err() {
             sleep(RETRY_EVERY).await;
         }
     }
 
     async fn graduate(&self, peers: &Peers, sponsor: usize) -> Ledger {
         self.catch_up().await;
+        let ledger = self.ask_promotion(peers, sponsor).await;
+        // Until this etcd has applied its own promotion, it would refuse the watch.
+        while self.grpc.is_learner().await.unwrap_or(true) {
+            sleep(RETRY_EVERY).await;
+        }
+        ledger
+    }
+
+    async fn ask_promotion(&self, peers: &Peers, sponsor: usize) -> Ledger {
         let applicant = Applicant { generation: self.generation, incarnation: self.incarnation };
         let mut seat = sponsor;
         loop {
