@@ -97,36 +97,25 @@ impl Node {
         self.processes.endpoints.references.iter().map(view).collect()
     }
 
-    pub fn copies(&self) -> Vec<CopyView> {
+    pub fn copies(&self) -> Vec<CopyView<'_>> {
         let endpoints = &self.processes.endpoints;
-        let mut references: Vec<_> =
-            endpoints.references.iter().map(|half| (half, Place::Outbox)).collect();
-        let mut ledgers: Vec<_> = endpoints.inboxes.ledgers().collect();
-        for cargo in self.moves.cargoes() {
-            references.extend(cargo.references.iter().map(|half| (half, Place::Cargo)));
-            ledgers
-                .extend(cargo.inboxes.iter().map(|inbox| (inbox.id, &inbox.ledger, Place::Cargo)));
-        }
+        let cargo = self.moves.cargoes().flat_map(|cargo| &cargo.references);
+        let references = endpoints.references.iter().map(|half| (half, Place::Outbox));
         let mut copies = Vec::new();
-        for (reference, place) in references {
-            let (inbox, writer) = (reference.tether.inbox, reference.tether.id);
+        for (reference, place) in references.chain(cargo.map(|half| (half, Place::Cargo))) {
             let writes = reference.outbox().into_iter().flat_map(|outbox| outbox.writes());
-            copies.extend(writes.map(|(number, data)| CopyView {
-                inbox,
-                writer,
-                number,
+            copies.extend(writes.map(|data| CopyView {
+                inbox: reference.tether.inbox,
                 place,
                 data,
             }));
         }
-        for (inbox, ledger, place) in ledgers {
-            copies.extend(ledger.writes().map(|((writer, number), data)| CopyView {
-                inbox,
-                writer,
-                number,
-                place,
-                data,
-            }));
+        let cargo = self.moves.cargoes().flat_map(|cargo| &cargo.inboxes);
+        let cargo = cargo.map(|inbox| (inbox.id, &inbox.ledger, Place::Cargo));
+        for (inbox, ledger, place) in endpoints.inboxes.ledgers().chain(cargo) {
+            copies.extend(ledger.unread().map(|data| CopyView { inbox, place, data }));
+            let granted = ledger.unconfirmed().flat_map(|grant| &grant.chunks);
+            copies.extend(granted.map(|data| CopyView { inbox, place: Place::Grant, data }));
         }
         copies
     }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Direction, Opened};
@@ -53,13 +52,11 @@ pub struct ReferenceView {
 
 /// One write of which this node has a copy that has not been read to its end.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct CopyView {
+pub struct CopyView<'a> {
     pub inbox: InboxId,
-    pub writer: ReferenceId,
-    pub number: u64,
     pub place: Place,
     /// In an inbox or a mirror, only what is left to read.
-    pub data: Bytes,
+    pub data: &'a [u8],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +66,8 @@ pub enum Place {
     Mirror,
     /// Sealed for a move, on its source or its target.
     Cargo,
+    /// Granted to a reader, which has not confirmed it.
+    Grant,
 }
 
 /// How much of everything a node has. All of it returns to zero once nothing is open.

@@ -18,7 +18,7 @@ mod world;
 pub use failure::{Checked, Failure};
 pub use random::{Outcome, Weather, run_seed};
 pub use scenario::{End, Scenario, frames};
-pub use sweep::{Summary, sweep};
+pub use sweep::{Summary, replay_command, sweep};
 pub use time::{MS, Micros, SECOND};
 pub use world::{
     Conditions, Fault, FaultId, Frames, Machine, Notice, Setup, Stage, Trace, Traffic, World,

@@ -10,8 +10,8 @@ use crate::failure::Failure;
 use crate::random::{Outcome, run_seed};
 use crate::world::Trace;
 
-/// How many failures a summary spells out.
-const FAILURES_SHOWN: usize = 20;
+/// How many failures a summary spells out, unless a precision says otherwise, as in `{:.100}`.
+const FAILURES_SHOWN: usize = 10;
 
 #[derive(Default)]
 pub struct Summary {
@@ -23,11 +23,17 @@ pub struct Summary {
     pub failures: Vec<(u64, Failure)>,
 }
 
-/// Runs the seeds on the current thread pool.
-pub fn sweep(seeds: Range<u64>) -> Summary {
-    let each =
-        seeds.into_par_iter().map(|seed| Summary::of(seed, run_seed(seed, Trace::default())));
+/// Runs the seeds on the current thread pool. What `watch` returns is kept while that seed runs.
+pub fn sweep<T>(seeds: Range<u64>, watch: impl Fn(u64) -> T + Sync) -> Summary {
+    let each = seeds.into_par_iter().map(|seed| {
+        let _watch = watch(seed);
+        Summary::of(seed, run_seed(seed, Trace::default()))
+    });
     each.reduce(Summary::default, Summary::plus)
+}
+
+pub fn replay_command(seed: u64) -> String {
+    format!("cargo xtask sim --from {seed} --seeds 1 --trace")
 }
 
 impl Summary {
@@ -55,11 +61,8 @@ impl fmt::Display for Summary {
             })?;
             writeln!(f)?;
         }
-        for (seed, failure) in self.failures.iter().take(FAILURES_SHOWN) {
-            writeln!(
-                f,
-                "seed {seed}: {failure}\n    replay: cargo xtask sim --from {seed} --seeds 1 --trace"
-            )?;
+        for (seed, failure) in self.failures.iter().take(f.precision().unwrap_or(FAILURES_SHOWN)) {
+            writeln!(f, "seed {seed}: {failure}\n    replay: {}", replay_command(*seed))?;
         }
         let ([calm, brief, harsh], failed) = (self.seeds, self.failures.len());
         let (all, steps) = (calm + brief + harsh, self.steps);

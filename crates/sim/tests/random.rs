@@ -7,7 +7,7 @@ use driftline_sim::{Trace, run_seed, sweep};
 
 #[test]
 fn seeds_pass_and_take_every_rare_path() {
-    let summary = sweep(0..3_000);
+    let summary = sweep(0..3_000, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
     let missed: Vec<_> = Mark::ALL.iter().filter(|&&mark| summary.marks.count(mark) == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");

@@ -1,5 +1,7 @@
 //! `cargo xtask`: commands for those who work on Driftline.
 
+mod watchdog;
+
 use std::io::Write;
 use std::process::ExitCode;
 use std::time::Instant;
@@ -28,6 +30,9 @@ struct Sim {
     /// How many threads to use [default: one for each core]
     #[arg(long)]
     jobs: Option<usize>,
+    /// How many failures to spell out.
+    #[arg(long, default_value_t = 10)]
+    show: usize,
     /// Print every input and effect of every node.
     #[arg(long)]
     trace: bool,
@@ -37,7 +42,7 @@ fn main() -> ExitCode {
     let Command::Sim(sim) = Command::parse();
     let began = Instant::now();
     let summary = if sim.trace { sim.trace_each() } else { sim.sweep() };
-    print_line(&format!("{summary}, in {:.1} s", began.elapsed().as_secs_f64()));
+    print_line(&format!("{summary:.*}, in {:.1} s", sim.show, began.elapsed().as_secs_f64()));
     if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
@@ -55,6 +60,7 @@ impl Sim {
     fn sweep(&self) -> Summary {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(self.jobs.unwrap_or(0));
         pool.build_global().expect("threads can be started");
+        watchdog::start();
         let mut summary = Summary::default();
         for first in (self.from..self.end()).step_by(BATCH as usize) {
             if first > self.from {
@@ -65,7 +71,8 @@ impl Sim {
                     summary.failures.len()
                 );
             }
-            summary = summary.plus(sweep(first..self.end().min(first.saturating_add(BATCH))));
+            summary = summary
+                .plus(sweep(first..self.end().min(first.saturating_add(BATCH)), watchdog::watch));
         }
         summary
     }

@@ -54,7 +54,9 @@ struct Rare {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Entry {
     writer: Option<ReferenceId>,
-    origin: (ReferenceId, u64),
+    /// In its writer's numbering.
+    number: u64,
+
     bytes: Bytes,
     parcels: Vec<Parcel>,
 }
@@ -143,8 +145,14 @@ impl Ledger {
         self.queue.len()
     }
 
-    pub fn writes(&self) -> impl Iterator<Item = ((ReferenceId, u64), Bytes)> {
-        self.queue.iter().map(|entry| (entry.origin, entry.bytes.clone()))
+    /// What is left of each write in the queue.
+    pub fn unread(&self) -> impl Iterator<Item = &Bytes> {
+        self.queue.iter().map(|entry| &entry.bytes)
+    }
+
+    /// The grants that no reader has confirmed.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &Grant> {
+        self.seats.values().filter_map(|seat| Some(&seat.reading()?.unconfirmed.as_ref()?.grant))
     }
 
     pub fn has_orphans(&self) -> bool {
@@ -184,8 +192,7 @@ impl Ledger {
 
     /// Every parcel that no reader has confirmed.
     pub fn parcels(&self) -> impl Iterator<Item = &Parcel> {
-        let granted = self.seats.values().filter_map(|seat| seat.reading()?.unconfirmed.as_ref());
-        let granted = granted.flat_map(|unconfirmed| &unconfirmed.grant.parcels);
+        let granted = self.unconfirmed().flat_map(|grant| &grant.parcels);
         self.queue.iter().flat_map(|entry| &entry.parcels).chain(granted)
     }
 
@@ -248,23 +255,23 @@ impl Ledger {
             return;
         }
         writing.unread = writing.unread.saturating_add(1);
-        let origin = (writer, writing.appended);
+
+        let number = writing.appended;
         after.note(parcels.iter().cloned(), Custody::Begins);
         self.hold(cost, true);
-        self.queue.push_back(Entry { writer: Some(writer), origin, bytes, parcels });
+        self.queue.push_back(Entry { writer: Some(writer), number, bytes, parcels });
     }
 
     fn grant(&mut self, reader: ReferenceId, want: Want, after: &mut Aftermath) {
-        let origin = self.queue.front().map(|entry| entry.origin);
         let grant = match want {
             Want::Read { max } => Some(self.dequeue(max as usize, after)),
             Want::SetAside => self.rare.as_mut().and_then(|rare| rare.set_aside.pop_front()),
         };
         let Some(grant) = grant else { return };
-        let place = origin.filter(|_| want != Want::SetAside).map(|origin| {
+        let place = (want != Want::SetAside).then(|| {
             self.grants = self.grants.saturating_add(1);
             self.hold(grant.len() as u64, false);
-            (self.grants, origin)
+            self.grants
         });
         if let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut) {
             let unconfirmed = Some(Box::new(Unconfirmed { grant, place }));
@@ -288,7 +295,7 @@ impl Ledger {
             grant.chunks.push(chunk);
             if let Some(entry) = self.queue.pop_front_if(|entry| entry.bytes.is_empty()) {
                 freed += WRITE_OVERHEAD_BYTES;
-                self.note_read(entry.writer, entry.origin.1, after);
+                self.note_read(entry.writer, entry.number, after);
             }
             self.free(freed, true);
         }
@@ -348,7 +355,7 @@ impl Ledger {
         after: &mut Aftermath,
     ) {
         let Unconfirmed { mut grant, place } = unconfirmed;
-        if let Some((_, origin)) = place.filter(|&(at, _)| at == self.grants && !maybe_delivered) {
+        if place == Some(self.grants) && !maybe_delivered {
             after.rejoined = true;
             self.grants = self.grants.saturating_sub(1);
             let bytes = Bytes::from(grant.chunks.concat());
@@ -356,7 +363,7 @@ impl Ledger {
             self.orphans = self.orphans.saturating_add(1);
             return self.queue.push_front(Entry {
                 writer: None,
-                origin,
+                number: 0,
                 bytes,
                 parcels: grant.parcels,
             });

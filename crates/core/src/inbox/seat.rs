@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
 use crate::context::Context;
-use crate::id::{NodeId, ReferenceId};
+use crate::id::NodeId;
 use crate::time::Time;
 use crate::wire::{Epoch, Grant, Keeper};
 
@@ -49,8 +49,8 @@ pub(crate) struct Reading {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Unconfirmed {
     pub grant: Grant,
-    /// Its position among the inbox's grants and its first write, if it came from the queue.
-    pub place: Option<(u64, (ReferenceId, u64))>,
+    /// Its position among the inbox's grants, if it came from the queue.
+    pub place: Option<u64>,
 }
 
 impl Seat {

@@ -77,10 +77,10 @@ impl Outbox {
         self.bytes
     }
 
-    /// The writes of data that it still has, by number.
-    pub fn writes(&self) -> impl Iterator<Item = (u64, Bytes)> {
-        (self.dropped + 1..).zip(&self.writes).filter_map(|(number, write)| match &write.item {
-            Item::Data { bytes, .. } => Some((number, bytes.clone())),
+    /// The writes of data that it still has.
+    pub fn writes(&self) -> impl Iterator<Item = &Bytes> {
+        self.writes.iter().filter_map(|write| match &write.item {
+            Item::Data { bytes, .. } => Some(bytes),
             Item::Close => None,
         })
     }

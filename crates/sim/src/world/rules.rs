@@ -53,6 +53,8 @@ struct Write {
     queued: Hosts,
     ever_held: Hosts,
     ever_queued: bool,
+    /// It first reached its inbox after it was saved.
+    late: bool,
 }
 
 /// As much of an input as the rules care about.
@@ -164,9 +166,10 @@ impl Rules {
         let living = living(env);
         self.touched.drain(..).try_for_each(|record| {
             let write = &self.writes[&record];
-            let had_two = write.read || write.ever_queued && write.ever_held.count_ones() >= 2;
+            // One that has left its queue has been read or dropped, and needs no copy any more.
+            let early = write.late || write.queued != 0 && write.ever_held.count_ones() < 2;
             ensure!(
-                had_two || !write.saved,
+                !(write.saved && early),
                 "two copies",
                 "{record:?} was saved too soon: {write:x?}"
             );
@@ -235,7 +238,7 @@ impl Rules {
 
     fn count_copies(&mut self, host: HostId, core: &Node) {
         // What a reader has left of a write may begin anywhere, and so pass for one never made.
-        let named = |copy: CopyView| Some((identify(self.records, &copy.data)?, copy.place));
+        let named = |copy: CopyView| Some((identify(self.records, copy.data)?, copy.place));
         let copies = core.copies().into_iter().filter_map(named).collect();
         let before = std::mem::replace(&mut self.pictures[host].copies, copies);
         let (after, bit) = (&self.pictures[host].copies, 1 << host);
@@ -250,8 +253,11 @@ impl Rules {
         for &(record, place) in after {
             let write = self.writes.entry(record).or_default();
             (write.held, write.ever_held) = (write.held | bit, write.ever_held | bit);
-            if place == Place::Inbox {
-                (write.queued, write.ever_queued) = (write.queued | bit, true);
+            if let Place::Inbox | Place::Grant = place {
+                write.late |= write.saved && !write.read && !write.ever_queued;
+                write.ever_queued = true;
+                write.queued |= if place == Place::Inbox { bit } else { 0 };
+                self.touched.push(record);
             }
         }
     }
