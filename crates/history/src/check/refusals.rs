@@ -149,13 +149,18 @@ fn is_parted(model: &Model, caller: &Process, sharer: &Process, during: Span) ->
     })
 }
 
+/// A write in flight is refused with an earlier one. So is any made before those that were in flight
+/// at a refusal have ended, since the node cannot tell what their process knew when it made them.
 fn follows_refusal(model: &Model, call: &Call) -> bool {
     call.holds.iter().any(|&hold| {
         let writes = &model.streams[model.holds[hold].stream].writes;
         let earlier = writes.iter().take_while(|write| write.during.from < call.during.from);
-        earlier
-            .filter(|write| write.hold == hold)
-            .any(|write| write.failure().is_some() && write.during.to > call.during.from)
+        let earlier = earlier.filter(|write| write.hold == hold);
+        let refused = earlier.clone().filter(|write| write.failure().is_some());
+        refused.map(|write| write.during.to).max().is_some_and(|refusal| {
+            let mut in_flight = earlier.filter(|write| write.during.to > call.during.from);
+            in_flight.any(|write| write.during.from <= refusal)
+        })
     })
 }
 
