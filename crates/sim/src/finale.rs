@@ -129,7 +129,7 @@ impl Finale {
         match (request, result) {
             (
                 Request::Read { from, .. } | Request::Accept(from),
-                Ok(Reply::End) | Err(CallError::Lost),
+                Ok(Reply::End) | Err(CallError::Lost | CallError::Overloaded),
             ) => {
                 self.spent.insert((process, *from));
             }
@@ -148,8 +148,11 @@ impl Finale {
         }
         let process = world.process(id);
         process.usable().find_map(|(descriptor, endpoint)| {
-            let taking = process.takers(descriptor) > 0 || self.spent.contains(&(id, descriptor));
+            let spent = self.spent.contains(&(id, descriptor));
+            let taking = spent || process.takers(descriptor) > 0;
             match endpoint {
+                // Its node has no room for connections, so they must not wait for it.
+                Endpoint::Listener(_) if spent => Some(Request::Close(descriptor)),
                 Endpoint::Listener(_) if !taking => Some(Request::Accept(descriptor)),
                 Endpoint::Stream { reads: Some(_), .. } if !taking => {
                     Some(Request::Read { from: descriptor, max: 1 << 20 })

@@ -8,7 +8,7 @@ use driftline_sim::replay_command;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A seed takes milliseconds. Rounds are counted, so that a machine that stood still accuses nobody.
-const ROUNDS_MAX: u32 = 20;
+const ROUNDS_MAX: u32 = 10;
 
 /// For how many rounds each running seed has run.
 static RUNNING: Mutex<BTreeMap<u64, u32>> = Mutex::new(BTreeMap::new());

@@ -17,6 +17,8 @@ use crate::time::{MS, Micros, SECOND, spread};
 
 /// How many signs a socket's buffer holds.
 const SIGNS_MAX: usize = 256;
+/// No run needs this many inputs, unless nodes are talking in circles.
+const STEPS_MAX: u64 = 1_000_000;
 
 pub(super) struct Host {
     pub core: Node,
@@ -125,6 +127,8 @@ impl World {
     /// Gives a core one input, carries out its effects, and checks the rules.
     pub(super) fn feed(&mut self, host: HostId, input: Input) -> Checked {
         let Presence { id, machine, .. } = self.env.hosts[host];
+        self.steps += 1;
+        ensure!(self.steps < STEPS_MAX, "bounded", "the run goes on and on");
         self.trace.input(self.env.now, id, &input);
         if let Input::Frame { from, frame } = &input {
             let from = self.env.hosts[self.host_of(*from)?].machine;

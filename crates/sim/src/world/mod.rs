@@ -43,9 +43,6 @@ pub use self::trace::Trace;
 use crate::failure::{Checked, ensure};
 use crate::time::Micros;
 
-/// No run needs this many steps, unless nodes are talking in circles.
-const STEPS_MAX: u64 = 3_000_000;
-
 pub struct World {
     env: Env,
     setup: Setup,
@@ -125,6 +122,7 @@ impl World {
         self.env.now
     }
 
+    /// How many inputs the cores have been given.
     pub fn steps(&self) -> u64 {
         self.steps
     }
@@ -140,8 +138,7 @@ impl World {
             return Ok(false);
         };
         self.env.now = at;
-        self.steps += 1;
-        ensure!(self.steps < STEPS_MAX, "bounded", "the run goes on and on");
+
         let told = match event {
             Event::Dial { from, to } => {
                 self.network.dial(&mut self.env, from, to);
