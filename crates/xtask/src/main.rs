@@ -32,7 +32,7 @@ struct Sim {
     jobs: Option<usize>,
     /// How many failures to spell out.
     #[arg(long, default_value_t = 10)]
-    show: usize,
+    show: u16,
     /// Print every input and effect of every node.
     #[arg(long)]
     trace: bool,
@@ -42,7 +42,11 @@ fn main() -> ExitCode {
     let Command::Sim(sim) = Command::parse();
     let began = Instant::now();
     let summary = if sim.trace { sim.trace_each() } else { sim.sweep() };
-    print_line(&format!("{summary:.*}, in {:.1} s", sim.show, began.elapsed().as_secs_f64()));
+    print_line(&format!(
+        "{summary:.*}, in {:.1} s",
+        usize::from(sim.show),
+        began.elapsed().as_secs_f64()
+    ));
     if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
