@@ -133,6 +133,10 @@ impl Finale {
             ) => {
                 self.spent.insert((process, *from));
             }
+            // The history's checker will object. To try again would only hide that.
+            (Request::Read { from, .. }, Err(CallError::BadDescriptor(_))) => {
+                _ = self.spent.insert((process, *from))
+            }
             (_, Ok(Reply::Spawned(child))) => return Some(*child),
             _ => {}
         }

@@ -258,6 +258,9 @@ impl Holder {
         }
         seat.detach(cx, cx.now);
         self.forget_turns(id);
+        if node == cx.id {
+            self.replication.unguarded = self.replication.index();
+        }
         self.apply(cx, Command::Attach { party, node });
         let Some(seat) = self.ledger.seats.get_mut(id) else { return };
         seat.attach(in_touch);

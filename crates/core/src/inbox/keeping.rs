@@ -23,6 +23,8 @@ use crate::wire::*;
 const OFFER_PATIENCE: Duration = ms(300);
 /// Sooner than a standby bids, so that a cut between the two leaves the inbox with its reader.
 const BID_AFTER: Duration = ms(800);
+/// One lost datagram is enough for suspicion, so a pulse must have gone unanswered too.
+const BID_SUSPECTED: Duration = ms(350);
 /// From here on the references count down too, from when the standby fell silent.
 const UNSETTLE_AFTER: Duration = ms(2_000);
 
@@ -49,7 +51,8 @@ impl Holder {
 
     /// Every unread byte is on a second node.
     pub(super) fn is_protected(&self, cx: &Context) -> bool {
-        !self.needs_mirror(cx) || self.replication.copied(self.shared).is_some()
+        !self.needs_mirror(cx)
+            || self.replication.copied(self.shared) >= Some(self.replication.unguarded)
     }
 
     pub(super) fn is_restless(&self, cx: &Context) -> bool {
@@ -116,7 +119,8 @@ impl Holder {
         };
         let silence = cx.now.since(since);
         let suspected = self.replication.standbys().any(|member| cx.suspects(member.node));
-        let overdue = (silence >= BID_AFTER || suspected) && cx.may_suspect();
+        let overdue =
+            silence >= if suspected { BID_SUSPECTED } else { BID_AFTER } && cx.may_suspect();
         match self.replication.candidacy.pursue(cx, self.id, self.ledger.questions(), overdue) {
             candidacy::Result::Won => self.go_on_alone(cx),
             candidacy::Result::Lost => {

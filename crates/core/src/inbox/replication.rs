@@ -25,6 +25,8 @@ pub(super) struct Replication {
     pub candidacy: Candidacy,
     /// The index of the command that added a question, while the old one remains.
     pub renewed_at: u64,
+    /// Writes up to this index may have lost their second copy, by their outbox coming here.
+    pub unguarded: u64,
     /// The seats have been told that the standby is overdue.
     pub unsettled: bool,
     unsent: Vec<Command>,

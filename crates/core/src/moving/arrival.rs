@@ -181,8 +181,12 @@ impl Arrival {
     }
 
     pub fn on_reset(&self, cx: &mut Context, node: NodeId) {
-        if matches!(&self.phase, Phase::Linking(peers) if peers.contains(&node)) {
-            cx.probe(node);
+        match &self.phase {
+            Phase::Linking(peers) if peers.contains(&node) => cx.probe(node),
+            // The source may have called the move off, and keeps no record from which to say so again.
+            Phase::Reserved if node == self.source => self.send(cx, ToSource::Ticket(self.ticket)),
+            Phase::Ready if node == self.source => self.send(cx, ToSource::Ready),
+            _ => {}
         }
     }
 

@@ -137,6 +137,9 @@ impl Moves {
         let body = match (self.remembered.get(&id), body) {
             (Some((Winner::Target, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Commit,
             (Some((Winner::Source, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Abort,
+            (None | Some((Winner::Source, _)), ToSource::Ticket(_) | ToSource::Ready) => {
+                ToTarget::Abort
+            }
             _ => return,
         };
         cx.send(from, Message::ToTarget { id, body });

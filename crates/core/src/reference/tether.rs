@@ -109,6 +109,8 @@ impl Tether {
     pub fn in_touch(&self, cx: &Context) -> Time {
         match self.bond {
             Bond::Attached => self.in_touch.max(cx.in_touch(self.hint.node)),
+            // Its sponsor counts down for both.
+            Bond::Unborn => cx.now,
             _ => self.in_touch,
         }
     }

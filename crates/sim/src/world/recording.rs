@@ -29,11 +29,14 @@ pub(super) struct Recording {
     machines: usize,
 }
 
-/// The record that `bytes` are part of, if they begin with one of its words.
+/// The record that `bytes` are part of, if they hold one of its words.
 pub(super) fn identify(records: Records, bytes: &[u8]) -> Option<RecordId> {
     let mut pieces = Vec::new();
-    Parser::default().feed(records, bytes.get(..8)?, &mut pieces, |_| ());
-    pieces.first().map(|piece| piece.record)
+    bytes.windows(8).take(8).find_map(|word| {
+        Parser::default().feed(records, word, &mut pieces, |_| ());
+        // Eight bytes that are no word name a record at random, among millions of millions.
+        pieces.pop().map(|piece| piece.record).filter(|record| record.0 < 1 << 16)
+    })
 }
 
 impl Recording {

@@ -173,10 +173,7 @@ impl Rules {
                 "two copies",
                 "{record:?} was saved too soon: {write:x?}"
             );
-            let alone = write.saved
-                && !write.read
-                && write.queued & living != 0
-                && write.held.count_ones() < 2;
+            let alone = write.saved && write.queued & living != 0 && write.held.count_ones() < 2;
             ensure!(
                 !alone || self.rebuilding,
                 "two copies",
@@ -192,11 +189,7 @@ impl Rules {
         for (record, write) in &self.writes {
             let alone =
                 write.saved && write.queued & living != 0 && (write.held & living).count_ones() < 2;
-            ensure!(
-                !alone || write.read,
-                "two copies",
-                "{record:?} never got its second copy back: {write:x?}"
-            );
+            ensure!(!alone, "two copies", "{record:?} never got its second copy back: {write:x?}");
         }
         for (_, driver) in hosts.iter().enumerate().filter(|&(host, _)| env.is_alive(host)) {
             for reference in driver.core.references(driver.time(env.now)) {
@@ -237,7 +230,6 @@ impl Rules {
     }
 
     fn count_copies(&mut self, host: HostId, core: &Node) {
-        // What a reader has left of a write may begin anywhere, and so pass for one never made.
         let named = |copy: CopyView| Some((identify(self.records, copy.data)?, copy.place));
         let copies = core.copies().into_iter().filter_map(named).collect();
         let before = std::mem::replace(&mut self.pictures[host].copies, copies);
