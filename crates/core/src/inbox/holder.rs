@@ -20,6 +20,8 @@ use crate::wire::*;
 /// An unanswered wake passes to the next reader after this long.
 const WAKE_PATIENCE: Duration = ms(30);
 const INVITATION_PATIENCE: Duration = ms(500);
+/// The size by which a write is judged that only the reserve may take.
+const BEYOND_ANY_BUDGET: u64 = u64::MAX / 2;
 
 pub(crate) struct Holder {
     pub(super) id: InboxId,
@@ -82,7 +84,7 @@ impl Holder {
             _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
             ToInbox::Abandon => self.lose(cx, id),
             ToInbox::Register { number, child } => self.on_register(cx, id, number, child),
-            ToInbox::Write { number, item } => self.on_write(cx, id, number, item),
+            ToInbox::Write { number, item, tight } => self.on_write(cx, id, number, item, tight),
             ToInbox::Claim { number, want } => self.on_claim(cx, id, number, want),
             ToInbox::Confirm { number } => self.confirm(cx, id, number),
             ToInbox::Watch => self.turned_down.wait(id, 1),
@@ -309,7 +311,14 @@ impl Holder {
         }
     }
 
-    fn on_write(&mut self, cx: &mut Context, writer: ReferenceId, number: u64, item: Item) {
+    fn on_write(
+        &mut self,
+        cx: &mut Context,
+        writer: ReferenceId,
+        number: u64,
+        item: Item,
+        tight: bool,
+    ) {
         let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else { return };
         if number <= writing.appended {
             return cx.mark(Mark::WriteRepeated); // The attach before it has been acknowledged.
@@ -319,10 +328,11 @@ impl Holder {
         }
         let is_close = matches!(item, Item::Close);
         let invited = self.declined.remove(writer) && self.has_reader_here(cx);
-        let fits = || !self.declined.has_waiting() && self.has_room(cx, item.cost());
+        let size = if tight { BEYOND_ANY_BUDGET } else { item.cost() };
+        let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
         if !(is_close || invited || fits()) {
             cx.mark(Mark::WriteDeclined);
-            self.declined.wait(writer, item.cost());
+            self.declined.wait(writer, size);
             return self.answer(cx, writer, ToReference::Declined { number });
         }
         if !is_close && item.cost() > cx.free_bytes() {

@@ -33,6 +33,8 @@ pub(crate) struct Outbox {
     /// Set after a decline: how many unsaved writes may be in flight. It grows as they are saved.
     flight: Option<usize>,
     awaiting_resume: bool,
+    /// A write was offered as `tight`, so a decline may have been for our sake and not the inbox's.
+    was_tight: bool,
     /// The last write was refused, so those chained to it must be.
     refusing: bool,
     closing: bool,
@@ -154,6 +156,10 @@ impl Outbox {
     }
 
     pub fn pump(&mut self, line: &mut Line) {
+        let tight = line.cx.free_bytes() == 0;
+        if self.awaiting_resume && self.was_tight && !tight {
+            (self.awaiting_resume, self.was_tight) = (false, false);
+        }
         while let Some(write) = self.writes.get(self.sent) {
             let is_close = matches!(write.item, Item::Close);
             if !line.tether.can_send()
@@ -166,7 +172,8 @@ impl Outbox {
             self.sent_bytes += write.item.cost();
             self.exposed = self.exposed.max(self.sent);
             let number = self.dropped + self.sent as u64;
-            line.send(ToInbox::Write { number, item: write.item.clone() });
+            self.was_tight |= tight;
+            line.send(ToInbox::Write { number, item: write.item.clone(), tight });
         }
     }
 

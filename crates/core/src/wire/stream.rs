@@ -84,6 +84,9 @@ pub(crate) enum ToInbox {
     Write {
         number: u64,
         item: Item,
+        /// The writer's node is over its budget, and would have to keep the write until it is read.
+        /// So take it only for a reader that is waiting.
+        tight: bool,
     },
     /// Confirms every earlier grant, too.
     Claim {
