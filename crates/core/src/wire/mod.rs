@@ -5,6 +5,9 @@ mod mirror;
 mod moving;
 mod stream;
 
+use std::io::{self, Write};
+use std::ops::Range;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +110,14 @@ impl Frame {
         encode(&self.0, into);
     }
 
+    /// Appends only this part of what `encode` would, and returns the length of the whole. So a
+    /// large frame can be sent without a second copy of all of it.
+    pub fn encode_part(&self, part: Range<usize>, into: &mut Vec<u8>) -> usize {
+        let mut window = Window { part, into, passed: 0 };
+        encode(&self.0, &mut window);
+        window.passed
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         decode(bytes).map(Self)
     }
@@ -173,7 +184,27 @@ impl Sign {
     }
 }
 
-fn encode(value: &impl Serialize, into: &mut Vec<u8>) {
+/// Keeps one part of what is written to it.
+struct Window<'a> {
+    part: Range<usize>,
+    into: &'a mut Vec<u8>,
+    passed: usize,
+}
+
+impl Write for Window<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let within = |offset: usize| offset.saturating_sub(self.passed).min(bytes.len());
+        self.into.extend(&bytes[within(self.part.start)..within(self.part.end)]);
+        self.passed += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn encode(value: &impl Serialize, into: &mut impl Write) {
     postcard::to_io(value, into).expect("a vector takes any message");
 }
 

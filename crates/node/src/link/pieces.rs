@@ -23,29 +23,25 @@ const CHUNK_FLAG: u32 = 1 << 31;
 const GO_FLAG: u32 = 1 << 30;
 const FLAGS: u32 = CHUNK_FLAG | GO_FLAG;
 
-/// Appends what `encode` writes as one piece. If that is large, returns it instead.
-pub(super) fn put_whole(into: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) -> Option<Vec<u8>> {
+/// Appends what `encode` writes as one piece, and says so, unless that proves to be large.
+pub(super) fn put_whole(into: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) -> bool {
     let start = into.len();
     into.extend([0; WORD_BYTES]);
     encode(into);
     let length = into.len() - start - WORD_BYTES;
     if length > CHUNK_BYTES {
-        let large = into.split_off(start + WORD_BYTES);
         into.truncate(start);
-        return Some(large);
+        return false;
     }
     into[start..][..WORD_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
-    None
+    true
 }
 
-/// Appends the chunk of `frame` that starts at `offset`, and returns the next one's offset.
-pub(super) fn put_chunk(into: &mut Vec<u8>, lane: u64, frame: &[u8], offset: usize) -> usize {
-    let end = frame.len().min(offset + CHUNK_BYTES);
-    into.extend(((CHUNK_HEADER_BYTES + end - offset) as u32 | CHUNK_FLAG).to_le_bytes());
+pub(super) fn put_chunk(into: &mut Vec<u8>, lane: u64, frame_bytes: usize, chunk: &[u8]) {
+    into.extend(((CHUNK_HEADER_BYTES + chunk.len()) as u32 | CHUNK_FLAG).to_le_bytes());
     into.extend(lane.to_le_bytes());
-    into.extend((frame.len() as u32).to_le_bytes());
-    into.extend(&frame[offset..end]);
-    end
+    into.extend((frame_bytes as u32).to_le_bytes());
+    into.extend(chunk);
 }
 
 pub(super) fn put_go(into: &mut Vec<u8>, lane: u64) {

@@ -3,17 +3,22 @@
 //! to go. An empty queue holds no memory.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 
 use driftline_core::{Frame, WRITE_BYTES_MAX};
 
 use super::pieces::{self, CHUNK_BYTES, LANES_MAX, UNASKED_BYTES_MAX};
 use super::session::TURN_BYTES;
 
+/// Encoding a part walks the whole frame, so a frame is cut into few of them.
+const PARTS_MAX: usize = 16;
+
 /// What the queue needs to know of a frame.
 pub(super) trait Parcel {
     fn lane(&self) -> u64;
     fn estimated_bytes(&self) -> usize;
-    fn encode(&self, into: &mut Vec<u8>);
+    /// See `Frame::encode_part`.
+    fn encode_part(&self, part: Range<usize>, into: &mut Vec<u8>) -> usize;
 }
 
 impl Parcel for Frame {
@@ -25,8 +30,8 @@ impl Parcel for Frame {
         self.payload_bytes()
     }
 
-    fn encode(&self, into: &mut Vec<u8>) {
-        self.encode(into);
+    fn encode_part(&self, part: Range<usize>, into: &mut Vec<u8>) -> usize {
+        self.encode_part(part, into)
     }
 }
 
@@ -46,12 +51,21 @@ pub(super) struct Queue<P = Frame> {
     lane_bytes: usize,
 }
 
+/// Its frames stay unencoded, and share their bytes with the core.
 struct Lane<P> {
-    /// The frame under way. Those behind it stay unencoded, and share their bytes with the core.
-    encoded: Vec<u8>,
-    offset: usize,
+    frames: VecDeque<P>,
+    /// Set while the first frame is under way.
+    progress: Option<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    sent_bytes: usize,
+    frame_bytes: usize,
+    /// The encoding of the part being sent, of which the first `part_sent` bytes have gone.
+    part: Vec<u8>,
+    part_sent: usize,
     has_room: bool,
-    behind: VecDeque<P>,
 }
 
 impl<P> Default for Queue<P> {
@@ -73,17 +87,14 @@ impl<P: Parcel> Queue<P> {
     pub fn push(&mut self, frame: P) {
         let id = frame.lane();
         if !self.lanes.contains_key(&id) {
-            if frame.estimated_bytes() <= CHUNK_BYTES
-                && pieces::put_whole(&mut self.small, |into| frame.encode(into)).is_none()
-            {
+            if put_if_small(&mut self.small, &frame) {
                 return;
             }
             self.waiting.push_back(id);
         }
         self.lane_bytes += weight(&frame);
-        let empty =
-            || Lane { encoded: Vec::new(), offset: 0, has_room: false, behind: VecDeque::new() };
-        self.lanes.entry(id).or_insert_with(empty).behind.push_back(frame);
+        let empty = || Lane { frames: VecDeque::new(), progress: None };
+        self.lanes.entry(id).or_insert_with(empty).frames.push_back(frame);
     }
 
     pub fn push_go(&mut self, lane: u64) {
@@ -91,8 +102,8 @@ impl<P: Parcel> Queue<P> {
     }
 
     pub fn on_go(&mut self, id: u64) {
-        if let Some(lane) = self.lanes.get_mut(&id) {
-            lane.has_room = true;
+        if let Some(Lane { progress: Some(progress), .. }) = self.lanes.get_mut(&id) {
+            progress.has_room = true;
             self.turns.extend(self.stopped.extract_if(.., |stopped| *stopped == id));
         }
     }
@@ -103,7 +114,6 @@ impl<P: Parcel> Queue<P> {
         !self.pieces.is_empty() || !self.small.is_empty() || !self.turns.is_empty() || may_begin
     }
 
-    /// Roughly; the frames under way are not counted.
     pub fn bytes(&self) -> usize {
         self.pieces.len() - self.taken + self.small.len() + self.lane_bytes
     }
@@ -136,36 +146,54 @@ impl<P: Parcel> Queue<P> {
         let lane = self.lanes.get_mut(&id).expect("a lane has a turn only while it has frames");
         // A turn is a chunk's worth, also when it is made of small frames.
         let enough = self.pieces.len() + CHUNK_BYTES;
-        while lane.encoded.is_empty() && self.pieces.len() < enough {
-            let Some(frame) = lane.behind.pop_front() else { break };
-            self.lane_bytes -= weight(&frame);
-            if frame.estimated_bytes() > CHUNK_BYTES {
-                lane.encoded.reserve(frame.estimated_bytes() + CHUNK_BYTES / 16);
-                frame.encode(&mut lane.encoded);
-            } else {
-                let large = pieces::put_whole(&mut self.pieces, |into| frame.encode(into));
-                lane.encoded = large.unwrap_or_default();
-            }
-        }
-        if !lane.encoded.is_empty() {
-            lane.offset = pieces::put_chunk(&mut self.pieces, id, &lane.encoded, lane.offset);
-            if lane.offset < lane.encoded.len() {
-                if lane.has_room || lane.offset < UNASKED_BYTES_MAX {
-                    self.turns.push_back(id);
-                } else {
-                    self.stopped.push(id);
+        while self.pieces.len() < enough
+            && let Some(frame) = lane.frames.front()
+        {
+            if lane.progress.is_some() || !put_if_small(&mut self.pieces, frame) {
+                let progress = lane.progress.get_or_insert_default();
+                progress.put_chunk(&mut self.pieces, frame);
+                if progress.sent_bytes < progress.frame_bytes {
+                    if progress.has_room || progress.sent_bytes < UNASKED_BYTES_MAX {
+                        self.turns.push_back(id);
+                    } else {
+                        self.stopped.push(id);
+                    }
+                    return true;
                 }
-                return true;
             }
-            (lane.encoded, lane.offset, lane.has_room) = (Vec::new(), 0, false);
+            self.lane_bytes -= weight(frame);
+            lane.frames.pop_front();
+            lane.progress = None;
         }
-        if lane.behind.is_empty() {
+        if lane.frames.is_empty() {
             self.lanes.remove(&id);
         } else {
             self.waiting.push_back(id);
         }
         true
     }
+}
+
+impl Progress {
+    fn put_chunk(&mut self, into: &mut Vec<u8>, frame: &impl Parcel) {
+        if self.part_sent == self.part.len() {
+            let length = UNASKED_BYTES_MAX.max(self.frame_bytes / PARTS_MAX);
+            self.part.clear();
+            self.part_sent = 0;
+            let part = self.sent_bytes..self.sent_bytes + length;
+            self.frame_bytes = frame.encode_part(part, &mut self.part);
+        }
+        let rest = &self.part[self.part_sent..];
+        let chunk = &rest[..rest.len().min(CHUNK_BYTES)];
+        pieces::put_chunk(into, frame.lane(), self.frame_bytes, chunk);
+        self.part_sent += chunk.len();
+        self.sent_bytes += chunk.len();
+    }
+}
+
+fn put_if_small(into: &mut Vec<u8>, frame: &impl Parcel) -> bool {
+    frame.estimated_bytes() <= CHUNK_BYTES
+        && pieces::put_whole(into, |into| _ = frame.encode_part(0..CHUNK_BYTES + 1, into))
 }
 
 /// A process's state may exceed any budget, and must not make its link look backlogged.
@@ -197,8 +225,10 @@ mod tests {
             self.estimate
         }
 
-        fn encode(&self, into: &mut Vec<u8>) {
-            into.extend(self.number.to_le_bytes().iter().cycle().take(self.bytes));
+        fn encode_part(&self, part: Range<usize>, into: &mut Vec<u8>) -> usize {
+            let byte = |at: usize| self.number.to_le_bytes()[at % 4] ^ (at / 1000) as u8;
+            into.extend((part.start..part.end.min(self.bytes)).map(byte));
+            self.bytes
         }
     }
 
@@ -212,7 +242,7 @@ mod tests {
         let deliver = &mut |frame: &[u8]| {
             let number = u32::from_le_bytes(*frame.first_chunk().unwrap()) as usize;
             let mut expected = Vec::new();
-            samples[number].encode(&mut expected);
+            samples[number].encode_part(0..usize::MAX, &mut expected);
             assert!(frame == expected);
             arrived.push(number);
             Ok(())
