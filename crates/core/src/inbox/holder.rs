@@ -88,7 +88,7 @@ impl Holder {
             ToInbox::Claim { number, want } => self.on_claim(cx, id, number, want),
             ToInbox::Confirm { number } => self.confirm(cx, id, number),
             ToInbox::Watch => self.turned_down.wait(id, 1),
-            ToInbox::Pass => _ = self.turned_down.remove(id),
+            ToInbox::Pass => self.turned_down.remove(id),
             ToInbox::Leave { seen } => {
                 let is_reader = seat.reading().is_some();
                 self.confirm(cx, id, seen);
@@ -327,7 +327,7 @@ impl Holder {
             return; // It follows one that was declined, or the writer is being told of the ending.
         }
         let is_close = matches!(item, Item::Close);
-        let invited = self.declined.remove(writer) && self.has_reader_here(cx);
+        let invited = self.declined.has_come(writer) && self.has_reader_here(cx);
         let size = if tight { BEYOND_ANY_BUDGET } else { item.cost() };
         let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
         if !(is_close || invited || fits()) {
@@ -335,6 +335,7 @@ impl Holder {
             self.declined.wait(writer, size);
             return self.answer(cx, writer, ToReference::Declined { number });
         }
+        self.declined.remove(writer);
         if !is_close && item.cost() > cx.free_bytes() {
             cx.mark(Mark::WriteFromReserve);
         }

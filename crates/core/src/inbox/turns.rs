@@ -22,8 +22,9 @@ impl Turns {
 
     /// `size` is how much of the room, or of the queue, the reference would take.
     pub fn wait(&mut self, reference: ReferenceId, size: u64) {
-        if self.waiting.iter().all(|&(waiter, _)| waiter != reference) {
-            self.waiting.push_back((reference, size));
+        match self.waiting.iter_mut().find(|(waiter, _)| *waiter == reference) {
+            Some(place) => place.1 = size,
+            None => self.waiting.push_back((reference, size)),
         }
     }
 
@@ -42,9 +43,13 @@ impl Turns {
         Some(reference)
     }
 
-    /// Returns whether it had been called.
-    pub fn remove(&mut self, reference: ReferenceId) -> bool {
+    pub fn remove(&mut self, reference: ReferenceId) {
         self.waiting.retain(|&(waiter, _)| waiter != reference);
+        self.has_come(reference);
+    }
+
+    /// Returns whether it had been called. One that comes uncalled keeps its place.
+    pub fn has_come(&mut self, reference: ReferenceId) -> bool {
         let at = self.called.iter().position(|&(called, ..)| called == reference);
         at.map(|at| self.called.swap_remove(at)).is_some()
     }
