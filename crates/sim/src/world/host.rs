@@ -321,8 +321,9 @@ impl World {
                 "whole or nothing",
                 "{id} lost {process} without a crash"
             );
+            // Only the arbiter can tell a dead target from one that is running the process.
             ensure!(
-                prepared || !on_source,
+                prepared || !on_source || self.has_amnesia(),
                 "whole or nothing",
                 "{id} gave {process} to an unprepared target"
             );

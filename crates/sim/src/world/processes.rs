@@ -72,21 +72,12 @@ impl Process {
         self.calls.values().any(|call| call.request == Request::Exit)
     }
 
-    /// Its descriptors, less what it is just now closing, shutting down or giving away.
+    /// Its descriptors, less those that it is just now giving away.
     pub fn usable(&self) -> impl Iterator<Item = (Descriptor, Endpoint)> {
-        self.descriptors.iter().filter_map(|(&descriptor, &endpoint)| {
-            let mut left = endpoint;
-            for call in self.calls.values() {
-                match &call.request {
-                    Request::Close(closing) if *closing == descriptor => return None,
-                    Request::Spawn { give } if give.contains(&descriptor) => return None,
-                    Request::Shutdown(of, direction) if *of == descriptor => {
-                        shut_down(&mut left, *direction)
-                    }
-                    _ => {}
-                }
-            }
-            Some((descriptor, left))
+        let all = self.descriptors.iter().map(|(&descriptor, &endpoint)| (descriptor, endpoint));
+        all.filter(|(descriptor, _)| {
+            let gives = |call: &Call| matches!(&call.request, Request::Spawn { give } if give.contains(descriptor));
+            !self.calls.values().any(gives)
         })
     }
 
@@ -110,6 +101,17 @@ impl Process {
     pub fn call(&mut self, call: &Call) {
         self.note(call.id.0);
         self.calls.insert(call.id, call.clone());
+        match call.request {
+            Request::Close(descriptor) => _ = self.descriptors.remove(&descriptor),
+            Request::Shutdown(descriptor, direction) => {
+                if let Some(Endpoint::Stream { reads, writes }) =
+                    self.descriptors.get_mut(&descriptor)
+                {
+                    *if direction == Direction::Read { reads } else { writes } = None;
+                }
+            }
+            _ => {}
+        }
     }
 
     fn note(&mut self, word: u64) {
@@ -120,12 +122,6 @@ impl Process {
         let fresh = self.descriptors.insert(opened.descriptor, opened.endpoint).is_none();
         ensure!(fresh, "descriptors", "{:?} was given out twice", opened.descriptor);
         Ok(())
-    }
-}
-
-fn shut_down(endpoint: &mut Endpoint, direction: Direction) {
-    if let Endpoint::Stream { reads, writes } = endpoint {
-        *if direction == Direction::Read { reads } else { writes } = None;
     }
 }
 
@@ -165,13 +161,6 @@ impl Processes {
                     process.calls
                 );
                 process.stage = Stage::Exited;
-            }
-            (Request::Close(descriptor), _) => _ = process.descriptors.remove(descriptor),
-            (Request::Shutdown(descriptor, direction), _) => {
-                process
-                    .descriptors
-                    .entry(*descriptor)
-                    .and_modify(|endpoint| shut_down(endpoint, *direction));
             }
             (Request::Spawn { give }, Ok(Reply::Spawned(child))) => {
                 let given =

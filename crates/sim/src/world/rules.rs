@@ -4,11 +4,10 @@
 //! the history's checker.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use driftline_core::{
-    CallError, CopyView, DEADLINE, Effect, InboxId, Input, Limits, Node, Place, Query, Reply,
-    Request, Usage,
+    CallError, CopyView, DEADLINE, Effect, InboxId, Input, Limits, Node, Place, Query, ReferenceId,
+    Reply, Request, Usage,
 };
 use driftline_history::{RecordId, Records};
 
@@ -18,6 +17,7 @@ use super::host::Host;
 use super::recording::identify;
 use super::setup::Setup;
 use crate::failure::{Checked, ensure};
+use crate::time::{MS, Micros};
 
 pub(super) struct Rules {
     limits: Limits,
@@ -37,6 +37,8 @@ pub(super) struct Rules {
 #[derive(Default)]
 struct Picture {
     usage: Usage,
+    /// The references that were past their deadline at the last tick, and since when that is known.
+    overdue: Vec<(ReferenceId, Micros)>,
     /// With their terms.
     inboxes: Vec<(InboxId, u32)>,
     copies: Vec<(RecordId, Place)>,
@@ -153,7 +155,7 @@ impl Rules {
         let core = &driver.core;
         let usage = core.usage();
         if matches!(cause, Cause::Tick | Cause::Quiet { .. }) && usage.references > 0 {
-            check_countdowns(env, driver)?;
+            self.pictures[host].check_countdowns(env, driver)?;
         }
         if std::mem::replace(&mut self.pictures[host].usage, usage) == usage
             && matches!(cause, Cause::Quiet { .. })
@@ -255,19 +257,27 @@ impl Rules {
     }
 }
 
-/// Attached or counting down: no reference outlasts a tick that finds it past its deadline.
-fn check_countdowns(env: &Env, driver: &Host) -> Checked {
-    for reference in driver.core.references(driver.time(env.now)) {
-        let overdue =
-            !reference.failed && reference.out_of_touch > DEADLINE + Duration::from_millis(300);
-        ensure!(
-            !overdue,
-            "attached or counting down",
-            "node {} has {reference:?}",
-            driver.core.id()
-        );
+impl Picture {
+    /// Attached or counting down. One that comes out of a move past its deadline gets until the next beat.
+    fn check_countdowns(&mut self, env: &Env, driver: &Host) -> Checked {
+        let before = std::mem::take(&mut self.overdue);
+        for reference in driver.core.references(driver.time(env.now)) {
+            if !reference.failed && reference.out_of_touch > DEADLINE {
+                let since = before
+                    .iter()
+                    .find(|(id, _)| *id == reference.id)
+                    .map_or(env.now, |known| known.1);
+                let node = driver.core.id();
+                ensure!(
+                    env.now - since < 250 * MS,
+                    "attached or counting down",
+                    "node {node} has {reference:?}"
+                );
+                self.overdue.push((reference.id, since));
+            }
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 fn living(env: &Env) -> Hosts {
