@@ -82,6 +82,8 @@ pub(crate) enum Event {
         ending: Option<Ending>,
     },
     Custody(Parcel, Keeper, Custody),
+    /// A reader that this node carries in a message is to tell its inbox how deep it lies.
+    Nested(ReferenceId, u8),
     KeepName(Name),
     ReleaseName(Name, Parting),
     Publish(InboxId, Address),

@@ -40,6 +40,7 @@ marks! {
     GrantSetAside,
     ParcelDelivered,
     ParcelDropped,
+    CycleCollected,
     MirrorSeeded,
     MirrorReplaced,
     StandbySeeded,

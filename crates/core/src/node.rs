@@ -221,6 +221,7 @@ impl Node {
             Event::Custody(parcel, keeper, custody) => {
                 endpoints.on_custody(cx, parcel, keeper, custody)
             }
+            Event::Nested(reader, depth) => endpoints.references.on_nested(cx, reader, depth),
             Event::KeepName(name) => endpoints.names.keep(name),
             Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
             Event::Publish(inbox, address) => directory.publish(inbox, address),

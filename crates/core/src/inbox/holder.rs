@@ -83,6 +83,7 @@ impl Holder {
             }
             _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
             ToInbox::Abandon => self.lose(cx, id),
+            ToInbox::Nested { depth } => self.on_nested(cx, id, depth),
             ToInbox::Register { number, child } => self.on_register(cx, id, number, child),
             ToInbox::Write { number, item, tight } => self.on_write(cx, id, number, item, tight),
             ToInbox::Claim { number, want } => self.on_claim(cx, id, number, want),
@@ -419,7 +420,7 @@ impl Holder {
     }
 
     /// News of a loss does not wait for the standby: it must not be late, and it takes nothing back.
-    fn remove(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) {
+    pub(super) fn remove(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) {
         let before = self.ledger.losses();
         self.forget_turns(id);
         self.apply(cx, Command::Remove { reference: id, lost });
@@ -444,7 +445,7 @@ impl Holder {
     }
 
     /// Sends at once. Only for what stays true whichever copy goes on.
-    fn tell(&self, cx: &mut Context, reference: ReferenceId, body: ToReference) {
+    pub(super) fn tell(&self, cx: &mut Context, reference: ReferenceId, body: ToReference) {
         if let Some(seat) = self.ledger.seats.get(reference).filter(|seat| seat.is_attached()) {
             cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
         }

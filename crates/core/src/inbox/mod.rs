@@ -7,6 +7,7 @@ mod keeping;
 mod ledger;
 mod mirror;
 mod mirrors;
+mod nesting;
 mod placement;
 mod replication;
 mod seat;
@@ -207,6 +208,7 @@ impl Inboxes {
                 cx.watch(seat.node, holder.shared);
             }
             holder.replication.mirrors.iter().for_each(|member| cx.watch(member.node, false));
+            holder.report_nesting(cx);
             // Those who would join by name have no seat, so the holder cannot know that they seek it.
             if holder.ledger.name().is_some() {
                 cx.raise(Event::Publish(id, holder.address));

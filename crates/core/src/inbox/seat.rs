@@ -15,6 +15,9 @@ pub(crate) struct Seat {
     /// How many duplicates it has registered.
     pub registered: u64,
     pub role: Role,
+    /// How deep in messages it last said that it lies, in this attachment.
+    #[serde(skip)]
+    pub depth: u8,
     /// Only the holder's own attachments count, so every copy starts out detached.
     #[serde(skip)]
     attached: bool,
@@ -60,7 +63,7 @@ impl Seat {
             Direction::Write => Role::Writer(Writing::default()),
         };
         let epoch = Epoch::first(Keeper::Sender);
-        Self { epoch, node, registered: 0, role, attached: false, in_touch: now }
+        Self { epoch, node, registered: 0, role, depth: 0, attached: false, in_touch: now }
     }
 
     pub fn direction(&self) -> Direction {
@@ -102,7 +105,7 @@ impl Seat {
     /// instead of stopping this one. Otherwise a reference that kept moving could keep its seat.
     pub fn attach(&mut self, in_touch: Time) {
         self.in_touch = self.in_touch.max(in_touch);
-        self.attached = true;
+        (self.attached, self.depth) = (true, 0);
     }
 
     /// Starts the countdown, from the last sign of life or from `since` if that is earlier.

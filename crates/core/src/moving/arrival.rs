@@ -4,7 +4,7 @@ use std::mem::replace;
 use std::time::Duration;
 
 use super::cargo::{Cargo, Unsettled};
-use super::{DOUBT_MAX, Doubt, RESERVE_PATIENCE, Winner};
+use super::{ASK_SUSPECTED, DOUBT_MAX, Doubt, RESERVE_PATIENCE, Winner};
 use crate::arbiter::Answer;
 use crate::call::MoveRefusal;
 use crate::context::Context;
@@ -233,7 +233,7 @@ impl Arrival {
             Phase::Prepared { seal, doubt, yielded } => {
                 cx.hurry();
                 if doubt.is_none()
-                    && (waited >= ASK_AFTER || cx.suspects(self.source))
+                    && waited >= if cx.suspects(self.source) { ASK_SUSPECTED } else { ASK_AFTER }
                     && cx.may_suspect()
                 {
                     cx.mark(Mark::TargetAsked);

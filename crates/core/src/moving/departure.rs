@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::cargo::Cargo;
-use super::{DOUBT_MAX, Doubt, RESERVE_PATIENCE, Winner};
+use super::{ASK_SUSPECTED, DOUBT_MAX, Doubt, RESERVE_PATIENCE, Winner};
 use crate::arbiter::{Answer, Question};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
@@ -230,7 +230,10 @@ impl Departure {
         match &mut self.phase {
             Phase::Sealed(seal, doubt) => {
                 cx.hurry();
-                if doubt.is_none() && (waited >= ASK_AFTER || suspected) && cx.may_suspect() {
+                if doubt.is_none()
+                    && waited >= if suspected { ASK_SUSPECTED } else { ASK_AFTER }
+                    && cx.may_suspect()
+                {
                     cx.mark(Mark::SourceAsked);
                     cx.effects.push(Effect::MoveStep {
                         id: self.id,

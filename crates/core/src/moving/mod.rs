@@ -29,6 +29,8 @@ use crate::wire::{Message, ToSource, ToTarget};
 const RESERVE_PATIENCE: Duration = ms(2_500);
 /// A move stays in doubt this long at most, when neither the arbiter nor the other side will say.
 const DOUBT_MAX: Duration = ms(600_000);
+/// One lost datagram is enough for suspicion, so the other side's answer must be overdue too.
+const ASK_SUSPECTED: Duration = ms(250);
 const MOVES_MAX: usize = 10_000;
 
 #[derive(Default)]

@@ -142,6 +142,14 @@ impl References {
         }
     }
 
+    pub fn on_nested(&self, cx: &mut Context, id: ReferenceId, depth: u8) {
+        if let Some(Reference { tether, .. }) = self.get(id)
+            && let Keeper::Carrier(_) = tether.epoch().keeper
+        {
+            tether.send(cx, ToInbox::Nested { depth });
+        }
+    }
+
     pub fn on_born(
         &mut self,
         cx: &mut Context,

@@ -105,6 +105,10 @@ pub(crate) enum ToInbox {
         seen: u64,
     },
     Abandon,
+    /// The reader lies in a message, and this many must be read before any process can have it.
+    Nested {
+        depth: u8,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -259,6 +263,7 @@ impl ToInbox {
             Self::Pass => "pass",
             Self::Leave { .. } => "leave",
             Self::Abandon => "abandon",
+            Self::Nested { .. } => "nested",
         }
     }
 }

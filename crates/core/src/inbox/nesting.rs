@@ -1,0 +1,46 @@
+//! Frees inboxes that nobody can ever read, because their readers lie in each other's messages.
+//!
+//! An inbox's depth is that of its shallowest reader, and a reader in a message lies one deeper than
+//! the inbox that carries it. Where some process can reach them, depths stay small. In a cycle they
+//! count up without end, and at the limit the readers are closed.
+
+use super::holder::Holder;
+use crate::call::Direction;
+use crate::context::{Context, Event};
+use crate::id::ReferenceId;
+use crate::limits::NESTING_MAX;
+use crate::marks::Mark;
+use crate::wire::{Parcel, ToReference};
+
+impl Holder {
+    pub(super) fn report_nesting(&self, cx: &mut Context) {
+        let carried = self.ledger.parcels().flat_map(Parcel::halves);
+        for reader in carried.filter(|half| half.direction == Direction::Read) {
+            cx.raise(Event::Nested(reader.reference, self.depth().saturating_add(1)));
+        }
+    }
+
+    pub(super) fn on_nested(&mut self, cx: &mut Context, reader: ReferenceId, depth: u8) {
+        let before = self.depth();
+        if let Some(seat) = self.ledger.seats.get_mut(reader) {
+            seat.depth = depth;
+        }
+        if self.depth() > NESTING_MAX {
+            cx.mark(Mark::CycleCollected);
+            for id in self.ledger.seats.keys() {
+                if self.ledger.seats.get(id).is_some_and(|seat| seat.reading().is_some()) {
+                    self.tell(cx, id, ToReference::Evicted);
+                    self.remove(cx, id, false);
+                }
+            }
+        } else if self.depth() != before {
+            self.report_nesting(cx);
+        }
+    }
+
+    fn depth(&self) -> u8 {
+        let depths =
+            self.ledger.readers().map(|seat| if seat.is_attached() { seat.depth } else { 0 });
+        depths.min().unwrap_or(0)
+    }
+}
