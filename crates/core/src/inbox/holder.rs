@@ -30,7 +30,7 @@ pub(crate) struct Holder {
     /// A reader is, or may soon be, on another node. So the inbox must outlive this one.
     pub(super) shared: bool,
     pub(super) replication: Replication,
-    declined: Turns,
+    pub(super) declined: Turns,
     turned_down: Turns,
     /// Writers that are due a receipt.
     receipts: Vec<ReferenceId>,
@@ -79,7 +79,7 @@ impl Holder {
             _ if from.epoch < seat.epoch => cx.mark(Mark::StaleEpochIgnored),
             ToInbox::Detach { since } => {
                 seat.detach(cx, cx.local(node, since));
-                self.forget_turns(id);
+                self.turned_down.remove(id);
             }
             _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
             ToInbox::Abandon => self.lose(cx, id),
@@ -157,7 +157,7 @@ impl Holder {
                 self.ledger.seats.get_mut(id).filter(|seat| seat.is_attached_at(node))
             {
                 seat.detach(cx, cx.now);
-                self.forget_turns(id);
+                self.turned_down.remove(id);
             }
         }
     }
@@ -260,7 +260,7 @@ impl Holder {
             return self.replication.answer(cx, self.id, node, party, ToReference::Evicted);
         }
         seat.detach(cx, cx.now);
-        self.forget_turns(id);
+        self.turned_down.remove(id);
         if node == cx.id {
             self.replication.unguarded = self.replication.index();
         }
@@ -422,7 +422,8 @@ impl Holder {
     /// News of a loss does not wait for the standby: it must not be late, and it takes nothing back.
     pub(super) fn remove(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) {
         let before = self.ledger.losses();
-        self.forget_turns(id);
+        self.declined.remove(id);
+        self.turned_down.remove(id);
         self.apply(cx, Command::Remove { reference: id, lost });
         let losses = self.ledger.losses();
         if losses.set_aside > before.set_aside {
@@ -437,11 +438,6 @@ impl Holder {
                 Direction::Write => self.receipts.extend(self.ledger.ending().map(|_| id)),
             }
         }
-    }
-
-    fn forget_turns(&mut self, id: ReferenceId) {
-        self.declined.remove(id);
-        self.turned_down.remove(id);
     }
 
     /// Sends at once. Only for what stays true whichever copy goes on.

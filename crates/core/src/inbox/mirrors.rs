@@ -7,6 +7,7 @@ use super::holder::Holder;
 use super::ledger::Ledger;
 use super::mirror::{Fate, Mirror};
 use super::replication::Replication;
+use super::turns::Turns;
 use super::{Footprint, Name};
 use crate::arbiter::{Answer, Question};
 use crate::context::{Context, Custody, Parting};
@@ -98,7 +99,12 @@ impl Mirrors {
         let mut mirror = Mirror::new(cx.now, address, holder.ledger, index, true);
         mirror.inherit_countdowns(cx, cx.id, &in_touch);
         if let Some(&(_, theirs)) = theirs.first() {
-            mirror.hand_over(cx, inbox, theirs, Handover { address, index, standbys, in_touch });
+            mirror.hand_over(
+                cx,
+                inbox,
+                theirs,
+                Handover { address, index, standbys, declined: holder.declined.order(), in_touch },
+            );
         }
         // If the successor is dead, this starts the countdown that this node's signs would hold off.
         for (node, party) in parties {
@@ -168,7 +174,9 @@ impl Mirrors {
         mirror.inherit_countdowns(cx, from, &handover.in_touch);
         let candidacy = mirror.candidacy.unwrap_or_else(Candidacy::default);
         let replication = Replication::resume(cx.now, &handover, candidacy);
-        Some(Holder::new(cx, key.0, handover.address, mirror.ledger, replication))
+        let mut holder = Holder::new(cx, key.0, handover.address, mirror.ledger, replication);
+        holder.declined = Turns::from_order(handover.declined);
+        Some(holder)
     }
 
     fn of(&self, inbox: InboxId) -> impl Iterator<Item = (Key, &Mirror)> {

@@ -24,6 +24,8 @@ use self::keeping::Fate;
 pub(crate) use self::ledger::{Command, Ledger};
 use self::mirrors::Mirrors;
 use self::replication::{Member, Replication};
+pub(crate) use self::turns::Order;
+use self::turns::Turns;
 use crate::arbiter::{Answer, Question};
 use crate::call::{Direction, Framing};
 use crate::context::{Context, Custody, Event, Parting};
@@ -51,6 +53,7 @@ pub(crate) struct SealedInbox {
     pub id: InboxId,
     pub address: Address,
     pub ledger: Ledger,
+    declined: Order,
     /// The source's mirrors, which stay the second copy until the move is over.
     #[serde(skip)]
     mirrors: Vec<(NodeId, Ticket)>,
@@ -274,7 +277,13 @@ impl Inboxes {
         self.absent.expect(inbox);
         let mirrors =
             holder.replication.mirrors.iter().map(|member| (member.node, member.ticket)).collect();
-        Some(SealedInbox { id: inbox, address: holder.address, ledger: holder.ledger, mirrors })
+        Some(SealedInbox {
+            id: inbox,
+            address: holder.address,
+            ledger: holder.ledger,
+            declined: holder.declined.order(),
+            mirrors,
+        })
     }
 
     /// Parks the inbox's frames until it is installed or given up.
@@ -290,7 +299,7 @@ impl Inboxes {
         sealed: SealedInbox,
         announce: bool,
     ) -> Address {
-        let SealedInbox { id, mut address, mut ledger, .. } = sealed;
+        let SealedInbox { id, mut address, mut ledger, declined, .. } = sealed;
         if source == cx.id {
             address = address.next_epoch(cx.id); // That one was the target's to use.
         }
@@ -303,6 +312,7 @@ impl Inboxes {
         }
         let address = address.next_epoch(cx.id);
         let mut holder = Holder::new(cx, id, address, ledger, Replication::default());
+        holder.declined = Turns::from_order(declined);
         if announce {
             holder.announce(cx);
         }

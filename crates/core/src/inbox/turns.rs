@@ -1,12 +1,16 @@
 //! Whose turn it is at an inbox: the writers that were declined and the readers that were turned down.
 //!
-//! All of it is soft. A reference that attaches says again what it wants.
+//! All of it is soft: a reference that attaches says again what it wants. But a writer keeps its place
+//! through its own moves and the inbox's, or one that moved often would starve.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::id::ReferenceId;
 use crate::time::Time;
+
+/// Those that wait, in order, with their sizes.
+pub(crate) type Order = Vec<(ReferenceId, u64)>;
 
 /// References that wait, first come first served, and those that have been called and not yet come.
 #[derive(Default)]
@@ -16,6 +20,15 @@ pub(super) struct Turns {
 }
 
 impl Turns {
+    pub fn from_order(order: Order) -> Self {
+        Self { waiting: order.into(), called: Vec::new() }
+    }
+
+    pub fn order(&self) -> Order {
+        let called = self.called.iter().map(|&(reference, size, _)| (reference, size));
+        called.chain(self.waiting.iter().copied()).collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.called.is_empty()
     }
@@ -34,7 +47,7 @@ impl Turns {
 
     /// The sizes of all that have been called.
     pub fn promised(&self) -> u64 {
-        self.called.iter().map(|&(_, size, _)| size).sum()
+        self.called.iter().map(|&(_, size, _)| size).fold(0, u64::saturating_add)
     }
 
     pub fn call_next(&mut self, now: Time) -> Option<ReferenceId> {
@@ -51,7 +64,7 @@ impl Turns {
     /// Returns whether it had been called. One that comes uncalled keeps its place.
     pub fn has_come(&mut self, reference: ReferenceId) -> bool {
         let at = self.called.iter().position(|&(called, ..)| called == reference);
-        at.map(|at| self.called.swap_remove(at)).is_some()
+        at.map(|at| self.called.remove(at)).is_some()
     }
 
     /// Gives up on those that have not come in time. Returns whether there were any.

@@ -260,7 +260,8 @@ impl Reference {
             ToReference::Redirect(address) => self.on_redirect(cx, address),
             ToReference::NotHere => {
                 cx.mark(Mark::NotHere);
-                self.tether.on_not_here(cx);
+                self.tether.on_turned_away();
+                self.on_dead_end(cx);
             }
             ToReference::Unsettled { since } => {
                 self.tether.detach(cx, cx.local(from, since));
@@ -308,8 +309,18 @@ impl Reference {
         if let Side::Writer(outbox) = &mut self.side {
             outbox.note_redirect();
         }
-        if !self.follow(cx, address, cx.now) {
-            self.tether.on_not_here(cx);
+        self.tether.on_turned_away();
+        if address == self.tether.hint() || !self.follow(cx, address, cx.now) {
+            self.on_dead_end(cx);
+        }
+    }
+
+    /// An inbox that was found by name may have ended since. The name knows; the directory would not.
+    fn on_dead_end(&mut self, cx: &mut Context) {
+        if self.tether.is_stranger() {
+            self.end(cx, Ending::Lost);
+        } else {
+            self.tether.search(cx);
         }
     }
 

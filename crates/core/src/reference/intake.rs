@@ -75,12 +75,12 @@ impl Intake {
     }
 
     pub fn read(&mut self, call: CallId, want: Want) {
-        // Recovery does not wait behind a read that is blocked.
-        let at = if want == Want::SetAside { usize::from(self.claiming) } else { self.reads.len() };
-        self.reads.reserve_exact(1);
-        self.reads.insert(at, Read { call, want, expiry: None });
         // The wake for what is there now may have gone to another sharer.
-        self.awaiting_wake &= at > 0;
+        self.awaiting_wake &= self.has_calls();
+        if self.reads.is_empty() {
+            self.reads.reserve_exact(1);
+        }
+        self.reads.push(Read { call, want, expiry: None });
     }
 
     pub fn expire(&mut self, line: &mut Line, call: CallId, error: CallError) {
@@ -122,6 +122,11 @@ impl Intake {
         self.answer_at_end(line);
         if self.claiming || !line.tether.can_send() {
             return;
+        }
+        // Recovery does not wait behind a read that is blocked.
+        if let Some(at) = self.reads.iter().position(|read| read.want == Want::SetAside) {
+            self.reads[..=at].rotate_right(1);
+            self.awaiting_wake = false;
         }
         if let Some(closing) = &mut self.closing {
             // Its duplicates' seats are asked for in its name.

@@ -27,6 +27,8 @@ pub(crate) struct Tether {
     asked: Time,
     /// Set until a named inbox has given the reference a seat.
     joining: Option<Direction>,
+    /// An attach has been left without an answer, so a join may have had its effect.
+    unanswered: bool,
     registered: u64,
     /// Duplicates that have no seat yet, in the order of their numbers.
     children: Vec<ReferenceId>,
@@ -63,6 +65,7 @@ impl Tether {
             in_touch: now,
             asked: now,
             joining: None,
+            unanswered: false,
             registered: 0,
             children: Vec::new(),
         }
@@ -127,6 +130,7 @@ impl Tether {
         if matches!(self.bond, Bond::Unborn | Bond::Ended(_)) {
             return false;
         }
+        self.unanswered |= matches!(self.bond, Bond::Seeking { .. });
         self.detach(cx, cx.now);
         self.epoch.attempt = self.epoch.attempt.saturating_add(1);
         self.bond = Bond::Seeking { sent: cx.now };
@@ -170,12 +174,20 @@ impl Tether {
         }
     }
 
-    pub fn on_not_here(&mut self, cx: &mut Context) {
+    pub fn on_turned_away(&mut self) {
         if let Bond::Seeking { .. } = self.bond {
             self.bond = Bond::Adrift;
-            cx.raise(Event::Lookup(self.inbox));
-            cx.tick_by(self.asked + RETRY);
         }
+    }
+
+    /// It is sure to have no seat, so nobody would count it as lost.
+    pub fn is_stranger(&self) -> bool {
+        self.joining.is_some() && !self.unanswered
+    }
+
+    pub fn search(&self, cx: &mut Context) {
+        cx.raise(Event::Lookup(self.inbox));
+        cx.tick_by(self.asked + RETRY);
     }
 
     /// Makes a duplicate, which is unborn until the inbox has given it a seat.

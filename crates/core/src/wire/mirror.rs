@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Address, Ticket};
 use crate::id::NodeId;
-use crate::inbox::{Command, Ledger};
+use crate::inbox::{Command, Ledger, Order};
 use crate::time::Time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +43,7 @@ pub(crate) struct Handover {
     pub address: Address,
     pub index: u64,
     pub standbys: Vec<(NodeId, Ticket)>,
+    pub declined: Order,
     pub in_touch: Vec<Time>,
 }
 
