@@ -165,4 +165,3 @@ fn direction(direction: core::Direction) -> history::Direction {
 fn keeps_messages(framing: core::Framing) -> bool {
     framing == core::Framing::Messages
 }
-

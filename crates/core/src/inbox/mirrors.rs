@@ -61,6 +61,8 @@ impl Mirrors {
                 if invited {
                     let empty = Ledger::new(crate::call::Framing::Bytes, None);
                     self.insert(cx, key, Mirror::new(cx.now, seed.address, empty, 0, seed.standby));
+                } else if !self.mirrors.contains_key(&key) {
+                    say_gone(cx, from, key);
                 }
                 self.update(cx, key, |mirror, cx| mirror.on_seed(cx, from, *seed))
             }
@@ -145,7 +147,11 @@ impl Mirrors {
         for key in self.keys(|mirror| census || mirror.is_standby()) {
             match self.update(cx, key, |mirror, cx| mirror.tick(cx, key.0)) {
                 None | Some(Fate::Stays) => {}
-                Some(Fate::Goes) => drop(self.remove(cx, key)),
+                Some(Fate::Goes) => {
+                    if let Some(mirror) = self.remove(cx, key).filter(|it| !it.is_dismissed()) {
+                        say_gone(cx, mirror.holder(), key);
+                    }
+                }
                 Some(Fate::TakesOver) => taken.extend(self.remove(cx, key).map(|mirror| {
                     cx.mark(Mark::StandbyWon);
                     cx.buddies.shun(cx.now, mirror.holder());
@@ -212,6 +218,11 @@ impl Mirrors {
         before.change_to(cx, footprint(mirror), Parting::ForGood);
         Some(result)
     }
+}
+
+/// A holder that was only paused sees no reset, and would count on this mirror for ever.
+fn say_gone(cx: &mut Context, holder: NodeId, (inbox, ticket): Key) {
+    cx.send(holder, Message::ToHolder { inbox, ticket, body: ToHolder::Gone });
 }
 
 /// A standby keeps the name too, so that it outlives the holder.

@@ -155,6 +155,7 @@ impl Inboxes {
         self.update(cx, inbox, |holder, cx| match body {
             ToHolder::Ticket => holder.on_ticket(cx, from, ticket),
             ToHolder::Fed(fed) => holder.replication.on_fed(cx, from, ticket, fed),
+            ToHolder::Gone => holder.replication.on_gone(from, ticket),
         });
     }
 

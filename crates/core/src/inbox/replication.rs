@@ -246,6 +246,13 @@ impl Replication {
         }
     }
 
+    /// A standby may be gone because it took over, so only a verdict can end its membership.
+    pub fn on_gone(&mut self, from: NodeId, ticket: Ticket) {
+        self.mirrors.retain(|member| {
+            (member.node, member.ticket) != (from, ticket) || member.may_take_over()
+        });
+    }
+
     pub fn dismiss(&mut self, cx: &mut Context, inbox: InboxId, chosen: impl Fn(&Member) -> bool) {
         for member in self.mirrors.extract_if(.., |member| chosen(member)) {
             member.send(cx, inbox, ToMirror::Dismiss);

@@ -52,6 +52,8 @@ pub(crate) enum ToHolder {
     /// Answers an offer.
     Ticket,
     Fed(Fed),
+    /// This node has no such mirror, having given up on a holder that was silent.
+    Gone,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

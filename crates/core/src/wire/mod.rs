@@ -152,6 +152,7 @@ impl Frame {
             Message::ToMirror { body, .. } => body.kind(),
             Message::ToHolder { body: ToHolder::Ticket, .. } => "mirror-ticket",
             Message::ToHolder { body: ToHolder::Fed(_), .. } => "fed",
+            Message::ToHolder { body: ToHolder::Gone, .. } => "mirror-gone",
             Message::ToTarget { body, .. } => body.kind(),
             Message::ToSource { body, .. } => body.kind(),
             Message::Listener { body, .. } => body.kind(),
