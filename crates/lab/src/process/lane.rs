@@ -128,6 +128,8 @@ impl Lane {
             Ok(Reply::Data { .. }) | Err(CallError::TimedOut | CallError::WouldBlock) => {
                 State::Idle
             }
+            // End-of-stream must follow at once, and the history should show that it does.
+            Err(CallError::WriterLost) => State::Idle,
             Err(CallError::Overloaded) => self.back_off(now),
             Ok(_) | Err(_) => State::Over,
         };
@@ -161,6 +163,10 @@ impl Lane {
             caller.call(Purpose::Tidy, Request::Shutdown(self.key(), Direction::Write));
         }
         set(&mut self.output, State::Over);
+    }
+
+    pub fn is_reading(&self) -> bool {
+        is(self.input, State::Busy)
     }
 
     pub fn can_write(&self) -> bool {

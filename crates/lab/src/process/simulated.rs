@@ -51,6 +51,8 @@ struct State {
     brief: Brief,
     /// In the order of their keys.
     lanes: Vec<Lane>,
+    /// Lanes that are over, but whose last read may yet bring bytes that must be verified.
+    parting: Vec<Lane>,
     acceptor: Option<Box<Acceptor>>,
     tally: Tally,
     records_made: u64,
@@ -161,7 +163,16 @@ impl State {
             _ => None,
         };
         let tally = Tally::default();
-        Ok(Self { brief, lanes, acceptor, tally, records_made: 0, exiting: false, timer: None })
+        Ok(Self {
+            brief,
+            lanes,
+            parting: Vec::new(),
+            acceptor,
+            tally,
+            records_made: 0,
+            exiting: false,
+            timer: None,
+        })
     }
 
     fn find(&self, lane: Descriptor) -> Result<usize, usize> {
@@ -175,13 +186,17 @@ impl State {
         now: Nanos,
         recorded: bool,
     ) -> Vec<Piece> {
-        let Ok(index) = self.find(lane) else { return Vec::new() };
+        let lane = match self.find(lane) {
+            Ok(index) => Some(&mut self.lanes[index]),
+            Err(_) => self.parting.iter_mut().find(|parting| parting.key() == lane),
+        };
+        let Some(lane) = lane else { return Vec::new() };
         let bytes: usize = chunks.iter().map(Bytes::len).sum();
         self.tally.bytes += bytes as u64;
         if let Some(pace) = &mut self.brief.pace {
             pace.charge(now, bytes);
         }
-        self.lanes[index].parse(self.brief.records, chunks, now, |record| {
+        lane.parse(self.brief.records, chunks, now, |record| {
             self.tally.wrong += u64::from(!recorded && record.id != RecordId(self.tally.records));
             self.tally.records += 1;
         })
@@ -202,6 +217,9 @@ impl State {
             }
             return;
         };
+        if let Purpose::Read { .. } = purpose {
+            self.parting.retain(|parting| parting.key() != lane);
+        }
         let Ok(index) = self.find(lane) else { return };
         let lane = &mut self.lanes[index];
         match purpose {
@@ -308,7 +326,7 @@ impl State {
         if !over {
             return self.lanes[index].advance(caller, step);
         }
-        self.lanes.remove(index);
+        self.parting.extend(Some(self.lanes.remove(index)).filter(Lane::is_reading));
         if matches!(self.brief.part, Part::Echo { .. } | Part::Worker { .. }) {
             caller.call(Purpose::Tidy, Request::Close(key));
         }
