@@ -103,11 +103,9 @@ impl Sandbox {
                 |part| fs::read(entry.join(part)).ok().map(|bytes| text(&bytes).replace('\0', " "));
             let (command, environment) = (read("cmdline")?, read("environ")?);
             let stopped = read("status")?.contains("State:\tT");
-            (command.contains(mark) || environment.contains(mark)).then_some(Process {
-                pid,
-                command,
-                stopped,
-            })
+            let works_here =
+                fs::read_link(entry.join("cwd")).is_ok_and(|cwd| cwd.starts_with(mark));
+            (works_here || environment.contains(mark)).then_some(Process { pid, command, stopped })
         };
         fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| inspect(entry.path())).collect()
     }
