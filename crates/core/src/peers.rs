@@ -17,6 +17,9 @@ use crate::wire::{Frame, Message, Pace, Sign};
 const WATCH: Duration = ms(1_600);
 /// A peer that asked for signs gets them for this long after it was last heard.
 const COURTESY: Duration = ms(3_000);
+/// A sign this late has probably been lost. Asking for another keeps one lost datagram from
+/// growing into a suspicion, and so into a new mirror.
+const OVERDUE: Duration = ms(1_150);
 const PROBE_PERIOD: Duration = ms(100);
 /// A live node answers sooner than this after its link broke.
 const SUSPECT_BROKEN: Duration = ms(250);
@@ -43,6 +46,8 @@ struct Peer {
     heard: Time,
     in_touch: Time,
     signalled: Time,
+    /// When it was last asked, over the link, for a sign that was overdue.
+    chased: Time,
     used: Time,
     watched_since: Time,
     watched_until: Time,
@@ -182,6 +187,10 @@ impl Peers {
                 out.push(Effect::Revived(node));
             }
             findings.any_suspected |= silent;
+            if !silent && peer.is_overdue(now) {
+                peer.chased = now;
+                peer.sign_on_link(now, node, true, out);
+            }
             let due = peer.period(now).is_some_and(|period| now.since(peer.signalled) >= period);
             if (beat && due) || (silent && now.since(peer.signalled) >= PROBE_PERIOD) {
                 peer.signal(now, node, out);
@@ -218,6 +227,7 @@ impl Peer {
             heard: Time::LONG_AGO,
             in_touch: Time::LONG_AGO,
             signalled: Time::LONG_AGO,
+            chased: Time::LONG_AGO,
             used: now,
             watched_since: now,
             watched_until: Time::LONG_AGO,
@@ -253,6 +263,11 @@ impl Peer {
             && (now.since(self.heard.max(grace)) >= SUSPECT_UNHEARD
                 || now.since(self.in_touch.max(grace)) >= SUSPECT_UNPROVEN
                 || self.broke.is_some_and(|broke| now.since(broke) >= SUSPECT_BROKEN))
+    }
+
+    fn is_overdue(&self, now: Time) -> bool {
+        let awaited = self.heard.max(self.watched_since).max(self.chased);
+        self.watched_until >= now && now.since(awaited) >= OVERDUE
     }
 
     fn is_done_with(&self, now: Time) -> bool {

@@ -57,11 +57,18 @@ pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Mem
     plan
 }
 
-/// The best buddy that has never let a mirror down, or else the one that did so longest ago.
+/// The best buddy that has never let a mirror down, or else the one that did so longest ago. One
+/// that did so just now is still better than none.
 pub(super) fn buddy(cx: &Context, free: impl Fn(&NodeId) -> bool) -> Option<NodeId> {
     let usable =
-        cx.buddies.ranked().iter().copied().filter(|&node| is_usable(cx, node)).filter(free);
-    usable.min_by_key(|&node| (Reverse(is_far(cx, node)), cx.buddies.shunned_at(node)))
+        cx.buddies.ranked().iter().copied().filter(|&node| !cx.suspects(node)).filter(free);
+    usable.min_by_key(|&node| {
+        (
+            cx.buddies.is_shunned(cx.now, node),
+            Reverse(is_far(cx, node)),
+            cx.buddies.shunned_at(node),
+        )
+    })
 }
 
 fn is_far(cx: &Context, node: NodeId) -> bool {
