@@ -249,6 +249,7 @@ impl World {
         let caller = self.processes.get(process)?;
         caller.call(&call);
         let host = caller.host;
+        self.rules.called(&call.request);
         self.recording.call(&self.env, host, process, &call);
         self.feed(host, Input::Call { process, call })?;
         Ok(id)

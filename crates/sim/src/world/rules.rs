@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use driftline_core::{
-    CallError, CopyView, DEADLINE, Effect, InboxId, Input, Limits, Node, Place, Query, ReferenceId,
-    Reply, Request, Usage,
+    CallError, CopyView, DEADLINE, Effect, InboxId, Input, Interest, Limits, Node, Place, Query,
+    ReferenceId, Reply, Request, Status, Usage,
 };
 use driftline_history::{RecordId, Records};
 
@@ -25,6 +25,8 @@ pub(super) struct Rules {
     records: Records,
     /// No fault has struck, and no frame has been tampered with.
     undisturbed: bool,
+    /// A process has exited, and may have dropped a grant that then had to be set aside.
+    exited: bool,
     /// Something has happened that may cost a write its second copy for a while.
     rebuilding: bool,
     /// What each host showed last. A dead one keeps what it had when it died.
@@ -41,7 +43,7 @@ struct Picture {
     overdue: Vec<(ReferenceId, Micros)>,
     /// With their terms.
     inboxes: Vec<(InboxId, u32)>,
-    copies: Vec<(RecordId, Place)>,
+    copies: Vec<(RecordId, InboxId, Place)>,
 }
 
 /// A set of hosts, one bit each.
@@ -49,6 +51,7 @@ type Hosts = u128;
 
 #[derive(Default, Debug)]
 struct Write {
+    inbox: Option<InboxId>,
     saved: bool,
     read: bool,
     held: Hosts,
@@ -87,6 +90,7 @@ impl Rules {
             lossless: setup.lossless,
             records: Records::new(setup.seed),
             undisturbed: true,
+            exited: false,
             rebuilding: false,
             pictures: Vec::new(),
             writes: BTreeMap::new(),
@@ -100,6 +104,10 @@ impl Rules {
         let harmless =
             matches!(fault, Fault::Crash(_) | Fault::PowerLoss(_) | Fault::BreakLink(..));
         self.rebuilding |= !harmless && !self.lossless;
+    }
+
+    pub fn called(&mut self, request: &Request) {
+        self.exited |= *request == Request::Exit;
     }
 
     pub fn tampered(&mut self) {
@@ -116,7 +124,7 @@ impl Rules {
                 }
                 Effect::Complete { process, result, .. } if self.lossless => {
                     ensure!(
-                        !shows_loss(result),
+                        !(shows_loss(result) || shows_set_aside(result) && !self.exited),
                         "no error without a fault",
                         "{process} got {result:?}"
                     );
@@ -232,20 +240,22 @@ impl Rules {
     }
 
     fn count_copies(&mut self, host: HostId, core: &Node) {
-        let named = |copy: CopyView| Some((identify(self.records, copy.data)?, copy.place));
+        let named =
+            |copy: CopyView| Some((identify(self.records, copy.data)?, copy.inbox, copy.place));
         let copies = core.copies().into_iter().filter_map(named).collect();
         let before = std::mem::replace(&mut self.pictures[host].copies, copies);
         let (after, bit) = (&self.pictures[host].copies, 1 << host);
         if before == *after {
             return;
         }
-        for &(record, _) in &before {
+        for &(record, ..) in &before {
             let write = self.writes.entry(record).or_default();
             (write.held, write.queued) = (write.held & !bit, write.queued & !bit);
             self.touched.push(record);
         }
-        for &(record, place) in after {
+        for &(record, inbox, place) in after {
             let write = self.writes.entry(record).or_default();
+            write.inbox = Some(inbox);
             (write.held, write.ever_held) = (write.held | bit, write.ever_held | bit);
             if let Place::Inbox | Place::Grant = place {
                 write.late |= write.saved && !write.read && !write.ever_queued;
@@ -286,11 +296,16 @@ fn living(env: &Env) -> Hosts {
 
 fn shows_loss(result: &Result<Reply, CallError>) -> bool {
     match result {
-        Ok(Reply::Status(status)) => status.shows_loss(),
-        Ok(Reply::Ready(ready)) => {
-            ready.iter().any(|(_, interest)| *interest == driftline_core::Interest::Loss)
-        }
-        Ok(reply) => matches!(reply, Reply::SetAside { .. }),
+        Ok(Reply::Status(status)) => Status { set_aside: 0, ..*status }.shows_loss(),
+        Ok(_) => false,
         Err(error) => matches!(error, CallError::Lost | CallError::Unknown | CallError::WriterLost),
+    }
+}
+
+fn shows_set_aside(result: &Result<Reply, CallError>) -> bool {
+    match result {
+        Ok(Reply::Status(status)) => status.set_aside > 0,
+        Ok(Reply::Ready(ready)) => ready.iter().any(|&(_, interest)| interest == Interest::Loss),
+        _ => matches!(result, Ok(Reply::SetAside { .. })),
     }
 }
