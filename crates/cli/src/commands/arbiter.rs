@@ -30,7 +30,7 @@ pub struct Args {
         value_name = "IP:PORT,..."
     )]
     members: Vec<SocketAddr>,
-    /// Where this member's etcd keeps its data
+    /// Scratch space for this member's etcd; what an earlier run left is deleted unread
     #[arg(long, env = "DRIFTLINE_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
     /// The etcd program, from the etcd-server package
