@@ -81,13 +81,13 @@ impl Backlog {
         !self.waiting.is_empty()
     }
 
-    /// Gives the oldest connection to the claimant that will read `writes`. Returns what this end reads.
-    pub fn grant(&mut self, cx: &mut Context, writes: InboxId) -> Option<InboxId> {
+    /// Gives the oldest connection to the claimant that will read `writes`. Returns what this end
+    /// reads, and the event that opens this end.
+    pub fn grant(&mut self, cx: &mut Context, writes: InboxId) -> Option<(InboxId, Event)> {
         self.hope = cx.now;
         let (caller, _) = self.waiting.pop_front()?;
         let reads = cx.mint.inbox();
-        cx.raise(Event::Connected { caller, framing: self.listener.framing, reads, writes });
-        Some(reads)
+        Some((reads, Event::Connected { caller, framing: self.listener.framing, reads, writes }))
     }
 
     pub fn on_report(&mut self, cx: &mut Context, from: NodeId, report: Report) {

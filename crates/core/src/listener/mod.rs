@@ -182,14 +182,15 @@ impl Listeners {
 
     fn on_claim(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, claim: InboxId) {
         let mut backlog = self.backlogs.get_mut(&id);
-        let granted = match self.answered.entry(claim) {
-            Entry::Occupied(answered) => answered.get().0,
+        let (granted, connected) = match self.answered.entry(claim) {
+            Entry::Occupied(answered) => (answered.get().0, None),
             Entry::Vacant(entry) => {
-                let granted = backlog.as_mut().and_then(|backlog| backlog.grant(cx, claim));
+                let (granted, connected) =
+                    backlog.as_mut().and_then(|backlog| backlog.grant(cx, claim)).unzip();
                 cx.mark(
                     granted.map_or(Mark::ConnectionClaimTurnedDown, |_| Mark::ConnectionGranted),
                 );
-                entry.insert((granted, cx.now)).0
+                (entry.insert((granted, cx.now)).0, connected)
             }
         };
         let more = backlog.is_some_and(|backlog| backlog.has_waiting());
@@ -200,6 +201,8 @@ impl Listeners {
                 body: Matching::Station(ToStation::Answer { claim, granted, more }),
             },
         );
+        // After the answer: a claimant on this node must make its inbox before this end attaches.
+        cx.events.extend(connected);
     }
 
     fn station(&mut self, id: ListenerId) -> Option<&mut Station> {
