@@ -324,8 +324,9 @@ impl Holder {
         if number <= writing.appended {
             return cx.mark(Mark::WriteRepeated); // The attach before it has been acknowledged.
         }
-        if number - writing.appended > 1 || writing.closed || self.ledger.ending().is_some() {
-            return; // It follows one that was declined, or the writer is being told of the ending.
+        if self.ledger.ending().is_some() { return self.receipts.push(writer); }
+if number - writing.appended > 1 || writing.closed {
+return; // It follows one that was declined.
         }
         let is_close = matches!(item, Item::Close);
         let invited = self.declined.has_come(writer) && self.has_reader_here(cx);

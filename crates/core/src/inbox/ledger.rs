@@ -358,15 +358,13 @@ impl Ledger {
         if place == Some(self.grants) && !maybe_delivered {
             after.rejoined = true;
             self.grants = self.grants.saturating_sub(1);
-            let bytes = Bytes::from(grant.chunks.concat());
-            self.hold(bytes.len() as u64 + WRITE_OVERHEAD_BYTES, true);
-            self.orphans = self.orphans.saturating_add(1);
-            return self.queue.push_front(Entry {
-                writer: None,
-                number: 0,
-                bytes,
-                parcels: grant.parcels,
-            });
+            for (at, bytes) in grant.chunks.into_iter().enumerate().rev() {
+                self.hold(bytes.len() as u64 + WRITE_OVERHEAD_BYTES, true);
+                self.orphans = self.orphans.saturating_add(1);
+                let parcels = if at == 0 { take(&mut grant.parcels) } else { Vec::new() };
+                self.queue.push_front(Entry { writer: None, number: 0, bytes, parcels });
+            }
+            return;
         }
         after.note(take(&mut grant.parcels), Custody::Ends);
         grant.maybe_delivered |= maybe_delivered;
