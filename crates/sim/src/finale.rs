@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use driftline_core::{
-    Call, CallError, Descriptor, Direction, Endpoint, InboxId, ProcessId, Reply, Request,
+    Call, CallError, CallId, Descriptor, Direction, Endpoint, InboxId, ProcessId, Reply, Request,
 };
 
 use crate::failure::{Checked, ensure};
 use crate::time::{MS, Micros, SECOND};
-use crate::world::{Notice, Process, World};
+use crate::world::{Notice, Process, World, without_payloads};
 
 /// Errors come, and service is back, within 5 s of a fault or of its healing.
 const PROMISED: Micros = 5 * SECOND + 200 * MS;
@@ -31,6 +31,7 @@ struct Finale {
     /// Descriptors that will give nothing more.
     spent: BTreeSet<(ProcessId, Descriptor)>,
     named: BTreeSet<InboxId>,
+    cancelled: BTreeSet<CallId>,
 }
 
 /// Heals everything, and waits until moves have ended, references are attached and copies rebuilt.
@@ -83,6 +84,20 @@ fn wait_for(world: &mut World, limit: Micros, check: fn(&World) -> Checked) -> C
     check(world)
 }
 
+/// A write that passes descriptors along a stream which no process can read. The reader may be the
+/// very one that it carries, and then it waits for room for ever, as it would in POSIX.
+fn deadlocked(world: &World) -> Option<(ProcessId, CallId)> {
+    let is_read = |inbox: InboxId| {
+        let mut endpoints = world.living().flat_map(|(_, process)| process.descriptors.values());
+        endpoints.any(|end| matches!(*end, Endpoint::Stream { reads, .. } if reads == Some(inbox)))
+    };
+    world.living().find_map(|(id, process)| {
+        let passes = |call| matches!(&process.calls[call].request, Request::Write { pass, .. } if !pass.is_empty());
+        let mut writes = process.writing.iter();
+        writes.find(|&(call, &inbox)| passes(call) && !is_read(inbox)).map(|(&call, _)| (id, call))
+    })
+}
+
 impl Finale {
     fn run(&mut self, world: &mut World, phase: Phase) -> Checked {
         let mut progress = world.now();
@@ -107,6 +122,13 @@ impl Finale {
             }
             if !world.step(progress + SETTLING_MAX)? {
                 self.named.extend(world.named_inboxes().into_iter().map(|(inbox, _)| inbox));
+                if let Some((process, call)) =
+                    deadlocked(world).filter(|&(_, call)| self.cancelled.insert(call))
+                {
+                    world.cancel(process, call)?;
+                    progress = world.now();
+                    continue;
+                }
                 let stuck = self.stuck(world, phase);
                 ensure!(
                     stuck.is_none(),
@@ -173,7 +195,7 @@ impl Finale {
     fn stuck(&self, world: &World, phase: Phase) -> Option<String> {
         world.living().find_map(|(id, process)| {
             let call = process.calls.values().find(|call| !self.may_wait(phase, process, call))?;
-            Some(format!("{id} #{}", call.id.0))
+            Some(without_payloads(&format!("{:?} by {id} #{}", call.request, call.id.0)))
         })
     }
 

@@ -324,9 +324,11 @@ impl Holder {
         if number <= writing.appended {
             return cx.mark(Mark::WriteRepeated); // The attach before it has been acknowledged.
         }
-        if self.ledger.ending().is_some() { return self.receipts.push(writer); }
-if number - writing.appended > 1 || writing.closed {
-return; // It follows one that was declined.
+        if self.ledger.ending().is_some() {
+            return self.receipts.push(writer);
+        }
+        if number - writing.appended > 1 || writing.closed {
+            return; // It follows one that was declined.
         }
         let is_close = matches!(item, Item::Close);
         let invited = self.declined.has_come(writer) && self.has_reader_here(cx);

@@ -10,7 +10,9 @@ use crate::context::Context;
 use crate::id::{NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::time::Time;
-use crate::wire::{Address, Ending, Epoch, Item, Keeper, Losses, Parcel, ToInbox, ToReference, Want};
+use crate::wire::{
+    Address, Ending, Epoch, Item, Keeper, Losses, Parcel, ToInbox, ToReference, Want,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Reference {
@@ -329,10 +331,10 @@ impl Reference {
         match (side, body) {
             (Side::Writer(outbox), ToReference::Receipt { saved, released, ending }) => {
                 outbox.on_receipt(&mut line, saved, released);
-// One in a message keeps its seat, and so the inbox, or its receiver would find
-// nobody to say how the stream ended.
-let in_use = line.tether.epoch().keeper == Keeper::Owner || outbox.is_closing();
-if let Some(ending) = ending.filter(|_| in_use) {
+                // One in a message keeps its seat, and so the inbox, or its receiver would find
+                // nobody to say how the stream ended.
+                let in_use = line.tether.epoch().keeper == Keeper::Owner || outbox.is_closing();
+                if let Some(ending) = ending.filter(|_| in_use) {
                     self.leave(cx, ending);
                 }
             }

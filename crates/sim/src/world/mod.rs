@@ -40,6 +40,7 @@ use self::recording::Recording;
 use self::rules::Rules;
 pub use self::setup::{Conditions, Setup};
 pub use self::trace::Trace;
+pub(crate) use self::trace::without_payloads;
 use crate::failure::{Checked, ensure};
 use crate::time::Micros;
 
@@ -256,7 +257,7 @@ impl World {
     }
 
     pub fn cancel(&mut self, process: ProcessId, call: CallId) -> Checked {
-        assert!(self.can_act(process), "{process} cannot act");
+        assert!(self.can_be_asked(process), "the node of {process} is not up");
         let host = self.process(process).host;
         self.recording.cancel(&self.env, host, process, call);
         self.feed(host, Input::Cancel { process, call })
@@ -320,10 +321,10 @@ impl World {
 
     /// Checks that nothing at all is left, on any living node or in the arbiter.
     pub(crate) fn check_freed(&self) -> Checked {
-        for host in (0..self.hosts.len()).filter(|&host| self.env.is_alive(host)) {
-            let (node, usage) = (self.hosts[host].core.id(), self.hosts[host].core.usage());
-            ensure!(usage == Usage::default(), "freed", "node {node} still has {usage:?}");
-        }
+        let living = (0..self.hosts.len()).filter(|&host| self.env.is_alive(host));
+        let usages = living.map(|host| (self.hosts[host].core.id(), self.hosts[host].core.usage()));
+        let left: Vec<_> = usages.filter(|(_, usage)| *usage != Usage::default()).collect();
+        ensure!(left.is_empty(), "freed", "nodes still have {left:?}");
         let name = self.arbiter.names().next();
         ensure!(name.is_none(), "freed", "the arbiter still keeps the name {name:?}");
         Ok(())

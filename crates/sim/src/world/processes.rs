@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftline_core::{
-    Call, CallError, CallId, Descriptor, Direction, Endpoint, MoveId, MoveOutcome, Opened,
+    Call, CallError, CallId, Descriptor, Direction, Endpoint, InboxId, MoveId, MoveOutcome, Opened,
     ProcessId, Reply, Request,
 };
 
@@ -28,6 +28,8 @@ pub(crate) struct Process {
     pub stage: Stage,
     pub descriptors: BTreeMap<Descriptor, Endpoint>,
     pub calls: BTreeMap<CallId, Call>,
+    /// The stream of each write in progress, whose descriptor may since have been closed.
+    pub writing: BTreeMap<CallId, InboxId>,
     /// Sums up every call and completion so far. This is the state that moves.
     pub digest: u64,
 }
@@ -102,6 +104,13 @@ impl Process {
         self.note(call.id.0);
         self.calls.insert(call.id, call.clone());
         match call.request {
+            Request::Write { to, .. } => {
+                if let Some(&Endpoint::Stream { writes: Some(inbox), .. }) =
+                    self.descriptors.get(&to)
+                {
+                    self.writing.insert(call.id, inbox);
+                }
+            }
             Request::Close(descriptor) => _ = self.descriptors.remove(&descriptor),
             Request::Shutdown(descriptor, direction) => {
                 if let Some(Endpoint::Stream { reads, writes }) =
@@ -129,8 +138,14 @@ impl Processes {
     pub fn start(&mut self, id: ProcessId, host: HostId, endpoints: Vec<Endpoint>) {
         let descriptors = (0..).map(Descriptor).zip(endpoints).collect();
         let digest = id.0.birth.0 << 32 | id.0.serial;
-        let process =
-            Process { host, stage: Stage::Running, descriptors, calls: BTreeMap::new(), digest };
+        let process = Process {
+            host,
+            stage: Stage::Running,
+            descriptors,
+            calls: BTreeMap::new(),
+            writing: BTreeMap::new(),
+            digest,
+        };
         self.all.insert(id, process);
     }
 
@@ -152,6 +167,7 @@ impl Processes {
         let made = process.calls.remove(&call);
         ensure!(let Some(made) = made, "once", "{call:?} of {id} completed, but is not in progress");
         process.note(!call.0);
+        process.writing.remove(&call);
         match (&made.request, result) {
             (Request::Exit, _) => {
                 ensure!(

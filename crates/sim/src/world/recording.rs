@@ -95,6 +95,12 @@ impl Recording {
         call: &Call,
         result: &Result<Reply, CallError>,
     ) -> Vec<RecordId> {
+        if let (Request::Spawn { give }, Ok(Reply::Spawned(child))) = (&call.request, result) {
+            for (&given, new) in give.iter().zip(0..) {
+                let parser = self.parsers.remove(&(process, given)).unwrap_or_default();
+                self.parsers.insert((*child, Descriptor(new)), parser);
+            }
+        }
         let mut read = Vec::new();
         let result = transcript::result(result, |chunks| {
             let parser = match call.request {

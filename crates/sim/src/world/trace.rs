@@ -58,7 +58,7 @@ impl Trace {
 }
 
 /// Replaces each byte string in `Debug` output by its length.
-fn without_payloads(text: &str) -> String {
+pub(crate) fn without_payloads(text: &str) -> String {
     let mut short = String::new();
     let mut rest = text;
     while let Some(start) =
