@@ -119,8 +119,8 @@ impl Inboxes {
             cx.mark(Mark::FrameParked);
             return self.absent.park(cx.now, inbox, Parked { node, from, body });
         }
-        // Anything else follows an attach that gets this answer, or one that got a push.
-        if let ToInbox::Attach { .. } = body {
+        // Whatever waits for an answer gets one, so that the push only saves time.
+        if let ToInbox::Attach { .. } | ToInbox::Write { .. } | ToInbox::Claim { .. } = body {
             let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
             let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
             cx.tell(node, inbox, from, newest.map_or(ToReference::NotHere, ToReference::Redirect));
