@@ -117,8 +117,9 @@ impl Scenario {
         (End { process, descriptor: first.descriptor }, second)
     }
 
+    /// A new process inherits the descriptor itself.
     #[track_caller]
-    fn hand_over(&mut self, end: End, on: Machine) -> End {
+    pub fn hand_over(&mut self, end: End, on: Machine) -> End {
         let reply = self.call(end.process, Request::Spawn { give: vec![end.descriptor] });
         let Ok(Reply::Spawned(process)) = reply else { panic!("no child: {reply:?}") };
         if self.machine_of(process) != on {
@@ -145,6 +146,11 @@ impl Scenario {
     ) -> CallId {
         self.until("the process can act", |s| s.can_act(process));
         self.act(|world| world.call(process, request, timeout))
+    }
+
+    /// Bytes for a write that the script puts together itself.
+    pub fn payload(&mut self, len: usize) -> bytes::Bytes {
+        self.world.payload(len)
     }
 
     /// `len` is at least 8, and a multiple of 8 if the stream has several readers.
@@ -283,6 +289,17 @@ impl Scenario {
 
     pub fn release_all(&mut self) {
         self.world.unfilter(|_| true);
+    }
+
+    /// Keeps every frame from now on, for `replay`.
+    pub fn start_taping(&mut self) {
+        self.world.start_taping();
+    }
+
+    /// Delivers the first of these frames once more.
+    #[track_caller]
+    pub fn replay(&mut self, frames: Frames) {
+        self.act(|world| world.replay(frames));
     }
 
     /// Holds these frames, and runs until one of them would have arrived.

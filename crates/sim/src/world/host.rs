@@ -133,6 +133,9 @@ impl World {
         if let Input::Frame { from, frame } = &input {
             let from = self.env.hosts[self.host_of(*from)?].machine;
             self.notices.push_back(Notice::Delivered { kind: frame.kind(), from, to: machine });
+            if let Some(tape) = &mut self.tape {
+                tape.push((from, machine, frame.clone()));
+            }
         }
         let cause = Cause::of(&input);
         let mut effects = Vec::new();

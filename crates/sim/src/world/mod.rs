@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_core::{
-    Call, CallError, CallId, InboxId, Input, Marks, MoveOutcome, MoveStep, Node, ProcessId, Reply,
-    Request, Usage,
+    Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node, ProcessId,
+    Reply, Request, Usage,
 };
 use fastrand::Rng;
 
@@ -59,6 +59,8 @@ pub struct World {
     recording: Recording,
     trace: Trace,
     notices: VecDeque<Notice>,
+    /// Every frame that has arrived since a script asked for them, with its sender and receiver.
+    tape: Option<Vec<(Machine, Machine, Frame)>>,
     /// Numbers calls and requests to move.
     serial: u64,
     steps: u64,
@@ -111,6 +113,7 @@ impl World {
             recording: Recording::new(&setup),
             trace,
             notices: VecDeque::new(),
+            tape: None,
             serial: 0,
             steps: 0,
             setup,
@@ -309,6 +312,17 @@ impl World {
 
     pub(crate) fn unfilter(&mut self, gone: impl Fn(&Frames) -> bool) {
         self.network.unfilter(&mut self.env, gone);
+    }
+
+    pub(crate) fn start_taping(&mut self) {
+        self.tape = Some(Vec::new());
+    }
+
+    pub(crate) fn replay(&mut self, frames: Frames) -> Checked {
+        let mut taped = self.tape.iter().flatten();
+        let found = taped.find(|(from, to, frame)| frames.matches(frame.kind(), *from, *to));
+        let (from, to, frame) = found.expect("no such frame was taped").clone();
+        self.feed(self.tenants[to], Input::Frame { from: self.node(from).id(), frame })
     }
 
     pub(crate) fn holds(&self, frames: Frames) -> bool {

@@ -1,0 +1,86 @@
+//! Listeners: backlogs, desks and stations.
+
+use crate::support::*;
+
+#[test]
+fn connect_returns_only_once_accepted() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let (client, connect) = s.start_connect(1);
+    s.assert_waits(PROMPT, connect);
+    let accept = s.start_accept(worker);
+    let (near, far) = (s.opened(client, connect), s.opened(worker.process, accept));
+    s.write(near, 24).unwrap();
+    assert_eq!(s.read(far, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_connection_granted_to_a_moving_worker_reaches_it() {
+    let mut s = lossless(4);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    let (client, connect) = s.start_connect(1);
+    s.stop_before(frames("connection-answer"));
+    let tag = s.start_move(worker.process, 2);
+    s.run(PROMPT);
+    s.release_all();
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    let (near, far) = (s.opened(client, connect), s.opened(worker.process, accept));
+    s.write(near, 24).unwrap();
+    assert_eq!(s.read(far, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_claim_repeated_on_a_new_link_gets_the_same_connection() {
+    let mut s = lossless(4);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    let (client, connect) = s.start_connect(1);
+    s.stop_before(frames("connection-answer"));
+    s.strike(Fault::BreakLink(0, 1));
+    s.release_all();
+    let (near, far) = (s.opened(client, connect), s.opened(worker.process, accept));
+    s.write(near, 24).unwrap();
+    assert_eq!(s.read(far, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_connection_waits_for_a_busy_worker_and_is_refused_once_that_is_gone() {
+    let mut s = Scenario::new(4);
+    s.listen(0, 8);
+    let (_, connect) = s.start_connect(1);
+    s.assert_waits(20 * SECOND, connect);
+    s.strike(Fault::PowerLoss(0));
+    assert_eq!(s.within(PROMISED, connect), Err(CallError::ConnectionRefused));
+    s.finish();
+}
+
+#[test]
+fn a_connection_finds_the_idle_worker_whichever_desk_it_tries_first() {
+    let mut s = Scenario::new(8);
+    let worker = s.listen(0, 8);
+    for machine in 1..8 {
+        s.start_accept(worker);
+        let (_, connect) = s.start_connect(machine);
+        s.within(PROMPT, connect).unwrap();
+    }
+    s.finish();
+}
+
+#[test]
+fn a_connection_keeps_trying_after_every_desk_has_failed_it() {
+    let mut s = Scenario::new(8);
+    let worker = s.listen(0, 8);
+    s.start_accept(worker);
+    s.run(PROMPT);
+    s.lose(frames("seek"));
+    s.lose(frames("wake-sharer"));
+    let (_, connect) = s.start_connect(1);
+    s.assert_waits(SECOND, connect);
+    s.release_all();
+    s.within(SECOND, connect).unwrap();
+    s.finish();
+}

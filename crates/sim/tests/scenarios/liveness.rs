@@ -1,0 +1,81 @@
+//! Signs of life and deadlines: every loss is reported on both sides, in time.
+
+use crate::support::*;
+
+/// An idle pipe from machine 0 to machine 1, with both ends waiting to hear of a loss.
+fn idle_pipe() -> (Scenario, [End; 2], [CallId; 2]) {
+    let mut s = Scenario::new(4);
+    let ends: [End; 2] = s.pipe(0, 1).into();
+    let losses = ends.map(|end| s.watch_for_loss(end));
+    s.run(3 * SECOND);
+    (s, ends, losses)
+}
+
+#[track_caller]
+fn assert_told(s: &mut Scenario, losses: &[CallId]) {
+    let limit = s.now() + PROMISED;
+    for &loss in losses {
+        s.within(limit - s.now(), loss).unwrap();
+    }
+}
+
+#[test]
+fn a_one_way_cut_is_reported_on_both_sides_in_time() {
+    for (from, to) in [(0, 1), (1, 0)] {
+        let (mut s, _, losses) = idle_pipe();
+        s.strike(Fault::cut_one_way(from, to));
+        assert_told(&mut s, &losses);
+        s.finish();
+    }
+}
+
+#[test]
+fn signs_of_life_do_not_vouch_across_a_broken_link() {
+    let (mut s, _, losses) = idle_pipe();
+    s.strike(Fault::Cut { from: vec![0], to: vec![1], one_way: false, traffic: Traffic::Links });
+    s.strike(Fault::BreakLink(0, 1));
+    s.stop_on(Mark::LinkReset);
+    assert_told(&mut s, &losses);
+    s.finish();
+}
+
+/// The source lives and signs, but cannot learn whether it still has the process.
+#[test]
+fn signs_of_life_do_not_vouch_for_a_sealed_process() {
+    for (mover, peer) in [(0, 1), (1, 0)] {
+        let (mut s, ends, losses) = idle_pipe();
+        s.start_move(ends[mover].process, 2);
+        s.stop_before(frames("seal"));
+        s.strike(Fault::PowerLoss(2));
+        s.strike(Fault::ArbiterDown);
+        assert_told(&mut s, &[losses[peer]]);
+        s.finish();
+    }
+}
+
+#[test]
+fn signs_of_life_do_not_vouch_for_a_process_that_has_died() {
+    for (victim, peer) in [(0, 1), (1, 0)] {
+        let (mut s, ends, losses) = idle_pipe();
+        s.strike(Fault::Kill(ends[victim].process));
+        assert_told(&mut s, &[losses[peer]]);
+        s.finish();
+    }
+}
+
+#[test]
+fn moving_does_not_restart_the_deadline() {
+    for (mover, peer) in [(0, 1), (1, 0)] {
+        let (mut s, ends, losses) = idle_pipe();
+        s.strike(Fault::PowerLoss(peer));
+        let limit = s.now() + PROMISED;
+        s.run(2 * SECOND);
+        for target in [2, 3].into_iter().cycle().take(6) {
+            s.start_move(ends[mover].process, target);
+            s.run(400 * MS);
+        }
+        assert_ne!(s.machine_of(ends[mover].process), mover);
+        s.within(limit - s.now(), losses[mover]).unwrap();
+        s.finish();
+    }
+}

@@ -1,0 +1,15 @@
+//! Scripted runs, each named after the rule that it shows.
+//!
+//! `cargo xtask planted` takes the rules out one at a time, and requires these to notice. Run one
+//! with `DRIFTLINE_TRACE=1` and `--nocapture` to see every frame.
+
+mod bad_input;
+mod failover;
+mod listening;
+mod liveness;
+mod moving;
+mod outages;
+mod sharing;
+mod storm;
+mod support;
+mod writing;
