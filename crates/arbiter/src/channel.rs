@@ -51,7 +51,7 @@ impl Channel {
                 return Poll::Ready(Err(error));
             }
             loop {
-                if let Some(message) = self.take_message()? {
+                if let Some(message) = take_message(&mut self.incoming, self.incoming_bytes_max)? {
                     return Poll::Ready(Ok(message));
                 }
                 self.incoming.reserve(IDLE_BUFFER_BYTES / 2);
@@ -89,23 +89,27 @@ impl Channel {
         self.outgoing = BytesMut::new();
         Pin::new(&mut self.stream).poll_flush(context)
     }
+}
 
-    fn take_message<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
-        let Some(&header) = self.incoming.first_chunk() else { return Ok(None) };
-        let length = u32::from_be_bytes(header) as usize;
-        if length > self.incoming_bytes_max {
-            let reason = format!("a message of {length} bytes is too long");
-            return Err(io::Error::new(ErrorKind::InvalidData, reason));
-        }
-        let Some(body) = self.incoming.get(HEADER_BYTES..HEADER_BYTES + length) else {
-            return Ok(None);
-        };
-        let message = postcard::from_bytes(body)
-            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
-        self.incoming.advance(HEADER_BYTES + length);
-        if length > IDLE_BUFFER_BYTES {
-            self.incoming = BytesMut::from(&self.incoming[..]);
-        }
-        Ok(Some(message))
+/// Removes the first message from `incoming`, once all of it is there.
+pub fn take_message<T: DeserializeOwned>(
+    incoming: &mut BytesMut,
+    bytes_max: usize,
+) -> io::Result<Option<T>> {
+    let Some(&header) = incoming.first_chunk() else { return Ok(None) };
+    let length = u32::from_be_bytes(header) as usize;
+    if length > bytes_max {
+        let reason = format!("a message of {length} bytes is too long");
+        return Err(io::Error::new(ErrorKind::InvalidData, reason));
     }
+    let Some(body) = incoming.get(HEADER_BYTES..HEADER_BYTES + length) else {
+        return Ok(None);
+    };
+    let message = postcard::from_bytes(body)
+        .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+    incoming.advance(HEADER_BYTES + length);
+    if length > IDLE_BUFFER_BYTES {
+        *incoming = BytesMut::from(&incoming[..]);
+    }
+    Ok(Some(message))
 }

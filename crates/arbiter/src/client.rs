@@ -5,7 +5,7 @@
 
 mod conversation;
 mod queries;
-mod view;
+pub(crate) mod view;
 
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender};

@@ -10,6 +10,8 @@ mod background;
 mod channel;
 mod client;
 mod embedded;
+#[doc(hidden)]
+pub mod fuzzing;
 mod ledger;
 mod member;
 mod service;

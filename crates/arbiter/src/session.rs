@@ -80,7 +80,7 @@ impl Told {
     }
 }
 
-fn command(entry: &Entry, message: ToArbiter) -> Command {
+pub fn command(entry: &Entry, message: ToArbiter) -> Command {
     match message {
         ToArbiter::Register { serial, returning } => {
             Command::Register { entry: entry.clone(), serial, returning }

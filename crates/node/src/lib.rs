@@ -25,6 +25,14 @@ use std::path::PathBuf;
 
 pub use config::{Config, Identity};
 
+/// Ways in for fuzzers, to parsers that are otherwise private.
+#[doc(hidden)]
+pub mod fuzzing {
+    pub use crate::control::fuzzing::control;
+    pub use crate::link::fuzzing::link;
+    pub use crate::signs::datagram;
+}
+
 /// Runs a node on this thread, until a control client stops it.
 pub fn run(config: Config, programs: program::Programs) -> Result<(), Error> {
     Ok(daemon::Daemon::start(config, programs)?.run()?)

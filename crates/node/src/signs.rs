@@ -133,6 +133,22 @@ impl Signs {
     }
 }
 
+/// Lets a fuzzer send node 0 a datagram, which must be heard only if node 1 has signed it.
+pub fn datagram(bytes: &[u8]) {
+    let (me, peer, address) = (NodeId(0), NodeId(1), ([127, 0, 0, 1], 0).into());
+    let mut signs = Signs::bind(me, [1; 32], address).expect("loopback has a free port");
+    let key = hmac::Key::new(hmac::HMAC_SHA256, b"secret");
+    let signed = [bytes, &hmac::sign(&key, bytes).as_ref()[..TAG_BYTES]].concat();
+    signs.pairs.insert(peer, Pair { key, heard: 0 });
+    let peers = &mut Peers::default();
+    assert_eq!(signs.verify(bytes, peers), None);
+    if let Some((from, sign)) = signs.verify(&signed, peers) {
+        assert_eq!(from, peer);
+        _ = driftline_core::Sign::decode(sign);
+        assert_eq!(signs.verify(&signed, peers), None, "it was replayed");
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -51,7 +51,9 @@ impl Peers {
         seat: usize,
         request: Request,
     ) -> io::Result<(T, Channel)> {
-        let mut channel = self.dialer.dial(self.addresses[seat]).await?;
+        // The seat may be another member's word.
+        let address = *self.addresses.get(seat).ok_or(io::ErrorKind::InvalidInput)?;
+        let mut channel = self.dialer.dial(address).await?;
         channel.send(&Hello::Member { members: self.addresses.clone(), request });
         Ok((channel.receive().await?, channel))
     }

@@ -4,6 +4,7 @@
 //! that wait for something: a move, a door, or a message to a process that is moving.
 
 mod client;
+pub(crate) mod fuzzing;
 mod pipe;
 mod server;
 

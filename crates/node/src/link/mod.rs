@@ -5,6 +5,7 @@
 
 mod connection;
 mod fault;
+pub(crate) mod fuzzing;
 mod greeting;
 mod handshake;
 mod pieces;

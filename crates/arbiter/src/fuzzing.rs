@@ -1,0 +1,63 @@
+//! Lets a fuzzer speak for the nodes, for the arbiter and for its members, past TLS.
+
+use bytes::BytesMut;
+use serde::de::DeserializeOwned;
+
+use crate::channel::{REQUEST_BYTES_MAX, take_message};
+use crate::client::view::View;
+use crate::ledger::{Command, Ledger};
+use crate::session;
+use crate::wire::{Hello, ToArbiter, ToNode};
+
+/// The first byte chooses who speaks, and the rest is what they send.
+pub fn arbiter(bytes: &[u8]) {
+    let Some((speaker, bytes)) = bytes.split_first() else { return };
+    let stream = &mut BytesMut::from(bytes);
+    match speaker % 4 {
+        0 => nodes(stream),
+        1 => follow_log(Ledger::new(0), stream),
+        2 => _ = next(stream).map(|ledger| follow_log(ledger, stream)),
+        _ => news(stream),
+    }
+}
+
+fn next<T: DeserializeOwned>(stream: &mut BytesMut) -> Option<T> {
+    take_message(stream, REQUEST_BYTES_MAX).ok().flatten()
+}
+
+/// One connection after another, to one arbiter.
+fn nodes(stream: &mut BytesMut) {
+    let mut ledger = Ledger::new(0);
+    while let Some(hello) = next(stream) {
+        let Hello::Node { entry, seen } = hello else { continue };
+        while let Some(message) = next::<ToArbiter>(stream) {
+            let leaves = matches!(message, ToArbiter::Leave);
+            ledger.apply(vec![session::command(&entry, message), Command::Tick(ledger.tick())]);
+            View::default().apply(ledger.update_since(seen));
+            if leaves {
+                break;
+            }
+        }
+    }
+}
+
+/// A member applies what etcd gives it, to a new ledger or to one from its sponsor.
+fn follow_log(mut ledger: Ledger, stream: &mut BytesMut) {
+    while let Some(batch) = next(stream) {
+        let seen = ledger.version();
+        ledger.apply(batch);
+        _ = (ledger.update_since(Some(seen)), ledger.survey());
+    }
+}
+
+fn news(stream: &mut BytesMut) {
+    let mut view = View::default();
+    while let Some(message) = next(stream) {
+        match message {
+            ToNode::News { roster, .. } => _ = view.apply(roster),
+            ToNode::Standing(Some(_)) => _ = view.renewed(),
+            ToNode::Standing(None) => view.begin_doubt(),
+            ToNode::Answer { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Lets a fuzzer speak on a control socket.
+
+use std::io::Write;
+
+use mio::net::UnixStream;
+use serde::de::DeserializeOwned;
+
+use super::pipe::Pipe;
+use super::{Incoming, Request};
+
+const MESSAGE_BYTES_MAX: usize = 1 << 10;
+
+/// The bytes go to a node and to a client, cut up as the first of them says.
+pub fn control(bytes: &[u8]) {
+    let Some((&cut, stream)) = bytes.split_first() else { return };
+    assert_eq!(receive::<Request>(stream, 16 << 10), receive(stream, usize::from(cut) + 1));
+    receive::<Incoming>(stream, 16 << 10);
+}
+
+fn receive<T: DeserializeOwned>(stream: &[u8], write_bytes: usize) -> Vec<T> {
+    let (mut near, far) = UnixStream::pair().expect("a socket pair can be made");
+    let (mut pipe, mut messages) = (Pipe::new(far, MESSAGE_BYTES_MAX), Vec::new());
+    for write in stream.chunks(write_bytes) {
+        near.write_all(write).expect("the socket was drained");
+        while let Some(received) = pipe.receive().transpose() {
+            let Ok(message) = received else { return messages };
+            messages.push(message);
+        }
+    }
+    messages
+}
