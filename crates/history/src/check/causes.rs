@@ -28,7 +28,12 @@ pub fn may_be_detached(model: &Model, hold: &Hold, at: Nanos) -> bool {
     let proven = hold.last_saved.min(at).saturating_sub(PROMISED);
     let window = exposure(hold).within(span(proven, at));
     let readers = model.holds_of(&stream.readers);
-    if readers.clone().chain([hold]).any(|hold| hit_adrift(model, hold, window)) {
+    if model
+        .hosts(stream)
+        .map(|(host, _)| host)
+        .chain([hold])
+        .any(|hold| hit_adrift(model, hold, window))
+    {
         return true;
     }
     if model.faults.is_empty() {
@@ -40,9 +45,9 @@ pub fn may_be_detached(model: &Model, hold: &Hold, at: Nanos) -> bool {
         let while_open = |reader| apart(reader).and(&Spans::of(exposure(reader)));
         return hold.direction == Direction::Write && readers.map(while_open).any(|s| lasts(&s));
     }
-    let off_holder = readers.clone().flat_map(|reader| {
-        let during = window.within(exposure(reader));
-        maybe_off_holder(model, owner, model.owner(reader), during).iter().collect::<Vec<_>>()
+    let off_holder = model.hosts(stream).flat_map(|(host, until)| {
+        let during = window.within(span(host.lineage, until + PROMISED));
+        maybe_off_holder(model, owner, model.owner(host), during).iter().collect::<Vec<_>>()
     });
     let off_all = || {
         let off = |reader: &Hold| {
@@ -104,8 +109,10 @@ fn hit_adrift(model: &Model, hold: &Hold, window: Span) -> bool {
 fn failover_may_fail(model: &Model, stream: &Stream, window: Span) -> bool {
     let faults = &model.faults;
     let reader_nodes = |during: Span| {
-        let readers = model.holds_of(&stream.readers).filter(move |r| exposure(r).meets(during));
-        readers.flat_map(move |reader| model.owner(reader).nodes_in(during.widened(PROMISED, 0)))
+        let hosts = model
+            .hosts(stream)
+            .filter(move |(host, until)| span(host.lineage, until + PROMISED).meets(during));
+        hosts.flat_map(move |(host, _)| model.owner(host).nodes_in(during.widened(PROMISED, 0)))
     };
     faults.during(window).filter(|first| first.is_severe()).any(|first| {
         let near = first.disturbance().widened(PROMISED, PROMISED).within(span(0, window.to));

@@ -242,7 +242,7 @@ impl Watch<'_> {
             further.filter(|strike| strike.disturbance().to > since && strike.surely.from != since)
         {
             let during = strike.disturbance().within(span(since, NEVER));
-            let mut nodes = model.holds_of(&self.stream.readers).flat_map(|reader| {
+            let mut nodes = model.hosts(self.stream).flat_map(|(reader, _)| {
                 model
                     .owner(reader)
                     .nodes_in(span(during.from, during.from).widened(PROMISED, PROMISED))

@@ -10,9 +10,13 @@ use super::refusals::Names;
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Direction, Request};
 use crate::event::Seconds;
+use crate::id::Nanos;
 use crate::model::{Asks, Call, Hold, Kind, Model, Read, Stream, Strike};
 use crate::report::Broken;
-use crate::span::{NEVER, Span, Spans, span};
+use crate::span::{NEVER, SECOND, Span, Spans, span};
+
+/// With longer gaps between saved writes, it is the reader that holds a stream up.
+const FLOWING_GAP: Nanos = 2 * SECOND;
 
 pub fn check_stream(delivery: &Delivery) -> Verdict {
     let Delivery { model, stream, .. } = delivery;
@@ -41,14 +45,12 @@ pub fn check_stream(delivery: &Delivery) -> Verdict {
         // With all its earlier writes read, a writer must not be passed over for long.
         let turn = earlier_read.entry(write.hold).or_insert(0);
         if let Some(during) = calm(model, stream, unanswered.within(span(*turn, NEVER))) {
-            let mut later = stream.writes[row..].iter().take_while(|w| w.during.from < during.to);
-            let late = span(during.from + PROMISED, during.to);
-            if let Some(other) = later.find(|other| other.is_saved() && late.covers(other.during)) {
-                return breach(
-                    Broken::Hang,
-                    other.during.to,
-                    format!("{write}, starved while {other}"),
-                );
+            let later = stream.writes[row..].iter().take_while(|w| w.during.from < during.to);
+            let ahead = later.filter(|other| other.is_saved() && during.covers(other.during));
+            let flowing = ahead.map(|other| span(other.during.to, other.during.to + FLOWING_GAP));
+            if let Some(flow) = flowing.collect::<Spans>().longer_than(PROMISED + FLOWING_GAP) {
+                let evidence = format!("{write}, starved while later writes were saved {flow}");
+                return breach(Broken::Hang, flow.from + PROMISED, evidence);
             }
         }
         if !delivery.is_refused(write) {

@@ -3,7 +3,7 @@
 use super::causes::{count_maybe_lost, may_all_be_gone, may_be_detached, may_be_lost};
 use super::refusals::{Names, may_be_reset};
 use super::{Verdict, breach};
-use crate::call::{Direction, Failure, Request, Status};
+use crate::call::{Direction, Failure, Status};
 use crate::id::Nanos;
 use crate::model::{Call, Got, Hold, Kind, Model, Saw, Stream};
 use crate::report::Broken;
@@ -29,7 +29,8 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
     };
     // A process that writes where it shut down is told that the pipe is broken, as in POSIX.
     let own_doing = call.misdirected && failure == Failure::BrokenPipe;
-    let connecting = matches!(call.request, Request::Connect { .. } | Request::Dial { .. });
+    // These have no stream yet, and are judged as refusals.
+    let connecting = call.request.name().is_some();
     if own_doing || connecting || holds.clone().any(explains) {
         return Ok(());
     }

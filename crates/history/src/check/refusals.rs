@@ -79,6 +79,13 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                 model.faults.crash(door, 0).is_some_and(|crash| crash.maybe.from < during.to)
                     || model.faults.pauses(door).any(|pause| pause.maybe.meets(during))
             }
+            Request::OpenFifo { .. } => {
+                names.calls(name).any(|opener| {
+                    let (opener, lately) =
+                        (&model.processes.all[opener.process], lately.widened(PROMISED, 0));
+                    opener.dying < during.to || is_parted(model, caller, opener, lately)
+                }) || shaken()
+            }
             _ => may_be_reset(model, names, name, caller, during) || shaken(),
         },
         Failure::BadDescriptor => call.misdirected || closed(),
@@ -88,7 +95,7 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
         }
         Failure::WouldBlock if matches!(call.request, Request::Recover(_)) => true,
         Failure::WouldBlock | Failure::TimedOut => timed_out || call.cancelled,
-        Failure::Cancelled => call.cancelled || closed(),
+        Failure::Cancelled => call.cancelled || call.misdirected || closed(),
         Failure::EarlierRefused => follows_refusal(model, call),
         Failure::Overloaded => overloaded(),
         Failure::NameInUse | Failure::WrongKind => others().next().is_some(),
@@ -149,18 +156,14 @@ fn is_parted(model: &Model, caller: &Process, sharer: &Process, during: Span) ->
     })
 }
 
-/// A write in flight is refused with an earlier one. So is any made before those that were in flight
-/// at a refusal have ended, since the node cannot tell what their process knew when it made them.
+/// The node cannot tell whether the process had heard of the refusal, only that it was still writing.
 fn follows_refusal(model: &Model, call: &Call) -> bool {
     call.holds.iter().any(|&hold| {
         let writes = &model.streams[model.holds[hold].stream].writes;
-        let earlier = writes.iter().take_while(|write| write.during.from < call.during.from);
-        let earlier = earlier.filter(|write| write.hold == hold);
-        let refused = earlier.clone().filter(|write| write.failure().is_some());
-        refused.map(|write| write.during.to).max().is_some_and(|refusal| {
-            let mut in_flight = earlier.filter(|write| write.during.to > call.during.from);
-            in_flight.any(|write| write.during.from <= refusal)
-        })
+        let before = writes.partition_point(|write| write.during.from < call.during.from);
+        let mut earlier = writes[..before].iter().rev().filter(|write| write.hold == hold);
+        earlier.clone().next().is_some_and(|last| last.failure().is_some())
+            && earlier.any(|write| write.during.to > call.during.from)
     })
 }
 

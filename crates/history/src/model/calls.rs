@@ -1,6 +1,6 @@
 //! Matches each result with its call, and takes in the descriptors that it brings.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::descriptors::{Descriptors, Handle};
 use super::rows::{self, Answer, Row};
@@ -15,6 +15,8 @@ pub struct Calls {
     /// By process and call number.
     pending: FxHashMap<(usize, u64), Pending>,
     descriptors: Descriptors,
+    /// Descriptors named in a spawn that has not returned, which may be gone already.
+    giving: FxHashSet<(usize, Descriptor)>,
 }
 
 struct Pending {
@@ -37,6 +39,9 @@ impl Calls {
         let (mut first, mut more) = (None, Vec::new());
         let keep = |row| if first.is_none() { first = Some(row) } else { more.push(row) };
         let held = rows::open(&mut self.descriptors, model, key.0, &request, at, keep).is_some();
+        if let Request::Spawn { give } = &request {
+            self.giving.extend(give.iter().map(|&d| (key.0, d)));
+        }
         let call = Call {
             process: key.0,
             request,
@@ -72,6 +77,16 @@ impl Calls {
         };
         pending.call.during.to = at;
         pending.call.failure = answer.as_ref().err().copied();
+        match (&pending.call.request, &answer) {
+            (Request::Wait(interests), Err(_)) => {
+                let gone = |d| !self.descriptors.has(key.0, d) || self.giving.contains(&(key.0, d));
+                pending.call.misdirected |= interests.iter().any(|&(d, _)| gone(d));
+            }
+            (Request::Spawn { give }, _) => {
+                give.iter().for_each(|&d| _ = self.giving.remove(&(key.0, d)))
+            }
+            _ => {}
+        }
         for row in pending.rows() {
             rows::complete(&mut self.descriptors, model, row, &answer, at);
         }
@@ -213,6 +228,7 @@ fn name(model: &mut Model, call: &Call, handle: Handle) -> Result<(), Broken> {
     let hold = handle.write.or(handle.read).ok_or(Broken::Malformed)?;
     let stream = &mut model.streams[model.holds[hold].stream];
     match call.request {
+        Request::OpenFifo { .. } => stream.fifo = true,
         Request::BindDatagram { .. } => stream.kind = Kind::Datagrams,
         Request::Listen { messages, .. } => stream.kind = Kind::Listener { messages },
         _ => {}

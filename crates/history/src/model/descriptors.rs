@@ -152,6 +152,7 @@ impl Descriptors {
                     id,
                     kind: if listener { Kind::Listener { messages: false } } else { Kind::Bytes },
                     name: None,
+                    fifo: false,
                     readers: Vec::new(),
                     writers: Vec::new(),
                     writes: Vec::new(),

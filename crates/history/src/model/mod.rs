@@ -56,6 +56,7 @@ pub struct Stream {
     pub id: StreamId,
     pub kind: Kind,
     pub name: Option<String>,
+    pub fifo: bool,
     pub readers: Vec<usize>,
     pub writers: Vec<usize>,
     /// In the order that they were called.
@@ -168,7 +169,7 @@ pub struct Call {
     pub failure: Option<Failure>,
     /// What it acted on, or opened by name.
     pub holds: Vec<usize>,
-    /// It named a descriptor that its process did not hold, or not for this use.
+    /// It named a descriptor that its process did not hold, or not for this use, or not to its end.
     pub misdirected: bool,
 }
 
@@ -179,6 +180,19 @@ impl Model {
 
     pub fn holds_of<'a>(&'a self, rows: &'a [usize]) -> impl Iterator<Item = &'a Hold> + Clone {
         rows.iter().map(|&row| &self.holds[row])
+    }
+
+    /// The holds on whose nodes the stream's inbox may be, each with the time until which it may.
+    /// A named pipe is made by whoever opens it first, and stays there until it has a reader.
+    pub fn hosts<'a>(
+        &'a self,
+        stream: &'a Stream,
+    ) -> impl Iterator<Item = (&'a Hold, Nanos)> + Clone {
+        let readers = self.holds_of(&stream.readers);
+        let joined = readers.clone().map(|reader| reader.opened).min().unwrap_or(NEVER);
+        let founders =
+            self.holds_of(&stream.writers).filter(move |w| stream.fifo && w.asked < joined);
+        readers.map(|reader| (reader, reader.closed)).chain(founders.map(move |w| (w, joined)))
     }
 
     /// The part of a call during which its process lived and the history was kept.
@@ -201,8 +215,9 @@ impl Model {
 }
 
 impl Stream {
+    /// Whether it has, or may get, several readers.
     pub fn is_shared(&self) -> bool {
-        self.readers.len() > 1
+        self.readers.len() > 1 || self.fifo
     }
 
     pub fn pieces_of(&self, chunk: Chunk) -> &[Piece] {

@@ -6,8 +6,8 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Got, Hold, Kind, Model, descriptors};
-use crate::call::{Direction, Request};
+use super::{Call, Got, Hold, Kind, Model, descriptors};
+use crate::call::{Direction, Failure, Request};
 use crate::report::{Broken, Findings};
 use crate::span::NEVER;
 
@@ -63,7 +63,10 @@ fn move_readers(model: &mut Model, from: usize, to: usize) {
 
 fn add_strangers(model: &mut Model) {
     let mut unanswered = FxHashMap::<_, Vec<_>>::default();
-    for call in model.calls.iter().filter(|call| call.during.to == NEVER) {
+    let in_doubt = |call: &&Call| {
+        call.during.to == NEVER || matches!(call.failure, Some(Failure::Lost | Failure::Cancelled))
+    };
+    for call in model.calls.iter().filter(in_doubt) {
         let end = match call.request {
             Request::OpenFifo { end, .. } => end,
             Request::Connect { .. } => Direction::Write,
