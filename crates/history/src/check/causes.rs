@@ -16,7 +16,7 @@ const RECOVERY: Nanos = 2_250 * MILLISECOND;
 
 /// Whether `hold` may have been lost by `at`.
 pub fn may_be_lost(model: &Model, hold: &Hold, at: Nanos) -> bool {
-    let dying = model.owner(hold).dying;
+    let dying = model.owner(hold).dying.min(model.place(hold).dying);
     !hold.is_unseen() && dying <= at && dying < exposure(hold).to
         || may_be_detached(model, hold, at)
 }
@@ -40,14 +40,14 @@ pub fn may_be_detached(model: &Model, hold: &Hold, at: Nanos) -> bool {
         return false;
     }
     let owner = model.owner(hold);
-    let apart = |reader: &Hold| maybe_apart(model, owner, model.owner(reader), window);
+    let apart = |reader: &Hold| maybe_apart(model, owner, model.place(reader), window);
     if !stream.is_shared() {
         let while_open = |reader| apart(reader).and(&Spans::of(exposure(reader)));
         return hold.direction == Direction::Write && readers.map(while_open).any(|s| lasts(&s));
     }
     let off_holder = model.hosts(stream).flat_map(|(host, until)| {
         let during = window.within(span(host.lineage, until + PROMISED));
-        maybe_off_holder(model, owner, model.owner(host), during).iter().collect::<Vec<_>>()
+        maybe_off_holder(model, owner, model.place(host), during).iter().collect::<Vec<_>>()
     });
     let off_all = || {
         let off = |reader: &Hold| {
@@ -112,7 +112,7 @@ fn failover_may_fail(model: &Model, stream: &Stream, window: Span) -> bool {
         let hosts = model
             .hosts(stream)
             .filter(move |(host, until)| span(host.lineage, until + PROMISED).meets(during));
-        hosts.flat_map(move |(host, _)| model.owner(host).nodes_in(during.widened(PROMISED, 0)))
+        hosts.flat_map(move |(host, _)| model.place(host).nodes_in(during.widened(PROMISED, 0)))
     };
     faults.during(window).filter(|first| first.is_severe()).any(|first| {
         let near = first.disturbance().widened(PROMISED, PROMISED).within(span(0, window.to));

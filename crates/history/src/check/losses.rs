@@ -2,10 +2,10 @@
 
 use super::causes::{count_maybe_lost, may_all_be_gone, may_be_detached, may_be_lost};
 use super::refusals::{Names, may_be_reset};
-use super::{Verdict, breach};
-use crate::call::{Direction, Failure, Status};
+use super::{PROMISED, Verdict, breach};
+use crate::call::{Direction, Failure, Request, Status};
 use crate::id::Nanos;
-use crate::model::{Call, Got, Hold, Kind, Model, Saw, Stream};
+use crate::model::{Call, Got, Hold, Kind, Model, Saw, Stream, Strike};
 use crate::report::Broken;
 use crate::span::{Span, span};
 
@@ -31,7 +31,13 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
     let own_doing = call.misdirected && failure == Failure::BrokenPipe;
     // These have no stream yet, and are judged as refusals.
     let connecting = call.request.name().is_some();
-    if own_doing || connecting || holds.clone().any(explains) {
+    // An exit also closes what its unfinished calls had half opened, wherever that leads.
+    let half_opened = || {
+        call.request == Request::Exit
+            && names.was_opening(call.process, call.during.from)
+            && model.faults.during(call.during.widened(PROMISED, 0)).any(Strike::is_severe)
+    };
+    if own_doing || connecting || holds.clone().any(explains) || half_opened() {
         return Ok(());
     }
     let process = model.processes.all[call.process].id;

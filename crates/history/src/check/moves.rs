@@ -119,7 +119,7 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
     let lately = during.widened(PROMISED, 0);
     let mut faults = model.faults.during(lately);
     // Whoever asks knows where the process is only from news that takes a moment.
-    let just_moved = || process.stays_in(during.widened(SECOND, 0)).len() > 1;
+    let just_moved = || process.nodes_in(during.widened(SECOND, 0)).count() > 1;
     let others = process.asks.iter().map(|&row| &model.processes.asks[row]);
     let on_the_way = |strike: &Strike| {
         process.nodes_in(during).any(|source| concerns(strike, source, ask.target))

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Failure, Request};
 use crate::event::Fault;
+use crate::id::Nanos;
 use crate::model::{Call, Got, Hold, Kind, Model, Process, Stream, Strike};
 use crate::record::Record;
 use crate::report::Broken;
@@ -40,6 +41,14 @@ impl<'a> Names<'a> {
 
     pub fn sharers(&self, model: &'a Model, name: &str) -> impl Iterator<Item = &'a Hold> + Clone {
         self.served(name).flat_map(|stream| model.holds_of(&stream.readers))
+    }
+
+    /// Whether the process had a call by name in progress at that time.
+    pub fn was_opening(&self, process: usize, at: Nanos) -> bool {
+        self.calls
+            .values()
+            .flatten()
+            .any(|call| call.process == process && call.during.meets(span(at, at)))
     }
 
     fn calls(&self, name: &str) -> impl Iterator<Item = &'a Call> {

@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::calls::Calls;
 use super::{Model, outside};
+use crate::call::Direction;
 use crate::event::{Event, MoveStep, What};
 use crate::id::{Nanos, Node, ProcessId};
 use crate::report::{Broken, Findings};
@@ -80,6 +81,12 @@ impl Builder {
     pub fn finish(mut self) -> (Model, Findings, u64) {
         self.calls.finish(&mut self.model);
         outside::join_peers(&mut self.model, &mut self.found);
+        for hold in &mut self.model.holds {
+            if hold.direction == Direction::Read && hold.closing != NEVER {
+                hold.remains =
+                    self.model.processes.leave_remains(hold.process, hold.lineage, hold.closing);
+            }
+        }
         self.model.processes.finish(&self.model.faults);
         for process in &mut self.model.processes.all {
             process.label = self.labels.get(&process.id).copied().unwrap_or(0);

@@ -91,6 +91,8 @@ pub struct Hold {
     pub closing: Nanos,
     pub closed: Nanos,
     pub close_failed: bool,
+    /// Stands for the node where a reader closed, if its process then moved on.
+    pub remains: Option<usize>,
     pub told_lost: Nanos,
     /// When the latest write that was saved began.
     pub last_saved: Nanos,
@@ -178,6 +180,11 @@ impl Model {
         &self.processes.all[hold.process]
     }
 
+    /// Whose nodes' faults can reach the hold. The news of a reader's close is left where it closed.
+    pub fn place(&self, hold: &Hold) -> &Process {
+        &self.processes.all[hold.remains.unwrap_or(hold.process)]
+    }
+
     pub fn holds_of<'a>(&'a self, rows: &'a [usize]) -> impl Iterator<Item = &'a Hold> + Clone {
         rows.iter().map(|&row| &self.holds[row])
     }
@@ -248,6 +255,7 @@ impl Hold {
             closing: NEVER,
             closed: NEVER,
             close_failed: false,
+            remains: None,
             told_lost: NEVER,
             last_saved: 0,
             looks: Vec::new(),

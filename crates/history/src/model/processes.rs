@@ -126,6 +126,17 @@ impl Processes {
         row
     }
 
+    /// A row that goes where the process did until `closed`, and stays there. `None` if it never left.
+    pub fn leave_remains(&mut self, row: usize, since: Nanos, closed: Nanos) -> Option<usize> {
+        let process = &self.all[row];
+        let (id, mut stays) = (process.id, process.stays_in(span(since, closed)).to_vec());
+        let last = stays.last_mut().filter(|last| last.during.to != NEVER)?;
+        last.during.to = NEVER;
+        let remains = self.add(id, closed, last.nodes[0]);
+        self.all[remains].stays = stays;
+        Some(remains)
+    }
+
     /// The process makes a call or gets a result on `node`.
     pub fn acts(&self, row: usize, at: Nanos, node: Node, faults: &Faults, found: &mut Findings) {
         let process = &self.all[row];
