@@ -1,10 +1,11 @@
 //! Promises 2 and 13: once the other end is surely out of reach, no write is saved, and within 5 s
 //! every call ends and every status shows it.
 
+use super::hangs::quiet;
 use super::reach::surely_apart;
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Direction, Failure};
-use crate::event::Seconds;
+use crate::event::{Fault, Seconds};
 use crate::id::Nanos;
 use crate::model::{Asks, Got, Hold, Kind, Model, Process, Saw, Stay, Stream};
 use crate::report::{Broken, ErrorFact};
@@ -176,6 +177,13 @@ impl Watch<'_> {
             let closed = model
                 .holds_of(opposite)
                 .all(|peer| peer.closed <= chance.since && !peer.close_failed);
+            // An orderly close is no emergency, and its news may wait out a partition.
+            if closed
+                && quiet(model, span(chance.since, chance.during.to.min(watched)), |_| true)
+                    .is_none()
+            {
+                continue;
+            }
             let (name, since, Chance { what, during, .. }) =
                 (model.name(hold), Seconds(chance.since), chance);
             let evidence =
@@ -253,7 +261,12 @@ impl Watch<'_> {
                 deadline = deadline.max(during.from + PROMISED);
             }
         }
-        deadline
+        // Where signs of life pass but links do not, nobody is lost, and news has to wait.
+        let flaky = model
+            .faults
+            .cuts(span(since, deadline))
+            .filter(|cut| matches!(cut.fault, Fault::Flaky { .. }));
+        flaky.map(|cut| cut.maybe.to + PROMISED).fold(deadline, Nanos::max).min(NEVER)
     }
 }
 

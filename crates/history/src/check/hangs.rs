@@ -82,7 +82,8 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                 let writes = &model.streams[model.holds[hold].stream].writes;
                 writes.iter().filter(move |write| write.hold == hold).map(|write| write.during.to)
             };
-            overdue(call.holds.iter().flat_map(writes).max().unwrap_or(0))
+            let holds = if call.request == Request::Exit { &caller.holds } else { &call.holds };
+            overdue(holds.iter().flat_map(writes).max().unwrap_or(0))
         }
         Request::Connect { name } => unserved(model, names, name, during),
         _ if call.waits_for_peer() => None,

@@ -35,7 +35,9 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
             attempt.source_asked == NEVER && process.dying != NEVER && attempt.prepared != NEVER;
         let arbiter_out =
             !model.faults.arbiter_out(target, span(attempt.begun, attempt.discarded)).is_empty();
-        if attempt.discarded != NEVER && (attempt.given_up != NEVER || unclaimed && !arbiter_out) {
+        // With the source dead and its verdict forgotten, nobody can say that it does not run there.
+        let undecidable = arbiter_out && process.dying != NEVER;
+        if attempt.discarded != NEVER && (attempt.given_up != NEVER || unclaimed) && !undecidable {
             return wrong(
                 Broken::ProcessLost,
                 attempt.discarded,

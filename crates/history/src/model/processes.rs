@@ -273,9 +273,11 @@ impl Processes {
                 Some(attempt) => {
                     let source = crash(attempt.source, attempt.begun);
                     let target = crash(attempt.target, attempt.prepared.min(attempt.given_up));
-                    if attempt.given_up != NEVER {
+                    if attempt.discarded != NEVER {
+                        source
+                    } else if attempt.given_up != NEVER {
                         target
-                    } else if attempt.prepared == NEVER || attempt.discarded != NEVER {
+                    } else if attempt.prepared == NEVER {
                         source
                     } else {
                         source.max(target)
