@@ -16,7 +16,7 @@ pub fn arbiter(bytes: &[u8]) {
     match speaker % 4 {
         0 => nodes(stream),
         1 => follow_log(Ledger::new(0), stream),
-        2 => _ = next(stream).map(|ledger| follow_log(ledger, stream)),
+        2 => _ = next(stream).filter(Ledger::is_sound).map(|ledger| follow_log(ledger, stream)),
         _ => news(stream),
     }
 }

@@ -25,6 +25,8 @@ pub const LEASE_TICKS: u64 = 10;
 const ERA_TICKS: u64 = 60;
 /// How long a generation that follows another holds free names for their keepers to come back.
 const RECLAIM_TICKS: u64 = 4;
+/// No count gets here, and none that is below it can overflow.
+const COUNT_MAX: u64 = 1 << 62;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -63,6 +65,14 @@ impl Ledger {
     pub fn new(generation: u64) -> Self {
         let (roster, names, verdicts) = Default::default();
         Self { generation, batches: 0, tick: 0, has_predecessor: false, roster, names, verdicts }
+    }
+
+    /// Whether a ledger that came from another member is one that commands could have made.
+    pub fn is_sound(&self) -> bool {
+        let counts = [self.batches, self.tick, self.roster.changes()];
+        counts.iter().all(|&count| count < COUNT_MAX)
+            && self.names.is_sound()
+            && self.verdicts.is_sound()
     }
 
     /// Returns, for each command, the reply for whoever gave it.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use driftline_core::*;
 
 use crate::choices::Choices;
+use crate::lie::Lie;
 
 const NODES: usize = 3;
 /// Liars can keep a conversation going for ever.
@@ -40,6 +41,7 @@ struct Cluster {
     /// Inputs on their way, each with the node that it is for.
     queue: VecDeque<(usize, Input)>,
     heard: Vec<Frame>,
+    lies: Vec<Lie>,
     /// What this node sends is lost.
     muted: Option<usize>,
     verdicts: BTreeMap<Question, NodeId>,
@@ -66,8 +68,8 @@ impl Cluster {
             |node| Node::new(now, Config { id: id(node), limits, era, roster: roster.clone() });
         let mut nodes: Vec<Node> = (0..NODES).map(start).collect();
         let processes = nodes.iter_mut().map(Node::start_process).zip(0..).collect();
-        let (queue, heard, muted, verdicts, names, serial) = Default::default();
-        Self { nodes, now, processes, queue, heard, muted, verdicts, names, serial }
+        let (queue, heard, lies, muted, verdicts, names, serial) = Default::default();
+        Self { nodes, now, processes, queue, heard, lies, muted, verdicts, names, serial }
     }
 
     fn step(&mut self, choices: &mut Choices) {
@@ -92,7 +94,7 @@ impl Cluster {
                 Duration::from_millis(choices.one_of(&[50, 250, 4_000, 700_000])),
                 1 + from * 4,
             ),
-            10..=12 => self.tamper(subject.into(), choices),
+            10..=12 => self.lies.push(Lie::new(subject.into(), choices)),
             13 => {
                 let forged = || Frame::decode(choices.bytes()).ok();
                 let old =
@@ -115,24 +117,6 @@ impl Cluster {
         }
     }
 
-    /// Changes one number in a frame or sign that is on its way.
-    fn tamper(&mut self, skip: usize, choices: &mut Choices) {
-        self.deliver(skip % 16);
-        let is_message = |input: &Input| matches!(input, Input::Frame { .. } | Input::Sign { .. });
-        let mut bytes = Vec::new();
-        match self.queue.iter_mut().map(|(_, input)| input).find(|input| is_message(input)) {
-            Some(Input::Frame { frame, .. }) => {
-                frame.encode(&mut bytes);
-                Frame::decode(&alter(bytes, choices)).map(|altered| *frame = altered).ok();
-            }
-            Some(Input::Sign { sign, .. }) => {
-                sign.encode(&mut bytes);
-                Sign::decode(&alter(bytes, choices)).map(|altered| *sign = altered).ok();
-            }
-            _ => {}
-        }
-    }
-
     fn pass(&mut self, gap: Duration, ticks: usize) {
         for _ in 0..ticks {
             self.deliver(INPUTS_AT_ONCE);
@@ -143,8 +127,10 @@ impl Cluster {
 
     fn deliver(&mut self, count: usize) {
         for _ in 0..count {
-            let Some((node, input)) = self.queue.pop_front() else { return };
+            let Some((node, mut input)) = self.queue.pop_front() else { return };
+            self.lies.retain_mut(|lie| !lie.tell(&mut input));
             if let Input::Frame { frame, .. } = &input {
+                frame.encode(&mut Vec::new());
                 self.heard.push(frame.clone());
             }
             self.give(node, input);
@@ -228,26 +214,4 @@ fn request(choices: &mut Choices) -> Request {
         22 => Request::Connect { name },
         _ => Request::Exit,
     }
-}
-
-/// Nearly everything in a message is a varint. Replaces one with a small, nearby or extreme value.
-fn alter(mut bytes: Vec<u8>, choices: &mut Choices) -> Vec<u8> {
-    let start = (choices.below(256) + 256 * choices.below(2)) % bytes.len();
-    let len = bytes[start..].iter().take_while(|&&byte| byte >= 0x80).count() + 1;
-    let (first, extremes) =
-        (u64::from(bytes[start]), [u64::MAX, u64::MAX - 1, u64::MAX / 2, u32::MAX.into()]);
-    let mut value = match choices.below(4) {
-        0 => choices.byte().into(),
-        1 => first + 1,
-        2 => first.saturating_sub(1),
-        _ => choices.one_of(&extremes),
-    };
-    let mut varint = Vec::new();
-    while value >= 0x80 {
-        varint.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    varint.push(value as u8);
-    bytes.splice(start..(start + len).min(bytes.len()), varint);
-    bytes
 }

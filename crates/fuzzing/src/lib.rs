@@ -5,6 +5,7 @@
 
 mod choices;
 mod cores;
+mod lie;
 
 use std::io::Write;
 use std::time::Duration;

@@ -21,6 +21,13 @@ struct Bound {
 }
 
 impl Names {
+    pub fn is_sound(&self) -> bool {
+        let keeps =
+            |node, name| self.bound.get(name).is_some_and(|bound| bound.keepers.contains(node));
+        self.bound.values().all(|bound| !bound.keepers.is_empty())
+            && self.kept.iter().all(|(node, names)| names.iter().all(|name| keeps(node, name)))
+    }
+
     pub fn len(&self) -> usize {
         self.bound.len()
     }

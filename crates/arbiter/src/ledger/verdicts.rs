@@ -22,6 +22,10 @@ impl Default for Verdicts {
 }
 
 impl Verdicts {
+    pub fn is_sound(&self) -> bool {
+        self.oldest_era < super::COUNT_MAX && !self.eras.is_empty()
+    }
+
     pub fn era(&self) -> u64 {
         self.oldest_era + self.eras.len() as u64 - 1
     }

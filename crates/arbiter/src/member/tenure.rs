@@ -109,7 +109,8 @@ impl Tenure {
             if peers.statuses()[seat].is_some() {
                 let promotion = peers.request(seat, Request::Promote(applicant));
                 match timeout(PROMOTION_PATIENCE, promotion).await {
-                    Ok(Ok((ledger, _))) => return ledger,
+                    Ok(Ok((ledger, _))) if Ledger::is_sound(&ledger) => return ledger,
+                    Ok(Ok(_)) => tracing::warn!(seat, "the sponsor's ledger contradicts itself"),
                     Ok(Err(error)) => tracing::debug!(%error, "not promoted yet"),
                     Err(_) => tracing::debug!(seat, "the sponsor is silent"),
                 }

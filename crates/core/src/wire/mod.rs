@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{listener::*, mirror::*, moving::*, stream::*};
 use crate::id::{Id, InboxId, ListenerId, MoveId};
+use crate::limits::FRAME_BYTES_MAX;
 use crate::names::Name;
 use crate::time::Time;
 
@@ -106,7 +107,8 @@ pub enum DecodeError {
 
 impl Frame {
     pub fn encode(&self, into: &mut Vec<u8>) {
-        into.reserve(self.payload_bytes());
+        // The size of a ledger may be a peer's word.
+        into.reserve(self.payload_bytes().min(FRAME_BYTES_MAX));
         encode(&self.0, into);
     }
 

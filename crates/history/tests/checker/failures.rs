@@ -287,3 +287,39 @@ fn a_call_is_left_when_all_has_drained() {
         s.note(What::Finished { drained });
     });
 }
+
+#[test]
+fn a_closed_readers_node_is_the_one_where_it_closed() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        s.close(reader);
+        s.migrate(reader.process, 2);
+        s.suffer(cut(0, if bug { 2 } else { 1 }), 4_000);
+        s.try_write(writer, Some(Failure::Lost));
+    });
+}
+
+#[test]
+fn a_writer_behind_a_stalled_reader_is_not_starving() {
+    passes(|s| {
+        let (one, _) = s.pipe(0, 1);
+        let (other, record) = (s.share(one, 2), s.record());
+        s.begin_write(one, record, &[]);
+        s.wait(20_000);
+        s.write(other);
+    });
+}
+
+#[test]
+fn an_exit_may_wait_only_for_writes() {
+    planted(Hang, |s, bug| {
+        let ((writer, _), record) = (s.pipe(0, 1), s.record());
+        let write = s.begin_write(writer, record, &[]);
+        s.begin(writer.process, Request::Close(writer.descriptor));
+        s.begin(writer.process, Request::Exit);
+        if bug {
+            s.end(write, Ok(Reply::Saved { redirects: 0 }));
+        }
+        s.wait(6_000);
+    });
+}
