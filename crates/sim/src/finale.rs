@@ -84,8 +84,8 @@ fn wait_for(world: &mut World, limit: Micros, check: fn(&World) -> Checked) -> C
     check(world)
 }
 
-/// A write that passes descriptors along a stream which no process can read. The reader may be the
-/// very one that it carries, and then it waits for room for ever, as it would in POSIX.
+/// A write to a stream that no process reads, and that may rightly wait for ever, as it would in
+/// POSIX: it may be carrying the last reader itself, or no reader can find its FIFO by name.
 fn deadlocked(world: &World) -> Option<(ProcessId, CallId)> {
     let is_read = |inbox: InboxId| {
         let mut endpoints = world.living().flat_map(|(_, process)| process.descriptors.values());
@@ -94,7 +94,7 @@ fn deadlocked(world: &World) -> Option<(ProcessId, CallId)> {
     world.living().find_map(|(id, process)| {
         let passes = |call| matches!(&process.calls[call].request, Request::Write { pass, .. } if !pass.is_empty());
         let mut writes = process.writing.iter();
-        writes.find(|&(call, &inbox)| passes(call) && !is_read(inbox)).map(|(&call, _)| (id, call))
+        writes.find(|&(call, &inbox)| !is_read(inbox) && (passes(call) || world.is_displaced(inbox))).map(|(&call, _)| (id, call))
     })
 }
 

@@ -48,13 +48,17 @@ impl References {
     }
 
     /// Adds a reference and attaches it from here.
-    pub fn insert(&mut self, cx: &mut Context, reference: Reference) {
+    pub fn insert(&mut self, cx: &mut Context, mut reference: Reference) {
         let id = reference.tether.id;
         // Two keepers of a passed reference can meet on one node. The later speaks for it.
         if self.get(id).is_some_and(|known| known.tether.epoch() >= reference.tether.epoch()) {
             return;
         }
-        self.remove(cx, id);
+        if let Some(earlier) = self.remove(cx, id) {
+            // Or this node's signs of life would vouch for the seat while the later one seeks elsewhere.
+            earlier.tether.send(cx, ToInbox::Detach { since: cx.now });
+            reference.tether.learn(cx, earlier.tether.hint(), cx.now);
+        }
         cx.account(0, reference.bytes());
         self.owned.extend(reference.owner.map(|owner| (owner, id)));
         self.references.insert(id, Box::new(reference));

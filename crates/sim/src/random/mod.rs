@@ -49,6 +49,9 @@ pub fn run_seed(seed: u64, trace: Trace) -> Outcome {
             .or(panic.downcast_ref::<&str>().copied());
         Err(Failure { rule: "panic", evidence: text.unwrap_or_default().to_owned() })
     });
+    if result.is_err() {
+        world.note_state();
+    }
     Outcome {
         weather: profile.weather,
         steps: world.steps(),

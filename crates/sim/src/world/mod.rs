@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_core::{
-    Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node, ProcessId,
+    Binding, Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node, ProcessId,
     Reply, Request, Usage,
 };
 use fastrand::Rng;
@@ -333,6 +333,27 @@ impl World {
         self.trace.line(self.env.now, None, text);
     }
 
+    /// Traces all that the living nodes have.
+    pub(crate) fn note_state(&mut self) {
+        for (host, driver) in
+            self.hosts.iter().enumerate().filter(|&(host, _)| self.env.is_alive(host))
+        {
+            let (now, node) = (self.env.now, Some(self.env.hosts[host].id));
+            for inbox in driver.core.inboxes() {
+                self.trace.line(now, node, format_args!("has {inbox:?}"));
+            }
+            for reference in driver.core.references(driver.time(now)) {
+                self.trace.line(now, node, format_args!("has {reference:?}"));
+            }
+        }
+    }
+
+    /// Whether the inbox is a FIFO whose name was taken by another while the arbiter did not know of it.
+    pub(crate) fn is_displaced(&self, inbox: InboxId) -> bool {
+        let name = self.named_inboxes().into_iter().find(|&(named, _)| named == inbox);
+        name.is_some_and(|(_, name)| self.arbiter.binding(&name) != Some(Binding::Fifo(inbox)))
+    }
+
     /// Checks that nothing at all is left, on any living node or in the arbiter.
     pub(crate) fn check_freed(&self) -> Checked {
         let living = (0..self.hosts.len()).filter(|&host| self.env.is_alive(host));
@@ -350,6 +371,13 @@ impl World {
         ensure!(moving.is_none(), "progress", "the move of {moving:?} never ended");
         let frozen = self.living().find(|(_, process)| process.stage != Stage::Running);
         ensure!(frozen.is_none(), "progress", "{:?} is still frozen", frozen.map(|(id, _)| id));
+        for (inbox, name) in self.named_inboxes() {
+            ensure!(
+                self.arbiter.binding(&name).is_some(),
+                "progress",
+                "{inbox} never got its name `{name}` back"
+            );
+        }
         self.rules.check_settled(&self.env, &self.hosts)
     }
 
