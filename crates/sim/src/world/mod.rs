@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_core::{
-    Binding, Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node, ProcessId,
-    Reply, Request, Usage,
+    Binding, Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node,
+    ProcessId, Reply, Request, Usage,
 };
 use fastrand::Rng;
 
