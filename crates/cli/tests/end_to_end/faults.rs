@@ -10,14 +10,6 @@ use crate::sandbox::{Sandbox, text};
 
 const SECOND: u64 = 1_000_000_000;
 
-/// `bench` exits 1 if a promise broke.
-fn bench(sandbox: &Sandbox, workload: &str, flags: &str) -> Value {
-    sandbox.write("workload.toml", workload);
-    let report = sandbox.json(&format!("bench workload.toml --quiet {flags}"));
-    assert_eq!(report["violations"], 0);
-    report
-}
-
 /// Reads the history by itself, so that it does not rest on the checker.
 #[test]
 fn a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end() {
@@ -29,7 +21,7 @@ fn a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end() {
         group = [{ name = "slow", kind = "pipeline", on = [4, 5], bulk = true, read_bytes_s = 150000 }]
         fault = [{ kind = "kill", victim = "host", role = "source", at_s = 1 }]
     "#;
-    bench(&sandbox, workload, "--history history");
+    sandbox.bench(workload, "--history history");
     sandbox.ok("check history");
     let mut events = Vec::new();
     read_files(&[sandbox.path().join("history")], |event| events.push(event)).unwrap();
@@ -88,14 +80,14 @@ fn assert_struck(report: &Value, injected: u64) {
 
 #[test]
 fn crashes_during_handoffs() {
-    assert_struck(&bench(&Sandbox::new(), include_str!("workloads/handoff-crashes.toml"), ""), 8);
+    assert_struck(&Sandbox::new().bench(include_str!("workloads/handoff-crashes.toml"), ""), 8);
 }
 
 /// The delay makes every move outlast the time within which its kill comes.
 #[test]
 fn crashes_during_handoffs_on_a_slow_network() {
     let report =
-        bench(&Sandbox::new(), include_str!("workloads/handoff-crashes.toml"), "--delay 5ms");
+        Sandbox::new().bench(include_str!("workloads/handoff-crashes.toml"), "--delay 5ms");
     assert_struck(&report, 8);
     assert!(report["faults"]["hit_a_move"].as_u64().unwrap() > 0);
     assert!(report["writes"]["wait"]["p50"].as_f64().unwrap() >= 5e3);
@@ -103,7 +95,7 @@ fn crashes_during_handoffs_on_a_slow_network() {
 
 #[test]
 fn partitions_and_pauses() {
-    assert_struck(&bench(&Sandbox::new(), include_str!("workloads/partitions.toml"), ""), 9);
+    assert_struck(&Sandbox::new().bench(include_str!("workloads/partitions.toml"), ""), 9);
 }
 
 #[test]

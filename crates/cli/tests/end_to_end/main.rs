@@ -1,6 +1,7 @@
 //! Tests of the real binary, with real node processes.
 
 mod bad_input;
+mod benching;
 mod cleanup;
 mod faults;
 mod operating;

@@ -76,6 +76,15 @@ impl Sandbox {
         serde_json::from_value(self.json(arguments)).unwrap()
     }
 
+    /// Returns the report of a run in which no promise broke.
+    #[track_caller]
+    pub fn bench(&self, workload: &str, flags: &str) -> Value {
+        self.write("workload.toml", workload);
+        let report = self.json(&format!("bench workload.toml --quiet {flags}"));
+        assert_eq!(report["violations"], 0);
+        report
+    }
+
     /// Expects this exit code, nothing on stdout, and each of `phrases` on stderr.
     #[track_caller]
     pub fn fails(&self, arguments: &str, code: i32, phrases: &[&str]) {

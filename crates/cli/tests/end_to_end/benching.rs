@@ -1,0 +1,216 @@
+//! `bench` does what the workload says, and reports what happened. Nothing here depends on speed.
+
+use std::collections::BTreeMap;
+
+use driftline_history::{MoveStep, Node, ProcessId, What, read_files};
+use serde_json::Value;
+
+use crate::sandbox::Sandbox;
+
+fn count(report: &Value, path: &str) -> u64 {
+    report.pointer(path).and_then(Value::as_u64).unwrap_or_else(|| panic!("{path} in {report}"))
+}
+
+/// For each process, in the order in which they started: its first node, then each move's target.
+fn itineraries(groups_and_moves: &str) -> Vec<Vec<u32>> {
+    let sandbox = Sandbox::new();
+    let workload = format!("nodes = 6\nwarmup_s = 0.5\nduration_s = 4\n{groups_and_moves}");
+    sandbox.bench(&workload, "--history history");
+    let mut places: BTreeMap<ProcessId, usize> = BTreeMap::new();
+    let mut itineraries: Vec<Vec<u32>> = Vec::new();
+    let follow = |event: driftline_history::Event| {
+        let Node(node) = event.node;
+        match event.what {
+            What::Label { process, .. } => {
+                places.insert(process, itineraries.len());
+                itineraries.push(vec![node]);
+            }
+            What::MoveStep { process, step: MoveStep::Running { .. }, .. } => {
+                places.get(&process).into_iter().for_each(|&place| itineraries[place].push(node));
+            }
+            _ => {}
+        }
+    };
+    read_files(&[sandbox.path().join("history")], follow).unwrap();
+    itineraries
+}
+
+#[test]
+fn every_group_kind_runs_and_every_promised_key_is_reported() {
+    let report = Sandbox::new().bench(include_str!("../../../../workloads/smoke.toml"), "");
+    let keys = "nodes streams_open writes/offered writes/saved moves/requested moves/completed \
+        connections/offered connections/served cost/memory_bytes_peak cost/harness/memory_bytes_peak";
+    for key in keys.split_whitespace() {
+        assert!(count(&report, &format!("/{key}")) > 0, "{key}");
+    }
+    let zeros = "writes/failed moves/refused moves/lost connections/failed faults/injected \
+        faults/hit_a_move faults/error_delay/count";
+    for key in zeros.split_whitespace() {
+        assert_eq!(count(&report, &format!("/{key}")), 0, "{key}");
+    }
+    let spreads = "writes/wait writes/wait_meeting_move writes/wait_probes moves/due_to_running \
+        moves/frozen connections/first_reply groups/pipes/end_to_end groups/logs/end_to_end \
+        groups/queue/end_to_end groups/services/end_to_end groups/slow/end_to_end \
+        groups/front-door/end_to_end";
+    for key in spreads.split_whitespace() {
+        let spread =
+            ["p50", "p99", "p999", "max"].map(|at| count(&report, &format!("/{key}/{at}")));
+        assert!(spread[0] > 0 && spread.is_sorted(), "{key}: {spread:?}");
+    }
+    let others = "location/redirects_per_write_p999 location/redirects_per_write_max \
+        location/directory_lookups connections/busiest_node_share cost/cpu_s cost/cores \
+        cost/harness/cpu_s cost/harness/cores";
+    for key in others.split_whitespace() {
+        assert!(report.pointer(&format!("/{key}")).is_some_and(Value::is_number), "{key}");
+    }
+    assert_eq!(report["streams_open"], 70);
+    assert_eq!(count(&report, "/moves/completed") + count(&report, "/moves/skipped"), 200);
+    // The slow group's writes are counted, but its waits are not, and its sink keeps its limit.
+    let slow = count(&report, "/groups/slow/writes/offered");
+    assert_eq!(count(&report, "/writes/wait/count") + slow, count(&report, "/writes/offered"));
+    assert!(report["groups"]["slow"]["bytes_s"].as_f64().unwrap() < 200_000.0);
+}
+
+#[test]
+fn the_seed_decides_the_arrivals_and_replacement_loses_none() {
+    let workload = r#"
+        nodes = 3
+        warmup_s = 0.5
+        duration_s = 2
+        [[group]]
+        name = "lasting"
+        kind = "shared"
+        sources = 3
+        rate = 1000
+        sizes = [[64, 1]]
+        [[group]]
+        name = "fleeting"
+        kind = "pipeline"
+        count = 5
+        rate = 1000
+        life_s = 0.2
+        sizes = [[64, 1]]
+    "#;
+    let offered = |seed| {
+        let report = Sandbox::new().bench(workload, &format!("--seed {seed}"));
+        let offered = |group| count(&report, &format!("/groups/{group}/writes/saved"));
+        for group in ["lasting", "fleeting"] {
+            assert!((1_800..2_200).contains(&offered(group)), "{group}: {}", offered(group));
+        }
+        offered("lasting")
+    };
+    assert_eq!(offered(1), offered(1));
+    assert_ne!(offered(1), offered(2));
+}
+
+/// The sinks' moves send probes to a source that is frozen for much of the time.
+#[test]
+fn each_probe_arrives_exactly_once_at_a_source_that_keeps_moving() {
+    let workload = r#"
+        nodes = 4
+        warmup_s = 0.5
+        duration_s = 5
+        group = [{ name = "a", kind = "shared", sinks = 4, sizes = [[64, 1]], state_bytes = 500000 }]
+        move = [{ role = "source", hops = 200 }, { role = "sink", rate = 100, until_s = 1, probe = true }]
+    "#;
+    let report = Sandbox::new().bench(workload, "");
+    assert_eq!(count(&report, "/writes/wait_probes/count"), 100);
+    assert_eq!(count(&report, "/writes/saved"), 100);
+}
+
+#[test]
+fn all_with_on_drains_those_nodes() {
+    let itineraries = itineraries(
+        r#"group = [{ name = "a", kind = "pipeline", count = 6, stages = 3, rate = 60 }]
+        move = [{ pick = "all", on = [0, 1], over_s = 0.5 }]"#,
+    );
+    for node in 0..6 {
+        assert_eq!(itineraries.iter().filter(|nodes| nodes[0] == node).count(), 3, "dealt evenly");
+    }
+    for nodes in itineraries {
+        assert_eq!(nodes.len(), if nodes[0] < 2 { 2 } else { 1 }, "{nodes:?}");
+        assert!(nodes[nodes.len() - 1] >= 2, "{nodes:?}");
+    }
+}
+
+#[test]
+fn hops_queue_in_order_and_back_returns() {
+    let mut itineraries = itineraries(
+        r#"group = [{ name = "a", kind = "pipeline", stages = 3, rate = 100 }]
+        move = [{ role = "relay", to = "back", hops = 4 }]"#,
+    );
+    itineraries.retain(|nodes| nodes.len() > 1);
+    let [nodes] = &itineraries[..] else { panic!("{itineraries:?}") };
+    assert_eq!(nodes[..], [nodes[0], nodes[1], nodes[0], nodes[1], nodes[0]]);
+}
+
+#[test]
+fn both_to_peer_swaps() {
+    let itineraries = itineraries(
+        r#"group = [{ name = "a", kind = "rpc", rate = 100 }]
+        move = [{ pick = "both", to = "peer" }]"#,
+    );
+    let (one, other) = (itineraries[0][0], itineraries[1][0]);
+    assert_eq!(itineraries, [[one, other], [other, one]]);
+}
+
+#[test]
+fn by_load_passes_over_idle_instances_and_a_range_bounds_the_targets() {
+    let itineraries = itineraries(
+        r#"group = [
+            { name = "idle", kind = "pipeline", count = 20, on = [0, 1], together = true },
+            { name = "busy", kind = "pipeline", on = [2, 3], rate = 50 },
+        ]
+        move = [{ by_load = true, to = [4, 5], rate = 10, until_s = 1 }]"#,
+    );
+    let moved: Vec<_> = itineraries.iter().filter(|nodes| nodes.len() > 1).collect();
+    assert_eq!(moved.iter().map(|nodes| nodes.len() - 1).sum::<usize>(), 10);
+    for nodes in moved {
+        assert!(nodes[0] >= 2 && nodes[1..].iter().all(|&node| node >= 4), "{nodes:?}");
+    }
+}
+
+#[test]
+fn workers_expire_singly_without_failing_a_connection() {
+    let workload = r#"
+        nodes = 4
+        warmup_s = 0.5
+        duration_s = 3
+        [[group]]
+        name = "door"
+        kind = "listener"
+        count = 2
+        rate = 100
+        exchanges = 3
+        think_ms = 50
+        life_s = 0.3
+    "#;
+    let report = Sandbox::new().bench(workload, "");
+    assert!(count(&report, "/connections/offered") > 200);
+    assert_eq!(count(&report, "/connections/failed"), 0);
+}
+
+#[test]
+fn bulk_is_reported_in_halves() {
+    let workload = r#"
+        nodes = 4
+        warmup_s = 0.5
+        duration_s = 4
+        group = [{ name = "a", kind = "pipeline", count = 2, bulk = true, read_bytes_s = 5000000 }]
+        move = [{ at_s = 2, rate = 5 }]
+    "#;
+    let sandbox = Sandbox::new();
+    let halves = &sandbox.bench(workload, "")["groups"]["a"]["halves"];
+    for key in [
+        "without_moves/bytes_s/1",
+        "with_moves/bytes_s/1",
+        "kernel_pipes_bytes_s",
+        "plain_tcp_bytes_s",
+    ] {
+        assert!(halves.pointer(&format!("/{key}")).and_then(Value::as_f64) > Some(0.0), "{key}");
+    }
+    let text = sandbox.ok("bench workload.toml");
+    for phrase in ["wait, meeting a move", "without moves", "no promise was broken"] {
+        assert!(text.contains(phrase), "{text}");
+    }
+}
