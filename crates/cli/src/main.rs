@@ -25,19 +25,23 @@ use clap::{CommandFactory, Parser};
 struct Cli {
     #[command(flatten)]
     cluster: options::WhichCluster,
+    /// The process that started this one as part of a local cluster, and that it must not outlive.
+    #[arg(long, global = true, hide = true)]
+    supervisor: Option<u32>,
     #[command(subcommand)]
     command: Option<commands::Command>,
 }
 
 fn main() -> ExitCode {
-    let Cli { cluster, command } = Cli::parse();
+    let Cli { cluster, supervisor, command } = Cli::parse();
     // Not left to clap, which takes a set DRIFTLINE_DIR for an argument and then shows no help.
     let Some(command) = command else {
         output::note(Cli::command().render_help());
         return ExitCode::from(2);
     };
     driftline_cluster::allow_many_files();
-    match command.run(&cluster.dir()) {
+    let tied = supervisor.map_or(Ok(()), driftline_cluster::die_with_supervisor);
+    match tied.map_err(Into::into).and_then(|()| command.run(&cluster.dir())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::error(&error);

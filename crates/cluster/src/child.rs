@@ -1,8 +1,11 @@
 //! Child processes that cannot outlive us.
 //!
-//! The kernel kills each child when the thread that forked it ends, so nothing is left behind
-//! even if we die by SIGKILL while the child is stopped. One thread does all the forking, and
+//! Each child asks the kernel to kill it when the thread that started it ends, so nothing is left
+//! behind even if we die by SIGKILL while the child is stopped. One thread starts them all, and
 //! lives as long as the `Launcher`.
+//!
+//! The child asks for itself, because to ask for it we would have to fork, and a fork costs as much
+//! as we are large: with thousands of nodes, or in the middle of a benchmark, that is too much.
 
 use std::fs::{self, File};
 use std::io;
@@ -21,6 +24,17 @@ const LOG_LINES_SHOWN: usize = 12;
 
 type Order = (Command, mpsc::Sender<io::Result<process::Child>>);
 
+/// For a process that was started with `--supervisor`.
+pub fn die_with_supervisor(supervisor: u32) -> io::Result<()> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    // It may have died before the line above.
+    if std::os::unix::process::parent_id() == supervisor {
+        Ok(())
+    } else {
+        Err(io::Error::other("the supervisor has ended"))
+    }
+}
+
 pub(crate) struct Launcher {
     orders: mpsc::Sender<Order>,
 }
@@ -28,12 +42,12 @@ pub(crate) struct Launcher {
 impl Launcher {
     pub fn new() -> Result<Self, ClusterError> {
         let (orders, received) = mpsc::channel::<Order>();
-        let fork_each = move || {
+        let start_each = move || {
             for (mut command, reply) in received {
                 let _ = reply.send(command.spawn());
             }
         };
-        thread::Builder::new().name("launcher".into()).spawn(fork_each).doing("start a thread")?;
+        thread::Builder::new().name("launcher".into()).spawn(start_each).doing("start a thread")?;
         Ok(Self { orders })
     }
 
@@ -48,18 +62,7 @@ impl Launcher {
         let output = File::options().create(true).append(true).open(&log).doing(&doing)?;
         command.stdin(Stdio::null()).stdout(output.try_clone().doing(&doing)?).stderr(output);
         command.process_group(0);
-        let us = rustix::process::getpid();
-        let die_with_us = move || {
-            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-            // We may have died between the fork and the line above.
-            if rustix::process::getppid() == Some(us) {
-                Ok(())
-            } else {
-                Err(io::ErrorKind::Other.into())
-            }
-        };
-        // SAFETY: the closure makes two system calls and allocates nothing.
-        unsafe { command.pre_exec(die_with_us) };
+        command.args(["--supervisor", &process::id().to_string()]);
 
         let (reply, replied) = mpsc::channel();
         self.orders.send((command, reply)).expect("the thread runs until `orders` is dropped");

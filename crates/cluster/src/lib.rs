@@ -11,7 +11,7 @@ mod error;
 mod network;
 mod plan;
 
-pub use child::cpu_time;
+pub use child::{cpu_time, die_with_supervisor};
 pub use cluster::{Cluster, NodeInfo, allow_many_files};
 pub use dir::{Asked, ClusterDir};
 pub use error::ClusterError;
