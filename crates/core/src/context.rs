@@ -49,6 +49,8 @@ pub(crate) struct Caller {
 
 pub(crate) enum Event {
     Message(Message),
+    /// A reference has given up on an answer from this node.
+    Unanswered(NodeId),
 
     /// A reference has finished its part of a call.
     Done(Caller, Result<Reply, CallError>),

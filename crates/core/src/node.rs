@@ -205,6 +205,11 @@ impl Node {
         let endpoints = &mut processes.endpoints;
         match event {
             Event::Message(message) => self.on_message(self.cx.id, message),
+            Event::Unanswered(node) => {
+                if cx.peers.drop_if_link_dead(cx.now, node, &mut cx.effects) {
+                    self.on_reset(node);
+                }
+            }
             Event::Done(caller, result) => processes.on_done(cx, caller, result),
             Event::Read { caller, chunks, parcels } => {
                 processes.on_read(cx, caller, chunks, parcels)

@@ -49,6 +49,8 @@ struct Peer {
     /// When it was last asked, over the link, for a sign that was overdue.
     chased: Time,
     used: Time,
+    /// When the link last delivered a frame.
+    delivered: Time,
     watched_since: Time,
     watched_until: Time,
     keen_until: Time,
@@ -115,7 +117,7 @@ impl Peers {
     /// revive an attachment that only this side believes in.
     pub fn admit_frame(&mut self, now: Time, from: NodeId) -> bool {
         self.peers.get_mut(&from).is_some_and(|peer| {
-            peer.used = now;
+            (peer.used, peer.delivered) = (now, now);
             peer.link_current
         })
     }
@@ -166,6 +168,18 @@ impl Peers {
         }
         peer.sign_on_link(now, node, true, out);
         Some(*peer.broke.get_or_insert(now) + SUSPECT_BROKEN)
+    }
+
+    /// Ends the session if the peer's signs arrive and its frames do not. Those signs would go on
+    /// vouching, at both ends, for references that have given up. Returns whether it did.
+    pub fn drop_if_link_dead(&mut self, now: Time, node: NodeId, out: &mut Vec<Effect>) -> bool {
+        let dead =
+            |peer: &&mut Peer| !peer.suspected && now.since(peer.delivered) >= SUSPECT_UNHEARD;
+        let Some(peer) = self.peers.get_mut(&node).filter(dead) else { return false };
+        peer.delivered = now;
+        out.push(Effect::Disconnect(node));
+        self.on_link_reset(now, node, out);
+        true
     }
 
     pub fn tick(
@@ -229,6 +243,7 @@ impl Peer {
             signalled: Time::LONG_AGO,
             chased: Time::LONG_AGO,
             used: now,
+            delivered: now,
             watched_since: now,
             watched_until: Time::LONG_AGO,
             keen_until: Time::LONG_AGO,

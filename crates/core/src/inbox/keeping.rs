@@ -272,6 +272,8 @@ impl Holder {
     fn recruit(&mut self, cx: &mut Context, node: Option<NodeId>) {
         if let Some(node) = node.filter(|_| self.replication.offer.is_none()) {
             self.replication.offer = Some((node, cx.now));
+            // Without signs of life, nothing would notice a cut heal and revive the link.
+            cx.watch(node, false);
             cx.send(node, Message::Offer { inbox: self.id });
         }
     }

@@ -21,7 +21,7 @@ const IDLE_LIFE: Duration = ms(30_000);
 
 pub(super) struct Backlog {
     listener: Listener,
-    waiting: VecDeque<(Caller, Time)>,
+    waiting: VecDeque<Waiting>,
     /// The listener's desks, and when each last said that nobody is signed in, unless it has since
     /// said otherwise.
     desks: Vec<(NodeId, Option<Time>)>,
@@ -31,6 +31,14 @@ pub(super) struct Backlog {
     /// When every desk was last asked.
     canvassed: Time,
     last_arrival: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    caller: Caller,
+    since: Time,
+    /// The start of its countdown, which it may have brought from another node.
+    hope: Time,
 }
 
 impl Backlog {
@@ -53,11 +61,16 @@ impl Backlog {
             cx.roster.top(self.listener.id.0, DESKS).into_iter().map(|node| (node, None)).collect();
     }
 
-    pub fn connect(&mut self, cx: &mut Context, caller: Caller) -> Result<(), CallError> {
+    pub fn connect(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        hope: Time,
+    ) -> Result<(), CallError> {
         if self.waiting.len() >= self.listener.backlog.max(1) as usize {
             return Err(CallError::BacklogFull);
         }
-        self.waiting.push_back((caller, cx.now));
+        self.waiting.push_back(Waiting { caller, since: cx.now, hope });
         self.last_arrival = cx.now;
         cx.hurry();
         // One desk at first, in turn, so that none becomes a hotspot.
@@ -73,8 +86,10 @@ impl Backlog {
         Ok(())
     }
 
-    pub fn withdraw(&mut self, caller: Caller) {
-        self.waiting.retain(|&(waiting, _)| waiting != caller);
+    /// Returns the start of its countdown.
+    pub fn withdraw(&mut self, caller: Caller) -> Option<Time> {
+        let at = self.waiting.iter().position(|waiting| waiting.caller == caller)?;
+        self.waiting.remove(at).map(|waiting| waiting.hope.max(self.hope))
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -85,7 +100,7 @@ impl Backlog {
     /// reads, and the event that opens this end.
     pub fn grant(&mut self, cx: &mut Context, writes: InboxId) -> Option<(InboxId, Event)> {
         self.hope = cx.now;
-        let (caller, _) = self.waiting.pop_front()?;
+        let caller = self.waiting.pop_front()?.caller;
         let reads = cx.mint.inbox();
         Some((reads, Event::Connected { caller, framing: self.listener.framing, reads, writes }))
     }
@@ -101,7 +116,7 @@ impl Backlog {
             Report::Nobody => {}
         }
         // A sharer may be idle at another desk. While older connections wait, the ticks keep asking.
-        if self.waiting.front().is_some_and(|&(_, since)| self.canvassed < since) {
+        if self.waiting.front().is_some_and(|oldest| self.canvassed < oldest.since) {
             self.canvass(cx);
         }
     }
@@ -109,19 +124,21 @@ impl Backlog {
     /// Returns false once it is not needed.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let denied = self.desks.iter().map(|&(_, nobody)| nobody).min().flatten();
-        while let Some(&(caller, since)) = self.waiting.front() {
+        self.waiting.retain(|&Waiting { caller, since, hope }| {
             let nobody = denied.is_some_and(|denied| denied.since(since) >= NOBODY_PATIENCE);
-            if !nobody && cx.now.since(self.hope.max(since)) < DEADLINE {
-                cx.hurry();
-                let pause = if self.canvassed < since { HURRY } else { RETRY };
-                if cx.now.since(self.canvassed.max(since)) >= pause {
-                    self.canvass(cx);
-                }
-                break;
+            let refused = nobody || cx.now.since(self.hope.max(hope)) >= DEADLINE;
+            if refused {
+                cx.mark(Mark::ConnectionRefused);
+                cx.raise(Event::ConnectionRefused { caller, nobody });
             }
-            cx.mark(Mark::ConnectionRefused);
-            cx.raise(Event::ConnectionRefused { caller, nobody });
-            self.waiting.pop_front();
+            !refused
+        });
+        if let Some(&Waiting { since, .. }) = self.waiting.front() {
+            cx.hurry();
+            let pause = if self.canvassed < since { HURRY } else { RETRY };
+            if cx.now.since(self.canvassed.max(since)) >= pause {
+                self.canvass(cx);
+            }
         }
         self.has_waiting() || cx.now.since(self.last_arrival) < IDLE_LIFE
     }

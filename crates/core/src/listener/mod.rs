@@ -108,15 +108,17 @@ impl Listeners {
         cx: &mut Context,
         listener: Listener,
         caller: Caller,
+        hope: Time,
     ) -> Result<(), CallError> {
         self.backlogs
             .entry(listener.id)
             .or_insert_with(|| Backlog::new(cx, listener))
-            .connect(cx, caller)
+            .connect(cx, caller, hope)
     }
 
-    pub fn withdraw_connect(&mut self, id: ListenerId, caller: Caller) {
-        self.backlogs.get_mut(&id).into_iter().for_each(|backlog| backlog.withdraw(caller));
+    /// Returns the start of its countdown.
+    pub fn withdraw_connect(&mut self, id: ListenerId, caller: Caller) -> Option<Time> {
+        self.backlogs.get_mut(&id)?.withdraw(caller)
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, body: Matching) {

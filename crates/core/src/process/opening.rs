@@ -10,7 +10,7 @@ use crate::call::{CallError, CallId, Descriptor, Direction, Framing, Reply, Requ
 use crate::context::Asker;
 use crate::endpoints::Description;
 use crate::id::{InboxId, NodeId};
-use crate::limits::{HURRY, NAME_BYTES_MAX, ms};
+use crate::limits::{DEADLINE, HURRY, NAME_BYTES_MAX, ms};
 use crate::listener::Listener;
 use crate::names::Name;
 use crate::reference::{Reference, Tether};
@@ -21,6 +21,7 @@ use crate::wire::{Address, Keeper};
 const PATIENCE: Duration = ms(3_000);
 /// A name is released in the background, so one that was just closed may seem in use for a moment.
 const IN_USE_PATIENCE: Duration = ms(200);
+const TRY_MIN: Duration = ms(500);
 const RESOLVED_LIFE: Duration = ms(30_000);
 
 /// The listeners that names were last found to stand for, so that connecting needs no arbiter.
@@ -116,7 +117,8 @@ pub(super) fn on_refused(calls: &mut Calls, call: CallId, nobody: bool) {
     match opening.stage {
         // The name may stand for a new listener by now.
         Stage::Connecting { doubtful: true, .. } if nobody => {
-            advance(calls, call, Stage::Due(calls.cx.now))
+            restart(calls, call, calls.cx.now);
+            pursue(calls, call);
         }
         _ => calls.complete(call, Err(CallError::ConnectionRefused)),
     }
@@ -136,12 +138,25 @@ pub(super) fn expire(calls: &mut Calls, call: CallId, error: CallError) {
 /// Takes a connection out of its backlog. It starts over when next pursued.
 pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
     let (caller, now) = (calls.caller(call), calls.cx.now);
-    if let Some(opening) = opening(calls, call)
-        && let Stage::Connecting { listener, .. } = opening.stage
+    if let Some(Stage::Connecting { listener, .. }) =
+        opening(calls, call).map(|opening| opening.stage)
     {
-        (opening.stage, opening.started) = (Stage::Due(now), now);
-        calls.endpoints.listeners.withdraw_connect(listener, caller);
+        let hope = calls.endpoints.listeners.withdraw_connect(listener, caller);
+        restart(calls, call, hope.unwrap_or(now));
     }
+}
+
+fn restart(calls: &mut Calls, call: CallId, started: Time) {
+    let now = calls.cx.now;
+    if let Some(opening) = opening(calls, call) {
+        (opening.stage, opening.started) = (Stage::Due(now), started);
+    }
+}
+
+/// Retries and moves do not restart an opening's countdown, but each try has a little time.
+fn countdown(calls: &mut Calls, call: CallId) -> Time {
+    let now = calls.cx.now;
+    opening(calls, call).map_or(now, |opening| opening.started).max(now - (DEADLINE - TRY_MIN))
 }
 
 fn ask(calls: &mut Calls, call: CallId, request: &Request) {
@@ -190,7 +205,8 @@ fn share(calls: &mut Calls, call: CallId, listener: Listener) {
 fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Direction) {
     let id = calls.cx.mint.id();
     let tether =
-        Tether::new(id, inbox, Address::first(keeper), Keeper::Owner, calls.cx.now).joining(end);
+        Tether::new(id, inbox, Address::first(keeper), Keeper::Owner, countdown(calls, call))
+            .joining(end);
     calls.endpoints.references.insert(calls.cx, Reference::new(tether, end, Some(calls.id)));
     let descriptor = calls.process.add(Description::of([(end, id)]));
     advance(calls, call, Stage::Joining(descriptor));
@@ -220,7 +236,8 @@ fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) 
         return advance(calls, call, Stage::Due(calls.cx.now));
     }
     let stage = Stage::Connecting { listener: listener.id, doubtful };
-    match calls.endpoints.listeners.connect(calls.cx, listener, calls.caller(call)) {
+    let (caller, hope) = (calls.caller(call), countdown(calls, call));
+    match calls.endpoints.listeners.connect(calls.cx, listener, caller, hope) {
         Ok(()) => advance(calls, call, stage),
         Err(error) => calls.complete(call, Err(error)),
     }

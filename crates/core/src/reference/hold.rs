@@ -6,7 +6,7 @@ use super::intake::Intake;
 use super::outbox::{Line, Outbox};
 use super::tether::{Due, Tether};
 use crate::call::{CallError, CallId, Direction, Interest, Reply, Status};
-use crate::context::Context;
+use crate::context::{Context, Event};
 use crate::id::{NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::time::Time;
@@ -281,6 +281,7 @@ impl Reference {
             Due::Attach => self.attach(cx),
             Due::Loss => {
                 cx.mark(Mark::ReferenceLost);
+                cx.events.extend(self.tether.holder().map(Event::Unanswered));
                 self.abandon(cx);
             }
         }
