@@ -22,6 +22,9 @@ use crate::wire::*;
 const ASK_AFTER: Duration = ms(500);
 /// From here on, peers are told to count down from the seal.
 const WARN_AFTER: Duration = ms(300);
+const QUIETING_MAX: Duration = ms(200);
+/// Outlasts the replacement of a dead standby.
+const SEALING_MAX: Duration = ms(2_000);
 /// Saving and restoring a real program can be slow, but a move must end.
 const COPY_MAX: Duration = ms(300_000);
 
@@ -36,8 +39,18 @@ pub(super) struct Departure {
     /// What is to be remembered, for a target that may still be in doubt.
     pub winner: Option<Winner>,
     killed: bool,
+    quieting: Quieting,
     /// The peers have been told to count down.
     warned: bool,
+}
+
+/// Whether new calls are being parked, so that those in progress can drain.
+#[derive(Clone, Copy)]
+enum Quieting {
+    NotYet,
+    Since(Time),
+    /// One of them is stuck behind a fault. The move waits for it, but the process must not.
+    GivenUp,
 }
 
 enum Phase {
@@ -74,6 +87,7 @@ impl Departure {
             since,
             winner: None,
             killed: false,
+            quieting: Quieting::NotYet,
             warned: false,
         };
         departure.step(cx, MoveStep::Begun { target });
@@ -131,7 +145,6 @@ impl Departure {
     pub fn on_message(&mut self, cx: &mut Context, processes: &mut Processes, body: ToSource) {
         match (&self.phase, body) {
             (Phase::Reserving, ToSource::Ticket(ticket)) => {
-                processes.quiet(cx, self.process);
                 self.enter(cx, Phase::Quieting(ticket));
             }
             (&Phase::Copying(ticket, _), ToSource::Ready) => self.enter(cx, Phase::Sealing(ticket)),
@@ -204,7 +217,17 @@ impl Departure {
             return self.call_off(cx, processes, MoveRefusal::NoSuchProcess);
         }
         match self.phase {
-            Phase::Quieting(ticket) if settled && processes.is_quiet(self.process) => {
+            Phase::Quieting(ticket) if settled => {
+                let quiet = processes.is_quiet(self.process)
+                    && Cargo::may_seal(&processes.endpoints, self.process);
+                if !quiet {
+                    if let Quieting::NotYet = self.quieting {
+                        self.quieting = Quieting::Since(cx.now);
+                        processes.quiet(cx, self.process);
+                    }
+                    return;
+                }
+                processes.quiet(cx, self.process);
                 processes.freeze(cx, self.process);
                 cx.effects.push(Effect::Freeze { id: self.id, process: self.process });
                 self.enter(cx, Phase::Freezing(ticket));
@@ -255,8 +278,16 @@ impl Departure {
                 self.settle(cx, None)
             }
             Phase::Committed(..) | Phase::Over => {}
-            Phase::Quieting(_) | Phase::Sealing(_) if waited >= DEADLINE + DEADLINE / 2 => {
-                self.call_off(cx, processes, MoveRefusal::NotQuiet);
+            Phase::Quieting(_) if waited >= DEADLINE + DEADLINE / 2 => {
+                self.call_off(cx, processes, MoveRefusal::NotQuiet)
+            }
+            Phase::Sealing(_) if waited >= SEALING_MAX => {
+                self.call_off(cx, processes, MoveRefusal::NotQuiet)
+            }
+            Phase::Quieting(_) if matches!(self.quieting, Quieting::Since(since) if cx.now.since(since) >= QUIETING_MAX) =>
+            {
+                self.quieting = Quieting::GivenUp;
+                processes.thaw(cx, self.process);
             }
             Phase::Reserving if waited >= RESERVE_PATIENCE + ms(1_000) => {
                 self.call_off(cx, processes, MoveRefusal::TargetSilent)
