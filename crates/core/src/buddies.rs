@@ -26,8 +26,8 @@ impl Buddies {
         nodes.sort_by_cached_key(|&node| Reverse(affinity(Id { birth: me, serial: 0 }, node)));
         let (near, far): (Vec<_>, Vec<_>) =
             nodes.into_iter().partition(|&node| roster.zone(node) == roster.zone(me));
-        // A few of this zone come last, for when the zone is cut off from all others.
-        self.ranked = far.into_iter().take(BUDDIES).chain(near.into_iter().take(2)).collect();
+        // Those of this zone come last, for when it is the only one or is cut off from all others.
+        self.ranked = far.into_iter().take(BUDDIES).chain(near.into_iter().take(BUDDIES)).collect();
     }
 
     /// Best first.

@@ -274,6 +274,7 @@ impl Holder {
             self.replication.offer = Some((node, cx.now));
             // Without signs of life, nothing would notice a cut heal and revive the link.
             cx.watch(node, false);
+            cx.tick_by(cx.now + OFFER_PATIENCE);
             cx.send(node, Message::Offer { inbox: self.id });
         }
     }
