@@ -18,7 +18,7 @@ use crate::time::Time;
 use crate::wire::Message;
 
 /// A query that went unanswered may yet take effect, and undo a later one. So the later one is made
-/// once more after this long.
+/// again at every census for this long.
 const RECHECK: Duration = ms(5_000);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -111,9 +111,7 @@ impl Names {
     pub fn census(&mut self, now: Time) {
         for (name, keeping) in &mut self.names {
             let lapsed = keeping.linger.take_if(|until| *until <= now).is_some();
-            if keeping.recheck.take_if(|time| *time <= now).is_some() {
-                keeping.counted = None;
-            }
+            if keeping.recheck.is_some() { keeping.counted = None; keeping.recheck.take_if(|time| *time <= now); }
             if lapsed || keeping.counted.is_none() {
                 self.changed.push(name.clone());
             }

@@ -15,6 +15,7 @@ use crate::wire::*;
 const BID_AFTER: Duration = ms(1_200);
 /// A dismissed mirror stays this long, as the second copy until its successor is seeded.
 const DISMISSAL: Duration = ms(2_000);
+const IDLE_PERIOD: Duration = ms(30_000);
 
 pub(super) struct Mirror {
     pub address: Address,
@@ -25,6 +26,8 @@ pub(super) struct Mirror {
     /// When the holder sent the latest feed.
     in_touch: Time,
     dismissed: Option<Time>,
+/// When it last asked whether it is still wanted.
+asked: Time,
     /// The swap that made this node a mirror, until the new holder has been heard.
     handover: Option<(Ticket, Handover)>,
 }
@@ -38,7 +41,7 @@ pub(super) enum Fate {
 impl Mirror {
     pub fn new(now: Time, address: Address, ledger: Ledger, index: u64, standby: bool) -> Self {
         let candidacy = standby.then(Candidacy::default);
-        Self { address, ledger, index, candidacy, in_touch: now, dismissed: None, handover: None }
+        Self { address, ledger, index, candidacy, in_touch: now, dismissed: None, asked: now, handover: None }
     }
 
     pub fn holder(&self) -> NodeId {
@@ -124,7 +127,15 @@ impl Mirror {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
+    /// A holder that is deposed leaves its standbys alone, and one of them may just have been demoted.
+/// The holder's node would vouch for that one for ever.
+pub fn is_due_to_ask(&mut self, now: Time) -> bool {
+    let due = !self.is_standby() && now.since(self.in_touch.max(self.asked)) >= IDLE_PERIOD;
+    if due { self.asked = now; }
+    due
+}
+
+pub fn tick(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
         let holder = self.holder();
         let silence = cx.now.since(self.in_touch);
         let Some(candidacy) = &mut self.candidacy else {

@@ -320,7 +320,7 @@ impl Reference {
 
     /// An inbox that was found by name may have ended since. The name knows; the directory would not.
     fn on_dead_end(&mut self, cx: &mut Context) {
-        if self.tether.is_stranger() {
+        if self.tether.is_stranger(cx.now) {
             self.end(cx, Ending::Lost);
         } else {
             self.tether.search(cx);

@@ -27,8 +27,8 @@ pub(crate) struct Tether {
     asked: Time,
     /// Set until a named inbox has given the reference a seat.
     joining: Option<Direction>,
-    /// An attach has been left without an answer, so a join may have had its effect.
-    unanswered: bool,
+    /// When an attach was last left without an answer, so that a join may have had its effect.
+unanswered: Time,
     registered: u64,
     /// Duplicates that have no seat yet, in the order of their numbers.
     children: Vec<ReferenceId>,
@@ -65,7 +65,7 @@ impl Tether {
             in_touch: now,
             asked: now,
             joining: None,
-            unanswered: false,
+            unanswered: Time::LONG_AGO,
             registered: 0,
             children: Vec::new(),
         }
@@ -130,7 +130,7 @@ impl Tether {
         if matches!(self.bond, Bond::Unborn | Bond::Ended(_)) {
             return false;
         }
-        self.unanswered |= matches!(self.bond, Bond::Seeking { .. });
+        if let Bond::Seeking { .. } = self.bond { self.unanswered = cx.now; }
         self.detach(cx, cx.now);
         self.epoch.attempt = self.epoch.attempt.saturating_add(1);
         self.bond = Bond::Seeking { sent: cx.now };
@@ -180,9 +180,9 @@ impl Tether {
         }
     }
 
-    /// It is sure to have no seat, so nobody would count it as lost.
-    pub fn is_stranger(&self) -> bool {
-        self.joining.is_some() && !self.unanswered
+    /// It has no seat, so nobody would count it as lost. An inbox that had given it one would have
+/// announced itself several times by now.
+pub fn is_stranger(&self, now: Time) -> bool { self.joining.is_some() && now.since(self.unanswered) >= 5 * RETRY
     }
 
     pub fn search(&self, cx: &mut Context) {
