@@ -111,7 +111,10 @@ impl Names {
     pub fn census(&mut self, now: Time) {
         for (name, keeping) in &mut self.names {
             let lapsed = keeping.linger.take_if(|until| *until <= now).is_some();
-            if keeping.recheck.is_some() { keeping.counted = None; keeping.recheck.take_if(|time| *time <= now); }
+            if keeping.recheck.is_some() {
+                keeping.counted = None;
+                keeping.recheck.take_if(|time| *time <= now);
+            }
             if lapsed || keeping.counted.is_none() {
                 self.changed.push(name.clone());
             }

@@ -177,7 +177,10 @@ impl Finale {
             let spent = self.spent.contains(&(id, descriptor));
             let taking = spent || process.takers(descriptor) > 0;
             match endpoint {
-                // Its node has no room for connections, so they must not wait for it.
+                // Its node may have no room for more descriptors, and then nobody must wait for it.
+                Endpoint::Stream { reads: Some(_), .. } if spent => {
+                    Some(Request::Shutdown(descriptor, Direction::Read))
+                }
                 Endpoint::Listener(_) if spent => Some(Request::Close(descriptor)),
                 Endpoint::Listener(_) if !taking => Some(Request::Accept(descriptor)),
                 Endpoint::Stream { reads: Some(_), .. } if !taking => {

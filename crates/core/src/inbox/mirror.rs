@@ -26,8 +26,8 @@ pub(super) struct Mirror {
     /// When the holder sent the latest feed.
     in_touch: Time,
     dismissed: Option<Time>,
-/// When it last asked whether it is still wanted.
-asked: Time,
+    /// When it last asked whether it is still wanted.
+    asked: Time,
     /// The swap that made this node a mirror, until the new holder has been heard.
     handover: Option<(Ticket, Handover)>,
 }
@@ -41,7 +41,16 @@ pub(super) enum Fate {
 impl Mirror {
     pub fn new(now: Time, address: Address, ledger: Ledger, index: u64, standby: bool) -> Self {
         let candidacy = standby.then(Candidacy::default);
-        Self { address, ledger, index, candidacy, in_touch: now, dismissed: None, asked: now, handover: None }
+        Self {
+            address,
+            ledger,
+            index,
+            candidacy,
+            in_touch: now,
+            dismissed: None,
+            asked: now,
+            handover: None,
+        }
     }
 
     pub fn holder(&self) -> NodeId {
@@ -128,14 +137,16 @@ impl Mirror {
     }
 
     /// A holder that is deposed leaves its standbys alone, and one of them may just have been demoted.
-/// The holder's node would vouch for that one for ever.
-pub fn is_due_to_ask(&mut self, now: Time) -> bool {
-    let due = !self.is_standby() && now.since(self.in_touch.max(self.asked)) >= IDLE_PERIOD;
-    if due { self.asked = now; }
-    due
-}
+    /// The holder's node would vouch for that one for ever.
+    pub fn is_due_to_ask(&mut self, now: Time) -> bool {
+        let due = !self.is_standby() && now.since(self.in_touch.max(self.asked)) >= IDLE_PERIOD;
+        if due {
+            self.asked = now;
+        }
+        due
+    }
 
-pub fn tick(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
+    pub fn tick(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
         let holder = self.holder();
         let silence = cx.now.since(self.in_touch);
         let Some(candidacy) = &mut self.candidacy else {

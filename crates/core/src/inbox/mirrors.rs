@@ -136,8 +136,13 @@ impl Mirrors {
 
     pub fn census(&mut self, cx: &mut Context) {
         self.tickets.retain(|_, given| cx.now.since(*given) < DEADLINE);
-        for (&(inbox, ticket), mirror) in self.mirrors.iter_mut().filter(|(_, mirror)| !mirror.is_dismissed()) { cx.watch(mirror.holder(), false);
-if mirror.is_due_to_ask(cx.now) { cx.send(mirror.holder(), Message::ToHolder { inbox, ticket, body: ToHolder::Idle }); }
+        for (&(inbox, ticket), mirror) in
+            self.mirrors.iter_mut().filter(|(_, mirror)| !mirror.is_dismissed())
+        {
+            cx.watch(mirror.holder(), false);
+            if mirror.is_due_to_ask(cx.now) {
+                cx.send(mirror.holder(), Message::ToHolder { inbox, ticket, body: ToHolder::Idle });
+            }
         }
     }
 

@@ -153,15 +153,16 @@ impl Inboxes {
         body: ToHolder,
     ) {
         if let ToHolder::Idle = body {
-    let mut members = self.holders.get(&inbox).into_iter().flat_map(|holder| &holder.replication.mirrors);
-    let wanted = members.any(|member| (member.node, member.ticket) == (from, ticket));
-    if !wanted && !self.absent.is_expected(inbox) {
-        cx.send(from, Message::ToMirror { inbox, ticket, body: ToMirror::Dismiss });
-    }
-}
-self.update(cx, inbox, |holder, cx| match body {
-ToHolder::Idle => {}
-ToHolder::Ticket => holder.on_ticket(cx, from, ticket),
+            let mut members =
+                self.holders.get(&inbox).into_iter().flat_map(|holder| &holder.replication.mirrors);
+            let wanted = members.any(|member| (member.node, member.ticket) == (from, ticket));
+            if !wanted && !self.absent.is_expected(inbox) {
+                cx.send(from, Message::ToMirror { inbox, ticket, body: ToMirror::Dismiss });
+            }
+        }
+        self.update(cx, inbox, |holder, cx| match body {
+            ToHolder::Idle => {}
+            ToHolder::Ticket => holder.on_ticket(cx, from, ticket),
             ToHolder::Fed(fed) => holder.replication.on_fed(cx, from, ticket, fed),
             ToHolder::Gone => holder.replication.on_gone(from, ticket),
         });

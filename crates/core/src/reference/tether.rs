@@ -28,7 +28,7 @@ pub(crate) struct Tether {
     /// Set until a named inbox has given the reference a seat.
     joining: Option<Direction>,
     /// When an attach was last left without an answer, so that a join may have had its effect.
-unanswered: Time,
+    unanswered: Time,
     registered: u64,
     /// Duplicates that have no seat yet, in the order of their numbers.
     children: Vec<ReferenceId>,
@@ -130,7 +130,9 @@ impl Tether {
         if matches!(self.bond, Bond::Unborn | Bond::Ended(_)) {
             return false;
         }
-        if let Bond::Seeking { .. } = self.bond { self.unanswered = cx.now; }
+        if let Bond::Seeking { .. } = self.bond {
+            self.unanswered = cx.now;
+        }
         self.detach(cx, cx.now);
         self.epoch.attempt = self.epoch.attempt.saturating_add(1);
         self.bond = Bond::Seeking { sent: cx.now };
@@ -181,8 +183,9 @@ impl Tether {
     }
 
     /// It has no seat, so nobody would count it as lost. An inbox that had given it one would have
-/// announced itself several times by now.
-pub fn is_stranger(&self, now: Time) -> bool { self.joining.is_some() && now.since(self.unanswered) >= 5 * RETRY
+    /// announced itself several times by now.
+    pub fn is_stranger(&self, now: Time) -> bool {
+        self.joining.is_some() && now.since(self.unanswered) >= 5 * RETRY
     }
 
     pub fn search(&self, cx: &mut Context) {

@@ -54,8 +54,8 @@ pub(crate) enum ToHolder {
     Fed(Fed),
     /// This node has no such mirror, having given up on a holder that was silent.
     Gone,
-/// A plain mirror has not been fed for long, and asks whether it is still wanted.
-Idle,
+    /// A plain mirror has not been fed for long, and asks whether it is still wanted.
+    Idle,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -155,7 +155,7 @@ impl Frame {
             Message::ToHolder { body: ToHolder::Ticket, .. } => "mirror-ticket",
             Message::ToHolder { body: ToHolder::Fed(_), .. } => "fed",
             Message::ToHolder { body: ToHolder::Gone, .. } => "mirror-gone",
-Message::ToHolder { body: ToHolder::Idle, .. } => "mirror-idle",
+            Message::ToHolder { body: ToHolder::Idle, .. } => "mirror-idle",
             Message::ToTarget { body, .. } => body.kind(),
             Message::ToSource { body, .. } => body.kind(),
             Message::Listener { body, .. } => body.kind(),
