@@ -2,10 +2,10 @@
 
 use super::causes::{count_maybe_lost, may_all_be_gone, may_be_detached, may_be_lost};
 use super::refusals::{Names, may_be_reset};
-use super::{PROMISED, Verdict, breach};
+use super::{Verdict, breach};
 use crate::call::{Direction, Failure, Request, Status};
 use crate::id::Nanos;
-use crate::model::{Call, Got, Hold, Kind, Model, Saw, Stream, Strike};
+use crate::model::{Call, Got, Hold, Kind, Model, Saw, Stream};
 use crate::report::Broken;
 use crate::span::{Span, span};
 
@@ -31,13 +31,12 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
     let own_doing = call.misdirected && failure == Failure::BrokenPipe;
     // These have no stream yet, and are judged as refusals.
     let connecting = call.request.name().is_some();
-    // An exit also closes what its unfinished calls had half opened, wherever that leads.
-    let half_opened = || {
-        call.request == Request::Exit
-            && names.was_opening(call.process, call.during.from)
-            && model.faults.during(call.during.widened(PROMISED, 0)).any(Strike::is_severe)
-    };
-    if own_doing || connecting || holds.clone().any(explains) || half_opened() {
+    let exits = call.request == Request::Exit;
+// An exit also closes what its unfinished calls had half opened, wherever that leads.
+let half_opened = || exits && names.may_be_astray(model, call.process, call.during);
+// And it reports on the closes that it had to wait for.
+let closing = || model.holds_of(&model.processes.all[call.process].holds).filter(|hold| exits && hold.closed > call.during.from).any(explains);
+    if own_doing || connecting || holds.clone().any(explains) || closing() || half_opened() {
         return Ok(());
     }
     let process = model.processes.all[call.process].id;
@@ -125,7 +124,7 @@ fn may_set_aside(model: &Model, stream: &Stream, at: Nanos) -> bool {
 }
 
 fn reading_may_be_lost(model: &Model, reader: &Hold, at: Nanos) -> bool {
-    !matches!(model.streams[reader.stream].kind, Kind::Listener { .. })
+    model.streams[reader.stream].kind != Kind::Listener
         && may_be_detached(model, reader, at)
 }
 

@@ -89,7 +89,7 @@ fn judge(builder: Builder, streams: impl FnOnce(&Model, &[Stream]) -> Vec<Part>)
         hangs::check_call(&model, &names, call)
     });
     let of_attempts = model.processes.attempts.iter().map(|a| moves::check_attempt(&model, a));
-    let of_asks = model.processes.asks.iter().map(|ask| moves::check_ask(&model, ask));
+    let of_asks = model.processes.asks.iter().map(|ask| moves::check_ask(&model, &names, ask));
     let of_sockets = model.streams.iter().map(|s| refusals::check_connected(&model, &names, s));
     for breach in
         of_calls.chain(of_sockets).chain(of_attempts).chain(of_asks).filter_map(Result::err)
@@ -108,7 +108,7 @@ fn judge(builder: Builder, streams: impl FnOnce(&Model, &[Stream]) -> Vec<Part>)
 
 fn check_streams(model: &Model, streams: &[Stream]) -> Part {
     let mut part = Part::default();
-    for stream in streams.iter().filter(|stream| !matches!(stream.kind, Kind::Listener { .. })) {
+    for stream in streams.iter().filter(|stream| stream.kind != Kind::Listener) {
         let (delivery, identified) = delivery::Delivery::trace(model, stream);
         let bytes =
             identified.and_then(|()| order::check(&delivery)).and_then(|()| delivery.check());

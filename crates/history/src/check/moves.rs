@@ -2,6 +2,7 @@
 //! only for a reason. That a process never acts in two places is checked as the model is built.
 
 use super::hangs::quiet;
+use super::refusals::Names;
 use super::{PROMISED, Verdict, breach};
 use crate::event::{Fault, MoveOutcome, MoveRefusal, Seconds};
 use crate::id::{Nanos, Node};
@@ -72,7 +73,7 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
     }
 }
 
-pub fn check_ask(model: &Model, ask: &Ask) -> Verdict {
+pub fn check_ask(model: &Model, names: &Names, ask: &Ask) -> Verdict {
     let process = &model.processes.all[ask.process];
     let attempt = ask.attempt.map(|row| &model.processes.attempts[row]);
     let (source, target, during) =
@@ -106,7 +107,8 @@ pub fn check_ask(model: &Model, ask: &Ask) -> Verdict {
         MoveOutcome::Refused(_) if ran != NEVER => {
             wrong(Broken::WrongMoveOutcome, "was refused, but the process ran there")
         }
-        MoveOutcome::Refused(refusal) if !is_explained(model, ask, refusal, answerer) => {
+        MoveOutcome::Refused(MoveRefusal::PeerUnreachable | MoveRefusal::NotQuiet) if names.may_be_astray(model, ask.process, during) => Ok(()),
+MoveOutcome::Refused(refusal) if !is_explained(model, ask, refusal, answerer) => {
             wrong(Broken::RefusalWithoutCause, &format!("was refused with {refusal:?}"))
         }
         MoveOutcome::Unconfirmed if faults.next().is_none() && model.processes.kills.is_empty() => {

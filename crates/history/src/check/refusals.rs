@@ -3,6 +3,7 @@
 
 use rustc_hash::FxHashMap;
 
+use super::causes::may_be_lost;
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Failure, Request};
 use crate::event::Fault;
@@ -11,6 +12,9 @@ use crate::model::{Call, Got, Hold, Kind, Model, Process, Stream, Strike};
 use crate::record::Record;
 use crate::report::Broken;
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, span};
+
+/// A name may lead to a lost node until that node's lease with the arbiter has run out.
+const STALE_NAME: Nanos = 3 * PROMISED;
 
 /// The listeners and datagram sockets that ever had each name, and the calls that used it.
 #[derive(Default)]
@@ -23,7 +27,7 @@ impl<'a> Names<'a> {
     pub fn new(model: &'a Model) -> Self {
         let mut names = Self::default();
         for stream in &model.streams {
-            if let (Some(name), Kind::Listener { .. } | Kind::Datagrams) =
+            if let (Some(name), Kind::Listener | Kind::Datagrams) =
                 (&stream.name, stream.kind)
             {
                 names.served.entry(name).or_default().push(stream);
@@ -43,13 +47,11 @@ impl<'a> Names<'a> {
         self.served(name).flat_map(|stream| model.holds_of(&stream.readers))
     }
 
-    /// Whether the process had a call by name in progress at that time.
-    pub fn was_opening(&self, process: usize, at: Nanos) -> bool {
-        self.calls
-            .values()
-            .flatten()
-            .any(|call| call.process == process && call.during.meets(span(at, at)))
-    }
+/// Whether the process was opening a name `during` that time, which may have led to a lost node.
+pub fn may_be_astray(&self, model: &Model, process: usize, during: Span) -> bool {
+    let mut calls = self.calls.values().flatten();
+    calls.any(|call| call.process == process && call.during.meets(during) && may_be_stale(model, call))
+}
 
     fn calls(&self, name: &str) -> impl Iterator<Item = &'a Call> {
         self.calls.get(name).into_iter().flatten().copied()
@@ -88,13 +90,7 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                 model.faults.crash(door, 0).is_some_and(|crash| crash.maybe.from < during.to)
                     || model.faults.pauses(door).any(|pause| pause.maybe.meets(during))
             }
-            Request::OpenFifo { .. } => {
-                names.calls(name).any(|opener| {
-                    let (opener, lately) =
-                        (&model.processes.all[opener.process], lately.widened(PROMISED, 0));
-                    opener.dying < during.to || is_parted(model, caller, opener, lately)
-                }) || shaken()
-            }
+Request::OpenFifo { .. } => may_be_stale(model, call) || shaken(),
             _ => may_be_reset(model, names, name, caller, during) || shaken(),
         },
         Failure::BadDescriptor => call.misdirected || closed(),
@@ -124,6 +120,11 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
     breach(Broken::RefusalWithoutCause, during.to, evidence)
 }
 
+/// Which nodes keep a name does not show in a history.
+fn may_be_stale(model: &Model, call: &Call) -> bool {
+    model.faults.during(call.during.widened(STALE_NAME, PROMISED)).any(Strike::is_severe)
+}
+
 /// Whether a connection from `caller` may have been refused, or granted to a sharer that was lost.
 pub fn may_be_reset(
     model: &Model,
@@ -151,7 +152,8 @@ fn is_served(model: &Model, names: &Names, name: &str, caller: &Process, during:
     let ready = |sharer: &Hold| {
         let owner = model.owner(sharer);
         let there = span(sharer.opened + SECOND, sharer.closing.min(owner.dying));
-        there.covers(during) && !is_parted(model, caller, owner, during)
+        let bound = || model.streams[sharer.stream].kind != Kind::Datagrams || !may_be_lost(model, sharer, during.to);
+there.covers(during) && !is_parted(model, caller, owner, during) && bound()
     };
     desks_safe && caller.dying > during.to && names.sharers(model, name).any(ready)
 }

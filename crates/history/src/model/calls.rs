@@ -203,7 +203,7 @@ impl Pending {
 }
 
 fn accept(model: &mut Model, listener: usize, socket: Handle) -> Result<(), Broken> {
-    frame(model, socket, model.streams[listener].kind == Kind::Listener { messages: true });
+    
     let requests = model.holds[socket.read.ok_or(Broken::Malformed)?].stream;
     let earlier = model.streams[requests].accepted_from.replace(listener);
     if earlier.is_some() { Err(Broken::AcceptedTwice) } else { Ok(()) }
@@ -230,7 +230,7 @@ fn name(model: &mut Model, call: &Call, handle: Handle) -> Result<(), Broken> {
     match call.request {
         Request::OpenFifo { .. } => stream.fifo = true,
         Request::BindDatagram { .. } => stream.kind = Kind::Datagrams,
-        Request::Listen { messages, .. } => stream.kind = Kind::Listener { messages },
+        
         _ => {}
     }
     let known = std::mem::replace(&mut stream.name, call.request.name().map(str::to_owned));

@@ -150,7 +150,7 @@ impl Descriptors {
             *self.streams.entry((id, listener)).or_insert_with(|| {
                 model.streams.push(Stream {
                     id,
-                    kind: if listener { Kind::Listener { messages: false } } else { Kind::Bytes },
+                    kind: if listener { Kind::Listener } else { Kind::Bytes },
                     name: None,
                     fifo: false,
                     readers: Vec::new(),

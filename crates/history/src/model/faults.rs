@@ -3,7 +3,7 @@
 //! A real fault takes time to strike and to heal. So it excuses for as long as it *may* have been in
 //! force, and obliges only for as long as it *surely* was.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::event::{Fault, Nodes};
 use crate::id::{Nanos, Node};
@@ -26,6 +26,8 @@ pub struct Faults {
     by_node: FxHashMap<Node, Vec<usize>>,
     cuts: Vec<usize>,
     arbiter: Vec<Node>,
+/// Every node that the history mentions. The cluster may have more.
+pub nodes: FxHashSet<Node>,
 }
 
 impl Faults {
@@ -33,7 +35,8 @@ impl Faults {
         let row = self.all.len();
         match fault {
             Fault::Crash(node) | Fault::Pause(node) => {
-                self.by_node.entry(node).or_default().push(row);
+                self.nodes.insert(node);
+self.by_node.entry(node).or_default().push(row);
             }
             Fault::Cut { .. } | Fault::Flaky { .. } => self.cuts.push(row),
             Fault::ArbiterOut(_) | Fault::Overload(_) | Fault::MovesRefused(_) => {}
@@ -77,7 +80,20 @@ impl Faults {
         self.cuts.iter().map(|&row| &self.all[row]).filter(move |cut| cut.maybe.meets(window))
     }
 
-    /// When the arbiter may have been slow to answer `node`: one member's trouble means an election.
+    /// When `node` may have had no other node at all to turn to.
+pub fn alone(&self, node: Node, window: Span) -> Spans {
+    let others = self.nodes.iter().filter(|&&other| other != node && other != Node::OUTSIDE);
+    let mut alone = Spans::of(window);
+    for &other in others.clone() {
+        let strikes = self.of(other).chain(self.cuts(window).filter(|cut| cut.cuts(node, other)));
+        alone = alone.and(&strikes.map(|strike| strike.maybe).collect());
+        if alone.is_empty() { break; }
+    }
+    let isolated = self.cuts(window).filter(|cut| cut.isolates(node)).map(|cut| cut.maybe.within(window));
+    isolated.chain(alone.iter().filter(|_| others.clone().next().is_some())).collect()
+}
+
+/// When the arbiter may have been slow to answer `node`: one member's trouble means an election.
     pub fn arbiter_shaken(&self, node: Node, window: Span) -> Spans {
         let shakes = |strike: &&Strike| match &strike.fault {
             Fault::ArbiterOut(nodes) => nodes.contains(node),

@@ -46,10 +46,10 @@ pub enum Kind {
     Bytes,
     Messages,
     Datagrams,
+/// Bytes or messages: the call that chose never returned.
+Unsure,
     /// Its readers are the sharers, and its reads are their accepts.
-    Listener {
-        messages: bool,
-    },
+    Listener,
 }
 
 pub struct Stream {

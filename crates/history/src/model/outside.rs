@@ -12,8 +12,39 @@ use crate::report::{Broken, Findings};
 use crate::span::NEVER;
 
 pub fn join_peers(model: &mut Model, found: &mut Findings) {
-    join_clients(model, found);
+    frame_connections(model);
+join_clients(model, found);
     add_strangers(model);
+}
+
+/// Others can join a listener before the call that makes it returns, if it ever does.
+fn frame_connections(model: &mut Model) {
+    let (mut made, mut unanswered) = (FxHashMap::default(), FxHashMap::default());
+    for call in &model.calls {
+        match (&call.request, &call.holds[..]) {
+            (&Request::Listen { messages, .. }, &[hold]) => _ = made.insert(model.holds[hold].stream, messages),
+            (Request::Listen { name, messages }, _) if is_in_doubt(call) => *unanswered.entry(name).or_default() |= *messages,
+            _ => {}
+        }
+    }
+    for accepted in 0..model.streams.len() {
+        let Some(listener) = model.streams[accepted].accepted_from else { continue };
+        let guess = || unanswered.get(model.streams[listener].name.as_ref()?);
+        let kind = match (made.get(&listener), guess()) {
+            (Some(true), _) => Kind::Messages,
+            (None, Some(true)) => Kind::Unsure,
+            _ => continue,
+        };
+        let replies = model.holds_of(&model.streams[accepted].readers).find_map(|hold| hold.sibling);
+        for stream in replies.map(|hold| model.holds[hold].stream).into_iter().chain([accepted]) {
+            model.streams[stream].kind = kind;
+        }
+    }
+}
+
+/// It may have made something that its process never got.
+fn is_in_doubt(call: &Call) -> bool {
+    call.during.to == NEVER || matches!(call.failure, Some(Failure::Lost | Failure::Cancelled))
 }
 
 fn join_clients(model: &mut Model, found: &mut Findings) {
@@ -63,10 +94,7 @@ fn move_readers(model: &mut Model, from: usize, to: usize) {
 
 fn add_strangers(model: &mut Model) {
     let mut unanswered = FxHashMap::<_, Vec<_>>::default();
-    let in_doubt = |call: &&Call| {
-        call.during.to == NEVER || matches!(call.failure, Some(Failure::Lost | Failure::Cancelled))
-    };
-    for call in model.calls.iter().filter(in_doubt) {
+    for call in model.calls.iter().filter(|call| is_in_doubt(call)) {
         let end = match call.request {
             Request::OpenFifo { end, .. } => end,
             Request::Connect { .. } => Direction::Write,
@@ -87,7 +115,7 @@ fn add_strangers(model: &mut Model) {
             } else if stream.writers.is_empty() {
                 strangers.push(stranger(Direction::Write, known.asked));
             }
-        } else if !matches!(stream.kind, Kind::Listener { .. }) {
+        } else if stream.kind != Kind::Listener {
             let calls = unanswered.get(&stream.name.as_deref()).into_iter().flatten();
             strangers.extend(calls.map(|&(end, since)| stranger(end, since)));
         }

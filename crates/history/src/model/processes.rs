@@ -18,7 +18,7 @@ pub struct Processes {
     pub all: Vec<Process>,
     pub attempts: Vec<Attempt>,
     pub asks: Vec<Ask>,
-    /// When single processes were killed.
+    /// When single processes were killed, or exited in the middle of opening a stream.
     pub kills: Vec<Nanos>,
     rows: FxHashMap<ProcessId, usize>,
     attempt_rows: FxHashMap<MoveId, usize>,

@@ -150,7 +150,7 @@ impl Row {
 fn read(model: &mut Model, handle: Handle, asks: Asks, at: Nanos) -> Option<Row> {
     let hold = handle.read?;
     let stream = model.holds[hold].stream;
-    let listens = matches!(model.streams[stream].kind, Kind::Listener { .. });
+    let listens = model.streams[stream].kind == Kind::Listener;
     if asks != Asks::Readiness && listens != (asks == Asks::Connection) {
         return None;
     }
