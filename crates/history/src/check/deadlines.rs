@@ -61,9 +61,9 @@ fn gone(model: &Model, hold: &Hold) -> Nanos {
     match (hold.outside, hold.is_unseen()) {
         (true, _) => died,
         // A copy that no process got is closed by its node, and nothing says when.
-(false, true) => (hold.closed + PROMISED).min(NEVER),
-(false, false) if hold.opened == NEVER => died.min(hold.closed + PROMISED),
-(false, false) => died.min(hold.closed).min(hold.told_lost),
+        (false, true) => (hold.closed + PROMISED).min(NEVER),
+        (false, false) if hold.opened == NEVER => died.min(hold.closed + PROMISED),
+        (false, false) => died.min(hold.closed).min(hold.told_lost),
     }
 }
 
@@ -104,12 +104,14 @@ fn check_copies(model: &Model, stream: &Stream, row: usize, alone: &Spans) -> Ve
                 && owner.nodes_in(write.during).all(|node| cut.isolates(node))
         });
         // It may have got through one way to a reader that then closed, and the receipt found another.
-let missed = |reader: &Hold| {
-    let apart = || surely_apart(&model.faults, owner, model.place(reader), write.during);
-    gone(model, reader) <= write.during.from || reader.asked > write.during.to || apart().gaps(write.during).is_empty()
-};
-let alone = alone.iter().find(|alone| alone.covers(write.during));
-let why = match (alone.filter(|_| model.holds_of(&stream.readers).all(missed)), isolated) {
+        let missed = |reader: &Hold| {
+            let apart = || surely_apart(&model.faults, owner, model.place(reader), write.during);
+            gone(model, reader) <= write.during.from
+                || reader.asked > write.during.to
+                || apart().gaps(write.during).is_empty()
+        };
+        let alone = alone.iter().find(|alone| alone.covers(write.during));
+        let why = match (alone.filter(|_| model.holds_of(&stream.readers).all(missed)), isolated) {
             (Some(alone), _) => format!("no reader was within its reach {alone}"),
             (None, Some((_, during))) => format!("its node was isolated {during}"),
             (None, None) => continue,

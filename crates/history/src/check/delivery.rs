@@ -146,7 +146,9 @@ impl<'a> Delivery<'a> {
             return Ok(());
         };
         let named: u64 = pieces.iter().map(|piece| u64::from(piece.len)).sum();
-        let (broken, why) = if self.stream.kind == Kind::Unsure { return Ok(()); } else if self.stream.kind != Kind::Bytes {
+        let (broken, why) = if self.stream.kind == Kind::Unsure {
+            return Ok(());
+        } else if self.stream.kind != Kind::Bytes {
             let whole = self.taken.last().map(|last| self.stream.writes[last.write].record.whole());
             if pieces == whole.as_slice() && named == u64::from(chunk.len) && named > 0 {
                 return Ok(());

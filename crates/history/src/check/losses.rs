@@ -32,10 +32,15 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
     // These have no stream yet, and are judged as refusals.
     let connecting = call.request.name().is_some();
     let exits = call.request == Request::Exit;
-// An exit also closes what its unfinished calls had half opened, wherever that leads.
-let half_opened = || exits && names.may_be_astray(model, call.process, call.during);
-// And it reports on the closes that it had to wait for.
-let closing = || model.holds_of(&model.processes.all[call.process].holds).filter(|hold| exits && hold.closed > call.during.from).any(explains);
+    // An exit also closes what its unfinished calls had half opened, wherever that leads.
+    let half_opened = || exits && names.may_be_astray(model, call.process, call.during);
+    // And it reports on the closes that it had to wait for.
+    let closing = || {
+        model
+            .holds_of(&model.processes.all[call.process].holds)
+            .filter(|hold| exits && hold.closed > call.during.from)
+            .any(explains)
+    };
     if own_doing || connecting || holds.clone().any(explains) || closing() || half_opened() {
         return Ok(());
     }
@@ -124,8 +129,7 @@ fn may_set_aside(model: &Model, stream: &Stream, at: Nanos) -> bool {
 }
 
 fn reading_may_be_lost(model: &Model, reader: &Hold, at: Nanos) -> bool {
-    model.streams[reader.stream].kind != Kind::Listener
-        && may_be_detached(model, reader, at)
+    model.streams[reader.stream].kind != Kind::Listener && may_be_detached(model, reader, at)
 }
 
 fn writing_may_be_lost(model: &Model, writer: &Hold, during: Span) -> bool {

@@ -12,6 +12,8 @@ use crate::span::{NEVER, SECOND, span};
 
 /// A move may wait out one deadline before its seal and another after its commit.
 const ANSWERED_WITHIN: Nanos = 3 * PROMISED;
+/// A node may take this long to hear that the arbiter has forgotten, and waits longer to give up.
+const ERA: Nanos = 60 * SECOND;
 
 pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
     let process = &model.processes.all[attempt.process];
@@ -23,7 +25,14 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
             format!("{:?}, in {id:?} from {source:?} to {target:?}, {why}", process.id),
         )
     };
-    if attempt.is_in_doubt() && process.killed == NEVER {
+    // With one side dead and the verdict forgotten, nobody can say where the process belongs.
+    let let_go = if attempt.discarded == NEVER { attempt.given_up } else { attempt.discarded };
+    let doubt = span(attempt.sealed, let_go);
+    let undecidable = || {
+        let forgot = |node| !model.faults.arbiter_out(node, doubt.widened(ERA, 0)).is_empty();
+        doubt.length() > ERA && process.dying != NEVER && (forgot(source) || forgot(target))
+    };
+    if attempt.is_in_doubt() && process.killed == NEVER && !undecidable() {
         if attempt.given_up != NEVER && attempt.prepared == NEVER {
             return wrong(
                 Broken::ProcessLost,
@@ -34,11 +43,7 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
         // The target may let go of what it prepared only if the source has the better claim.
         let unclaimed =
             attempt.source_asked == NEVER && process.dying != NEVER && attempt.prepared != NEVER;
-        let arbiter_out =
-            !model.faults.arbiter_out(target, span(attempt.begun, attempt.discarded)).is_empty();
-        // With the source dead and its verdict forgotten, nobody can say that it does not run there.
-        let undecidable = arbiter_out && process.dying != NEVER;
-        if attempt.discarded != NEVER && (attempt.given_up != NEVER || unclaimed) && !undecidable {
+        if attempt.discarded != NEVER && (attempt.given_up != NEVER || unclaimed) {
             return wrong(
                 Broken::ProcessLost,
                 attempt.discarded,
@@ -107,8 +112,12 @@ pub fn check_ask(model: &Model, names: &Names, ask: &Ask) -> Verdict {
         MoveOutcome::Refused(_) if ran != NEVER => {
             wrong(Broken::WrongMoveOutcome, "was refused, but the process ran there")
         }
-        MoveOutcome::Refused(MoveRefusal::PeerUnreachable | MoveRefusal::NotQuiet) if names.may_be_astray(model, ask.process, during) => Ok(()),
-MoveOutcome::Refused(refusal) if !is_explained(model, ask, refusal, answerer) => {
+        MoveOutcome::Refused(MoveRefusal::PeerUnreachable | MoveRefusal::NotQuiet)
+            if names.may_be_astray(model, ask.process, during) =>
+        {
+            Ok(())
+        }
+        MoveOutcome::Refused(refusal) if !is_explained(model, ask, refusal, answerer) => {
             wrong(Broken::RefusalWithoutCause, &format!("was refused with {refusal:?}"))
         }
         MoveOutcome::Unconfirmed if faults.next().is_none() && model.processes.kills.is_empty() => {

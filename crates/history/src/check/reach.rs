@@ -36,10 +36,10 @@ pub fn maybe_apart(model: &Model, one: &Process, other: &Process, window: Span) 
     for (mine, its, during) in overlaps(one, other, window, 0) {
         for (a, b) in pairs(mine, its) {
             if a == b {
-// Ends on one node still need a second node.
-apart.extend(faults.alone(a, during).iter());
-}
-let cuts = faults.cuts(during).filter(|cut| cut.cuts(a, b));
+                // Ends on one node still need a second node.
+                apart.extend(faults.alone(a, during).iter());
+            }
+            let cuts = faults.cuts(during).filter(|cut| cut.cuts(a, b));
             let strikes = cuts.chain(faults.pauses(a)).chain(faults.pauses(b));
             apart.extend(strikes.map(|strike| strike.maybe.within(during)));
         }
@@ -56,7 +56,7 @@ pub fn maybe_off_holder(model: &Model, one: &Process, reader: &Process, window: 
     for (mine, its, during) in overlaps(one, reader, window, PROMISED) {
         for (a, b) in pairs(mine, its) {
             apart.extend(faults.alone(a, during).iter());
-let parts = |cut: &&Strike| cut.cuts(a, b) && !cut.isolates(b);
+            let parts = |cut: &&Strike| cut.cuts(a, b) && !cut.isolates(b);
             let strikes = faults.cuts(during).filter(parts).chain(faults.pauses(a));
             apart.extend(strikes.map(|strike| strike.maybe.within(during)));
         }

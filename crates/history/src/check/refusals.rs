@@ -8,7 +8,7 @@ use super::{PROMISED, Verdict, breach};
 use crate::call::{Failure, Request};
 use crate::event::Fault;
 use crate::id::Nanos;
-use crate::model::{Call, Got, Hold, Kind, Model, Process, Stream, Strike};
+use crate::model::{Call, Got, Hold, Kind, Model, Process, Read, Stream, Strike};
 use crate::record::Record;
 use crate::report::Broken;
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, span};
@@ -27,9 +27,7 @@ impl<'a> Names<'a> {
     pub fn new(model: &'a Model) -> Self {
         let mut names = Self::default();
         for stream in &model.streams {
-            if let (Some(name), Kind::Listener | Kind::Datagrams) =
-                (&stream.name, stream.kind)
-            {
+            if let (Some(name), Kind::Listener | Kind::Datagrams) = (&stream.name, stream.kind) {
                 names.served.entry(name).or_default().push(stream);
             }
         }
@@ -47,11 +45,13 @@ impl<'a> Names<'a> {
         self.served(name).flat_map(|stream| model.holds_of(&stream.readers))
     }
 
-/// Whether the process was opening a name `during` that time, which may have led to a lost node.
-pub fn may_be_astray(&self, model: &Model, process: usize, during: Span) -> bool {
-    let mut calls = self.calls.values().flatten();
-    calls.any(|call| call.process == process && call.during.meets(during) && may_be_stale(model, call))
-}
+    /// Whether the process was opening a name `during` that time, which may have led to a lost node.
+    pub fn may_be_astray(&self, model: &Model, process: usize, during: Span) -> bool {
+        let mut calls = self.calls.values().flatten();
+        calls.any(|call| {
+            call.process == process && call.during.meets(during) && may_be_stale(model, call)
+        })
+    }
 
     fn calls(&self, name: &str) -> impl Iterator<Item = &'a Call> {
         self.calls.get(name).into_iter().flatten().copied()
@@ -90,7 +90,7 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                 model.faults.crash(door, 0).is_some_and(|crash| crash.maybe.from < during.to)
                     || model.faults.pauses(door).any(|pause| pause.maybe.meets(during))
             }
-Request::OpenFifo { .. } => may_be_stale(model, call) || shaken(),
+            Request::OpenFifo { .. } => may_be_stale(model, call) || shaken(),
             _ => may_be_reset(model, names, name, caller, during) || shaken(),
         },
         Failure::BadDescriptor => call.misdirected || closed(),
@@ -152,8 +152,11 @@ fn is_served(model: &Model, names: &Names, name: &str, caller: &Process, during:
     let ready = |sharer: &Hold| {
         let owner = model.owner(sharer);
         let there = span(sharer.opened + SECOND, sharer.closing.min(owner.dying));
-        let bound = || model.streams[sharer.stream].kind != Kind::Datagrams || !may_be_lost(model, sharer, during.to);
-there.covers(during) && !is_parted(model, caller, owner, during) && bound()
+        let bound = || {
+            model.streams[sharer.stream].kind != Kind::Datagrams
+                || !may_be_lost(model, sharer, during.to)
+        };
+        there.covers(during) && !is_parted(model, caller, owner, during) && bound()
     };
     desks_safe && caller.dying > during.to && names.sharers(model, name).any(ready)
 }
@@ -203,13 +206,14 @@ fn check_accepted(model: &Model, names: &Names, call: &Call) -> Verdict {
         at
     };
     let accepts = names.served(name).flat_map(|listener| &listener.reads);
-    // The accept's result may have died with its process, or still be on its way.
-    let mut open = accepts
-        .filter(|accept| accept.during.from < settled && accept.during.to > call.during.from);
-    let unheard = |hold: usize| {
-        let owner = model.owner(&model.holds[hold]);
-        owner.dying < settled + PROMISED
-            || settled + PROMISED > model.end
+    let mut open = accepts.filter(|accept| accept.during.meets(span(call.during.from, settled)));
+    let soon = settled + PROMISED;
+    // The grant may have been lost on its way, or the accept's result may have died with its process.
+    let unheard = |accept: &Read| {
+        let owner = model.owner(&model.holds[accept.hold]);
+        let unreturned = owner.dying.min(owner.exiting).min(model.end) < soon;
+        accept.got != Got::Answer && unreturned
+            || caller.dying < soon
             || is_parted(model, caller, owner, span(at, settled))
     };
     // A worker that closes without reading leaves nothing to tell whose connection it had.
@@ -217,10 +221,7 @@ fn check_accepted(model: &Model, names: &Names, call: &Call) -> Verdict {
         client.outside
             && model.streams.iter().any(|s| s.accepted_from.is_some() && s.pieces.is_empty())
     };
-    if settled == NEVER
-        || open.any(|accept| accept.got != Got::Answer && unheard(accept.hold))
-        || unread()
-    {
+    if settled == NEVER || open.any(unheard) || unread() {
         return Ok(());
     }
     let evidence = format!("{:?} connected to `{name}` with {:?}", caller.id, stream.id);
@@ -238,7 +239,9 @@ pub fn check_connected(model: &Model, names: &Names, stream: &Stream) -> Verdict
     let in_doubt = |call: &Call| match (&call.request, call.failure) {
         (Request::Dial { .. }, _) => true,
         (Request::Connect { .. }, None) => call.during.to == NEVER,
-        (Request::Connect { .. }, Some(failure)) => failure.is_loss(),
+        (Request::Connect { .. }, Some(failure)) => {
+            failure.is_loss() || model.processes.all[call.process].exiting < call.during.to
+        }
         _ => false,
     };
     let mut calls = name.into_iter().flat_map(|name| names.calls(name));

@@ -28,7 +28,7 @@ impl Builder {
         self.events += 1;
         let (at, node) = (event.at.min(NEVER / 2).max(self.model.end + 1), event.node);
         self.model.end = at;
-self.model.faults.nodes.insert(node);
+        self.model.faults.nodes.insert(node);
         match event.what {
             What::Call { process, call, request, timeout } => {
                 let row = self.actor(process, at, node);

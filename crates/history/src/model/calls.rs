@@ -5,7 +5,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::descriptors::{Descriptors, Handle};
 use super::rows::{self, Answer, Row};
 use super::{Call, Kind, Model};
-use crate::call::{Opened, Reply, Request};
+use crate::call::{Failure, Opened, Reply, Request};
 use crate::id::{Descriptor, Nanos, ProcessId};
 use crate::report::{Broken, Findings};
 use crate::span::{NEVER, SECOND, Span, span};
@@ -82,6 +82,10 @@ impl Calls {
                 let gone = |d| !self.descriptors.has(key.0, d) || self.giving.contains(&(key.0, d));
                 pending.call.misdirected |= interests.iter().any(|&(d, _)| gone(d));
             }
+            (
+                Request::Accept(_) | Request::Connect { .. } | Request::OpenFifo { .. },
+                Err(Failure::Cancelled),
+            ) if model.processes.all[key.0].exiting < at => model.processes.kills.push(at),
             (Request::Spawn { give }, _) => {
                 give.iter().for_each(|&d| _ = self.giving.remove(&(key.0, d)))
             }
@@ -176,7 +180,14 @@ impl Calls {
         let (parent, at) = (call.process, call.during.to);
         let given: Vec<_> = give.iter().map(|&d| self.descriptors.remove(parent, d)).collect();
         let holds = given.iter().flat_map(|handle| handle.holds());
-        let since = holds.map(|hold| model.holds[hold].lineage).min().unwrap_or(at);
+        let since = holds.clone().map(|hold| model.holds[hold].lineage).min().unwrap_or(at);
+        for hold in holds {
+            // An exit that came after the call to spawn has not closed these.
+            let closing = &mut model.holds[hold].closing;
+            if *closing == model.processes.all[parent].exiting {
+                *closing = NEVER;
+            }
+        }
         let child = model.processes.spawn(parent, child, since, at);
         for (number, handle) in (0..).zip(given) {
             self.descriptors.install(model, (child, Descriptor(number)), handle, at);
@@ -203,7 +214,6 @@ impl Pending {
 }
 
 fn accept(model: &mut Model, listener: usize, socket: Handle) -> Result<(), Broken> {
-    
     let requests = model.holds[socket.read.ok_or(Broken::Malformed)?].stream;
     let earlier = model.streams[requests].accepted_from.replace(listener);
     if earlier.is_some() { Err(Broken::AcceptedTwice) } else { Ok(()) }
@@ -230,7 +240,7 @@ fn name(model: &mut Model, call: &Call, handle: Handle) -> Result<(), Broken> {
     match call.request {
         Request::OpenFifo { .. } => stream.fifo = true,
         Request::BindDatagram { .. } => stream.kind = Kind::Datagrams,
-        
+
         _ => {}
     }
     let known = std::mem::replace(&mut stream.name, call.request.name().map(str::to_owned));

@@ -25,7 +25,7 @@ pub struct Descriptors {
 }
 
 impl Handle {
-    pub fn holds(self) -> impl Iterator<Item = usize> {
+    pub fn holds(self) -> impl Iterator<Item = usize> + Clone {
         self.read.into_iter().chain(self.write)
     }
 

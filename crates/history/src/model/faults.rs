@@ -26,8 +26,8 @@ pub struct Faults {
     by_node: FxHashMap<Node, Vec<usize>>,
     cuts: Vec<usize>,
     arbiter: Vec<Node>,
-/// Every node that the history mentions. The cluster may have more.
-pub nodes: FxHashSet<Node>,
+    /// Every node that the history mentions. The cluster may have more.
+    pub nodes: FxHashSet<Node>,
 }
 
 impl Faults {
@@ -36,7 +36,7 @@ impl Faults {
         match fault {
             Fault::Crash(node) | Fault::Pause(node) => {
                 self.nodes.insert(node);
-self.by_node.entry(node).or_default().push(row);
+                self.by_node.entry(node).or_default().push(row);
             }
             Fault::Cut { .. } | Fault::Flaky { .. } => self.cuts.push(row),
             Fault::ArbiterOut(_) | Fault::Overload(_) | Fault::MovesRefused(_) => {}
@@ -81,19 +81,23 @@ self.by_node.entry(node).or_default().push(row);
     }
 
     /// When `node` may have had no other node at all to turn to.
-pub fn alone(&self, node: Node, window: Span) -> Spans {
-    let others = self.nodes.iter().filter(|&&other| other != node && other != Node::OUTSIDE);
-    let mut alone = Spans::of(window);
-    for &other in others.clone() {
-        let strikes = self.of(other).chain(self.cuts(window).filter(|cut| cut.cuts(node, other)));
-        alone = alone.and(&strikes.map(|strike| strike.maybe).collect());
-        if alone.is_empty() { break; }
+    pub fn alone(&self, node: Node, window: Span) -> Spans {
+        let others = self.nodes.iter().filter(|&&other| other != node && other != Node::OUTSIDE);
+        let mut alone = Spans::of(window);
+        for &other in others.clone() {
+            let strikes =
+                self.of(other).chain(self.cuts(window).filter(|cut| cut.cuts(node, other)));
+            alone = alone.and(&strikes.map(|strike| strike.maybe).collect());
+            if alone.is_empty() {
+                break;
+            }
+        }
+        let isolated =
+            self.cuts(window).filter(|cut| cut.isolates(node)).map(|cut| cut.maybe.within(window));
+        isolated.chain(alone.iter().filter(|_| others.clone().next().is_some())).collect()
     }
-    let isolated = self.cuts(window).filter(|cut| cut.isolates(node)).map(|cut| cut.maybe.within(window));
-    isolated.chain(alone.iter().filter(|_| others.clone().next().is_some())).collect()
-}
 
-/// When the arbiter may have been slow to answer `node`: one member's trouble means an election.
+    /// When the arbiter may have been slow to answer `node`: one member's trouble means an election.
     pub fn arbiter_shaken(&self, node: Node, window: Span) -> Spans {
         let shakes = |strike: &&Strike| match &strike.fault {
             Fault::ArbiterOut(nodes) => nodes.contains(node),

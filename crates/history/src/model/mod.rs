@@ -46,8 +46,8 @@ pub enum Kind {
     Bytes,
     Messages,
     Datagrams,
-/// Bytes or messages: the call that chose never returned.
-Unsure,
+    /// Bytes or messages: the call that chose never returned.
+    Unsure,
     /// Its readers are the sharers, and its reads are their accepts.
     Listener,
 }

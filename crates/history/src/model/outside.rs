@@ -13,7 +13,7 @@ use crate::span::NEVER;
 
 pub fn join_peers(model: &mut Model, found: &mut Findings) {
     frame_connections(model);
-join_clients(model, found);
+    join_clients(model, found);
     add_strangers(model);
 }
 
@@ -22,8 +22,12 @@ fn frame_connections(model: &mut Model) {
     let (mut made, mut unanswered) = (FxHashMap::default(), FxHashMap::default());
     for call in &model.calls {
         match (&call.request, &call.holds[..]) {
-            (&Request::Listen { messages, .. }, &[hold]) => _ = made.insert(model.holds[hold].stream, messages),
-            (Request::Listen { name, messages }, _) if is_in_doubt(call) => *unanswered.entry(name).or_default() |= *messages,
+            (&Request::Listen { messages, .. }, &[hold]) => {
+                _ = made.insert(model.holds[hold].stream, messages)
+            }
+            (Request::Listen { name, messages }, _) if is_in_doubt(call) => {
+                *unanswered.entry(name).or_default() |= *messages
+            }
             _ => {}
         }
     }
@@ -35,7 +39,8 @@ fn frame_connections(model: &mut Model) {
             (None, Some(true)) => Kind::Unsure,
             _ => continue,
         };
-        let replies = model.holds_of(&model.streams[accepted].readers).find_map(|hold| hold.sibling);
+        let replies =
+            model.holds_of(&model.streams[accepted].readers).find_map(|hold| hold.sibling);
         for stream in replies.map(|hold| model.holds[hold].stream).into_iter().chain([accepted]) {
             model.streams[stream].kind = kind;
         }
@@ -44,7 +49,11 @@ fn frame_connections(model: &mut Model) {
 
 /// It may have made something that its process never got.
 fn is_in_doubt(call: &Call) -> bool {
-    call.during.to == NEVER || matches!(call.failure, Some(Failure::Lost | Failure::Cancelled))
+    call.during.to == NEVER
+        || matches!(
+            call.failure,
+            Some(Failure::Lost | Failure::Cancelled | Failure::ArbiterUnavailable)
+        )
 }
 
 fn join_clients(model: &mut Model, found: &mut Findings) {

@@ -272,7 +272,7 @@ impl Processes {
                 None => crash(process.node(), process.arrived()),
                 Some(attempt) => {
                     let source = crash(attempt.source, attempt.begun);
-                    let target = crash(attempt.target, attempt.prepared.min(attempt.given_up));
+                    let target = crash(attempt.target, attempt.begun);
                     if attempt.discarded != NEVER {
                         source
                     } else if attempt.given_up != NEVER {

@@ -119,6 +119,7 @@ pub fn complete(
                 _ => false,
             };
         }
+        Row::Close { hold } if model.holds[hold].closing == NEVER => lost = false,
         Row::Close { hold } => {
             (model.holds[hold].closed, model.holds[hold].close_failed) = (at, lost);
             lost = false;
