@@ -85,8 +85,8 @@ fn wait_for(world: &mut World, limit: Micros, check: fn(&World) -> Checked) -> C
 }
 
 /// A write to a stream that no process reads, and that may rightly wait for ever, as it would in
-/// POSIX: it may be carrying the last reader itself, or no reader can find its FIFO by name.
-fn deadlocked(world: &World) -> Option<(ProcessId, CallId)> {
+/// POSIX: it may be carrying the last reader itself, or the janitor could not open its FIFO.
+fn deadlocked(world: &World, named: &BTreeSet<InboxId>) -> Option<(ProcessId, CallId)> {
     let is_read = |inbox: InboxId| {
         let mut endpoints = world.living().flat_map(|(_, process)| process.descriptors.values());
         endpoints.any(|end| matches!(*end, Endpoint::Stream { reads, .. } if reads == Some(inbox)))
@@ -94,7 +94,7 @@ fn deadlocked(world: &World) -> Option<(ProcessId, CallId)> {
     world.living().find_map(|(id, process)| {
         let passes = |call| matches!(&process.calls[call].request, Request::Write { pass, .. } if !pass.is_empty());
         let mut writes = process.writing.iter();
-        writes.find(|&(call, &inbox)| !is_read(inbox) && (passes(call) || world.is_displaced(inbox))).map(|(&call, _)| (id, call))
+        writes.find(|&(call, &inbox)| !is_read(inbox) && (passes(call) || named.contains(&inbox))).map(|(&call, _)| (id, call))
     })
 }
 
@@ -123,7 +123,7 @@ impl Finale {
             if !world.step(progress + SETTLING_MAX)? {
                 self.named.extend(world.named_inboxes().into_iter().map(|(inbox, _)| inbox));
                 if let Some((process, call)) =
-                    deadlocked(world).filter(|&(_, call)| self.cancelled.insert(call))
+                    deadlocked(world, &self.named).filter(|&(_, call)| self.cancelled.insert(call))
                 {
                     world.cancel(process, call)?;
                     progress = world.now();

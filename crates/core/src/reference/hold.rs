@@ -365,6 +365,9 @@ impl Reference {
         if self.tether.ending().is_some() {
             return;
         }
+        // An opening that was given up halfway wrote nothing, so its close has nothing to be in doubt about.
+        let ending =
+            if self.is_closing() && !self.tether.is_seated() { Ending::Broken } else { ending };
         self.tether.end(cx, ending);
         match self.split(cx) {
             (mut line, Side::Writer(outbox)) => outbox.fail(&mut line, ending),

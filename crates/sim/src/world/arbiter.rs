@@ -60,10 +60,6 @@ impl Arbiter {
         self.verdicts.values().any(|&winner| winner == node)
     }
 
-    pub fn binding(&self, name: &str) -> Option<Binding> {
-        self.names.get(name).map(|&(binding, _)| binding)
-    }
-
     pub fn names(&self) -> impl Iterator<Item = &String> {
         self.names.keys()
     }

@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_core::{
-    Binding, Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node,
-    ProcessId, Reply, Request, Usage,
+    Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node, ProcessId,
+    Reply, Request, Usage,
 };
 use fastrand::Rng;
 
@@ -348,12 +348,6 @@ impl World {
         }
     }
 
-    /// Whether the inbox is a FIFO whose name was taken by another while the arbiter did not know of it.
-    pub(crate) fn is_displaced(&self, inbox: InboxId) -> bool {
-        let name = self.named_inboxes().into_iter().find(|&(named, _)| named == inbox);
-        name.is_some_and(|(_, name)| self.arbiter.binding(&name) != Some(Binding::Fifo(inbox)))
-    }
-
     /// Checks that nothing at all is left, on any living node or in the arbiter.
     pub(crate) fn check_freed(&self) -> Checked {
         let living = (0..self.hosts.len()).filter(|&host| self.env.is_alive(host));
@@ -373,7 +367,7 @@ impl World {
         ensure!(frozen.is_none(), "progress", "{:?} is still frozen", frozen.map(|(id, _)| id));
         for (inbox, name) in self.named_inboxes() {
             ensure!(
-                self.arbiter.binding(&name).is_some(),
+                self.arbiter.names().any(|kept| *kept == name),
                 "progress",
                 "{inbox} never got its name `{name}` back"
             );
