@@ -1,6 +1,6 @@
 //! The history of a run: what its processes did and what struck them, for the promises' checker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftline_core::{
@@ -27,6 +27,10 @@ pub(super) struct Recording {
     faults: Vec<std::ops::Range<u32>>,
     struck: u32,
     machines: usize,
+    /// The crashes in force, by their place in `faults`.
+    crashes: BTreeMap<usize, Machine>,
+    /// The history's number for the time in which no two machines are up.
+    alone: Option<u32>,
 }
 
 /// The record that `bytes` are part of, if they hold one of its words.
@@ -51,6 +55,8 @@ impl Recording {
             faults,
             struck: 0,
             machines: setup.zones.len(),
+            crashes: BTreeMap::new(),
+            alone: None,
         };
         let (limits, ample) = (setup.limits, Limits::default());
         if limits.budget_bytes < ample.budget_bytes || limits.references_max < ample.references_max
@@ -167,12 +173,31 @@ impl Recording {
     pub fn struck(&mut self, now: Micros, fault: &Fault) {
         let first = self.struck;
         translate(fault, self.machines).into_iter().for_each(|fault| self.strike(now, fault));
+        if let Fault::Crash(machine) | Fault::PowerLoss(machine) = *fault {
+            self.crashes.insert(self.faults.len(), machine);
+        }
         self.faults.push(first..self.struck);
+        self.note_solitude(now);
     }
 
     pub fn healed(&mut self, now: Micros, id: FaultId) {
         for id in self.faults[id.0].clone() {
             self.push_outside(now, What::Healed { id, began: now * NANOS });
+        }
+        self.crashes.remove(&id.0);
+        self.note_solitude(now);
+    }
+
+    /// A node that is the only one up has nowhere to put a second copy. It must wait, and lose nothing.
+    fn note_solitude(&mut self, now: Micros) {
+        let down: BTreeSet<_> = self.crashes.values().collect();
+        if self.machines - down.len() >= 2 {
+            if let Some(id) = self.alone.take() {
+                self.push_outside(now, What::Healed { id, began: now * NANOS });
+            }
+        } else if self.alone.is_none() {
+            self.alone = Some(self.struck);
+            self.strike(now, history::Fault::Overload(Nodes::All));
         }
     }
 
