@@ -89,7 +89,7 @@ impl Holder {
             ToInbox::Claim { number, want } => self.on_claim(cx, id, number, want),
             ToInbox::Confirm { number } => self.confirm(cx, id, number),
             ToInbox::Watch => self.turned_down.wait(id, 1),
-            ToInbox::Pass => self.turned_down.remove(id),
+            ToInbox::Pass => self.forget_turns(id),
             ToInbox::Leave { seen } => {
                 let is_reader = seat.reading().is_some();
                 self.confirm(cx, id, seen);
@@ -425,8 +425,7 @@ impl Holder {
     /// News of a loss does not wait for the standby: it must not be late, and it takes nothing back.
     pub(super) fn remove(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) {
         let before = self.ledger.losses();
-        self.declined.remove(id);
-        self.turned_down.remove(id);
+        self.forget_turns(id);
         self.apply(cx, Command::Remove { reference: id, lost });
         let losses = self.ledger.losses();
         if losses.set_aside > before.set_aside {
@@ -441,6 +440,11 @@ impl Holder {
                 Direction::Write => self.receipts.extend(self.ledger.ending().map(|_| id)),
             }
         }
+    }
+
+    fn forget_turns(&mut self, id: ReferenceId) {
+        self.declined.remove(id);
+        self.turned_down.remove(id);
     }
 
     /// Sends at once. Only for what stays true whichever copy goes on.

@@ -342,7 +342,7 @@ impl Reference {
             (Side::Writer(outbox), ToReference::Declined { number }) => {
                 outbox.on_declined(&mut line, number);
             }
-            (Side::Writer(outbox), ToReference::Resume) => outbox.on_resume(),
+            (Side::Writer(outbox), ToReference::Resume) => outbox.on_resume(&mut line),
             (Side::Reader(intake), ToReference::Wake) => intake.on_wake(&mut line),
             (Side::Reader(intake), ToReference::Granted { number, grant, more }) => {
                 intake.on_granted(&mut line, number, grant, more);

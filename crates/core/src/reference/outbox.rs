@@ -215,8 +215,13 @@ impl Outbox {
         self.withdraw_expired(line);
     }
 
-    pub fn on_resume(&mut self) {
+    pub fn on_resume(&mut self, line: &mut Line) {
         self.awaiting_resume = false;
+        self.pump(line);
+        // The declined write has been withdrawn, and others wait for the room that is kept for it.
+        if self.sent == self.saved {
+            line.send(ToInbox::Pass);
+        }
     }
 
     pub fn expire(&mut self, line: &mut Line, call: CallId, error: CallError) {

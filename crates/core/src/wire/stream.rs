@@ -98,7 +98,7 @@ pub(crate) enum ToInbox {
     },
     /// Asks for a wake, without claiming.
     Watch,
-    /// Answers a wake when no read is in progress.
+    /// Answers a wake when no read is in progress, or a `Resume` when no write is.
     Pass,
     /// `seen` is the last grant that a reader delivered.
     Leave {
