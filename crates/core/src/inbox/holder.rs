@@ -135,6 +135,7 @@ impl Holder {
             }
         }
         let mut receipts = take(&mut self.receipts);
+        receipts.extend(std::iter::from_fn(|| self.replication.next_released()));
         receipts.sort_unstable();
         receipts.dedup();
         for writer in receipts {
@@ -145,8 +146,8 @@ impl Holder {
             let known =
                 |&ending: &Ending| ending == Ending::Lost || writing.saved == writing.appended;
             let ending = self.ledger.ending().filter(known);
-            let body =
-                ToReference::Receipt { saved: writing.saved, released: writing.released(), ending };
+            let released = writing.released().min(self.replication.releasable(writer));
+            let body = ToReference::Receipt { saved: writing.saved, released, ending };
             self.tell(cx, writer, body);
         }
     }
@@ -224,7 +225,9 @@ impl Holder {
         self.replication.record(&command);
         let mut after = Aftermath::default();
         self.ledger.apply(cx.now, command, &mut after);
-        self.receipts.append(&mut after.released);
+        for (writer, number) in after.released {
+            self.replication.note_read(writer, number);
+        }
         if after.rejoined {
             cx.mark(Mark::GrantRejoined);
         }

@@ -104,8 +104,8 @@ impl Command {
 #[derive(Default)]
 pub(crate) struct Aftermath {
     pub custody: Vec<(Parcel, Custody)>,
-    /// Writers of which more has been read.
-    pub released: Vec<ReferenceId>,
+    /// Writers of which more has been read, from the write with this number on.
+    pub released: Vec<(ReferenceId, u64)>,
     pub rejoined: bool,
 }
 
@@ -312,8 +312,8 @@ impl Ledger {
             }
             None => self.orphans = self.orphans.saturating_sub(1),
         }
-        if after.released.last() != writer.as_ref() {
-            after.released.extend(writer);
+        if after.released.last().map(|&(last, _)| last) != writer {
+            after.released.extend(writer.map(|writer| (writer, number)));
         }
     }
 

@@ -34,9 +34,8 @@ pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Mem
         return plan;
     }
 
-    let free = |node: &NodeId| {
-        is_usable(cx, *node) && mirrors.iter().all(|m| m.node != *node || !m.may_take_over())
-    };
+    let vacant = |node: &NodeId| mirrors.iter().all(|m| m.node != *node || !m.may_take_over());
+    let free = |node: &NodeId| is_usable(cx, *node) && vacant(node);
     let best_reader = || {
         let nodes = attached().filter(|seat| seat.reading().is_some()).map(|seat| seat.node);
         nodes
@@ -52,7 +51,10 @@ pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Mem
     if plan.recruit.is_none() && !best.is_some_and(|node| is_far(cx, node)) {
         let candidate =
             [buddy(cx, free), best_reader()].into_iter().flatten().max_by_key(|&node| merit(node));
-        plan.recruit = candidate.filter(|&node| best.is_none() || is_far(cx, node));
+        plan.recruit = match best {
+            Some(_) => candidate.filter(|&node| is_far(cx, node)),
+            None => candidate.or_else(|| buddy(cx, vacant)),
+        };
     }
     plan
 }

@@ -34,6 +34,8 @@ pub(super) struct Replication {
     held: VecDeque<(u64, NodeId, Party, ToReference)>,
     /// Answers that wait until a second node has the commands before them.
     owed: VecDeque<(u64, ReferenceId, Owed)>,
+    /// Reads that a failover could undo, by writer and first write. Outboxes must keep those writes.
+    read: VecDeque<(u64, ReferenceId, u64)>,
 }
 
 pub(super) struct Member {
@@ -149,6 +151,22 @@ impl Replication {
 
     pub fn owe(&mut self, reference: ReferenceId, owed: Owed) {
         self.owed.push_back((self.index, reference, owed));
+    }
+
+    pub fn note_read(&mut self, writer: ReferenceId, number: u64) {
+        self.read.push_back((self.index, writer, number));
+    }
+
+    /// A writer of which more has been read for good.
+    pub fn next_released(&mut self) -> Option<ReferenceId> {
+        let agreed = self.agreed();
+        self.read.pop_front_if(|(index, ..)| *index <= agreed).map(|(_, writer, _)| writer)
+    }
+
+    /// The last write that no failover could put back in the queue, if it has been read.
+    pub fn releasable(&self, writer: ReferenceId) -> u64 {
+        let first = self.read.iter().find(|&&(_, read, _)| read == writer);
+        first.map_or(u64::MAX, |&(.., number)| number.saturating_sub(1))
     }
 
     pub fn release_answers(&mut self, cx: &mut Context, inbox: InboxId) {

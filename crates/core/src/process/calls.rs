@@ -207,6 +207,21 @@ impl Calls<'_> {
         description.halves().map(|id| self.close_reference(id, call)).sum()
     }
 
+    /// An accept whose claim was open at the exit may still succeed. Its socket closes in order too.
+    pub fn close_if_exiting(&mut self, descriptor: Descriptor) {
+        let Some(Exit { call, error }) = self.process.exit.as_deref().cloned() else { return };
+        let Some(socket) = self.process.descriptors.remove(descriptor) else { return };
+        let more = self.release(&socket, Some(call));
+        if let Some(Pending { task: Task::Closing { remaining, .. }, .. }) =
+            self.process.calls.get_mut(call)
+        {
+            *remaining += more;
+        } else {
+            let task = Task::Closing { remaining: more, error: error.map(Box::new) };
+            self.process.calls.insert(call, Pending { task, deadline: None, expiry: None });
+        }
+    }
+
     fn start(&mut self, call: CallId, request: Request) -> Result<Started, CallError> {
         if self.process.is_exiting() {
             return Err(CallError::NoSuchProcess);

@@ -109,16 +109,17 @@ impl Processes {
         writes: InboxId,
     ) {
         let socket = self.endpoints.socket(cx, caller.process, framing, reads, writes);
-        if self.get(caller.process).is_none_or(Process::is_exiting) {
-            // Nobody is left to take it. The other end is told, as by a reset.
+        if self.get(caller.process).is_none() {
+            // The process was killed. The other end is told, as by a reset.
             for half in socket.halves() {
                 self.endpoints.references.update(cx, half, |reference, cx| reference.disown(cx));
             }
-            return self.on_done(cx, caller, Err(CallError::Cancelled));
+            return;
         }
         self.with(cx, caller.process, |calls| {
             let opened = calls.open(socket);
             calls.complete(caller.call, Ok(Reply::Opened(opened)));
+            calls.close_if_exiting(opened.descriptor);
         });
     }
 
