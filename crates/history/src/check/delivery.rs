@@ -198,71 +198,67 @@ impl<'a> Delivery<'a> {
         Ok(())
     }
 
-    /// A write is owed in full once something that must follow it was read, or the stream ended.
+    /// Bytes are owed once something that must follow them was read, or the stream has ended.
     fn check_missing(&self) -> Verdict {
-        let Self { model, stream, .. } = self;
-        let short = |row: usize| {
-            u64::from(stream.writes[row].record.len).saturating_sub(self.fates[row].bytes)
-        };
-        if (0..stream.writes.len()).all(|row| short(row) == 0) {
+        let writes = &self.stream.writes;
+        let short =
+            |row: usize| u64::from(writes[row].record.len).saturating_sub(self.fates[row].bytes);
+        if (0..writes.len()).all(|row| short(row) == 0) {
             return Ok(());
         }
-        let ending = |got| {
-            stream
-                .reads
-                .iter()
-                .filter(move |r| r.got == got && r.asks != Asks::Readiness)
-                .map(|r| r.during.to)
-                .min()
-        };
-        let (end, loss) = (ending(Got::End), ending(Got::Failed(Failure::WriterLost)));
-        let last_of_writer: FxHashMap<_, _> =
-            self.taken.iter().map(|taken| (stream.writes[taken.write].hold, taken)).collect();
-        let latest = self.taken.iter().max_by_key(|taken| taken.write);
+        let mut in_order: Vec<&Taken> = self.taken.iter().collect();
+        in_order.sort_by_key(|taken| (taken.write, taken.to));
+        let furthest: FxHashMap<_, _> =
+            in_order.iter().map(|&taken| (writes[taken.write].hold, taken)).collect();
+        let (end, loss) = (self.first(Got::End), self.first(Got::Failed(Failure::WriterLost)));
         let mut allowances = self.allowances();
-        for (row, write) in stream.writes.iter().enumerate().rev() {
-            if short(row) == 0 || self.is_refused(write) {
-                continue;
-            }
-            let (saved, begun) =
-                (write.is_saved() && !model.holds[write.hold].outside, self.fates[row].bytes > 0);
-            let own = last_of_writer.get(&write.hold).copied().filter(|next| {
-                next.write > row
-                    || begun && u64::from(next.to) > self.fates[row].bytes && next.write == row
-            });
-            let next = own.or(latest
-                .filter(|next| saved && stream.writes[next.write].during.from > write.during.to));
-            let ended = end.into_iter().chain(loss).min().filter(|_| {
-                saved
-                    || begun && !model.holds[write.hold].outside
-                    || loss.is_none() && !stream.is_shared()
-            });
-            if next.is_none() && ended.is_none()
-                || spend(&mut allowances, write.during.from, short(row))
-            {
-                continue;
-            }
-            let missing = format!("{} bytes are missing from {write}", short(row));
-            return match (next, ended) {
-                (Some(next), _) => {
-                    let broken = if begun && !saved { Broken::PartialWrite } else { Broken::Gap };
-                    breach(
-                        broken,
-                        next.read.during.to,
-                        format!("{missing}, yet {}", self.describe(next)),
-                    )
+        for (row, write) in writes
+            .iter()
+            .enumerate()
+            .rev()
+            .filter(|(row, write)| short(*row) > 0 && !self.is_refused(write))
+        {
+            // What a TCP client's kernel took is neither saved nor all-or-nothing.
+            let inside = !self.model.holds[write.hold].outside;
+            let (saved, begun) = (inside && write.is_saved(), inside && self.fates[row].bytes > 0);
+            let own = furthest.get(&write.hold).copied().filter(|own| own.write >= row);
+            let follows = |next: &&Taken| saved && writes[next.write].during.from > write.during.to;
+            let next =
+                own.filter(|own| own.write > row).or(in_order.last().copied().filter(follows));
+            let closed = loss == NEVER && !self.stream.is_shared();
+            let ended = if saved || begun || closed { end.min(loss) } else { NEVER };
+            let (owed, proof) = match (next, own) {
+                (Some(next), _) => (short(row), Some(next)),
+                _ if ended != NEVER => (short(row), None),
+                (None, Some(own)) => {
+                    (u64::from(own.to).saturating_sub(self.fates[row].bytes), Some(own))
                 }
-                (None, at) => {
-                    let broken = match (saved, begun) {
-                        (true, _) => Broken::SavedButLost,
-                        (false, true) => Broken::PartialWrite,
-                        (false, false) => Broken::EarlyEnd,
-                    };
-                    breach(broken, at.unwrap_or(NEVER), format!("{missing}, yet the stream ended"))
-                }
+                (None, None) => continue,
             };
+            if spend(&mut allowances, write.during.from, owed) {
+                continue;
+            }
+            let hole =
+                own.filter(|own| own.write == row && u64::from(own.to) > self.fates[row].bytes);
+            let proof = proof.or(hole);
+            let broken = match (saved, begun, proof) {
+                (false, true, _) => Broken::PartialWrite,
+                (_, _, Some(_)) => Broken::Gap,
+                (true, _, None) => Broken::SavedButLost,
+                (false, false, None) => Broken::EarlyEnd,
+            };
+            let yet = proof.map_or("the stream ended".to_owned(), |proof| self.describe(proof));
+            let at = proof.map_or(ended, |proof| proof.read.during.to);
+            return breach(broken, at, format!("{owed} bytes are missing from {write}, yet {yet}"));
         }
         Ok(())
+    }
+
+    /// When a read first had this result.
+    fn first(&self, got: Got) -> Nanos {
+        let reads =
+            self.stream.reads.iter().filter(|read| read.got == got && read.asks != Asks::Readiness);
+        reads.map(|read| read.during.to).min().unwrap_or(NEVER)
     }
 
     /// How many bytes each read that brought its process nothing may have taken, and until when.

@@ -70,8 +70,7 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
     let timed_out = call.timeout.is_some_and(|timeout| during.length() + MILLISECOND >= timeout);
     let closed =
         || caller.exiting < during.to || model.holds_of(&call.holds).any(|h| h.closing < during.to);
-    let shaken =
-        || caller.nodes_in(during).any(|n| !model.faults.arbiter_shaken(n, lately).is_empty());
+    let shaken = || is_shaken(model, caller, during);
     let overloaded = || model.faults.during(lately).any(|s| matches!(s.fault, Fault::Overload(_)));
     let explained = match failure {
         Failure::Busy | Failure::Invalid => true,
@@ -104,7 +103,13 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
         Failure::EarlierRefused => follows_refusal(model, call),
         Failure::Overloaded => overloaded(),
         Failure::NameInUse | Failure::WrongKind => others().next().is_some(),
-        Failure::NoSuchName => shaken() || !is_served(model, names, name, caller, during),
+        Failure::NoSuchName => {
+            shaken()
+                || names
+                    .sharers(model, name)
+                    .any(|sharer| is_shaken(model, model.owner(sharer), during))
+                || !is_served(model, names, name, caller, during)
+        }
         Failure::BacklogFull => others().any(|other| other.during.meets(during)),
         Failure::ArbiterUnavailable => {
             shaken()
@@ -161,6 +166,11 @@ fn is_served(model: &Model, names: &Names, name: &str, caller: &Process, during:
     desks_safe && caller.dying > during.to && names.sharers(model, name).any(ready)
 }
 
+fn is_shaken(model: &Model, process: &Process, during: Span) -> bool {
+    let lately = during.widened(PROMISED, 0);
+    process.nodes_in(during).any(|node| !model.faults.arbiter_shaken(node, lately).is_empty())
+}
+
 fn is_parted(model: &Model, caller: &Process, sharer: &Process, during: Span) -> bool {
     let lately = during.widened(PROMISED, 0);
     let mut severe =
@@ -214,7 +224,7 @@ fn check_accepted(model: &Model, names: &Names, call: &Call) -> Verdict {
         let unreturned = owner.dying.min(owner.exiting).min(model.end) < soon;
         accept.got != Got::Answer && unreturned
             || caller.dying < soon
-            || is_parted(model, caller, owner, span(at, settled))
+            || is_parted(model, caller, owner, span(at, soon))
     };
     // A worker that closes without reading leaves nothing to tell whose connection it had.
     let unread = || {

@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Call, Got, Hold, Kind, Model, descriptors};
+use super::{Call, Got, Hold, Kind, Model, SHORT_FAULT, descriptors};
 use crate::call::{Direction, Failure, Request};
 use crate::report::{Broken, Findings};
 use crate::span::NEVER;
@@ -101,9 +101,12 @@ fn move_readers(model: &mut Model, from: usize, to: usize) {
     into.readers.append(&mut from.readers);
 }
 
+/// A call that took long may have given up one seat before it got another.
 fn add_strangers(model: &mut Model) {
     let mut unanswered = FxHashMap::<_, Vec<_>>::default();
-    for call in model.calls.iter().filter(|call| is_in_doubt(call)) {
+    for call in
+        model.calls.iter().filter(|call| is_in_doubt(call) || call.during.length() > SHORT_FAULT)
+    {
         let end = match call.request {
             Request::OpenFifo { end, .. } => end,
             Request::Connect { .. } => Direction::Write,

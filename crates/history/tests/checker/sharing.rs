@@ -120,3 +120,14 @@ fn a_sharer_waits_while_bytes_are_kept_for_a_stalled_one() {
         s.wait(6_000);
     });
 }
+
+#[test]
+fn the_unread_tail_of_a_record_is_not_missing() {
+    planted(Gap, |s, bug| {
+        let [writer, survivor, victim] = shared(s);
+        let record = s.write(writer);
+        s.begin(victim.process, Request::Read { from: victim.descriptor, max: 8 });
+        s.crash(2);
+        s.gets(survivor, data(&[part(record, if bug { 16 } else { 8 }, 24)]));
+    });
+}
