@@ -88,7 +88,10 @@ fn wait_for(world: &mut World, limit: Micros, check: fn(&World) -> Checked) -> C
 /// POSIX: it may be carrying the last reader itself, or the janitor could not open its FIFO.
 fn deadlocked(world: &World, named: &BTreeSet<InboxId>) -> Option<(ProcessId, CallId)> {
     let is_read = |inbox: InboxId| {
-        let mut endpoints = world.living().flat_map(|(_, process)| process.descriptors.values());
+        let mut endpoints = world
+            .living()
+            .filter(|(_, process)| !process.is_exiting())
+            .flat_map(|(_, process)| process.descriptors.values());
         endpoints.any(|end| matches!(*end, Endpoint::Stream { reads, .. } if reads == Some(inbox)))
     };
     world.living().find_map(|(id, process)| {

@@ -146,7 +146,8 @@ impl Calls<'_> {
             let description = self.endpoints.unpack(self.cx, parcel, self.id);
             passed.push(self.open(description));
         }
-        self.complete(call, Ok(Reply::Data { chunks, passed }));
+        self.complete(call, Ok(Reply::Data { chunks, passed: passed.clone() }));
+        passed.iter().for_each(|opened| self.close_if_exiting(opened.descriptor));
     }
 
     pub fn complete(&mut self, call: CallId, result: Result<Reply, CallError>) {
@@ -207,11 +208,11 @@ impl Calls<'_> {
         description.halves().map(|id| self.close_reference(id, call)).sum()
     }
 
-    /// An accept whose claim was open at the exit may still succeed. Its socket closes in order too.
+    /// An accept or a read whose claim was open at the exit may still bring a descriptor.
     pub fn close_if_exiting(&mut self, descriptor: Descriptor) {
         let Some(Exit { call, error }) = self.process.exit.as_deref().cloned() else { return };
-        let Some(socket) = self.process.descriptors.remove(descriptor) else { return };
-        let more = self.release(&socket, Some(call));
+        let Some(late) = self.process.descriptors.remove(descriptor) else { return };
+        let more = self.release(&late, Some(call));
         if let Some(Pending { task: Task::Closing { remaining, .. }, .. }) =
             self.process.calls.get_mut(call)
         {

@@ -48,6 +48,7 @@ pub(super) fn start(now: Time, request: Request) -> Result<Started, CallError> {
         request,
         stage: Stage::Due(now),
         started: now,
+        unanswered: false,
     }))))
 }
 
@@ -81,7 +82,10 @@ pub(super) fn on_answer(
     let (binding, keeper) = match answer {
         Answer::Bound { binding, keeper } => (binding, keeper),
         Answer::Unbound => return calls.complete(call, Err(CallError::NoSuchName(text))),
-        _ => return retry(calls, call, PATIENCE, CallError::ArbiterUnavailable),
+        _ => {
+            opening.unanswered = true;
+            return retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
+        }
     };
     let name = Name { text, binding };
     let ours = proposed.is_some_and(|proposed| proposed == name);
@@ -223,7 +227,9 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
         calls.release(&description, None);
     }
     // The inbox has ended and its name is about to be free, or it has died with its keepers.
-    let error = if let Request::Connect { .. } = request {
+    let error = if opening(calls, call).is_some_and(|opening| opening.unanswered) {
+        CallError::ArbiterUnavailable
+    } else if let Request::Connect { .. } = request {
         CallError::ConnectionRefused
     } else {
         CallError::Lost

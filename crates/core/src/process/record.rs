@@ -68,6 +68,8 @@ pub(super) struct Opening {
     pub request: Request,
     pub stage: Stage,
     pub started: Time,
+    /// The arbiter has failed to answer it, so the names there may be out of date.
+    pub unanswered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

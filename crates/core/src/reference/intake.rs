@@ -203,6 +203,8 @@ impl Intake {
         self.claiming = false;
         self.answer_at_end(line);
         for read in self.reads.drain(..) {
+            // A recovery that fails so is as final as a read that does.
+            self.stream = Stream::Open;
             line.finish(Some(read.call), Err(CallError::Lost));
         }
         if let Some(closing) = &mut self.closing {
