@@ -243,11 +243,7 @@ impl Node {
                 endpoints.inboxes.on_message(cx, node, inbox, from, body)
             }
             Message::ToReference { inbox, to, body } => {
-                endpoints.references.update(cx, to.reference, |reference, cx| {
-                    if reference.tether.inbox == inbox {
-                        reference.on_message(cx, node, to.epoch, body);
-                    }
-                });
+                endpoints.references.on_message(cx, node, inbox, to, body);
             }
             Message::Offer { inbox } => endpoints.inboxes.on_offer(cx, node, inbox),
             Message::ToMirror { inbox, ticket, body } => {

@@ -81,8 +81,8 @@ impl Holder {
                 seat.detach(cx, cx.local(node, since));
                 self.turned_down.remove(id);
             }
-            _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
             ToInbox::Abandon => self.lose(cx, id),
+            _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
             ToInbox::Nested { depth } => self.on_nested(cx, id, depth),
             ToInbox::Register { number, child } => self.on_register(cx, id, number, child),
             ToInbox::Write { number, item, tight } => self.on_write(cx, id, number, item, tight),

@@ -24,6 +24,7 @@ pub(crate) struct Reference {
     side: Side,
     /// The interests for which the owner waits, as bits.
     watched: u8,
+    abandoned: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,7 +46,7 @@ impl Reference {
             Direction::Read => Side::Reader(Intake::default()),
             Direction::Write => Side::Writer(Outbox::default()),
         };
-        Self { tether, owner, escorts: None, side, watched: 0 }
+        Self { tether, owner, escorts: None, side, watched: 0, abandoned: false }
     }
 
     pub fn direction(&self) -> Direction {
@@ -80,6 +81,10 @@ impl Reference {
                 Side::Writer(outbox) => outbox.has_calls(),
                 Side::Reader(intake) => intake.has_calls(),
             }
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.abandoned
     }
 
     /// Nothing is left for it to do.
@@ -202,6 +207,7 @@ impl Reference {
 
     /// Gives the reference up as lost, and tells the inbox if it can.
     fn abandon(&mut self, cx: &mut Context) {
+        self.abandoned = true;
         self.tether.send(cx, ToInbox::Abandon);
         self.end(cx, Ending::Lost);
     }

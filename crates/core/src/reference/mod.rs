@@ -13,9 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) use self::{hold::Reference, tether::Tether};
 use crate::context::{Context, Custody, Event};
 use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId};
+use crate::limits::DEADLINE;
 use crate::marks::Mark;
 use crate::time::Time;
-use crate::wire::{Address, Ending, Keeper, Passed, ToInbox};
+use crate::wire::*;
 
 #[derive(Default)]
 pub(crate) struct References {
@@ -23,6 +24,8 @@ pub(crate) struct References {
     owned: BTreeSet<(ProcessId, ReferenceId)>,
     /// Those that need looking at on every tick. The rest wait for a census.
     restless: BTreeSet<ReferenceId>,
+    /// Those that gave up lately. If a cut healed just then, their inboxes may not know.
+    lost: BTreeMap<ReferenceId, (Epoch, Time)>,
 }
 
 impl References {
@@ -84,6 +87,7 @@ impl References {
         let reference = self.references.get_mut(&id)?;
         let (bytes, owner, readiness) =
             (reference.bytes(), reference.owner, reference.readiness(cx));
+        let was_live = reference.tether.ending().is_none();
         let was_attached = reference.tether.is_attached();
         let result = change(reference, cx);
         reference.pump(cx);
@@ -97,6 +101,9 @@ impl References {
         {
             cx.raise(Event::Stirred(owner));
         }
+        if was_live && reference.has_given_up() {
+            self.lost.insert(id, (reference.tether.epoch(), cx.now));
+        }
         if reference.is_spent() {
             self.remove(cx, id);
         } else if !reference.tether.is_attached() {
@@ -105,6 +112,27 @@ impl References {
             self.restless.remove(&id);
         }
         Some(result)
+    }
+
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        inbox: InboxId,
+        to: Party,
+        body: ToReference,
+    ) {
+        if let ToReference::Moved { address, .. } = body
+            && let Some(&(epoch, _)) = self.lost.get(&to.reference)
+        {
+            let from = Party { epoch, ..to };
+            cx.send(address.node, Message::ToInbox { inbox, from, body: ToInbox::Abandon });
+        }
+        self.update(cx, to.reference, |reference, cx| {
+            if reference.tether.inbox == inbox {
+                reference.on_message(cx, from, to.epoch, body);
+            }
+        });
     }
 
     /// Takes up a reference that has come in a message.
@@ -194,6 +222,7 @@ impl References {
     }
 
     pub fn census(&mut self, cx: &mut Context) {
+        self.lost.retain(|_, (_, since)| cx.now.since(*since) < DEADLINE);
         for (&id, reference) in &self.references {
             if let Some(holder) = reference.tether.holder() {
                 cx.watch(holder, false);
