@@ -143,7 +143,9 @@ impl Peers {
         peer.link_current = on_link || (peer.link_current && !changed);
         peer.hear(now, sign);
         if on_link && (sign.probe || peer.greeted.is_none()) {
-            peer.sign_on_link(now, from, false, out);
+            // A greeting may have waited for the dial, and then says little about the peer's clock.
+            let is_greeting = peer.greeted.is_none();
+            peer.sign_on_link(now, from, is_greeting, out);
         } else if sign.probe && peer.signalled < now {
             peer.signal(now, from, out);
         }
