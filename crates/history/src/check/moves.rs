@@ -30,7 +30,11 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
     let doubt = span(attempt.sealed, let_go);
     let undecidable = || {
         let forgot = |node| !model.faults.arbiter_out(node, doubt.widened(ERA, 0)).is_empty();
-        doubt.length() > ERA && process.dying != NEVER && (forgot(source) || forgot(target))
+        let restarted = |node| {
+            model.faults.crash(node, attempt.begun).is_some_and(|crash| crash.surely.to <= let_go)
+        };
+        let waited = doubt.length() > ERA || restarted(source) || restarted(target);
+        waited && process.dying != NEVER && (forgot(source) || forgot(target))
     };
     if attempt.is_in_doubt() && process.killed == NEVER && !undecidable() {
         if attempt.given_up != NEVER && attempt.prepared == NEVER {
