@@ -55,6 +55,23 @@ percentile. Clients at the doors are not delayed.
 
 A signal handler cannot clean up after `kill -9`, and a node that watched a pipe for its parent's death
 would not notice while paused. So each child asks the kernel for SIGKILL when its parent dies. That
-is tied to the parent *thread*, so one long-lived thread does all the forking; a fault's own thread would
+is tied to the parent *thread*, so one long-lived thread starts them all; a fault's own thread would
 take a restarted node with it. A run's directory, which can hold gigabytes of history, is removed by a
 shell that waits for the end of a pipe from us.
+
+## What the first runs found
+
+A 12-node form of `handoff-crashes.toml` and a 16-node form of `partitions.toml` cost under a core each, and
+hit the three nodes with etcd members far more often than the full ones do. They found two hangs.
+
+**A holder that woke from a pause fed a mirror that was gone.** The mirror had left after the deadline, and
+said nothing, trusting that the holder would see the link reset. A pause breaks no link. A write between two
+processes on the woken node then waited for ever for its second copy. A mirror that gives up now says so. The
+same went for a seed that came after its ticket had expired.
+
+**A move stayed in doubt for ten minutes** in 3 of the first 15 runs with `--delay 2ms`, on a machine that was
+badly overloaded. Two of the three members had been killed, so the arbiter began a new generation and refused
+the question, and the other side of the move was dead. The survivor cannot run the process, since the dead
+node may have won a verdict and run it. Dropping it is safe, but giving up on silence alone would lose
+processes to a mere partition. So it gives up when a new node has taken the dead one's address. The process is
+lost, which takes the other node's crash and the arbiter's loss of memory within one move.

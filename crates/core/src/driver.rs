@@ -36,6 +36,8 @@ pub enum Input {
     Tick,
 
     Roster(Roster),
+    /// A later run of this node has joined, so it is dead and not merely silent. May be repeated.
+    Superseded(NodeId),
     /// The arbiter's latest era.
     Era(Era),
     /// This node has entered the roster anew, so the arbiter no longer counts it as any name's keeper.

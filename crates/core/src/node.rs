@@ -158,6 +158,7 @@ impl Node {
             }
             Input::Tick => self.tick(),
             Input::Roster(roster) => self.on_roster(roster),
+            Input::Superseded(node) => moves.on_superseded(node),
             Input::Era(era) => cx.era = era,
             Input::Reregistered => processes.endpoints.names.on_reregistered(cx.now),
             Input::Answer { query, answer } => self.on_answer(query, answer),

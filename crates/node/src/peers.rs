@@ -1,6 +1,6 @@
 //! How to reach other nodes: those in the roster, and those still in use that have left it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
@@ -21,16 +21,20 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn update(&mut self, joined: Vec<Entry>, left: &[NodeId]) {
+    /// Returns the nodes whose addresses those that joined have taken over.
+    pub fn update(&mut self, joined: Vec<Entry>, left: &[NodeId]) -> Vec<NodeId> {
         let now = Instant::now();
         self.unlisted.retain(|_, (_, used)| now - *used < UNLISTED_FOR_MAX);
         for entry in left.iter().filter_map(|node| self.listed.remove(node)) {
             self.unlisted.insert(entry.id, (entry, now));
         }
+        let taken: HashSet<_> = joined.iter().map(|entry| entry.address).collect();
         for entry in joined {
             self.unlisted.remove(&entry.id);
             self.listed.insert(entry.id, entry);
         }
+        let unlisted = self.unlisted.values().map(|(entry, _)| entry);
+        unlisted.filter(|entry| taken.contains(&entry.address)).map(|entry| entry.id).collect()
     }
 
     /// Notes a node that has introduced itself over a link.

@@ -4,7 +4,7 @@ use std::mem::replace;
 use std::time::Duration;
 
 use super::cargo::{Cargo, Unsettled};
-use super::{ASK_SUSPECTED, DOUBT_MAX, Doubt, RESERVE_PATIENCE, Winner};
+use super::{ASK_SUSPECTED, Doubt, RESERVE_PATIENCE, Winner, is_hopeless};
 use crate::arbiter::Answer;
 use crate::call::MoveRefusal;
 use crate::context::Context;
@@ -27,6 +27,7 @@ pub(super) struct Arrival {
     id: MoveId,
     pub process: ProcessId,
     pub source: NodeId,
+    pub source_dead: bool,
     ticket: Ticket,
     reserved_bytes: u64,
     phase: Phase,
@@ -68,6 +69,7 @@ impl Arrival {
             id,
             process,
             source,
+            source_dead: false,
             ticket,
             reserved_bytes: bytes,
             phase,
@@ -229,7 +231,11 @@ impl Arrival {
                     self.refuse(cx, processes, MoveRefusal::TargetSilent);
                 }
             }
-            Phase::Prepared { .. } if waited >= DOUBT_MAX => self.discard(cx, processes),
+            Phase::Prepared { doubt, .. }
+                if is_hopeless(doubt.as_ref(), waited, self.source_dead) =>
+            {
+                self.discard(cx, processes)
+            }
             Phase::Prepared { seal, doubt, yielded } => {
                 cx.hurry();
                 if doubt.is_none()

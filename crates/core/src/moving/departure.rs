@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::cargo::Cargo;
-use super::{ASK_SUSPECTED, DOUBT_MAX, Doubt, RESERVE_PATIENCE, Winner};
+use super::{ASK_SUSPECTED, Doubt, RESERVE_PATIENCE, Winner, is_hopeless};
 use crate::arbiter::{Answer, Question};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
@@ -32,6 +32,7 @@ pub(super) struct Departure {
     id: MoveId,
     pub process: ProcessId,
     pub target: NodeId,
+    pub target_dead: bool,
     tag: u64,
     phase: Phase,
     /// When the phase began. From the seal on, the seal's time.
@@ -82,6 +83,7 @@ impl Departure {
             id,
             process,
             target,
+            target_dead: false,
             tag,
             phase,
             since,
@@ -265,7 +267,7 @@ impl Departure {
                     });
                     *doubt = Some(Doubt::new(cx.now));
                 }
-                if waited >= DOUBT_MAX {
+                if is_hopeless(doubt.as_ref(), waited, self.target_dead) {
                     self.give_up(cx, processes);
                 } else if doubt
                     .as_mut()

@@ -54,12 +54,19 @@ struct Doubt {
     since: Time,
     /// The question is in flight, or has had an answer that will not change.
     asked: bool,
+    /// Only the other side can end the doubt now.
+    refused: bool,
     said: Time,
+}
+
+/// Nobody will ever say who has the process, so there is nothing to wait for.
+fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: bool) -> bool {
+    waited >= DOUBT_MAX || (other_dead && doubt.is_some_and(|doubt| doubt.refused))
 }
 
 impl Doubt {
     fn new(now: Time) -> Self {
-        Self { since: now, asked: false, said: Time::LONG_AGO }
+        Self { since: now, asked: false, refused: false, said: Time::LONG_AGO }
     }
 
     /// Asks until there is an answer. Returns whether the other side is due another word.
@@ -83,7 +90,10 @@ impl Doubt {
     fn on_answer(&mut self, cx: &mut Context, answer: &Answer) -> Option<NodeId> {
         match answer {
             Answer::Verdict(winner) => return Some(*winner),
-            Answer::Refused => cx.mark(Mark::QuestionRefused),
+            Answer::Refused => {
+                cx.mark(Mark::QuestionRefused);
+                self.refused = true;
+            }
             _ => self.asked = false,
         }
         None
@@ -226,6 +236,11 @@ impl Moves {
             departure.repeat(cx, processes);
         }
         self.arrivals.values().for_each(|arrival| arrival.on_reset(cx, node));
+    }
+
+    pub fn on_superseded(&mut self, node: NodeId) {
+        self.departures.values_mut().for_each(|it| it.target_dead |= it.target == node);
+        self.arrivals.values_mut().for_each(|it| it.source_dead |= it.source == node);
     }
 
     /// Stops at the first move that leaves something to route, since a seal must find nothing in flight.

@@ -90,7 +90,9 @@ impl Daemon {
         while let Ok(event) = self.arbiter_events.try_recv() {
             let input = match event {
                 Event::Roster { joined, left } => {
-                    self.peers.update(joined, &left);
+                    for node in self.peers.update(joined, &left) {
+                        self.give(Input::Superseded(node));
+                    }
                     self.signs.forget_unknown(&self.peers);
                     Input::Roster(self.peers.roster())
                 }

@@ -102,7 +102,7 @@ fn listen(id: NodeId, address: SocketAddr) -> io::Result<(TcpListener, Signs)> {
 fn join(events: &Receiver<Event>, peers: &mut Peers, members: &[SocketAddr]) -> io::Result<Era> {
     loop {
         match events.recv_timeout(JOIN_COMPLAINT_GAP) {
-            Ok(Event::Roster { joined, left }) => peers.update(joined, &left),
+            Ok(Event::Roster { joined, left }) => drop(peers.update(joined, &left)),
             Ok(Event::Era(era)) => return Ok(era),
             Ok(Event::Reregistered | Event::Answer { .. }) => {}
             Err(RecvTimeoutError::Timeout) => warn!("still waiting for the arbiter at {members:?}"),

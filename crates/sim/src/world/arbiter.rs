@@ -138,6 +138,9 @@ impl Arbiter {
             if std::mem::replace(&mut self.told[host].1, self.roster_version) != self.roster_version
             {
                 self.tell(env, host, Input::Roster(self.roster(env)));
+                for node in self.superseded(env) {
+                    self.tell(env, host, Input::Superseded(node));
+                }
             }
         }
     }
@@ -155,6 +158,16 @@ impl Arbiter {
         self.names.clear();
         self.leases.clear();
         self.roster_version += 1;
+    }
+
+    /// The nodes on whose machines a later one has joined.
+    fn superseded(&self, env: &Env) -> Vec<NodeId> {
+        let is_superseded = |&old: &HostId| {
+            self.leases
+                .keys()
+                .any(|&new| new > old && env.hosts[new].machine == env.hosts[old].machine)
+        };
+        (0..env.hosts.len()).filter(is_superseded).map(|old| env.hosts[old].id).collect()
     }
 
     fn hears(&self, env: &Env, host: HostId) -> bool {

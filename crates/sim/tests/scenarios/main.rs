@@ -9,6 +9,7 @@ mod listening;
 mod liveness;
 mod moving;
 mod outages;
+mod paused_holder;
 mod sharing;
 mod storm;
 mod support;

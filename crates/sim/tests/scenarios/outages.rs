@@ -135,3 +135,25 @@ fn service_is_back_within_five_seconds_of_healing() {
         }
     }
 }
+
+/// With one side dead and the verdict forgotten, the other can only let the process go. It does so
+/// as soon as the death is certain, and not while the silence could be a partition.
+#[test]
+fn a_doubt_that_nobody_can_settle_ends_when_the_dead_side_restarts() {
+    for (unheard, dead, survivor) in [("seal", 2, 1), ("prepared", 1, 2)] {
+        let mut s = Scenario::new(3);
+        let (writer, reader) = s.pipe(0, 1);
+        s.write(writer, 24).unwrap();
+        s.start_move(reader.process, 2);
+        s.stop_before(frames(unheard));
+        let crash = s.strike(Fault::PowerLoss(dead));
+        s.strike(Fault::ArbiterForgets);
+        s.release_all();
+        s.run(20 * SECOND);
+        assert!(s.node(survivor).usage().buffered_bytes > 0, "it gave up on mere silence");
+        s.heal(crash);
+        s.run(PROMISED + 2 * SECOND);
+        assert_eq!(s.node(survivor).usage().buffered_bytes, 0, "it still waits for the dead");
+        s.finish();
+    }
+}

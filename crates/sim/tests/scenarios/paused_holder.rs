@@ -1,6 +1,6 @@
 //! A holder that stands still for so long that its mirror gives up, though their link never breaks.
 
-use driftline_sim::{Fault, MS, Scenario, frames};
+use crate::support::*;
 
 fn pause_for(s: &mut Scenario, millis: u64) {
     let pause = s.strike(Fault::Pause(0));
