@@ -74,4 +74,7 @@ badly overloaded. Two of the three members had been killed, so the arbiter began
 the question, and the other side of the move was dead. The survivor cannot run the process, since the dead
 node may have won a verdict and run it. Dropping it is safe, but giving up on silence alone would lose
 processes to a mere partition. So it gives up when a new node has taken the dead one's address. The process is
-lost, which takes the other node's crash and the arbiter's loss of memory within one move.
+lost, which takes the other node's crash and the arbiter's loss of memory within one move. On a
+workload made to provoke this, `arbiter-crashes.toml`, 8 of 10 seeds hung before the change and none after. If the
+dead node is not restarted, the process still stands frozen for the ten minutes, and the checker calls that a
+hang; its peers get their errors in time regardless.

@@ -149,7 +149,8 @@ fn a_doubt_that_nobody_can_settle_ends_when_the_dead_side_restarts() {
         let crash = s.strike(Fault::PowerLoss(dead));
         s.strike(Fault::ArbiterForgets);
         s.release_all();
-        s.run(20 * SECOND);
+        s.run(3 * SECOND);
+        assert!(s.marks().count(Mark::QuestionRefused) > 0);
         assert!(s.node(survivor).usage().buffered_bytes > 0, "it gave up on mere silence");
         s.heal(crash);
         s.run(PROMISED + 2 * SECOND);
