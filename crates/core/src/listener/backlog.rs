@@ -145,8 +145,12 @@ impl Backlog {
 
     fn canvass(&mut self, cx: &mut Context) {
         self.canvassed = cx.now;
+        // Asking every desk for all of them would wake each idle station many times over, just when
+        // this node is behind. Twice a fair share leaves room for desks whose stations are busy.
+        let staffed = self.desks.iter().filter(|(_, nobody)| nobody.is_none()).count();
+        let share = (2 * self.waiting.len()).div_ceil(staffed.max(2));
         for &(desk, _) in &self.desks {
-            self.seek(cx, desk, self.waiting.len() as u32);
+            self.seek(cx, desk, share as u32);
         }
     }
 
