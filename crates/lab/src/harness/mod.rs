@@ -68,6 +68,8 @@ pub struct Harness<'w> {
 #[derive(Debug, Default)]
 pub struct Ledger {
     pub streams_open: u64,
+    /// How long it took to open every group.
+    pub opening: Nanos,
     /// When each was due.
     pub skipped_moves: Vec<Nanos>,
     pub abandoned: Vec<(Slot, Due)>,
@@ -114,12 +116,13 @@ impl<'w> Harness<'w> {
 
     /// Opens every group, and sets the time at which the load begins.
     pub fn open(&mut self) -> Result<Timeline, BenchError> {
-        let workload = self.rig.world.workload;
+        let (workload, began) = (self.rig.world.workload, now());
         (0..workload.nodes).try_for_each(|node| self.node_started(node))?;
         self.open_until(|it| (0..workload.nodes).all(|node| it.rig.world.node_id(node).is_some()))?;
         self.open_until(|it| it.population.open(&mut it.rig))?;
         self.doors.repair(&mut self.rig, self.cluster);
         self.open_until(|it| it.doors.are_open())?;
+        self.rig.ledger.opening = now() - began;
         // Every source must have been told before its first arrival is due.
         let start = now() + 100 * MILLISECOND + 3_000 * self.rig.world.running_count() as Nanos;
         let zero = start + nanos(workload.warmup_s);

@@ -16,6 +16,7 @@ pub use groups::{GroupFigures, Half, Halves, Writes};
 use spread::Samples;
 pub use spread::Spread;
 
+use crate::clock::seconds;
 use crate::harness::{Ledger, Timeline};
 use crate::meter::{Readings, Usage};
 use crate::workload::Workload;
@@ -31,6 +32,7 @@ pub struct Report {
     pub duration_s: f64,
     pub nodes: u32,
     pub streams_open: u64,
+    pub opening_s: f64,
     pub writes: Writes,
     pub moves: Moves,
     pub location: Location,
@@ -115,6 +117,7 @@ impl Report {
             duration_s: workload.duration_s,
             nodes: workload.nodes,
             streams_open: ledger.streams_open,
+            opening_s: seconds(ledger.opening),
             writes,
             moves: moves(run),
             location: location(run),

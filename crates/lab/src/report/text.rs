@@ -8,8 +8,9 @@ use super::{
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Self { nodes, streams_open, duration_s, seed, .. } = self;
-        writeln!(f, "{nodes} nodes, {streams_open} streams, {duration_s} s, seed {seed}\n")?;
+        let Self { nodes, streams_open, opening_s, duration_s, seed, .. } = self;
+        write!(f, "{nodes} nodes, {streams_open} streams (opened in {opening_s:.1} s)")?;
+        writeln!(f, ", {duration_s} s measured, seed {seed}\n")?;
         self.counts(f)?;
         writeln!(f, "\n{:<28}{}", "", Spread::HEADING)?;
         waits(f, "", &self.writes)?;
