@@ -96,7 +96,7 @@ fn crashes_during_handoffs_on_a_slow_network() {
 #[test]
 fn crashes_that_take_the_arbiters_memory_too() {
     let workload = include_str!("workloads/arbiter-crashes.toml");
-    let report = bench(&Sandbox::new(), workload, "--delay 3ms");
+    let report = Sandbox::new().bench(workload, "--delay 3ms");
     assert!(report["faults"]["hit_a_move"].as_u64().unwrap() >= 2, "{}", report["faults"]);
 }
 
