@@ -44,6 +44,8 @@ struct Picture {
     /// With their terms.
     inboxes: Vec<(InboxId, u32)>,
     copies: Vec<(RecordId, InboxId, Place)>,
+    /// How each copy begins: enough to see that nothing has changed, as is usual.
+    glances: Vec<(Option<[u8; 8]>, Place)>,
 }
 
 /// A set of hosts, one bit each.
@@ -240,14 +242,18 @@ impl Rules {
     }
 
     fn count_copies(&mut self, host: HostId, core: &Node) {
-        let named =
-            |copy: CopyView| Some((identify(self.records, copy.data)?, copy.inbox, copy.place));
-        let copies = core.copies().into_iter().filter_map(named).collect();
-        let before = std::mem::replace(&mut self.pictures[host].copies, copies);
-        let (after, bit) = (&self.pictures[host].copies, 1 << host);
-        if before == *after {
+        let copies = core.copies();
+        let glances = copies.iter().map(|copy| (copy.data.first_chunk().copied(), copy.place));
+        let picture = &mut self.pictures[host];
+        if glances.clone().eq(picture.glances.iter().copied()) {
             return;
         }
+        picture.glances = glances.collect();
+        let named =
+            |copy: &CopyView| Some((identify(self.records, copy.data)?, copy.inbox, copy.place));
+        let before =
+            std::mem::replace(&mut picture.copies, copies.iter().filter_map(named).collect());
+        let (after, bit) = (&picture.copies, 1 << host);
         for &(record, ..) in &before {
             let write = self.writes.entry(record).or_default();
             (write.held, write.queued) = (write.held & !bit, write.queued & !bit);
