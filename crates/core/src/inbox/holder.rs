@@ -182,7 +182,9 @@ impl Holder {
         let ages = self.ledger.seats.iter().map(|(id, seat)| (id, cx.now.since(seat.in_touch(cx))));
         for (id, age) in ages.filter(|&(_, age)| age >= AILING).collect::<Vec<_>>() {
             cx.hurry();
-            if age >= DEADLINE {
+            // A holder that may have been deposed cannot tell a lost reference from one that has gone
+            // over to its successor. Its own references are counting down anyway.
+            if age >= DEADLINE && !self.replication.unsettled {
                 cx.mark(Mark::SeatLost);
                 self.lose(cx, id);
             }

@@ -239,8 +239,10 @@ impl Inboxes {
         for id in take(&mut self.restless) {
             let mut fate = Fate::Stays;
             self.update(cx, id, |holder, cx| {
-                holder.tick_seats(cx);
                 fate = holder.tick_standbys(cx);
+                if let Fate::Stays = fate {
+                    holder.tick_seats(cx);
+                }
             });
             *self.changed.entry(id).or_default() |= beat;
             self.meet(cx, id, fate);

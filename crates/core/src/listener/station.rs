@@ -100,8 +100,12 @@ impl Station {
         self.parted = None;
     }
 
+    /// Safe to repeat: a thaw and the end of a claim can each ask, and a second claim would take a
+    /// connection for a call that is over.
     pub fn accept(&mut self, caller: Caller) {
-        self.idle.push_back(caller);
+        if self.withdraw(caller) {
+            self.idle.push_back(caller);
+        }
     }
 
     /// Returns false if a claim is open for it, which must be answered first.
