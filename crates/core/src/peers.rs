@@ -76,6 +76,10 @@ impl Peers {
         self.peers.get(&node).map_or(Time::LONG_AGO, |peer| peer.in_touch)
     }
 
+    pub fn is_in_touch_with_any(&self, since: Time) -> bool {
+        self.peers.values().any(|peer| peer.in_touch >= since)
+    }
+
     pub fn skew(&self, node: NodeId) -> Skew {
         self.peers.get(&node).and_then(|peer| peer.skew).unwrap_or_default()
     }

@@ -7,10 +7,19 @@
 //! added, and once all have it the old one is taken away. Any two bidders then have a question in
 //! common, and a bidder must win all that it has, oldest first.
 
+use std::time::Duration;
+
 use crate::arbiter::{Answer, Query, Question};
 use crate::context::{Asker, Context};
 use crate::id::InboxId;
+use crate::limits::{HURRY, ms};
 use crate::marks::Mark;
+use crate::time::Time;
+
+/// By now a pulse has gone unanswered. One lost datagram is enough for suspicion, but not for a bid.
+const PULSE_MISSED: Duration = ms(350);
+/// How much longer a node waits that reaches no other: long enough for its rival to bid first.
+const HANDICAP: Duration = ms(900);
 
 #[derive(Default)]
 pub(super) struct Candidacy {
@@ -84,4 +93,32 @@ impl Candidacy {
         }
         Result::Won
     }
+}
+
+/// Whether to bid against a rival that fell silent at `since`, and is given `patience` unless it
+/// is `suspected`.
+///
+/// A node that reaches only the arbiter would win the inbox for nobody. So it takes a witness to bid
+/// on time: some node that has answered since the rival stopped.
+pub(super) fn is_overdue(
+    cx: &mut Context,
+    since: Time,
+    patience: Duration,
+    suspected: bool,
+) -> bool {
+    let silence = cx.now.since(since);
+    if silence < if suspected { PULSE_MISSED.max(patience / 3) } else { patience }
+        || !cx.may_suspect()
+    {
+        return false;
+    }
+    if silence >= patience + HANDICAP || cx.peers.is_in_touch_with_any(since + PULSE_MISSED) {
+        return true;
+    }
+    let turn = (silence.as_millis() / HURRY.as_millis()) as usize;
+    if let Some(at) = turn.checked_rem(cx.buddies.ranked().len()) {
+        cx.probe(cx.buddies.ranked()[at]);
+    }
+    cx.hurry();
+    false
 }

@@ -23,8 +23,6 @@ use crate::wire::*;
 const OFFER_PATIENCE: Duration = ms(300);
 /// Sooner than a standby bids, so that a cut between the two leaves the inbox with its reader.
 const BID_AFTER: Duration = ms(800);
-/// One lost datagram is enough for suspicion, so a pulse must have gone unanswered too.
-const BID_SUSPECTED: Duration = ms(350);
 /// From here on the references count down too, from when the standby fell silent.
 const UNSETTLE_AFTER: Duration = ms(2_000);
 
@@ -119,8 +117,7 @@ impl Holder {
         };
         let silence = cx.now.since(since);
         let suspected = self.replication.standbys().any(|member| cx.suspects(member.node));
-        let overdue =
-            silence >= if suspected { BID_SUSPECTED } else { BID_AFTER } && cx.may_suspect();
+        let overdue = candidacy::is_overdue(cx, since, BID_AFTER, suspected);
         match self.replication.candidacy.pursue(cx, self.id, self.ledger.questions(), overdue) {
             candidacy::Result::Won => self.go_on_alone(cx),
             candidacy::Result::Lost => {

@@ -154,8 +154,7 @@ impl Mirror {
             let over = self.dismissed.is_some_and(|since| cx.now.since(since) >= DISMISSAL);
             return if forsaken || over { Fate::Goes } else { Fate::Stays };
         };
-        let suspected = cx.suspects(holder) && silence >= BID_AFTER / 3;
-        let overdue = (silence >= BID_AFTER || suspected) && cx.may_suspect();
+        let overdue = candidacy::is_overdue(cx, self.in_touch, BID_AFTER, cx.suspects(holder));
         match candidacy.pursue(cx, inbox, self.ledger.questions(), overdue) {
             candidacy::Result::Won => Fate::TakesOver,
             candidacy::Result::Lost => {

@@ -25,6 +25,26 @@ fn a_standby_is_in_another_zone_with_a_reader_and_no_writer() {
 }
 
 #[test]
+fn a_holder_that_reaches_only_the_arbiter_leaves_the_inbox_to_its_standby() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.strike(isolation(0, 5));
+    s.write(pipe.writer, 24).unwrap();
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_cut_between_holder_and_standby_leaves_the_inbox_with_the_holder() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.strike(Fault::cut(0, pipe.standby));
+    s.write(pipe.writer, 24).unwrap();
+    assert_eq!(s.read(pipe.at_holder, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
 fn a_standby_that_has_asked_keeps_acknowledging() {
     let mut s = lossless(5);
     let pipe = s.shared_pipe();
