@@ -1,5 +1,6 @@
 //! `cargo xtask`: commands for those who work on Driftline.
 
+mod planted;
 mod watchdog;
 
 use std::io::Write;
@@ -17,6 +18,8 @@ const BATCH: u64 = 50_000;
 enum Command {
     /// Runs the deterministic simulator, and prints how often each rare path ran.
     Sim(Sim),
+    /// Plants bugs in a copy of the core, one at a time, and requires the tests to catch each.
+    Planted(planted::Planted),
 }
 
 #[derive(Args)]
@@ -38,19 +41,22 @@ struct Sim {
     trace: bool,
 }
 
-fn main() -> ExitCode {
-    let Command::Sim(sim) = Command::parse();
-    let began = Instant::now();
-    let summary = if sim.trace { sim.trace_each() } else { sim.sweep() };
-    print_line(&format!(
-        "{summary:.*}, in {:.1} s",
-        usize::from(sim.show),
-        began.elapsed().as_secs_f64()
-    ));
-    if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+fn main() -> anyhow::Result<ExitCode> {
+    match Command::parse() {
+        Command::Sim(sim) => Ok(sim.run()),
+        Command::Planted(planted) => planted.run().map(|()| ExitCode::SUCCESS),
+    }
 }
 
 impl Sim {
+    fn run(&self) -> ExitCode {
+        let began = Instant::now();
+        let summary = if self.trace { self.trace_each() } else { self.sweep() };
+        let (shown, seconds) = (usize::from(self.show), began.elapsed().as_secs_f64());
+        print_line(&format!("{summary:.shown$}, in {seconds:.1} s"));
+        if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    }
+
     fn end(&self) -> u64 {
         self.from.saturating_add(self.seeds)
     }
