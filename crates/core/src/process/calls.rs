@@ -435,7 +435,7 @@ impl Calls<'_> {
         for other in self.calls_where(|task| {
             matches!(task, Task::Wait(_) | Task::Opening(_) | Task::Duplicating(_))
         }) {
-            opening::withdraw(self, other);
+            opening::abandon(self, other);
             self.complete(other, Err(CallError::Cancelled));
         }
         self.close(call, &self.process.descriptors.keys())

@@ -150,6 +150,20 @@ pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
     }
 }
 
+/// Gives an opening up for good. The process never got its descriptor, so nobody hears how that ends.
+pub(super) fn abandon(calls: &mut Calls, call: CallId) {
+    withdraw(calls, call);
+    if let Some(Stage::Joining(descriptor)) = opening(calls, call).map(|opening| opening.stage) {
+        discard(calls, descriptor);
+    }
+}
+
+fn discard(calls: &mut Calls, descriptor: Descriptor) {
+    if let Some(description) = calls.process.descriptors.remove(descriptor) {
+        calls.release(&description, None);
+    }
+}
+
 fn restart(calls: &mut Calls, call: CallId, started: Time) {
     let now = calls.cx.now;
     if let Some(opening) = opening(calls, call) {
@@ -223,9 +237,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     if calls.process.descriptors.get(descriptor).is_some_and(seated) {
         return calls.complete(call, calls.opened(descriptor).map(Reply::Opened));
     }
-    if let Some(description) = calls.process.descriptors.remove(descriptor) {
-        calls.release(&description, None);
-    }
+    discard(calls, descriptor);
     // The inbox has ended and its name is about to be free, or it has died with its keepers.
     let error = if opening(calls, call).is_some_and(|opening| opening.unanswered) {
         CallError::ArbiterUnavailable
