@@ -17,7 +17,7 @@ pub fn join_peers(model: &mut Model, found: &mut Findings) {
     add_strangers(model);
 }
 
-/// Others can join a listener before the call that makes it returns, if it ever does.
+/// Others can join a listener whose maker was never told that it was made.
 fn frame_connections(model: &mut Model) {
     let (mut made, mut unanswered) = (FxHashMap::default(), FxHashMap::default());
     for call in &model.calls {
@@ -25,7 +25,7 @@ fn frame_connections(model: &mut Model) {
             (&Request::Listen { messages, .. }, &[hold]) => {
                 _ = made.insert(model.holds[hold].stream, messages)
             }
-            (Request::Listen { name, messages }, _) if is_in_doubt(call) => {
+            (Request::Listen { name, messages }, _) => {
                 *unanswered.entry(name).or_default() |= *messages
             }
             _ => {}
