@@ -197,6 +197,14 @@ impl Endpoints {
         if let Description::Listener(listener) = description {
             return interest == Interest::Readable && self.listeners.poll(listener.id, process);
         }
+        let needs = match interest {
+            Interest::Readable => Some(Direction::Read),
+            Interest::Writable => Some(Direction::Write),
+            Interest::Loss => None,
+        };
+        if needs.is_some_and(|direction| description.half(direction).is_none()) {
+            return true; // The call would fail at once.
+        }
         description.halves().any(|id| match self.references.get(id) {
             Some(reference) if reference.is_ready(cx, interest) => true,
             Some(reference) if !reference.is_watched(interest) => {

@@ -55,6 +55,8 @@ struct Peer {
     watched_until: Time,
     keen_until: Time,
     broke: Option<Time>,
+    /// When a proof last came after a long time without one.
+    recovered: Time,
     suspected: bool,
 }
 
@@ -78,6 +80,17 @@ impl Peers {
 
     pub fn is_in_touch_with_any(&self, since: Time) -> bool {
         self.peers.values().any(|peer| peer.in_touch >= since)
+    }
+
+    /// When the countdown starts for a seat whose link has been reset. Just after a long cut its
+    /// reference may have left or given up, and the fresh proof must not grant it a whole new deadline.
+    pub fn countdown_after_reset(&self, now: Time, node: NodeId) -> Time {
+        let recovered = self.peers.get(&node).map_or(Time::LONG_AGO, |peer| peer.recovered);
+        if now.since(recovered) < SUSPECT_UNHEARD {
+            now - (DEADLINE - SUSPECT_UNHEARD)
+        } else {
+            now
+        }
     }
 
     pub fn skew(&self, node: NodeId) -> Skew {
@@ -254,6 +267,7 @@ impl Peer {
             watched_until: Time::LONG_AGO,
             keen_until: Time::LONG_AGO,
             broke: None,
+            recovered: Time::LONG_AGO,
             suspected: false,
         }
     }
@@ -269,6 +283,9 @@ impl Peer {
             self.heard = self.heard.max(skew.apply(sign.stamp));
         }
         if let Some(echo) = sign.echo {
+            if self.suspected && echo.since(self.in_touch) >= SUSPECT_UNPROVEN {
+                self.recovered = now;
+            }
             self.in_touch = self.in_touch.max(echo.min(now));
             self.broke = self.broke.filter(|&broke| self.in_touch < broke);
         }

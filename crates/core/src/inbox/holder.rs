@@ -157,7 +157,7 @@ impl Holder {
             if let Some(seat) =
                 self.ledger.seats.get_mut(id).filter(|seat| seat.is_attached_at(node))
             {
-                seat.detach(cx, cx.now);
+                seat.detach(cx, cx.peers.countdown_after_reset(cx.now, node));
                 self.turned_down.remove(id);
             }
         }

@@ -442,17 +442,20 @@ impl Inboxes {
 
 impl SealedInbox {
     /// Tells every reference that stays behind, or is elsewhere.
-    pub fn tell_seats(&self, cx: &mut Context, body: &ToReference) {
+    ///
+    /// `body` is given the start of the countdown: the seal, or the seat's last sign of life before it.
+    pub fn tell_seats(&self, cx: &mut Context, sealed: Time, body: impl Fn(Time) -> ToReference) {
         for (reference, seat) in
             self.ledger.seats.iter().filter(|(_, seat)| seat.writing().is_some())
         {
-            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body.clone());
+            let body = body(sealed.min(seat.in_touch(cx)));
+            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
         }
     }
 
     pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
         let address = self.address.next_epoch(target);
-        self.tell_seats(cx, &ToReference::Moved { address, since });
+        self.tell_seats(cx, since, |since| ToReference::Moved { address, since });
         address
     }
 

@@ -88,6 +88,7 @@ impl Cargo {
         for reference in &self.references {
             let travels = self.inboxes.iter().any(|inbox| inbox.id == reference.tether.inbox);
             if !travels && (reference.tether.hint().node == cx.id) == here {
+                let since = since.min(reference.tether.in_touch(cx));
                 reference.tether.send(cx, ToInbox::Detach { since });
             }
         }

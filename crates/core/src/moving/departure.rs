@@ -311,7 +311,7 @@ impl Departure {
         cargo.detach(cx, self.since, false);
         if let Phase::Sealed(..) = self.phase {
             cargo.inboxes.iter().for_each(|inbox| {
-                inbox.tell_seats(cx, &ToReference::Unsettled { since: self.since })
+                inbox.tell_seats(cx, self.since, |since| ToReference::Unsettled { since })
             });
         }
         self.warned = true;

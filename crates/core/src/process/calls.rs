@@ -262,6 +262,7 @@ impl Calls<'_> {
                     .and_then(|found| found.take_half(direction));
                 let remaining = self
                     .close_reference(half.ok_or(CallError::BadDescriptor(descriptor))?, Some(call));
+                self.on_stirred();
                 Ok(Started::Pending(Task::Closing { remaining, error: None }))
             }
             Request::Close(descriptor) => {

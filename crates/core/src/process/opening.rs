@@ -21,7 +21,7 @@ use crate::wire::{Address, Keeper};
 const PATIENCE: Duration = ms(3_000);
 /// A name is released in the background, so one that was just closed may seem in use for a moment.
 const IN_USE_PATIENCE: Duration = ms(200);
-const TRY_MIN: Duration = ms(500);
+const TRY_MIN: Duration = ms(300);
 const RESOLVED_LIFE: Duration = ms(30_000);
 
 /// The listeners that names were last found to stand for, so that connecting needs no arbiter.
@@ -120,7 +120,9 @@ pub(super) fn on_refused(calls: &mut Calls, call: CallId, nobody: bool) {
     calls.shared.resolved.0.remove(name_of(&opening.request));
     match opening.stage {
         // The name may stand for a new listener by now.
-        Stage::Connecting { doubtful: true, .. } if nobody => {
+        Stage::Connecting { doubtful: true, .. }
+            if nobody && calls.cx.now.since(opening.started) < PATIENCE =>
+        {
             restart(calls, call, calls.cx.now);
             pursue(calls, call);
         }
