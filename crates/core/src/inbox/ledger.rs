@@ -366,7 +366,9 @@ impl Ledger {
             }
             return;
         }
-        after.note(take(&mut grant.parcels), Custody::Ends);
+        // A reader that may have got them may be using them, so they must not seem to close in order.
+        let custody = if maybe_delivered { Custody::Passes } else { Custody::Ends };
+        after.note(take(&mut grant.parcels), custody);
         grant.maybe_delivered |= maybe_delivered;
         self.losses.set_aside = self.losses.set_aside.saturating_add(1);
         self.hold(grant.len() as u64, false);

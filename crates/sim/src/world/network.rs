@@ -278,13 +278,15 @@ impl Connection {
     /// Whether the item that is arriving gets through now. If not, plans what comes next.
     fn passes(&mut self, env: &mut Env, id: usize, side: usize) -> bool {
         let (from, to) = (self.hosts[side], self.hosts[1 - side]);
-        let acknowledged = env.links_pass(to, from);
+        // What a machine sent before it lost power arrives now or never.
+        let dark = env.hosts[from].life == Life::Dark;
+        let acknowledged = dark || env.links_pass(to, from);
         if env.links_pass(from, to) && (acknowledged || self.window > 0) {
             self.window -= u32::from(!acknowledged);
             return env.hosts[to].life != Life::Paused;
         }
         let wire = &mut self.wires[side];
-        if wire.stalled_since().is_some_and(|since| env.now - since > STALL_MAX) {
+        if dark || wire.stalled_since().is_some_and(|since| env.now - since > STALL_MAX) {
             wire.truncate(0);
             env.after(0, Event::Reset { connection: id, side });
         } else {
