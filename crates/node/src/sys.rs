@@ -24,8 +24,8 @@ pub(crate) fn defer_port_choice(socket: &impl AsRawFd) -> io::Result<()> {
     .map(drop)
 }
 
-/// Whether TCP has gone unanswered, and is waiting to try again.
-pub(crate) fn is_backing_off(socket: &impl AsRawFd) -> bool {
+/// How many times in a row TCP has tried again without an answer. It doubles its wait each time.
+pub(crate) fn unanswered_retries(socket: &impl AsRawFd) -> u8 {
     // SAFETY: `tcp_info` holds only integers.
     let mut info: libc::tcp_info = unsafe { zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -34,7 +34,7 @@ pub(crate) fn is_backing_off(socket: &impl AsRawFd) -> bool {
         let info = (&raw mut info).cast();
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, info, &mut length)
     };
-    result == 0 && (info.tcpi_retransmits > 0 || info.tcpi_probes > 0)
+    if result == 0 { info.tcpi_retransmits.max(info.tcpi_probes) } else { 0 }
 }
 
 /// How many bytes were written to a TCP socket and not yet acknowledged.

@@ -133,6 +133,7 @@ impl Daemon {
     fn keep_time(&mut self) {
         let now = Instant::now();
         self.links.on_time(now, &mut self.peers);
+        self.give_from_links();
         if self.chores_at <= now {
             self.chores_at = now + CHORES_GAP;
             self.control.accept();

@@ -24,7 +24,7 @@ pub(crate) enum Fault {
     Crossed,
     #[error("it did not finish its handshake in time")]
     Slow,
-    #[error("it is waiting to retransmit, although the peer can be heard again")]
+    #[error("it is waiting to retransmit, and a new one will be quicker")]
     BackingOff,
     #[error("more is queued for it than the node's budget allows")]
     Backlogged,

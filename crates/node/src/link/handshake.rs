@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
@@ -13,11 +13,14 @@ use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
 use rustls::{ClientConfig, ServerConfig};
 
-use super::connection::Connection;
+use super::connection::{Connection, RETRIES_MAX};
 use super::fault::Fault;
 use super::greeting::Greeting;
 use super::session::{Received, Scratch, Tls};
 use crate::{sys, tcp};
+
+const HANDSHAKE_FOR_MAX: Duration = Duration::from_secs(4);
+const RETRANSMISSION_MIN: Duration = Duration::from_millis(200);
 
 /// What this node shows of itself.
 pub(crate) struct Introduction {
@@ -45,7 +48,7 @@ impl Introduction {
 }
 
 pub(super) struct Handshake {
-    pub began: Instant,
+    began: Instant,
     pub address: SocketAddr,
     /// Whom we dialled, if it was we who dialled.
     pub dialled: Option<NodeId>,
@@ -113,6 +116,16 @@ impl Handshake {
 
     pub fn is_connected(&self) -> bool {
         !matches!(self.stage, Stage::Connecting { .. })
+    }
+
+    /// A busy peer's kernel still acknowledges what we send, so it is given far longer than a cut.
+    pub fn has_failed_by(&mut self, now: Instant) -> Option<Fault> {
+        let age = now.saturating_duration_since(self.began);
+        if age > HANDSHAKE_FOR_MAX {
+            return Some(Fault::Slow);
+        }
+        (age > RETRANSMISSION_MIN && sys::unanswered_retries(self.socket()) >= RETRIES_MAX)
+            .then_some(Fault::BackingOff)
     }
 
     /// Whether the node that we dialled may already count this connection as the link.

@@ -16,7 +16,7 @@ mod session;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use driftline_core::{Frame, Input, NodeId};
 use mio::Registry;
@@ -26,7 +26,7 @@ use tracing::{debug, warn};
 
 pub(crate) use handshake::Introduction;
 
-use self::connection::Connection;
+use self::connection::{Connection, RETRIES_MAX};
 use self::fault::Fault;
 use self::handshake::Greeted;
 use self::pieces::News;
@@ -38,7 +38,10 @@ use crate::config::Bounds;
 use crate::control::LinkUsage;
 use crate::peers::Peers;
 use crate::rota::Rota;
-use crate::{sys, tcp};
+use crate::tcp;
+
+/// How often to look for links that TCP is slow to mend. It rides on the core's ticks.
+const INSPECTION_GAP: Duration = Duration::from_millis(400);
 
 pub(crate) struct Links {
     porch: Porch,
@@ -58,6 +61,7 @@ pub(crate) struct Links {
     queued_bytes: usize,
     queued_bytes_max: usize,
     resets: u64,
+    inspect_at: Instant,
 }
 
 #[derive(Default)]
@@ -95,6 +99,7 @@ impl Links {
             queued_bytes: 0,
             queued_bytes_max: bounds.link_bytes,
             resets: 0,
+            inspect_at: Instant::now(),
         })
     }
 
@@ -121,11 +126,9 @@ impl Links {
     }
 
     pub fn on_revived(&mut self, peer: NodeId) {
-        match self.links.get(&peer).and_then(|link| link.open.as_ref()) {
-            Some(open) if sys::is_backing_off(&open.connection.session.socket) => {
-                self.reset(peer, &Fault::BackingOff);
-            }
-            Some(_) => {}
+        match self.links.get_mut(&peer).and_then(Link::unanswered_retries) {
+            Some(0) => {}
+            Some(_) => self.reset(peer, &Fault::BackingOff),
             None => self.porch.hurry(peer),
         }
     }
@@ -164,6 +167,15 @@ impl Links {
 
     pub fn on_time(&mut self, now: Instant, peers: &mut Peers) {
         self.porch.on_time(now, peers, |number| self.readable.contains(number));
+        if self.inspect_at <= now {
+            self.inspect_at = now + INSPECTION_GAP;
+            let stuck = self.links.iter_mut().filter_map(|(&peer, link)| {
+                (link.unanswered_retries()? >= RETRIES_MAX).then_some(peer)
+            });
+            for peer in stuck.collect::<Vec<_>>() {
+                self.reset(peer, &Fault::BackingOff);
+            }
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
@@ -340,6 +352,10 @@ impl Links {
 }
 
 impl Link {
+    fn unanswered_retries(&mut self) -> Option<u8> {
+        Some(self.open.as_mut()?.connection.unanswered_retries())
+    }
+
     fn has_output(&self) -> bool {
         let blocked = self.open.as_ref().is_some_and(|open| open.connection.session.is_blocked());
         blocked || self.queue.has_output()

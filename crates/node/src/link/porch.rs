@@ -25,7 +25,6 @@ const REDIAL: Duration = Duration::from_millis(200);
 const ATTEMPTS_MAX: usize = 5;
 /// After an answer that another try is unlikely to change, and that cost a handshake.
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(2);
-const HANDSHAKE_FOR_MAX: Duration = Duration::from_secs(4);
 const CALLERS_MAX: usize = 512;
 const ACCEPTS_PER_TURN: usize = 16;
 const SWEEP: Duration = Duration::from_millis(50);
@@ -97,7 +96,11 @@ impl Porch {
         let Some(dial) = self.dials.get_mut(&peer) else { return };
         dial.again_at = Instant::now();
         for number in dial.attempts.clone() {
-            if self.handshakes.get_mut(&number).is_some_and(|it| sys::is_backing_off(it.socket())) {
+            if self
+                .handshakes
+                .get_mut(&number)
+                .is_some_and(|it| sys::unanswered_retries(it.socket()) > 0)
+            {
                 self.give_up(number, &Fault::BackingOff);
             }
         }
@@ -121,11 +124,10 @@ impl Porch {
             return;
         }
         self.sweep_at = now + SWEEP;
-        let slow = self.handshakes.iter().filter(|(_, it)| now > it.began + HANDSHAKE_FOR_MAX);
-        for number in slow.map(|(&number, _)| number).collect::<Vec<_>>() {
-            if !is_ready(number) {
-                self.give_up(number, &Fault::Slow);
-            }
+        let unready = self.handshakes.iter_mut().filter(|(number, _)| !is_ready(**number));
+        let failed = unready.filter_map(|(&number, it)| Some((number, it.has_failed_by(now)?)));
+        for (number, fault) in failed.collect::<Vec<_>>() {
+            self.give_up(number, &fault);
         }
         let answered =
             |&number: &usize| self.handshakes[&number].is_connected() || is_ready(number);
