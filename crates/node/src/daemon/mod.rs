@@ -5,6 +5,7 @@
 
 mod requests;
 mod start;
+mod turnstile;
 
 use std::io::{self, ErrorKind};
 use std::sync::mpsc::Receiver;
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 use driftline_core::{Effect, Input, Node, Sign};
 use mio::{Events, Poll};
 
+use self::turnstile::Turnstile;
 use crate::clock::Clock;
 use crate::control::Server;
 use crate::door::Allowance;
@@ -37,6 +39,7 @@ pub(crate) struct Daemon {
     links: Links,
     signs: Signs,
     host: Host,
+    turnstile: Turnstile,
     control: Server,
     doors: Allowance,
     arbiter: driftline_arbiter::Client,
@@ -63,7 +66,12 @@ impl Daemon {
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         let requests = self.control.has_requests().then(Instant::now);
-        let deadlines = [requests, self.links.next_deadline(), self.host.next_deadline()];
+        let deadlines = [
+            requests,
+            self.turnstile.next_deadline(Instant::now()),
+            self.links.next_deadline(),
+            self.host.next_deadline(),
+        ];
         let tick = self.clock.instant(self.core.next_deadline());
         let timeout =
             self.clock.wake_by(deadlines.into_iter().flatten().fold(tick, Instant::min))?;
@@ -124,10 +132,24 @@ impl Daemon {
         let now = Instant::now();
         self.host.fire_timer(now);
         self.for_a_slice(usize::MAX, |daemon| {
-            let gave = daemon.host.inputs.pop_front().map(|input| daemon.give(input)).is_some();
+            let gave = daemon.give_from_host(now);
             let fired = daemon.host.inputs.len() < BACKLOG_MAX && daemon.host.fire_timer(now);
             gave || fired
         });
+    }
+
+    /// Says whether there was anything to give.
+    fn give_from_host(&mut self, now: Instant) -> bool {
+        if let Some(begin) = self.turnstile.pop(now) {
+            self.give(begin);
+            return true;
+        }
+        match self.host.inputs.pop_front() {
+            Some(Input::Move { process, target, tag }) => self.turnstile.push(process, target, tag),
+            Some(input) => self.give(input),
+            None => return false,
+        }
+        true
     }
 
     fn keep_time(&mut self) {
@@ -202,13 +224,17 @@ impl Daemon {
             Effect::Complete { process, call, result } => {
                 self.host.on_complete(process, call, result);
             }
-            Effect::Freeze { id, process } => self.host.on_freeze(id, process),
+            Effect::Freeze { id, process } => {
+                self.turnstile.on_freeze(Instant::now(), process);
+                self.host.on_freeze(id, process);
+            }
             Effect::Thaw { id, process } => self.host.on_thaw(id, process),
             Effect::Departed { id, process } => self.host.on_departed(id, process),
             Effect::Restore { id, process, state } => self.host.on_restore(id, process, &state),
             Effect::Run { id, .. } => self.host.on_run(id),
             Effect::Discard { id, .. } => self.host.on_discard(id),
             Effect::MoveEnded { process, tag, outcome } => {
+                self.turnstile.on_ended(tag);
                 self.host.on_move_ended(process, tag, outcome);
             }
             Effect::MoveStep { id, process, step } => {

@@ -41,6 +41,9 @@ impl Daemon {
                 self.host.message(asker, process, message);
                 return Ok(None);
             }
+            Request::Move { .. } if self.turnstile.waiting() >= self.processes_max => {
+                return Err(Refusal::Overloaded);
+            }
             Request::Move { process, target } => {
                 self.host.ask_move(asker, process, target);
                 return Ok(None);

@@ -14,6 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing::{info, warn};
 
 use super::Daemon;
+use super::turnstile::Turnstile;
 use crate::clock::Clock;
 use crate::control::Server;
 use crate::door::Allowance;
@@ -59,6 +60,7 @@ impl Daemon {
         Ok(Self {
             core: Node::new(clock.now(), core),
             effects: Vec::new(),
+            turnstile: Turnstile::default(),
             links: Links::new(us, listener, registry()?, &bounds)?,
             host: Host::new(identity, programs, registry()?, bounds.parked_bytes),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),

@@ -134,7 +134,11 @@ impl Cluster {
     }
 
     pub fn puppet(&mut self, index: usize) -> ProcessId {
-        let launch = Request::Launch(Role::Puppet.launch());
+        self.launch(Role::Puppet, index)
+    }
+
+    pub fn launch(&mut self, role: Role, index: usize) -> ProcessId {
+        let launch = Request::Launch(role.launch());
         let Response::Launched(process) = self.ask(index, launch) else { panic!() };
         self.homes.insert(process, index);
         process
@@ -147,6 +151,25 @@ impl Cluster {
             self.homes.insert(process, to);
         }
         outcome
+    }
+
+    /// Asks for all these moves at once, and requires that they complete.
+    pub fn move_all(&mut self, moves: &[(ProcessId, usize)]) {
+        let connect = |index| Client::connect(&self.config(index).control).unwrap();
+        let mut clients: Vec<_> = (0..self.nodes.len()).map(connect).collect();
+        for &(process, to) in moves {
+            let target = self.nodes[to].identity.id;
+            clients[self.home(process)].send(Request::Move { process, target });
+        }
+        clients.iter_mut().for_each(|client| client.flush().unwrap());
+        for &(process, to) in moves {
+            let Ok(Some(Incoming::Reply(_, reply))) = clients[self.home(process)].wait(PATIENCE)
+            else {
+                panic!("a move never ended");
+            };
+            assert_eq!(reply, Ok(Response::Moved(MoveOutcome::Completed)));
+            self.homes.insert(process, to);
+        }
     }
 
     /// Moves it to the next node, round and round.

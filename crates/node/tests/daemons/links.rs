@@ -4,8 +4,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 
-use driftline_core::{MoveOutcome, NodeId, PROTOCOL_VERSION};
-use driftline_node::control::{Incoming, Request, Response};
+use driftline_core::{NodeId, PROTOCOL_VERSION};
 use driftline_pki::{Authority, Credentials, server_name};
 use rustls::{ClientConnection, StreamOwned};
 
@@ -55,21 +54,8 @@ fn dials_that_cross_make_one_link_and_no_reset() {
     const NODES: usize = 12;
     let mut cluster = Cluster::start(NODES);
     let pairs = (0..NODES).flat_map(|from| (1..NODES).map(move |gap| (from, (from + gap) % NODES)));
-    let movers: Vec<_> = pairs.map(|(from, to)| (from, to, cluster.puppet(from))).collect();
-    for &(from, to, process) in &movers {
-        let target = cluster.nodes[to].identity.id;
-        cluster.nodes[from].client.send(Request::Move { process, target });
-    }
-    cluster.nodes.iter_mut().for_each(|node| node.client.flush().unwrap());
-
-    for &(from, ..) in &movers {
-        let reply =
-            eventually("a move", || match cluster.nodes[from].client.receive().unwrap()? {
-                Incoming::Reply(_, reply) => Some(reply),
-                Incoming::Event(_) => None,
-            });
-        assert_eq!(reply, Ok(Response::Moved(MoveOutcome::Completed)));
-    }
+    let moves: Vec<_> = pairs.map(|(from, to)| (cluster.puppet(from), to)).collect();
+    cluster.move_all(&moves);
     for node in 0..NODES {
         let links = cluster.usage(node).links;
         assert_eq!((links.open, links.resets, links.rejected), (NODES as u64 - 1, 0, 0));

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use driftline_core::{DEADLINE, Request as Call, WRITE_BYTES_MAX};
 use driftline_node::Config;
-use driftline_node::control::{Client, ClientError, Incoming, Refusal, Request};
+use driftline_node::control::{Client, ClientError, Incoming, Refusal, Request, Response};
 
 use crate::cluster::{Cluster, End, PATIENCE, eventually};
 use crate::programs::{Command, Role};
@@ -85,6 +85,29 @@ fn a_busy_node_is_not_taken_for_dead() {
         assert_all_arrives(&mut cluster, stream);
     }
     assert_eq!(cluster.usage(0).links.resets, 0);
+}
+
+#[test]
+fn more_moves_than_a_node_has_time_for_wait_their_turn() {
+    let mut cluster = Cluster::start(2);
+    let stream = flowing(&mut cluster, 100, 0, 1);
+    // Together they keep the target busy for longer than the deadline.
+    let mut moves: Vec<_> = (0..600).map(|_| (cluster.launch(Role::Sluggard, 0), 1)).collect();
+    moves.insert(300, (stream.1.0, 0));
+    let mut client = Client::connect(&cluster.config(0).control).unwrap();
+    let frozen_at_once = std::thread::spawn(move || {
+        let mut most = 0;
+        eventually("the node to empty", || {
+            let Ok(Response::Processes(all)) = client.call(Request::Processes, PATIENCE) else {
+                panic!()
+            };
+            most = most.max(all.iter().filter(|process| process.frozen).count());
+            (all.len() < 10).then_some(most)
+        })
+    });
+    cluster.move_all(&moves);
+    assert!(frozen_at_once.join().unwrap() < 100);
+    assert_all_arrives(&mut cluster, stream);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use driftline_node::program::{Context, Launch, Program, Programs};
 use serde::{Deserialize, Serialize};
 
 const STREAM: Descriptor = Descriptor(0);
+const SLUGGARD_BYTES: usize = 64 << 10;
 const PERIOD: usize = 251;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub enum Role {
     Echo,
     /// Takes 5 ms of the node's time whenever it can.
     Hog,
+    /// Has a state of 64 KiB, which takes 10 ms to restore.
+    Sluggard,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,8 +58,14 @@ pub fn all() -> Programs {
         Ok(actor) => Ok(Box::new(actor) as Box<dyn Program>),
         Err(error) => Err(error.to_string()),
     };
+    let restore = move |state: Bytes| {
+        if state.len() >= SLUGGARD_BYTES {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        make(state)
+    };
     let mut programs = Programs::default();
-    programs.register("actor", make, make);
+    programs.register("actor", make, restore);
     programs
 }
 
@@ -81,7 +90,7 @@ impl Actor {
         match self.role {
             Role::Source { .. } if self.finishing => self.end(cx, Ok(self.carried)),
             Role::Source { size } => write(cx, pattern(self.carried, size)),
-            Role::Puppet | Role::Sink { stalled: true } => {}
+            Role::Puppet | Role::Sluggard | Role::Sink { stalled: true } => {}
             Role::Hog => {
                 std::thread::sleep(Duration::from_millis(5));
                 self.back_off(cx, Duration::ZERO);
@@ -164,7 +173,11 @@ impl Program for Actor {
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
-        postcard::to_io(self, into).map(drop).map_err(|error| error.to_string())
+        postcard::to_io(self, &mut *into).unwrap();
+        if let Role::Sluggard = self.role {
+            into.extend([0; SLUGGARD_BYTES]);
+        }
+        Ok(())
     }
 }
 
