@@ -10,6 +10,7 @@ use crate::context::{Context, Parting};
 use crate::endpoints::{Description, Endpoints};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::inbox::SealedInbox;
+use crate::limits::SUSPECT_UNPROVEN;
 use crate::listener::Listener;
 use crate::process::{Process, Processes};
 use crate::reference::Reference;
@@ -51,7 +52,12 @@ impl Cargo {
             }
         }
         // One that the source cannot reach either is no reason to stay.
-        (bytes, peers.into_iter().filter(|&peer| peer != cx.id && !cx.suspects(peer)).collect())
+        let reached = |&peer: &NodeId| {
+            peer != cx.id
+                && !cx.suspects(peer)
+                && cx.now.since(cx.in_touch(peer)) < SUSPECT_UNPROVEN
+        };
+        (bytes, peers.into_iter().filter(reached).collect())
     }
 
     pub(super) fn may_seal(endpoints: &Endpoints, process: ProcessId) -> bool {
@@ -63,8 +69,11 @@ impl Cargo {
     }
 
     pub(super) fn seal(cx: &mut Context, processes: &mut Processes, id: ProcessId) -> Option<Self> {
-        let mut cargo =
-            Self { process: processes.take(id)?, references: Vec::new(), inboxes: Vec::new() };
+        let mut cargo = Self {
+            process: processes.take(cx.now, id)?,
+            references: Vec::new(),
+            inboxes: Vec::new(),
+        };
         let Endpoints { references, inboxes, listeners, .. } = &mut processes.endpoints;
         for reference in references.ids_owned_by(id) {
             let Some(mut reference) = references.remove(cx, reference) else { continue };

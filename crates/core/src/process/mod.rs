@@ -19,7 +19,7 @@ use crate::driver::Effect;
 use crate::endpoints::{Description, Endpoints};
 use crate::id::{InboxId, NodeId, ProcessId};
 use crate::names::Name;
-use crate::time::Time;
+use crate::time::{Skew, Time};
 use crate::view::ProcessView;
 use crate::wire::Parcel;
 
@@ -72,7 +72,7 @@ impl Processes {
 
     pub fn kill(&mut self, cx: &mut Context, id: ProcessId) {
         self.quiet(cx, id);
-        let Some(process) = self.take(id) else { return };
+        let Some(process) = self.take(cx.now, id) else { return };
         let Endpoints { references, listeners, .. } = &mut self.endpoints;
         for listener in process.descriptors.values().filter_map(Description::listener) {
             listeners.unshare(cx, listener, Parting::ForGood);
@@ -235,8 +235,9 @@ impl Processes {
         });
     }
 
-    pub fn take(&mut self, id: ProcessId) -> Option<Process> {
-        let process = self.processes.remove(&id)?;
+    pub fn take(&mut self, now: Time, id: ProcessId) -> Option<Process> {
+        let mut process = self.processes.remove(&id)?;
+        process.sealed = Some(now);
         for (call, pending) in process.calls.iter() {
             if let Some((deadline, _)) = pending.deadline {
                 self.shared.deadlines.remove(&(deadline, Caller { process: id, call }));
@@ -247,7 +248,8 @@ impl Processes {
 
     /// Takes in a process that `source` sealed, still frozen.
     pub fn install(&mut self, cx: &Context, source: NodeId, id: ProcessId, mut process: Process) {
-        let skew = cx.peers.skew(source);
+        // As if no time had passed since the seal: a call may run out of time late, but never early.
+        let skew = Skew::between(process.sealed.take().unwrap_or(cx.now), cx.now);
         for pending in process.calls.values_mut() {
             pending.deadline.iter_mut().for_each(|(deadline, _)| *deadline = skew.apply(*deadline));
             if let Task::Opening(opening) = &mut pending.task {

@@ -14,6 +14,8 @@ pub(crate) struct Process {
     next_descriptor: u64,
     pub(super) calls: VecMap<CallId, Pending>,
     pub(super) hold: Hold,
+    /// When it was sealed, on the clock of its calls' deadlines.
+    pub(super) sealed: Option<Time>,
     /// Calls that are to be made once the move is over, on whichever node.
     pub(super) parked: Vec<Call>,
     /// Completions that came after the state was saved.
