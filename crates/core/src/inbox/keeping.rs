@@ -113,8 +113,8 @@ impl Holder {
     /// Looks at the standbys, and at the bid to go on without them.
     pub(super) fn tick_standbys(&mut self, cx: &mut Context) -> Fate {
         let Some(since) = self.replication.standbys().map(|member| member.in_touch).min() else {
-self.replication.unsettled = false;
-return Fate::Stays;
+            self.replication.unsettled = false;
+            return Fate::Stays;
         };
         let silence = cx.now.since(since);
         let suspected = self.replication.standbys().any(|member| cx.suspects(member.node));

@@ -9,11 +9,9 @@ use std::collections::BTreeMap;
 use driftline_core::{Frame, Input};
 
 use super::env::{Env, Event, HostId, Life, Machine};
-use super::wire::{Item, Wire};
-use crate::time::{MS, Micros, SECOND, spread};
+use super::wire::{Item, STALL_MAX, Wire};
+use crate::time::{MS, Micros, spread};
 
-/// How long a driver lets a connection stall before it gives it up.
-const STALL_MAX: Micros = 12 * SECOND;
 const REDIAL: std::ops::RangeInclusive<Micros> = 50 * MS..=400 * MS;
 
 /// Picks out frames on their way.
@@ -286,7 +284,7 @@ impl Connection {
             return env.hosts[to].life != Life::Paused;
         }
         let wire = &mut self.wires[side];
-        if dark || wire.stalled_since().is_some_and(|since| env.now - since > STALL_MAX) {
+        if dark || wire.stalled_since().is_some_and(|since| env.now - since >= STALL_MAX) {
             wire.truncate(0);
             env.after(0, Event::Reset { connection: id, side });
         } else {

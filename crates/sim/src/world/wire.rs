@@ -8,6 +8,8 @@ use crate::time::{MS, Micros};
 
 /// TCP's first wait before it sends a lost packet again. Each later wait is twice the last.
 const RETRANSMIT: Micros = 200 * MS;
+/// The daemon has the kernel give a connection up after this long without an acknowledgement.
+pub(super) const STALL_MAX: Micros = 4_000 * MS;
 
 pub(super) enum Item {
     /// The last step of the handshake, by which the side that was dialled learns of the connection.
@@ -67,7 +69,7 @@ impl Wire {
     /// The arriving item was lost on the way. Returns when it is sent again.
     pub fn back_off(&mut self, now: Micros) -> Micros {
         let since = self.stall.map_or(now, |stall| stall.since);
-        let retry = now + (now - since) + RETRANSMIT;
+        let retry = (now + (now - since) + RETRANSMIT).min(since + STALL_MAX);
         self.stall = Some(Stall { since, retry });
         retry
     }
