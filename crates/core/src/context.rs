@@ -70,11 +70,7 @@ pub(crate) enum Event {
     },
     /// The claim made for an accept came to nothing.
     Unclaimed(Caller),
-    /// `nobody` says that every desk denied knowing a sharer.
-    ConnectionRefused {
-        caller: Caller,
-        nobody: bool,
-    },
+    ConnectionRefused(Caller),
 
     /// A duplicate has its seat, or never will.
     Born {
@@ -83,6 +79,8 @@ pub(crate) enum Event {
         in_touch: Time,
         ending: Option<Ending>,
     },
+    /// A holder has given this reference up, and may be gone by the time that it asks.
+    SeatLost(ReferenceId),
     Custody(Parcel, Keeper, Custody),
     /// A reader that this node carries in a message is to tell its inbox how deep it lies.
     Nested(ReferenceId, u8),

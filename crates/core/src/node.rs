@@ -160,7 +160,7 @@ impl Node {
             Input::Roster(roster) => self.on_roster(roster),
             Input::Superseded(node) => moves.on_superseded(node),
             Input::Era(era) => cx.era = era,
-            Input::Reregistered => processes.endpoints.names.on_reregistered(cx.now),
+            Input::Reregistered => processes.on_reregistered(cx.now),
             Input::Answer { query, answer } => self.on_answer(query, answer),
             Input::Call { process, call } => processes.call(cx, process, call),
             Input::Cancel { process, call } => processes.cancel(cx, Caller { process, call }),
@@ -220,7 +220,7 @@ impl Node {
                 processes.on_connected(cx, caller, framing, reads, writes)
             }
             Event::Unclaimed(caller) => processes.on_unclaimed(cx, caller),
-            Event::ConnectionRefused { caller, nobody } => processes.on_refused(cx, caller, nobody),
+            Event::ConnectionRefused(caller) => processes.on_refused(cx, caller),
             Event::Born { child, hint, in_touch, ending } => {
                 endpoints.references.on_born(cx, child, hint, in_touch, ending)
             }
@@ -228,6 +228,7 @@ impl Node {
                 endpoints.on_custody(cx, parcel, keeper, custody)
             }
             Event::Nested(reader, depth) => endpoints.references.on_nested(cx, reader, depth),
+            Event::SeatLost(reference) => endpoints.inboxes.note_lost(cx.now, reference),
             Event::KeepName(name) => endpoints.names.keep(name),
             Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
             Event::Publish(inbox, address) => directory.publish(inbox, address),

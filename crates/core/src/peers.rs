@@ -23,6 +23,7 @@ const OVERDUE: Duration = ms(1_150);
 const PROBE_PERIOD: Duration = ms(100);
 /// A live node answers sooner than this after its link broke.
 const SUSPECT_BROKEN: Duration = ms(250);
+const ECHO_AGE_MAX: Duration = ms(1_200);
 const LINK_IDLE_MAX: Duration = ms(60_000);
 /// Lets the estimate of a peer's clock follow one that runs slow.
 const DRIFT_PER_SIGN: Duration = ms(1);
@@ -41,6 +42,7 @@ struct Peer {
     /// The link has delivered the first frame of `their_session`.
     link_current: bool,
     their_stamp: Option<Time>,
+    stamp_came: Time,
     their_pace: Pace,
     skew: Option<Skew>,
     heard: Time,
@@ -255,6 +257,7 @@ impl Peer {
             their_session: None,
             link_current: false,
             their_stamp: None,
+            stamp_came: Time::LONG_AGO,
             their_pace: Pace::Never,
             skew: None,
             heard: Time::LONG_AGO,
@@ -278,7 +281,7 @@ impl Peer {
         let skew = self.skew.map_or(sample, |skew| skew.plus(DRIFT_PER_SIGN).min(sample));
         self.skew = Some(skew);
         if self.their_stamp <= Some(sign.stamp) {
-            self.their_stamp = Some(sign.stamp);
+            (self.their_stamp, self.stamp_came) = (Some(sign.stamp), now);
             self.their_pace = sign.pace;
             self.heard = self.heard.max(skew.apply(sign.stamp));
         }
@@ -338,7 +341,8 @@ impl Peer {
         Sign {
             session: self.session,
             stamp: now,
-            echo: self.their_stamp,
+            // An old echo would pass two one-way cuts in a row off as a link that had worked.
+            echo: self.their_stamp.filter(|_| now.since(self.stamp_came) < ECHO_AGE_MAX),
             pace: self.pace(now),
             probe,
         }

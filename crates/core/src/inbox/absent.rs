@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::id::{InboxId, NodeId};
+use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{DEADLINE, TOMBSTONE_LIFE, TOMBSTONES_MAX};
 use crate::time::Time;
 use crate::wire::{Address, Party, ToInbox};
@@ -13,6 +13,8 @@ pub(super) struct Absent {
     expected: BTreeMap<InboxId, Expected>,
     tombstones: BTreeMap<InboxId, (Address, Time)>,
     by_age: VecDeque<(InboxId, Time)>,
+    /// References whose seats ran out of time here lately. If a cut healed just then, they may not know.
+    lost: BTreeMap<ReferenceId, Time>,
 }
 
 #[derive(Default)]
@@ -45,6 +47,14 @@ impl Absent {
         }
     }
 
+    pub fn note_lost(&mut self, now: Time, reference: ReferenceId) {
+        self.lost.insert(reference, now);
+    }
+
+    pub fn was_lost(&self, reference: ReferenceId) -> bool {
+        self.lost.contains_key(&reference)
+    }
+
     pub fn expect(&mut self, inbox: InboxId) {
         self.expected.entry(inbox).or_default().moves += 1;
     }
@@ -73,6 +83,7 @@ impl Absent {
     }
 
     pub fn census(&mut self, now: Time) {
+        self.lost.retain(|_, since| now.since(*since) < DEADLINE);
         for expected in self.expected.values_mut() {
             // Their senders have given up by now.
             expected.parked.retain(|&(parked, _)| now.since(parked) < 2 * DEADLINE);

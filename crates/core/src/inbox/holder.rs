@@ -186,6 +186,7 @@ impl Holder {
             // over to its successor. Its own references are counting down anyway.
             if age >= DEADLINE && !self.replication.unsettled {
                 cx.mark(Mark::SeatLost);
+                cx.raise(Event::SeatLost(id));
                 self.lose(cx, id);
             }
         }

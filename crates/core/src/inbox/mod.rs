@@ -119,12 +119,19 @@ impl Inboxes {
             cx.mark(Mark::FrameParked);
             return self.absent.park(cx.now, inbox, Parked { node, from, body });
         }
+        if self.absent.was_lost(from.reference) {
+            return cx.tell(node, inbox, from, ToReference::Evicted);
+        }
         // Whatever waits for an answer gets one, so that the push only saves time.
         if let ToInbox::Attach { .. } | ToInbox::Write { .. } | ToInbox::Claim { .. } = body {
             let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
             let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
             cx.tell(node, inbox, from, newest.map_or(ToReference::NotHere, ToReference::Redirect));
         }
+    }
+
+    pub fn note_lost(&mut self, now: Time, reference: ReferenceId) {
+        self.absent.note_lost(now, reference);
     }
 
     pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {

@@ -129,7 +129,7 @@ impl Backlog {
             let refused = nobody || cx.now.since(self.hope.max(hope)) >= DEADLINE;
             if refused {
                 cx.mark(Mark::ConnectionRefused);
-                cx.raise(Event::ConnectionRefused { caller, nobody });
+                cx.raise(Event::ConnectionRefused(caller));
             }
             !refused
         });

@@ -127,8 +127,8 @@ impl Processes {
         self.with(cx, caller.process, |calls| calls.pursue(caller.call));
     }
 
-    pub fn on_refused(&mut self, cx: &mut Context, caller: Caller, nobody: bool) {
-        self.with(cx, caller.process, |calls| opening::on_refused(calls, caller.call, nobody));
+    pub fn on_refused(&mut self, cx: &mut Context, caller: Caller) {
+        self.with(cx, caller.process, |calls| opening::on_refused(calls, caller.call));
     }
 
     pub fn on_answer(
@@ -177,6 +177,12 @@ impl Processes {
         for (_, caller) in due {
             self.with(cx, caller.process, |calls| opening::pursue(calls, caller.call));
         }
+    }
+
+    /// Names may have changed hands while this node was out of the roster.
+    pub fn on_reregistered(&mut self, now: Time) {
+        self.endpoints.names.on_reregistered(now);
+        self.shared.resolved = opening::Resolved::default();
     }
 
     pub fn census(&mut self, now: Time) {

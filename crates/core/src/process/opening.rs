@@ -22,6 +22,8 @@ const PATIENCE: Duration = ms(3_000);
 /// A name is released in the background, so one that was just closed may seem in use for a moment.
 const IN_USE_PATIENCE: Duration = ms(200);
 const TRY_MIN: Duration = ms(300);
+/// A remembered listener that shows no sign of a sharer for this long has its name resolved afresh.
+const REMEMBERED_PATIENCE: Duration = ms(700);
 const RESOLVED_LIFE: Duration = ms(30_000);
 
 /// The listeners that names were last found to stand for, so that connecting needs no arbiter.
@@ -81,9 +83,17 @@ pub(super) fn on_answer(
     let (request, text) = (opening.request.clone(), name_of(&opening.request).to_owned());
     let (binding, keeper) = match answer {
         Answer::Bound { binding, keeper } => (binding, keeper),
-        Answer::Unbound => return calls.complete(call, Err(CallError::NoSuchName(text))),
+        Answer::Unbound => {
+            calls.shared.resolved.0.remove(&text);
+            return calls.complete(call, Err(CallError::NoSuchName(text)));
+        }
         _ => {
             opening.unanswered = true;
+            if let Request::Connect { .. } = request
+                && let Some(listener) = calls.shared.resolved.get(calls.cx.now, &text)
+            {
+                return connect(calls, call, listener, false);
+            }
             return retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
         }
     };
@@ -115,19 +125,18 @@ pub(super) fn on_answer(
     }
 }
 
-pub(super) fn on_refused(calls: &mut Calls, call: CallId, nobody: bool) {
-    let Some(opening) = opening(calls, call).cloned() else { return };
-    calls.shared.resolved.0.remove(name_of(&opening.request));
-    match opening.stage {
+pub(super) fn on_refused(calls: &mut Calls, call: CallId) {
+    let Some(Opening { request, stage, started, .. }) = opening(calls, call).cloned() else {
+        return;
+    };
+    if matches!(stage, Stage::Connecting { doubtful: true, .. })
+        && calls.cx.now.since(started) < PATIENCE
+    {
         // The name may stand for a new listener by now.
-        Stage::Connecting { doubtful: true, .. }
-            if nobody && calls.cx.now.since(opening.started) < PATIENCE =>
-        {
-            restart(calls, call, calls.cx.now);
-            pursue(calls, call);
-        }
-        _ => calls.complete(call, Err(CallError::ConnectionRefused)),
+        return query(calls, call, name_of(&request).to_owned(), None);
     }
+    calls.shared.resolved.0.remove(name_of(&request));
+    calls.complete(call, Err(CallError::ConnectionRefused));
 }
 
 pub(super) fn expire(calls: &mut Calls, call: CallId, error: CallError) {
@@ -144,11 +153,11 @@ pub(super) fn expire(calls: &mut Calls, call: CallId, error: CallError) {
 /// Takes a connection out of its backlog. It starts over when next pursued.
 pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
     let (caller, now) = (calls.caller(call), calls.cx.now);
-    if let Some(Stage::Connecting { listener, .. }) =
-        opening(calls, call).map(|opening| opening.stage)
+    if let Some(&mut Opening { stage: Stage::Connecting { listener, .. }, started, .. }) =
+        opening(calls, call)
     {
         let hope = calls.endpoints.listeners.withdraw_connect(listener, caller);
-        restart(calls, call, hope.unwrap_or(now));
+        restart(calls, call, hope.unwrap_or(now).max(started));
     }
 }
 
@@ -193,6 +202,10 @@ fn ask(calls: &mut Calls, call: CallId, request: &Request) {
         },
         _ => None,
     };
+    query(calls, call, text, binding);
+}
+
+fn query(calls: &mut Calls, call: CallId, text: String, binding: Option<Binding>) {
     let proposed = binding.map(|binding| Name { text: text.clone(), binding });
     let query = match binding {
         Some(binding) => Query::Keep { name: text, binding },
@@ -256,7 +269,10 @@ fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) 
         return advance(calls, call, Stage::Due(calls.cx.now));
     }
     let stage = Stage::Connecting { listener: listener.id, doubtful };
-    let (caller, hope) = (calls.caller(call), countdown(calls, call));
+    let (caller, mut hope) = (calls.caller(call), countdown(calls, call));
+    if doubtful {
+        hope = hope.min(calls.cx.now - (DEADLINE - REMEMBERED_PATIENCE));
+    }
     match calls.endpoints.listeners.connect(calls.cx, listener, caller, hope) {
         Ok(()) => advance(calls, call, stage),
         Err(error) => calls.complete(call, Err(error)),
