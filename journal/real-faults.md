@@ -59,6 +59,12 @@ is tied to the parent *thread*, so one long-lived thread starts them all; a faul
 take a restarted node with it. A run's directory, which can hold gigabytes of history, is removed by a
 shell that waits for the end of a pipe from us.
 
+At first the supervisor made that request for the child, between a fork and the exec. Starting 2,000 nodes then
+took 21.7 and 23.1 s, with some 55 other threads wanting the machine's cores. The first guess was that each launch
+waited for its child to be scheduled, but 16 launching threads changed nothing (400 nodes: 1.9 s against 1.8 s).
+A fork copies the page tables of a supervisor that grows with its arbiter. With `posix_spawn`, and the child making
+the request itself, the same start took 9.4 and 13.7 s, in runs alternating with the others.
+
 ## What the first runs found
 
 A 12-node form of `handoff-crashes.toml` and a 16-node form of `partitions.toml` cost under a core each, and
