@@ -33,9 +33,6 @@ impl Config {
     pub(crate) fn bounds(&self) -> Bounds {
         let budget = usize::try_from(self.budget_bytes).unwrap_or(usize::MAX / 2);
         Bounds {
-            // Queued frames mostly share their bytes with the core, which may send each to a reader
-            // and to mirrors. Only a link that has stopped should ever get this far.
-            link_bytes: budget.saturating_mul(2),
             reassembly_bytes: budget / 4,
             control_bytes: budget / 2,
             parked_bytes: budget / 8,
@@ -50,7 +47,6 @@ const PROCESS_BYTES: usize = 4 << 10;
 
 /// The most that each part of the daemon may hold, besides what the core does.
 pub(crate) struct Bounds {
-    pub link_bytes: usize,
     pub reassembly_bytes: usize,
     pub control_bytes: usize,
     /// Messages for processes that are moving.

@@ -61,7 +61,7 @@ impl Daemon {
             core: Node::new(clock.now(), core),
             effects: Vec::new(),
             turnstile: Turnstile::default(),
-            links: Links::new(us, listener, registry()?, &bounds)?,
+            links: Links::new(us, listener, registry()?, bounds.reassembly_bytes)?,
             host: Host::new(identity, programs, registry()?, bounds.parked_bytes),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
             processes_max: bounds.processes,

@@ -26,8 +26,6 @@ pub(crate) enum Fault {
     Slow,
     #[error("it is waiting to retransmit, and a new one will be quicker")]
     BackingOff,
-    #[error("more is queued for it than the node's budget allows")]
-    Backlogged,
 }
 
 impl Fault {

@@ -34,7 +34,6 @@ use self::porch::Porch;
 use self::queue::Queue;
 use self::room::Room;
 use self::session::{Received, Scratch};
-use crate::config::Bounds;
 use crate::control::LinkUsage;
 use crate::peers::Peers;
 use crate::rota::Rota;
@@ -58,8 +57,6 @@ pub(crate) struct Links {
     inputs: VecDeque<Input>,
     /// Until the core has taken its `LinkReset`, what it sends was meant for the broken link.
     resets_owed: Vec<NodeId>,
-    queued_bytes: usize,
-    queued_bytes_max: usize,
     resets: u64,
     inspect_at: Instant,
 }
@@ -83,7 +80,7 @@ impl Links {
         us: Introduction,
         listener: TcpListener,
         registry: Registry,
-        bounds: &Bounds,
+        reassembly_bytes: usize,
     ) -> io::Result<Self> {
         Ok(Self {
             porch: Porch::new(us, listener, registry)?,
@@ -93,11 +90,9 @@ impl Links {
             closing: Vec::new(),
             writable: Rota::default(),
             scratch: Scratch::default(),
-            room: Room::new(bounds.reassembly_bytes),
+            room: Room::new(reassembly_bytes),
             inputs: VecDeque::new(),
             resets_owed: Vec::new(),
-            queued_bytes: 0,
-            queued_bytes_max: bounds.link_bytes,
             resets: 0,
             inspect_at: Instant::now(),
         })
@@ -112,12 +107,6 @@ impl Links {
             Link::default()
         });
         self.enqueue(to, |queue| queue.push(frame));
-        // The core keeps whatever it may have to send again, so a reset costs only time.
-        if self.queued_bytes > self.queued_bytes_max
-            && let Some((&worst, _)) = self.links.iter().max_by_key(|(_, link)| link.queue.bytes())
-        {
-            self.reset(worst, &Fault::Backlogged);
-        }
     }
 
     pub fn disconnect(&mut self, peer: NodeId) {
@@ -225,7 +214,7 @@ impl Links {
     pub fn usage(&self) -> LinkUsage {
         LinkUsage {
             open: self.owners.len() as u64,
-            queued_bytes: self.queued_bytes as u64,
+            queued_bytes: self.links.values().map(|link| link.queue.bytes() as u64).sum(),
             resets: self.resets,
             rejected: self.porch.rejected,
         }
@@ -233,9 +222,7 @@ impl Links {
 
     fn enqueue(&mut self, to: NodeId, push: impl FnOnce(&mut Queue)) {
         let Some(Link { queue, .. }) = self.links.get_mut(&to) else { return };
-        let before = queue.bytes();
         push(queue);
-        self.queued_bytes += queue.bytes() - before;
         self.writable.push(to);
     }
 
@@ -273,9 +260,7 @@ impl Links {
         if session.is_blocked() || !queue.has_output() {
             return Ok(());
         }
-        self.queued_bytes -= queue.bytes();
         let sent = queue.pop(|plain| session.send(plain, &mut self.scratch));
-        self.queued_bytes += queue.bytes();
         if !session.is_blocked() && queue.has_output() {
             self.writable.push(peer);
         }
@@ -340,7 +325,6 @@ impl Links {
     fn close(&mut self, peer: NodeId) {
         self.porch.stop_dialling(peer);
         let Some(link) = self.links.remove(&peer) else { return };
-        self.queued_bytes -= link.queue.bytes();
         self.room.release_all(peer);
         self.give_room();
         if let Some(open) = link.open {

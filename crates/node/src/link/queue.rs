@@ -1,11 +1,15 @@
 //! What waits to be sent on one link: small frames first, then large ones, a chunk from each lane
 //! in turn. Frames of one lane keep their order, and nothing overtakes a small frame that was free
 //! to go. An empty queue holds no memory.
+//!
+//! Only a few turns' worth is ever encoded. The rest shares its bytes with the core, which bounds
+//! them, so the queue needs no limit of its own. Nor may it have one: the core would answer a reset
+//! by sending the same again.
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
-use driftline_core::{Frame, WRITE_BYTES_MAX};
+use driftline_core::Frame;
 
 use super::pieces::{self, CHUNK_BYTES, LANES_MAX, UNASKED_BYTES_MAX};
 use super::session::TURN_BYTES;
@@ -41,6 +45,8 @@ pub(super) struct Queue<P = Frame> {
     taken: usize,
     /// Small frames that have come since `pieces` was made up.
     small: Vec<u8>,
+    /// Whatever has come since `small` filled up.
+    unsorted: VecDeque<P>,
     /// The lanes that a large frame holds up.
     lanes: HashMap<u64, Lane<P>>,
     /// Those under way, in the order of their turns, and those that wait to be.
@@ -48,7 +54,6 @@ pub(super) struct Queue<P = Frame> {
     waiting: VecDeque<u64>,
     /// Those under way that wait for the receiver to say go.
     stopped: Vec<u64>,
-    lane_bytes: usize,
 }
 
 /// Its frames stay unencoded, and share their bytes with the core.
@@ -74,27 +79,22 @@ impl<P> Default for Queue<P> {
             pieces: Vec::new(),
             taken: 0,
             small: Vec::new(),
+            unsorted: VecDeque::new(),
             lanes: HashMap::new(),
             turns: VecDeque::new(),
             waiting: VecDeque::new(),
             stopped: Vec::new(),
-            lane_bytes: 0,
         }
     }
 }
 
 impl<P: Parcel> Queue<P> {
     pub fn push(&mut self, frame: P) {
-        let id = frame.lane();
-        if !self.lanes.contains_key(&id) {
-            if put_if_small(&mut self.small, &frame) {
-                return;
-            }
-            self.waiting.push_back(id);
+        if self.unsorted.is_empty() && self.small.len() < TURN_BYTES {
+            self.sort(frame);
+        } else {
+            self.unsorted.push_back(frame);
         }
-        self.lane_bytes += weight(&frame);
-        let empty = || Lane { frames: VecDeque::new(), progress: None };
-        self.lanes.entry(id).or_insert_with(empty).frames.push_back(frame);
     }
 
     pub fn push_go(&mut self, lane: u64) {
@@ -115,7 +115,8 @@ impl<P: Parcel> Queue<P> {
     }
 
     pub fn bytes(&self) -> usize {
-        self.pieces.len() - self.taken + self.small.len() + self.lane_bytes
+        let frames = self.lanes.values().flat_map(|lane| &lane.frames).chain(&self.unsorted);
+        self.pieces.len() + self.small.len() + frames.map(P::estimated_bytes).sum::<usize>()
     }
 
     /// Hands the next `TURN_BYTES` or fewer to `send`.
@@ -124,6 +125,12 @@ impl<P: Parcel> Queue<P> {
             self.pieces = std::mem::take(&mut self.small);
             // At least one chunk, so that a flood of small frames cannot starve the large ones.
             while self.put_chunk() && self.pieces.len() + 2 * CHUNK_BYTES <= TURN_BYTES {}
+            // Only now, or a large frame could get ahead of the small ones sorted before it.
+            while self.small.len() < TURN_BYTES
+                && let Some(frame) = self.unsorted.pop_front()
+            {
+                self.sort(frame);
+            }
         }
         let end = self.pieces.len().min(self.taken + TURN_BYTES);
         let result = send(&self.pieces[self.taken..end]);
@@ -135,6 +142,18 @@ impl<P: Parcel> Queue<P> {
             *self = Self::default();
         }
         result
+    }
+
+    fn sort(&mut self, frame: P) {
+        let id = frame.lane();
+        if !self.lanes.contains_key(&id) {
+            if put_if_small(&mut self.small, &frame) {
+                return;
+            }
+            self.waiting.push_back(id);
+        }
+        let empty = || Lane { frames: VecDeque::new(), progress: None };
+        self.lanes.entry(id).or_insert_with(empty).frames.push_back(frame);
     }
 
     /// Gives the next lane its turn, if there is one.
@@ -161,7 +180,6 @@ impl<P: Parcel> Queue<P> {
                     return true;
                 }
             }
-            self.lane_bytes -= weight(frame);
             lane.frames.pop_front();
             lane.progress = None;
         }
@@ -194,11 +212,6 @@ impl Progress {
 fn put_if_small(into: &mut Vec<u8>, frame: &impl Parcel) -> bool {
     frame.estimated_bytes() <= CHUNK_BYTES
         && pieces::put_whole(into, |into| _ = frame.encode_part(0..CHUNK_BYTES + 1, into))
-}
-
-/// A process's state may exceed any budget, and must not make its link look backlogged.
-fn weight<P: Parcel>(frame: &P) -> usize {
-    size_of::<P>() + frame.estimated_bytes().min(WRITE_BYTES_MAX)
 }
 
 #[cfg(test)]
@@ -275,10 +288,17 @@ mod tests {
             let (mut queue, mut receiver) = (Queue::default(), Default::default());
             let mut free_to_go = Vec::new();
             for &sample in &samples {
-                free_to_go
-                    .push(sample.bytes <= CHUNK_BYTES && !queue.lanes.contains_key(&sample.lane));
+                free_to_go.push(
+                    sample.bytes <= CHUNK_BYTES
+                        && !queue.lanes.contains_key(&sample.lane)
+                        && queue
+                            .unsorted
+                            .iter()
+                            .all(|it: &Sample| it.lane != sample.lane || it.bytes <= CHUNK_BYTES),
+                );
                 queue.push(sample);
-                if draw(sample.number, 3) % 10 == 0 {
+                assert!(queue.small.len() < 2 * TURN_BYTES);
+                if draw(sample.number, 3) % [10, 200][seed as usize % 2] == 0 {
                     carry(&mut queue, &mut receiver, &samples, 1 + draw(sample.number, 4) % 9);
                 }
             }

@@ -65,6 +65,20 @@ fn one_node_offers_more_than_it_can_hold() {
 }
 
 #[test]
+fn a_link_that_breaks_under_a_flood_comes_back() {
+    let mut cluster = Cluster::with_budget(2, BUDGET);
+    // After each break, all of these writes are queued again at once.
+    let streams: Vec<_> = (0..20).map(|_| flowing(&mut cluster, WRITE_BYTES_MAX, 0, 1)).collect();
+    for _ in 0..5 {
+        eventually("a link to break", || (cluster.break_links(0, 1) > 0).then_some(()));
+        sleep(Duration::from_millis(200));
+    }
+    for stream in streams {
+        assert_all_arrives(&mut cluster, stream);
+    }
+}
+
+#[test]
 fn a_busy_node_is_not_taken_for_dead() {
     let mut cluster = Cluster::start(3);
     let (writer, reader) = cluster.pipe((Role::Puppet, 0), (Role::Puppet, 1));
