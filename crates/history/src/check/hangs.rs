@@ -146,15 +146,24 @@ fn calm(model: &Model, stream: &Stream, during: Span) -> Option<Span> {
 
 /// When a connection waited although a sharer was accepting, or none was left.
 fn unserved(model: &Model, names: &Names, name: &str, waiting: Span) -> Option<Span> {
-    let accepts = names.served(name).flat_map(|listener| &listener.reads);
-    let accepts =
-        accepts.filter(|accept| accept.asks == Asks::Connection && accept.during.meets(waiting));
-    let idle = accepts
-        .map(|accept| model.witnessed(model.owner(&model.holds[accept.hold]), accept.during));
     let life = |sharer: &Hold| {
         let died = if sharer.is_unseen() { NEVER } else { model.owner(sharer).died };
         span(sharer.asked, sharer.closed.min(died))
     };
+    // An arbiter that lost track of a name may have given it to a second listener. The history does
+    // not say for which of the two a connection waits.
+    let is_open = |listener: &&Stream| {
+        model.holds_of(&listener.readers).any(|sharer| life(sharer).meets(waiting))
+    };
+    let is_only = |listener: &&Stream| {
+        names.served(name).filter(is_open).all(|open| std::ptr::eq(open, *listener))
+            || model.faults.is_empty()
+    };
+    let accepts = names.served(name).filter(is_only).flat_map(|listener| &listener.reads);
+    let accepts =
+        accepts.filter(|accept| accept.asks == Asks::Connection && accept.during.meets(waiting));
+    let idle = accepts
+        .map(|accept| model.witnessed(model.owner(&model.holds[accept.hold]), accept.during));
     let nobody = names.sharers(model, name).map(life).collect::<Spans>().gaps(waiting);
     idle.chain(nobody.iter()).find_map(|during| quiet(model, during.within(waiting), |_| true))
 }
