@@ -3,7 +3,7 @@
 //! It is one linearizable object. What a real one adds is only ways of not answering, and those are
 //! here too: queries that are lost, answered too late, or carried out after their asker gave up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftline_core::{Answer, Binding, Era, Input, NodeId, Query, QueryId, Question, Roster, Zone};
 
@@ -12,6 +12,8 @@ use crate::time::{MS, Micros, SECOND, spread};
 
 const ERA: Micros = 60 * SECOND;
 const ERAS_KEPT: u64 = 3;
+/// In a new generation, a free name is held back this long for those who kept it before.
+const RECLAIMING: Micros = 4 * SECOND;
 const ROUND: Micros = 500 * MS;
 /// How long a driver waits before it answers `Unavailable`.
 const PATIENCE: Micros = SECOND;
@@ -22,6 +24,9 @@ pub(super) struct Arbiter {
     verdicts: BTreeMap<Question, NodeId>,
     /// Each name's keepers, the latest last.
     names: BTreeMap<String, (Binding, Vec<NodeId>)>,
+    /// What each host has ever kept, as its client remembers.
+    kept: BTreeSet<(HostId, Binding)>,
+    reclaiming_until: Micros,
     /// When each member of the roster was last heard.
     leases: BTreeMap<HostId, Micros>,
     roster_version: u64,
@@ -42,6 +47,8 @@ impl Arbiter {
             era_ends: env.conditions.first_era,
             verdicts: BTreeMap::new(),
             names: BTreeMap::new(),
+            kept: BTreeSet::new(),
+            reclaiming_until: 0,
             leases: BTreeMap::new(),
             roster_version: 0,
             told: Vec::new(),
@@ -156,6 +163,7 @@ impl Arbiter {
         self.era = Era { generation: env.rng.u64(2..), number: ERAS_KEPT };
         self.verdicts.clear();
         self.names.clear();
+        self.reclaiming_until = env.now + RECLAIMING;
         self.leases.clear();
         self.roster_version += 1;
     }
@@ -210,7 +218,14 @@ impl Arbiter {
 
     fn decide(&mut self, env: &Env, from: HostId, query: Query) -> Answer {
         let node = env.hosts[from].id;
+        let held_back = |name| env.now < self.reclaiming_until && !self.names.contains_key(name);
         match query {
+            Query::Resolve { ref name } if held_back(name) => Answer::Unavailable,
+            Query::Keep { ref name, binding }
+                if held_back(name) && !self.kept.contains(&(from, binding)) =>
+            {
+                Answer::Unavailable
+            }
             Query::Propose(question) if self.answers_for(question.era) => {
                 Answer::Verdict(*self.verdicts.entry(question).or_insert(node))
             }
@@ -221,6 +236,7 @@ impl Arbiter {
                 if *bound == binding {
                     keepers.retain(|&keeper| keeper != node);
                     keepers.push(node);
+                    self.kept.insert((from, binding));
                 }
                 self.resolve(&name)
             }
