@@ -59,6 +59,10 @@ impl Directory {
         self.to_publish.clear();
         let lookups = take(&mut self.to_look_up);
         lookups.iter().for_each(|_| cx.mark(Mark::DirectoryLookup));
+        if !lookups.is_empty() {
+            // The inbox may have come to this very node, and no shard be within reach to say so.
+            cx.send(cx.id, Message::Lookup(lookups.iter().copied().collect()));
+        }
         for (shard, batch) in self.by_shard(lookups.into_iter().map(|id| (id, id))) {
             cx.send(shard, Message::Lookup(batch));
         }
@@ -76,8 +80,23 @@ impl Directory {
         }
     }
 
-    pub fn on_lookup(&self, cx: &mut Context, from: NodeId, batch: Vec<InboxId>) {
-        let found = |inbox| self.entries.get(&inbox).map(|&(address, _)| (inbox, address));
+    /// `held` gives the address of an inbox that this node holds.
+    pub fn on_lookup(
+        &self,
+        cx: &mut Context,
+        from: NodeId,
+        batch: Vec<InboxId>,
+        held: impl Fn(InboxId) -> Option<Address>,
+    ) {
+        let found = |inbox| {
+            let known = self
+                .entries
+                .get(&inbox)
+                .map(|&(address, _)| address)
+                .into_iter()
+                .chain(held(inbox));
+            Some((inbox, known.max_by_key(|address| address.rank())?))
+        };
         let found: Vec<_> = batch.into_iter().filter_map(found).collect();
         if !found.is_empty() {
             cx.send(from, Message::Found(found));

@@ -258,7 +258,9 @@ impl Node {
             Message::ToSource { id, body } => moves.on_to_source(cx, processes, node, id, body),
             Message::Listener { id, body } => endpoints.listeners.on_message(cx, node, id, body),
             Message::Publish(batch) => directory.on_publish(cx.now, batch),
-            Message::Lookup(batch) => directory.on_lookup(cx, node, batch),
+            Message::Lookup(batch) => {
+                directory.on_lookup(cx, node, batch, |inbox| endpoints.inboxes.address(inbox))
+            }
             Message::Found(found) => endpoints.references.on_found(cx, found),
             Message::NameKept(name) => {
                 endpoints.listeners.on_kept_elsewhere(&name);

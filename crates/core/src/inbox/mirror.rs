@@ -125,14 +125,14 @@ impl Mirror {
         self.dismissed.get_or_insert(now);
     }
 
+    /// A plain mirror waits to be dismissed. Its holder may not have heard that it was demoted, and
+    /// would need the arbiter to be rid of one that fell silent.
     pub fn on_reset(&mut self, cx: &mut Context, inbox: InboxId) {
         if let Some((ticket, handover)) = self.handover.clone() {
             cx.send(
                 self.holder(),
                 Message::ToMirror { inbox, ticket, body: ToMirror::Handover(handover) },
             );
-        } else if !self.is_standby() {
-            self.dismiss(cx.now); // The holder sees the reset too, and takes another.
         }
     }
 

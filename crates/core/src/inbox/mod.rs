@@ -256,6 +256,10 @@ impl Inboxes {
         }
     }
 
+    pub fn address(&self, inbox: InboxId) -> Option<Address> {
+        self.holders.get(&inbox).map(|holder| holder.address)
+    }
+
     /// The nodes that would have to reach the inbox, if it is one to travel with its reader.
     pub fn travelling(&self, inbox: InboxId) -> Option<(u64, impl Iterator<Item = NodeId>)> {
         let holder = self.holders.get(&inbox).filter(|holder| !holder.shared)?;

@@ -102,7 +102,7 @@ impl Reference {
             Side::Reader(intake) => {
                 let Losses { writers, set_aside } = intake.losses();
                 (status.writers_lost, status.set_aside) = (writers, set_aside);
-                status.reading_lost = ending.is_some();
+                status.reading_lost = ending.is_some() && !intake.is_at_end();
             }
         }
     }

@@ -66,8 +66,12 @@ impl Intake {
         self.closing.is_some()
     }
 
+    pub fn is_at_end(&self) -> bool {
+        self.stream != Stream::Open
+    }
+
     pub fn is_readable(&self) -> bool {
-        self.readable || self.stream != Stream::Open
+        self.readable || self.is_at_end()
     }
 
     pub fn set_paused(&mut self, paused: bool) {

@@ -128,6 +128,12 @@ impl References {
             let from = Party { epoch, ..to };
             cx.send(address.node, Message::ToInbox { inbox, from, body: ToInbox::Abandon });
         }
+        // A late attach has seated one that is gone, or seeks elsewhere. Signs of life would vouch for it for ever.
+        let here = self.get(to.reference).is_some_and(|known| known.tether.holder() == Some(from));
+        if !here && let ToReference::Attached { .. } = body {
+            let body = ToInbox::Detach { since: cx.now };
+            cx.send(from, Message::ToInbox { inbox, from: to, body });
+        }
         self.update(cx, to.reference, |reference, cx| {
             if reference.tether.inbox == inbox {
                 reference.on_message(cx, from, to.epoch, body);
