@@ -25,9 +25,10 @@ pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Ver
         let alone = out_of_reach(model, writer, readers.clone());
         verdict = verdict.and_then(|()| check_copies(model, stream, row, &alone));
         let doomed = first_long(&alone, writer, readers.clone());
+        let deserted = readers.clone().map(|reader| gone(model, reader)).max().unwrap_or(NEVER);
         let closes = |reader: &Hold| {
             reader.is_unseen()
-                || span(doomed, doomed)
+                || span(doomed.min(deserted), doomed)
                     .widened(2 * PROMISED, PROMISED)
                     .meets(span(reader.closing, reader.closed))
         };

@@ -4,14 +4,16 @@
 use rustc_hash::FxHashMap;
 
 use super::losses::may_drop_grant;
-use super::{Breach, Verdict, breach};
+use super::{Breach, PROMISED, Verdict, breach};
 use crate::call::Failure;
 use crate::event::Seconds;
 use crate::id::Nanos;
-use crate::model::{Asks, Chunk, Got, Kind, Model, Read, Stream, Write};
+use crate::model::{Asks, Chunk, Got, Kind, Model, Read, SHORT_FAULT, Stream, Write};
 use crate::record::{Piece, Record, RecordId};
 use crate::report::Broken;
-use crate::span::NEVER;
+use crate::span::{MILLISECOND, NEVER, span};
+
+const CLAIM_TRAVEL: Nanos = 100 * MILLISECOND;
 
 /// Where each byte of one stream went.
 pub struct Delivery<'a> {
@@ -276,16 +278,23 @@ impl<'a> Delivery<'a> {
                 _ => false,
             };
             let bytes = if stream.kind == Kind::Bytes { max } else { Record::BYTES_MAX };
-            dropped.then_some((
-                read.during.to.max(hold.closed.min(model.end)).min(model.owner(hold).died),
-                bytes.into(),
-            ))
+            let left = read.during.to.max(hold.closed.min(model.end)).min(model.owner(hold).died);
+            dropped.then(|| (claims_arrive_by(model, left), bytes.into()))
         });
         allowances.collect()
     }
 }
 
-/// Charges missing bytes to reads whose process still lived when they were `written`.
+/// A claim that was on its way when its reader `left` can still be granted, and a fault can delay it.
+fn claims_arrive_by(model: &Model, left: Nanos) -> Nanos {
+    let delays =
+        model.faults.during(span(left, left + CLAIM_TRAVEL)).filter(|strike| strike.parts_nodes());
+    // A link that was cut takes a while to resend.
+    let delayed = delays.map(|strike| strike.maybe.to + SHORT_FAULT);
+    delayed.fold(left + CLAIM_TRAVEL, Nanos::max).min(left + PROMISED)
+}
+
+/// Charges missing bytes to reads that could still be granted when they were `written`.
 fn spend(allowances: &mut [(Nanos, u64)], written: Nanos, mut bytes: u64) -> bool {
     for (_, left) in allowances.iter_mut().filter(|(until, _)| *until > written) {
         let spent = bytes.min(*left);

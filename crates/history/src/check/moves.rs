@@ -26,7 +26,11 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
         )
     };
     // With one side dead and the verdict forgotten, nobody can say where the process belongs.
-    let let_go = if attempt.discarded == NEVER { attempt.given_up } else { attempt.discarded };
+    let let_go = [attempt.given_up, attempt.discarded]
+        .into_iter()
+        .filter(|&at| at != NEVER)
+        .max()
+        .unwrap_or(NEVER);
     let doubt = span(attempt.sealed, let_go);
     let undecidable = || {
         let forgot = |node| !model.faults.arbiter_out(node, doubt.widened(ERA, 0)).is_empty();

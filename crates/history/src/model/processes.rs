@@ -273,7 +273,9 @@ impl Processes {
                 Some(attempt) => {
                     let source = crash(attempt.source, attempt.begun);
                     let target = crash(attempt.target, attempt.begun);
-                    if attempt.discarded != NEVER {
+                    if attempt.discarded != NEVER && attempt.given_up != NEVER {
+                        source.min(target)
+                    } else if attempt.discarded != NEVER {
                         source
                     } else if attempt.given_up != NEVER {
                         target

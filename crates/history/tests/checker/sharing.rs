@@ -51,6 +51,7 @@ fn bytes_are_spent_on_a_sharer_that_was_already_dead() {
         s.begin_read(victim);
         if bug {
             s.crash(2);
+            s.wait(101);
         }
         s.write(writer);
         s.crash(2);
