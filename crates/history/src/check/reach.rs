@@ -16,7 +16,7 @@ pub fn surely_apart(faults: &Faults, one: &Process, other: &Process, window: Spa
                 [a, b].map(|node| faults.pauses(node).map(|pause| pause.surely).collect::<Spans>());
             // While both stand still, neither is there to miss the other.
             let one_paused = a_paused.or(&b_paused).and(&a_paused.and(&b_paused).gaps(during));
-            let cuts = faults.cuts(during).filter(|cut| cut.cuts(a, b)).map(|cut| cut.surely);
+            let cuts = surely_cut(faults, a, b, during).into_iter();
             let crashes = [faults.crash(a, mine.during.from), faults.crash(b, its.during.from)];
             let down = crashes.into_iter().flatten().map(|crash| span(crash.surely.from, NEVER));
             all_pairs = all_pairs.and(&cuts.chain(down).chain(one_paused.iter()).collect());
@@ -27,6 +27,23 @@ pub fn surely_apart(faults: &Faults, one: &Process, other: &Process, window: Spa
         apart.extend(all_pairs.iter());
     }
     apart.into_iter().collect()
+}
+
+/// A cut of one direction that outlasts a short cut of the other is a fault of its own: what was sent just
+/// before it began can be answered as soon as the other ends.
+fn surely_cut(faults: &Faults, a: Node, b: Node, during: Span) -> Vec<Span> {
+    let [there, back] = [(a, b), (b, a)].map(|(from, to)| {
+        let cuts = faults.cuts(during).filter(|cut| cut.blocks(from, to));
+        cuts.map(|cut| cut.surely).collect::<Spans>()
+    });
+    let until_outlasted = |cut: Span, others: &Spans| {
+        let next = others
+            .iter()
+            .find(|next| cut.from < next.from && next.from <= cut.to && cut.to < next.to);
+        next.filter(|_| cut.length() < PROMISED).map_or(cut, |next| span(cut.from, next.from - 1))
+    };
+    let cuts = there.iter().map(|cut| until_outlasted(cut, &back));
+    cuts.chain(back.iter().map(|cut| until_outlasted(cut, &there))).collect()
 }
 
 /// When something between them may have been held up, on any of their nodes.

@@ -136,6 +136,14 @@ impl Strike {
         a != b && (from.contains(a) && to.contains(b) || from.contains(b) && to.contains(a))
     }
 
+    /// Whether it loses what `a` sends to `b`.
+    pub fn blocks(&self, a: Node, b: Node) -> bool {
+        match &self.fault {
+            Fault::Cut { from, to, one_way: true } => a != b && from.contains(a) && to.contains(b),
+            _ => self.cuts(a, b),
+        }
+    }
+
     /// Whether it leaves `node` unable to exchange anything with any other.
     pub fn isolates(&self, node: Node) -> bool {
         let (Fault::Cut { from, to, .. } | Fault::Flaky { from, to }) = &self.fault else {
