@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use driftline_core::{Frame, Input};
 
 use super::env::{Env, Event, HostId, Life, Machine};
-use super::wire::{Item, STALL_MAX, Wire};
+use super::wire::{Item, Wire};
 use crate::time::{MS, Micros, spread};
 
 const REDIAL: std::ops::RangeInclusive<Micros> = 50 * MS..=400 * MS;
@@ -168,7 +168,7 @@ impl Network {
         match self.ends.get_mut(&(host, peer)) {
             Some(End::Open(id)) => {
                 let side = self.connections[*id].side_of(host);
-                if self.connections[*id].wires[side].stalled_since().is_some() {
+                if self.connections[*id].wires[side].is_stalled() {
                     env.after(0, Event::Reset { connection: *id, side });
                 }
             }
@@ -269,7 +269,7 @@ impl Connection {
 
     fn lose_some(&mut self, env: &mut Env, sender: HostId) {
         let wire = &mut self.wires[self.side_of(sender)];
-        let sent = if wire.stalled_since().is_some() { 0 } else { env.rng.usize(..=wire.len()) };
+        let sent = if wire.is_stalled() { 0 } else { env.rng.usize(..=wire.len()) };
         wire.truncate(sent);
     }
 
@@ -279,16 +279,17 @@ impl Connection {
         // What a machine sent before it lost power arrives now or never.
         let dark = env.hosts[from].life == Life::Dark;
         let acknowledged = dark || env.links_pass(to, from);
-        if env.links_pass(from, to) && (acknowledged || self.window > 0) {
-            self.window -= u32::from(!acknowledged);
-            return env.hosts[to].life != Life::Paused;
-        }
         let wire = &mut self.wires[side];
-        if dark || wire.stalled_since().is_some_and(|since| env.now - since >= STALL_MAX) {
+        let passable = env.links_pass(from, to) && (acknowledged || self.window > 0);
+        if wire.is_given_up() || dark && !passable {
             wire.truncate(0);
             env.after(0, Event::Reset { connection: id, side });
+        } else if passable {
+            self.window -= u32::from(!acknowledged);
+            return env.hosts[to].life != Life::Paused;
         } else {
-            env.agenda.plan(wire.back_off(env.now), Event::Wire { connection: id, side });
+            let retry = wire.back_off(env.now, &mut env.rng);
+            env.agenda.plan(retry, Event::Wire { connection: id, side });
         }
         false
     }

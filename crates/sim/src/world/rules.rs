@@ -176,10 +176,11 @@ impl Rules {
         self.check_one_holder(env, host, core)?;
         self.count_copies(host, core);
         let living = living(env);
-        self.touched.drain(..).try_for_each(|record| {
-            let write = &self.writes[&record];
+        let result = self.touched.iter().try_for_each(|record| {
+            let write = &self.writes[record];
             // One that has left its queue has been read or dropped, and needs no copy any more.
-            let early = write.late || write.queued != 0 && write.ever_held.count_ones() < 2;
+            let alone = write.queued != 0 && write.ever_held.count_ones() < 2;
+            let early = write.late || alone && !self.is_only_with_deposed(write);
             ensure!(
                 !(write.saved && early),
                 "two copies",
@@ -192,7 +193,20 @@ impl Rules {
                 "{record:?} is on one node only: {write:x?}"
             );
             Ok(())
-        })
+        });
+        self.touched.clear();
+        result
+    }
+
+    /// Whether the write is queued only at holders that have been succeeded, and do not know it yet.
+    fn is_only_with_deposed(&self, write: &Write) -> bool {
+        let term = |picture: &Picture| {
+            picture.inboxes.iter().find(|(id, _)| Some(*id) == write.inbox).map(|&(_, term)| term)
+        };
+        let latest = self.pictures.iter().filter_map(term).max();
+        let mut holders =
+            self.pictures.iter().enumerate().filter(|&(host, _)| write.queued >> host & 1 == 1);
+        holders.all(|(_, picture)| term(picture) < latest)
     }
 
     /// Every second copy has been rebuilt, and every reference is attached or has failed.

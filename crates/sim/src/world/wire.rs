@@ -3,13 +3,16 @@
 use std::collections::VecDeque;
 
 use driftline_core::Frame;
+use fastrand::Rng;
 
 use crate::time::{MS, Micros};
 
 /// TCP's first wait before it sends a lost packet again. Each later wait is twice the last.
 const RETRANSMIT: Micros = 200 * MS;
-/// The daemon has the kernel give a connection up after this long without an acknowledgement.
-pub(super) const STALL_MAX: Micros = 4_000 * MS;
+/// The daemon gives a connection up when it finds that so many retransmissions went unanswered.
+const RETRIES_MAX: u32 = 2;
+/// How long it may take to find that.
+const INSPECTION: Micros = 650 * MS;
 
 pub(super) enum Item {
     /// The last step of the handshake, by which the side that was dialled learns of the connection.
@@ -34,7 +37,8 @@ struct Flight {
 
 #[derive(Clone, Copy)]
 struct Stall {
-    since: Micros,
+    /// How many retransmissions have been lost.
+    lost: u32,
     retry: Micros,
 }
 
@@ -66,16 +70,21 @@ impl Wire {
         self.flights.pop_front().map(|flight| flight.item)
     }
 
-    /// The arriving item was lost on the way. Returns when it is sent again.
-    pub fn back_off(&mut self, now: Micros) -> Micros {
-        let since = self.stall.map_or(now, |stall| stall.since);
-        let retry = (now + (now - since) + RETRANSMIT).min(since + STALL_MAX);
-        self.stall = Some(Stall { since, retry });
+    /// The arriving item was lost on the way. Returns when it is sent again, or given up.
+    pub fn back_off(&mut self, now: Micros, rng: &mut Rng) -> Micros {
+        let lost = self.stall.map_or(0, |stall| stall.lost + 1);
+        let retry =
+            now + if lost < RETRIES_MAX { RETRANSMIT << lost } else { rng.u64(..INSPECTION) };
+        self.stall = Some(Stall { lost, retry });
         retry
     }
 
-    pub fn stalled_since(&self) -> Option<Micros> {
-        self.stall.map(|stall| stall.since)
+    pub fn is_stalled(&self) -> bool {
+        self.stall.is_some()
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.stall.is_some_and(|stall| stall.lost >= RETRIES_MAX)
     }
 
     pub fn len(&self) -> usize {
