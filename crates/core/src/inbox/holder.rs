@@ -129,7 +129,7 @@ impl Holder {
         while let Some((reference, owed)) = self.replication.next_due(self.shared) {
             match owed {
                 Owed::Saved(number) => self.save(reference, number),
-                Owed::Registered(number) => {
+                Owed::Registered(number, _) => {
                     self.tell(cx, reference, ToReference::Registered { number })
                 }
             }
@@ -179,6 +179,15 @@ impl Holder {
             cx.mark(Mark::WakeUnanswered);
         }
         self.declined.expire(cx.now, INVITATION_PATIENCE);
+        // A duplicate cannot attach before it is told to, so its sponsor counts down for both.
+        for (sponsor, child) in self.replication.unborn() {
+            let in_touch = self.ledger.seats.get(sponsor).map(|seat| seat.in_touch(cx));
+            if let Some((seat, in_touch)) = self.ledger.seats.get_mut(child).zip(in_touch)
+                && !seat.is_attached()
+            {
+                seat.inherit(in_touch);
+            }
+        }
         let ages = self.ledger.seats.iter().map(|(id, seat)| (id, cx.now.since(seat.in_touch(cx))));
         for (id, age) in ages.filter(|&(_, age)| age >= AILING).collect::<Vec<_>>() {
             cx.hurry();
@@ -313,7 +322,7 @@ impl Holder {
         }
         match direction {
             // A second reader may leave this node, and the bytes must be there for it if this dies.
-            Direction::Read => self.replication.owe(sponsor, Owed::Registered(number)),
+            Direction::Read => self.replication.owe(sponsor, Owed::Registered(number, child)),
             Direction::Write => self.answer(cx, sponsor, ToReference::Registered { number }),
         }
     }

@@ -54,7 +54,7 @@ pub(super) struct Member {
 #[derive(Clone, Copy)]
 pub(super) enum Owed {
     Saved(u64),
-    Registered(u64),
+    Registered(u64, ReferenceId),
 }
 
 impl Member {
@@ -117,6 +117,14 @@ impl Replication {
 
     pub fn owes(&self) -> bool {
         !self.owed.is_empty()
+    }
+
+    /// Each duplicate that has not been told of its seat, after its sponsor.
+    pub fn unborn(&self) -> impl Iterator<Item = (ReferenceId, ReferenceId)> {
+        self.owed.iter().filter_map(|&(_, sponsor, owed)| match owed {
+            Owed::Registered(_, child) => Some((sponsor, child)),
+            Owed::Saved(_) => None,
+        })
     }
 
     pub fn holds_answers(&self) -> bool {

@@ -10,7 +10,7 @@ use crate::call::{CallError, CallId, Descriptor, Direction, Framing, Reply, Requ
 use crate::context::Asker;
 use crate::endpoints::Description;
 use crate::id::{InboxId, NodeId};
-use crate::limits::{DEADLINE, HURRY, NAME_BYTES_MAX, ms};
+use crate::limits::{DEADLINE, HURRY, NAME_BYTES_MAX, RETRY, ms};
 use crate::listener::Listener;
 use crate::names::Name;
 use crate::reference::{Reference, Tether};
@@ -261,7 +261,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     } else {
         CallError::Lost
     };
-    retry(calls, call, PATIENCE, error);
+    retry(calls, call, DEADLINE - RETRY, error);
 }
 
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {
