@@ -269,7 +269,10 @@ impl Watch<'_> {
             if during.from < deadline
                 && (nodes.any(|node| strike.strikes(node)) || std::mem::take(&mut elsewhere))
             {
-                deadline = deadline.max(during.from + PROMISED);
+                // One that struck just before may have held the inbox back from its reader's node.
+                let earlier =
+                    if strike.maybe.from < since { strike.maybe.from + PROMISED } else { 0 };
+                deadline = deadline.max(during.from.max(earlier) + PROMISED);
             }
         }
         // Where signs of life pass but links do not, nobody is lost, and news has to wait.
