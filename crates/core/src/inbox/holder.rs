@@ -36,6 +36,8 @@ pub(crate) struct Holder {
     receipts: Vec<ReferenceId>,
     /// When the detached seats were last told, through the directory too, where the inbox is.
     announced: Time,
+    /// When the last reader went.
+    deserted: Option<Time>,
 }
 
 impl Holder {
@@ -57,6 +59,7 @@ impl Holder {
             turned_down: Turns::default(),
             receipts: Vec::new(),
             announced: cx.now,
+            deserted: None,
         };
         holder.shared |= holder.must_be_shared(cx);
         holder.tell_custody(cx, Custody::Begins);
@@ -135,6 +138,12 @@ impl Holder {
             }
         }
         let mut receipts = take(&mut self.receipts);
+        // With no second node to be had, a write that may have been read can be neither saved nor refused.
+        let overdue = self.ledger.ending().is_some()
+            && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= DEADLINE;
+        if overdue && self.replication.owes() {
+            receipts.extend(self.ledger.seats.keys());
+        }
         receipts.extend(std::iter::from_fn(|| self.replication.next_released()));
         receipts.sort_unstable();
         receipts.dedup();
@@ -145,7 +154,7 @@ impl Holder {
             // "Broken" tells the writer that the rest is refused, so it follows the last receipt.
             let known =
                 |&ending: &Ending| ending == Ending::Lost || writing.saved == writing.appended;
-            let ending = self.ledger.ending().filter(known);
+            let ending = self.ledger.ending().filter(known).or(overdue.then_some(Ending::Lost));
             let released = writing.released().min(self.replication.releasable(writer));
             let body = ToReference::Receipt { saved: writing.saved, released, ending };
             self.tell(cx, writer, body);

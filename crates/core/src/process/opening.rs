@@ -140,13 +140,18 @@ pub(super) fn on_refused(calls: &mut Calls, call: CallId) {
 }
 
 pub(super) fn expire(calls: &mut Calls, call: CallId, error: CallError) {
-    let expires = |opening: &Opening| {
-        matches!(opening.request, Request::Connect { .. })
-            && !matches!(opening.stage, Stage::Joining(_))
-    };
-    if opening(calls, call).is_some_and(|opening| expires(opening)) {
-        withdraw(calls, call);
-        calls.complete(call, Err(error));
+    match opening(calls, call).map(|opening| (&opening.request, opening.stage)) {
+        // It may have a seat by now. If it turns out to have none, it does not start again.
+        Some((Request::Connect { .. }, Stage::Joining(_))) => {
+            if let Some(pending) = calls.process.calls.get_mut(call) {
+                pending.expiry.get_or_insert(Box::new(error));
+            }
+        }
+        Some((Request::Connect { .. }, _)) => {
+            withdraw(calls, call);
+            calls.complete(call, Err(error));
+        }
+        _ => {}
     }
 }
 
@@ -253,6 +258,9 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
         return calls.complete(call, calls.opened(descriptor).map(Reply::Opened));
     }
     discard(calls, descriptor);
+    if let Some(error) = calls.process.calls.get(call).and_then(|pending| pending.expiry.clone()) {
+        return calls.complete(call, Err(*error));
+    }
     // The inbox has ended and its name is about to be free, or it has died with its keepers.
     let error = if opening(calls, call).is_some_and(|opening| opening.unanswered) {
         CallError::ArbiterUnavailable

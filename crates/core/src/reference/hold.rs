@@ -272,7 +272,7 @@ impl Reference {
                 self.on_dead_end(cx);
             }
             ToReference::Unsettled { since } => {
-                self.tether.detach(cx, cx.local(from, since));
+                self.tether.unsettle(cx, cx.local(from, since));
                 self.attach(cx);
             }
             ToReference::Evicted => self.end(cx, Ending::Lost),

@@ -153,6 +153,12 @@ impl Tether {
         }
     }
 
+    /// The holder has vouched for nothing from `since` on, whatever its node's signs of life have said.
+    pub fn unsettle(&mut self, cx: &Context, since: Time) {
+        self.detach(cx, since);
+        self.in_touch = self.in_touch.min(since);
+    }
+
     /// Takes a hint. Returns whether it is worth attaching there.
     pub fn learn(&mut self, cx: &Context, address: Address, since: Time) -> bool {
         let newer = address.rank() > self.hint.rank();
