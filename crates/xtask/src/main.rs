@@ -41,10 +41,16 @@ struct Sim {
     trace: bool,
 }
 
-fn main() -> anyhow::Result<ExitCode> {
+fn main() -> ExitCode {
     match Command::parse() {
-        Command::Sim(sim) => Ok(sim.run()),
-        Command::Planted(planted) => planted.run().map(|()| ExitCode::SUCCESS),
+        Command::Sim(sim) => sim.run(),
+        Command::Planted(planted) => match planted.run() {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => {
+                eprintln!("error: {error:#}");
+                ExitCode::FAILURE
+            }
+        },
     }
 }
 

@@ -57,6 +57,7 @@ fn the_seal_of_a_move_that_was_called_off_cannot_be_used_again() {
     s.run(3 * SECOND);
     s.heal(outage);
     s.write(writer, 16).unwrap();
+    s.lose(frames("abort"));
     for kind in ["reserve", "state", "seal"] {
         s.replay(frames(kind).to(TARGET));
         s.run(PROMPT);

@@ -118,8 +118,8 @@ fn two_sharers_that_leave_at_once_do_not_take_the_inbox_along() {
     let quick = s.share(slow, 0);
     let far = s.other_than(&[0, 1, s.mirrors()[0]]);
     s.write(writer, 24).unwrap();
-    s.hold(frames("prepared").from(far));
     s.start_move(slow.process, far);
+    s.stop_before(frames("prepared").from(far));
     s.start_move(quick.process, 1);
     s.run(PROMPT);
     let read = s.start_read(quick, 64);

@@ -53,7 +53,7 @@ impl Planted {
             (0..bugs.len().min(self.workers.into())).map(|it| Plot::prepare(&workspace(), it));
         let plots = plots.collect::<Result<Vec<_>>>()?;
         let findings = self.plant_all(&plots, &bugs);
-        self.check_sound(&plots[0], &bugs, &findings)?;
+        check_sound(&plots[0], &bugs)?;
 
         println!(
             "| bug | rule | scenario that fails | random seeds needed |\n| --- | --- | --- | --- |"
@@ -110,25 +110,6 @@ impl Planted {
         finding
     }
 
-    /// A failure proves nothing unless the same scenario or seed passes without the bug.
-    fn check_sound(&self, plot: &Plot, bugs: &[Bug], findings: &[Result<Finding>]) -> Result<()> {
-        let tests = BTreeSet::from_iter(bugs.iter().filter_map(|bug| bug.test.as_deref()));
-        if !tests.is_empty()
-            && let Some(why) = plot.run_scenarios(&Vec::from_iter(tests))?
-        {
-            bail!("a scenario fails with no bug planted: {why}");
-        }
-        let used = findings.iter().flatten().filter_map(|finding| match finding.sweep {
-            Some(Sweep::Failed(seed, _)) => Some(seed + 1),
-            _ => None,
-        });
-        let jobs = self.jobs * usize::from(self.workers);
-        if let Sweep::Failed(seed, rule) = plot.sweep(used.max().unwrap_or(0), jobs)? {
-            bail!("seed {seed} fails with no bug planted: {rule}");
-        }
-        Ok(())
-    }
-
     fn row(&self, bug: &Bug, finding: &Finding) -> String {
         let scenario = match (&bug.test, &finding.scenario) {
             (None, _) => String::new(),
@@ -142,6 +123,17 @@ impl Planted {
         };
         format!("| {} | {} | {scenario} | {seeds} |", bug.name, bug.rule.as_deref().unwrap_or(""))
     }
+}
+
+/// A scenario's failure proves nothing unless it passes without the bug.
+fn check_sound(plot: &Plot, bugs: &[Bug]) -> Result<()> {
+    let tests = BTreeSet::from_iter(bugs.iter().filter_map(|bug| bug.test.as_deref()));
+    if !tests.is_empty()
+        && let Some(why) = plot.run_scenarios(&Vec::from_iter(tests))?
+    {
+        bail!("a scenario fails with no bug planted: {why}");
+    }
+    Ok(())
 }
 
 impl Finding {

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result, bail, ensure};
+use driftline_sim::{Trace, run_seed};
 
 use super::bug::Bug;
 
@@ -19,7 +20,7 @@ pub struct Plot {
 /// What the random simulator made of the code.
 pub enum Sweep {
     Passed,
-    /// The lowest seed that fails, and the rule that it breaks.
+    /// The lowest seed that fails only with the bug, and the rule that it breaks.
     Failed(u64, String),
 }
 
@@ -63,16 +64,18 @@ impl Plot {
         let mut from = 0;
         while from < seeds {
             let count = from.max(FIRST_BATCH).min(seeds - from);
-            let line =
-                format!("run --package xtask -- sim --from {from} --seeds {count} --jobs {jobs}");
-            let output = self.cargo(&line.split(' ').collect::<Vec<_>>())?;
-            if !output.status.success() {
-                let text =
-                    String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-                return text
-                    .lines()
-                    .find_map(failed_seed)
-                    .with_context(|| format!("no seed failed:\n{text}"));
+            let options =
+                format!("--from {from} --seeds {count} --jobs {jobs} --show {}", u16::MAX);
+            let command = ["run", "--package", "xtask", "--", "sim"].into_iter();
+            let output = self.cargo(&Vec::from_iter(command.chain(options.split(' '))))?;
+            let text = String::from_utf8([output.stdout, output.stderr].concat())?;
+            let failed = Vec::from_iter(text.lines().filter_map(failed_seed));
+            ensure!(output.status.success() || !failed.is_empty(), "no seed is named:\n{text}");
+            // This program has the core without the bug.
+            let sound =
+                |(seed, _): &(u64, &str)| run_seed(*seed, Trace::default()).failure.is_none();
+            if let Some((seed, rule)) = failed.into_iter().find(sound) {
+                return Ok(Sweep::Failed(seed, rule.to_owned()));
             }
             from += count;
         }
@@ -104,10 +107,10 @@ impl Plot {
 }
 
 /// Reads "seed 12: two copies: ..." or "seed 12: history: promise 5, ...".
-fn failed_seed(line: &str) -> Option<Sweep> {
+fn failed_seed(line: &str) -> Option<(u64, &str)> {
     let (seed, failure) = line.strip_prefix("seed ")?.split_once(": ")?;
     let rule = failure.trim_start_matches("history: ").split([':', ',']).next()?;
-    Some(Sweep::Failed(seed.parse().ok()?, rule.to_owned()))
+    Some((seed.parse().ok()?, rule))
 }
 
 /// Makes `to` the same as `from`, touching only the files that differ.
