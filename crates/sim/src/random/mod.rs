@@ -15,7 +15,7 @@ use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
 use crate::finale;
 use crate::time::{Agenda, MS, Micros, SECOND, spread};
-use crate::world::{FaultId, Machine, Notice, Trace, World};
+use crate::world::{Fault, FaultId, Machine, Notice, Trace, World};
 
 /// How many actions show that a healed world serves again.
 const AFTERMATH: u32 = 25;
@@ -152,7 +152,7 @@ impl Run<'_> {
                     self.follow(Deed { process, op, on: None });
                 }
             }
-            Notice::Delivered { from, to, .. } => self.tempt(0.15, [from, to]),
+            Notice::Delivered { kind, from, to } => self.tempt(nemesis::lure(kind), [from, to]),
             Notice::Proposed(machine) => {
                 let other = self.other_than(machine);
                 self.tempt(15.0, [machine, other]);
@@ -192,6 +192,12 @@ impl Run<'_> {
                 let id = self.world.strike(fault)?;
                 self.plan(length, Action::Heal(id));
             }
+        }
+        // The arbiter's members fail with the nodes, and need an election afterwards.
+        if *weather == Weather::Harsh && self.rng.u8(..8) == 0 {
+            let outage = self.world.strike(Fault::ArbiterDown)?;
+            let election = self.rng.u64(..2 * SECOND);
+            self.plan(length + election, Action::Heal(outage));
         }
         if *weather == Weather::Brief {
             self.left.respite = self.world.now() + length + RESPITE;

@@ -129,3 +129,14 @@ impl Hazard {
         }
     }
 }
+
+/// How strongly the arrival of a frame of this kind draws a fault. After the strongest, one side
+/// has acted for good and the other has yet to hear so.
+pub(super) fn lure(kind: &str) -> f32 {
+    match kind {
+        "yield" => 200.0,
+        "granted" | "handover" | "connection-claim" => 8.0,
+        "seal" => 2.0,
+        _ => 0.15,
+    }
+}

@@ -99,6 +99,8 @@ impl Plot {
             .current_dir(&self.root)
             .env("CARGO_TARGET_DIR", self.root.join("target"))
             .env("CARGO_PROFILE_DEV_DEBUG", "false")
+            // A scenario takes far longer to optimize than to run.
+            .env("CARGO_PROFILE_TEST_OPT_LEVEL", "0")
             .env("RUSTFLAGS", "--cap-lints allow")
             .env("RUST_BACKTRACE", "0")
             .output()
