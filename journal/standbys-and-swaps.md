@@ -28,3 +28,21 @@ for the pipelines that it mirrored, and they keep flowing with the arbiter down.
 **Cost.** A standby gets a pulse four times a second, which carries the seats' countdowns. So an idle *shared* stream does have a periodic
 cost, against the aim that idle streams have none. It buys detection in 0.8 s, which a failover needs in order to fit, with an election at
 the arbiter, inside the references' deadline.
+
+## Options for the read path, measured
+
+`driftline bench workloads/shared-pipes.toml --delay 1ms`, seeds 1, 2 and 3, the versions side by side. The machine was overloaded (load average over
+100 on 32 cores), so only the medians say anything; the p99s, of 24 to 101 ms, were the scheduler's. Waits in ms.
+
+| version | all writes, p50 | writes that meet a move, p50 |
+| --- | --- | --- |
+| **Wakes go out at once; the standby prefers a reader's node** (kept) | 12.3, 10.6, 9.3 | 14.9, 13.1, 10.8 |
+| Wakes wait for the standby, like every other answer | 14.2, 13.4, 11.8 | 16.3, 14.6, 13.4 |
+| The standby goes to a buddy, whatever the readers do | 11.3, 10.8, 9.3 | 13.1, 13.2, 10.6 |
+
+A wake promises nothing, so it need not wait for the standby, and that saves a round trip. Preferring a reader's node was expected to speed up moves, and
+**did not show**: only the move of the holder's last reader gains from it, and the first standby is chosen before the readers have spread out. It is kept
+because a standby that takes over on a reader's node can take writes at once.
+
+Parking claims at the inbox would save another round trip. It is ruled out, since it spends bytes on a sharer that has died. A quick patch to put a number on it
+broke reads outright (165 to 185 violations a run), so there is no figure for it.

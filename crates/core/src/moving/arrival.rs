@@ -17,7 +17,7 @@ use crate::time::Time;
 use crate::wire::*;
 
 /// Later than the source asks; see there.
-const ASK_AFTER: Duration = ms(800);
+const ASK_AFTER: Duration = ms(1_250);
 /// A target whose question has gone unanswered this long gives way to a source that it can hear.
 const YIELD_AFTER: Duration = ms(300);
 /// Outlasts the source's own limit on saving and copying.

@@ -19,7 +19,8 @@ use crate::time::Time;
 use crate::wire::*;
 
 /// Sooner than the target asks, so that a cut between the two leaves the process where it was.
-const ASK_AFTER: Duration = ms(500);
+/// Any sooner, and a target that is only short of CPU loses moves; an election at the arbiter is over by then.
+const ASK_AFTER: Duration = ms(1_000);
 /// From here on, peers are told to count down from the seal.
 const WARN_AFTER: Duration = ms(300);
 const QUIETING_MAX: Duration = ms(200);
