@@ -35,14 +35,48 @@ pub trait Program {
     /// A control client sent `message`.
     fn message(&mut self, _cx: &mut Context, _message: Bytes) {}
 
-    /// The socket given to [`Context::watch`] may have become readable or writable.
+    /// A socket given to [`Context::watch`] may have become readable or writable.
     fn ready(&mut self, _cx: &mut Context) {}
+
+    /// See [`Context::flush_later`]. It comes even to a frozen process, which must make no call.
+    fn flush(&mut self, _cx: &mut Context) {}
+
+    /// The user that it runs for, if it is not the node's own.
+    fn owner(&self) -> Option<u32> {
+        None
+    }
+
+    /// It is to move, and gets no more completions here unless it is thawed. `save` follows: at
+    /// once, or after [`Context::saved`].
+    fn freeze(&mut self, _cx: &mut Context) -> Pace {
+        Pace::Now
+    }
+
+    /// The move is off, perhaps before `Context::saved`.
+    fn thawed(&mut self, _cx: &mut Context) {}
+
+    /// It runs elsewhere now, and is about to be dropped.
+    fn departed(&mut self) {}
+
+    /// It has been made on the target of a move, and may get ready to run, but make no call. It is
+    /// ready at once, or after [`Context::restored`]. If the move is called off, it is dropped.
+    fn prepare(&mut self, _cx: &mut Context) -> Pace {
+        Pace::Now
+    }
 
     /// Appends all the state that the kind's `restore` needs. The program may yet go on here.
     /// By default a program is pinned to its node.
     fn save(&self, _into: &mut Vec<u8>) -> Result<(), String> {
         Err("it is pinned to its node".to_owned())
     }
+}
+
+/// When a program will have done its part of a move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Now,
+    /// It will say so. Until then its timers and sockets still wake it.
+    Later,
 }
 
 /// A program that has not started.
@@ -138,6 +172,7 @@ pub struct Context<'a> {
     pub(crate) orders: Vec<Order>,
     pub(crate) registry: &'a Registry,
     pub(crate) watch: usize,
+    pub(crate) backlogged: bool,
 }
 
 pub(crate) enum Order {
@@ -149,6 +184,10 @@ pub(crate) enum Order {
     Emit(Bytes),
     Abort,
     Watch(usize),
+    Flush,
+    Rename(String),
+    Saved(Result<(), String>),
+    Restored(Result<(), String>),
     Opened(Result<(), String>),
 }
 
@@ -210,12 +249,47 @@ impl Context<'_> {
         self.orders.push(Order::Abort);
     }
 
+    /// Ends a `Pace::Later` of [`Program::freeze`]. Calls made before this go along.
+    pub fn saved(&mut self, result: Result<(), String>) {
+        self.orders.push(Order::Saved(result));
+    }
+
+    /// Ends a `Pace::Later` of [`Program::prepare`].
+    pub fn restored(&mut self, result: Result<(), String>) {
+        self.orders.push(Order::Restored(result));
+    }
+
+    /// Calls [`Program::flush`] at the end of this turn of the event loop, so that one system call
+    /// can send all that the turn has brought.
+    pub fn flush_later(&mut self) {
+        self.orders.push(Order::Flush);
+    }
+
+    /// Changes what `ps` shows.
+    pub fn rename(&mut self, command: String) {
+        self.orders.push(Order::Rename(command));
+    }
+
+    /// Many calls are waiting for the core, so a program that can should hold its own back.
+    pub fn is_backlogged(&self) -> bool {
+        self.backlogged
+    }
+
     /// Calls [`Program::ready`] on each edge of a non-blocking socket, until that is closed.
     pub fn watch(&mut self, socket: &impl AsFd) -> io::Result<()> {
         let both = Interest::READABLE | Interest::WRITABLE;
         let token = Source::Process(self.watch).into();
         self.orders.push(Order::Watch(self.watch));
         self.registry.register(&mut SourceFd(&socket.as_fd().as_raw_fd()), token, both)
+    }
+
+    /// Narrows a watch to the socket's being readable, or widens it again. A Unix socket has an edge
+    /// of the other kind each time that its peer reads.
+    pub fn watch_for(&mut self, socket: &impl AsFd, writable: bool) -> io::Result<()> {
+        let edges =
+            Interest::READABLE | if writable { Interest::WRITABLE } else { Interest::READABLE };
+        let token = Source::Process(self.watch).into();
+        self.registry.reregister(&mut SourceFd(&socket.as_fd().as_raw_fd()), token, edges)
     }
 
     /// Answers the control client that asked for this door.

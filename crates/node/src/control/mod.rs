@@ -123,6 +123,8 @@ pub struct ProcessInfo {
     pub command: String,
     pub moves: u32,
     pub frozen: bool,
+    /// The uid of the user that it runs for, unless it runs inside the node.
+    pub owner: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,8 +26,6 @@ use crate::token::Source;
 
 const SLICE: Duration = Duration::from_millis(1);
 const EVENTS_PER_TURN: usize = 256;
-/// With this many calls waiting for the core, timers and clients get only one go in each turn.
-const BACKLOG_MAX: usize = 256;
 const CHORES_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Daemon {
@@ -124,7 +122,7 @@ impl Daemon {
         self.for_a_slice(usize::MAX, |daemon| {
             let Some((asker, request)) = daemon.control.next_request() else { return false };
             daemon.on_request(asker, request);
-            daemon.host.inputs.len() < BACKLOG_MAX
+            !daemon.host.is_backlogged()
         });
     }
 
@@ -133,7 +131,7 @@ impl Daemon {
         self.host.fire_timer(now);
         self.for_a_slice(usize::MAX, |daemon| {
             let gave = daemon.give_from_host(now);
-            let fired = daemon.host.inputs.len() < BACKLOG_MAX && daemon.host.fire_timer(now);
+            let fired = !daemon.host.is_backlogged() && daemon.host.fire_timer(now);
             gave || fired
         });
     }
@@ -175,6 +173,7 @@ impl Daemon {
             daemon.give_from_links();
             true
         });
+        self.host.flush();
         self.signs.flush();
         self.post_notices();
         self.control.flush();
@@ -231,8 +230,8 @@ impl Daemon {
             Effect::Thaw { id, process } => self.host.on_thaw(id, process),
             Effect::Departed { id, process } => self.host.on_departed(id, process),
             Effect::Restore { id, process, state } => self.host.on_restore(id, process, &state),
-            Effect::Run { id, .. } => self.host.on_run(id),
-            Effect::Discard { id, .. } => self.host.on_discard(id),
+            Effect::Run { id, process } => self.host.on_run(id, process),
+            Effect::Discard { id, process } => self.host.on_discard(id, process),
             Effect::MoveEnded { process, tag, outcome } => {
                 self.turnstile.on_ended(tag);
                 self.host.on_move_ended(process, tag, outcome);

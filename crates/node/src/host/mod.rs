@@ -20,6 +20,9 @@ use crate::Identity;
 use crate::control::{Asker, Event, Notice, ProcessInfo, Refusal, Response};
 use crate::program::{Context, Launch, Order, Program, Programs, Step};
 
+/// With this many calls waiting for the core, timers and clients get only one go in each turn.
+const BACKLOG_MAX: usize = 256;
+
 pub(crate) struct Host {
     identity: Identity,
     programs: Programs,
@@ -29,6 +32,7 @@ pub(crate) struct Host {
     timers: BTreeSet<(Instant, ProcessId, u64)>,
     watchers: HashMap<usize, ProcessId>,
     watches_made: usize,
+    flushes: Vec<ProcessId>,
     parked_bytes: usize,
     parked_bytes_max: usize,
     /// For the core.
@@ -62,6 +66,7 @@ impl Host {
             timers: BTreeSet::new(),
             watchers: HashMap::new(),
             watches_made: 0,
+            flushes: Vec::new(),
             parked_bytes: 0,
             parked_bytes_max,
             inputs: VecDeque::new(),
@@ -83,6 +88,7 @@ impl Host {
             command: process.passport.command.clone(),
             moves: process.passport.moves,
             frozen: process.frozen.is_some(),
+            owner: process.owner(),
         };
         let mut all: Vec<_> = self.processes.iter().map(info).collect();
         all.sort_by_key(|process| process.id);
@@ -114,8 +120,18 @@ impl Host {
         }
     }
 
+    pub fn is_backlogged(&self) -> bool {
+        self.inputs.len() >= BACKLOG_MAX
+    }
+
+    pub fn flush(&mut self) {
+        for id in std::mem::take(&mut self.flushes) {
+            self.run(id, |program, cx| program.flush(cx));
+        }
+    }
+
     pub fn next_deadline(&self) -> Option<Instant> {
-        if self.inputs.is_empty() {
+        if self.inputs.is_empty() && self.flushes.is_empty() {
             self.timers.first().map(|it| it.0)
         } else {
             Some(Instant::now())
@@ -176,9 +192,9 @@ impl Host {
     }
 
     fn wake(&mut self, id: ProcessId, wake: Wake) {
-        let can_run = self.processes.get(&id).is_some_and(Process::can_run);
+        let can_take = self.find(id).is_some_and(|process| process.can_take(&wake));
         match wake {
-            wake if !can_run => self.park(id, wake),
+            wake if !can_take => self.park(id, wake),
             Wake::Timer(key) => self.run(id, |program, cx| program.timer(cx, key)),
             Wake::Ready => self.run(id, |program, cx| program.ready(cx)),
             Wake::Message(asker, message) => {
@@ -219,9 +235,15 @@ impl Host {
         }
     }
 
+    /// Whether it runs here, or is arriving.
+    fn find(&mut self, id: ProcessId) -> Option<&mut Process> {
+        self.processes.get_mut(&id).or_else(|| self.moves.arriving(id))
+    }
+
     fn run(&mut self, id: ProcessId, callback: impl FnOnce(&mut dyn Program, &mut Context)) {
+        let backlogged = self.is_backlogged();
         let Some(Process { passport, body: Body::Alive(program), watch, .. }) =
-            self.processes.get_mut(&id)
+            self.processes.get_mut(&id).or_else(|| self.moves.arriving(id))
         else {
             return;
         };
@@ -232,6 +254,7 @@ impl Host {
             orders: Vec::new(),
             registry: &self.registry,
             watch: watch.unwrap_or(self.watches_made),
+            backlogged,
         };
         callback(program.as_mut(), &mut cx);
         for order in cx.orders {
@@ -240,7 +263,7 @@ impl Host {
     }
 
     fn obey(&mut self, id: ProcessId, order: Order) {
-        let Some(process) = self.processes.get_mut(&id) else { return };
+        let Some(process) = self.find(id) else { return };
         let call = match order {
             Order::Call(call) => {
                 if matches!(call.request, Request::Exit) {
@@ -262,6 +285,10 @@ impl Host {
             Order::Timer { key, at } => return self.set_timer(id, key, at),
             Order::Emit(data) => return self.announce(Event::Emitted { process: id, data }),
             Order::Abort => return self.abort(id),
+            Order::Flush => return self.flushes.push(id),
+            Order::Rename(command) => return process.passport.command = command,
+            Order::Saved(result) => return self.on_saved(id, result),
+            Order::Restored(result) => return self.on_restored(id, result),
             Order::Watch(watch) => {
                 process.watch = Some(watch);
                 self.watchers.insert(watch, id);
@@ -278,7 +305,8 @@ impl Host {
     }
 
     fn set_timer(&mut self, id: ProcessId, key: u64, at: Option<Instant>) {
-        let Some(process) = self.processes.get_mut(&id) else { return };
+        let process = self.processes.get_mut(&id).or_else(|| self.moves.arriving(id));
+        let Some(process) = process else { return };
         if let Some(old) = process.timers.remove(&key) {
             self.timers.remove(&(old, id, key));
         }
@@ -289,6 +317,9 @@ impl Host {
     }
 
     fn abort(&mut self, id: ProcessId) {
+        if !self.processes.contains_key(&id) {
+            return self.on_restored(id, Err("it gave up".to_owned()));
+        }
         self.report(id, Step::Killed);
         self.remove(id, None);
         self.inputs.push_back(Input::Kill(id));

@@ -1,7 +1,7 @@
 //! The host's side of a move: stopping, saving and restoring, exactly as the core directs.
 //!
-//! Programs in this process save and restore at once. The core does not need them to: a driver of
-//! real processes may answer `Freeze` and `Restore` as late as it likes.
+//! Most programs save and restore at once. One that stands for a process of the operating system
+//! answers later, and the core waits.
 
 use std::collections::HashMap;
 
@@ -10,18 +10,18 @@ use driftline_core::{Input, MoveId, MoveOutcome, MoveStep, NodeId, ProcessId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Host;
-use super::process::Process;
+use super::process::{Body, Process};
 use crate::Identity;
 use crate::control::{Asker, Event, Response};
 use crate::peers::Peers;
-use crate::program::Step;
+use crate::program::{Pace, Step};
 
 #[derive(Default)]
 pub(super) struct Moves {
     /// By the tag that the core will quote.
     asked: HashMap<u64, Reason>,
     tags_used: u64,
-    arrivals: HashMap<MoveId, Arrival>,
+    arrivals: HashMap<ProcessId, Arrival>,
 }
 
 enum Reason {
@@ -31,14 +31,19 @@ enum Reason {
 
 /// Restored, and not yet allowed to run.
 struct Arrival {
-    id: ProcessId,
+    attempt: MoveId,
     process: Process,
     checksum: u64,
 }
 
 impl Moves {
     pub fn arriving(&mut self, id: ProcessId) -> Option<&mut Process> {
-        self.arrivals.values_mut().find(|it| it.id == id).map(|it| &mut it.process)
+        self.arrivals.get_mut(&id).map(|it| &mut it.process)
+    }
+
+    fn take_arrival(&mut self, attempt: MoveId, id: ProcessId) -> Option<Arrival> {
+        self.arrivals.get(&id).filter(|it| it.attempt == attempt)?;
+        self.arrivals.remove(&id)
     }
 }
 
@@ -70,15 +75,25 @@ impl Host {
     }
 
     pub fn on_freeze(&mut self, attempt: MoveId, id: ProcessId) {
-        let state = match self.processes.get_mut(&id) {
-            Some(process) => {
-                process.frozen = Some(attempt);
-                let state = process.save();
-                self.report(id, Step::Frozen(attempt, state.as_deref().map_or(0, xxh3_64)));
-                state
-            }
-            None => Err("it has ended".to_owned()),
+        let Some(process) = self.processes.get_mut(&id) else {
+            let state = Err("it has ended".to_owned());
+            return self.inputs.push_back(Input::Frozen { id: attempt, state });
         };
+        (process.frozen, process.owes) = (Some(attempt), Some(attempt));
+        let mut pace = Pace::Now;
+        if process.passport.started {
+            self.run(id, |program, cx| pace = program.freeze(cx));
+        }
+        if pace == Pace::Now {
+            self.on_saved(id, Ok(()));
+        }
+    }
+
+    pub(super) fn on_saved(&mut self, id: ProcessId, result: Result<(), String>) {
+        let Some(process) = self.processes.get_mut(&id) else { return };
+        let Some(attempt) = process.owes.take() else { return };
+        let state = result.and_then(|()| process.save());
+        self.report(id, Step::Frozen(attempt, state.as_deref().map_or(0, xxh3_64)));
         self.inputs.push_back(Input::Frozen { id: attempt, state });
     }
 
@@ -86,34 +101,69 @@ impl Host {
         if let Some(process) = self.processes.get_mut(&id)
             && process.frozen.take_if(|frozen| *frozen == attempt).is_some()
         {
+            process.owes = None;
+            let started = process.passport.started;
             self.report(id, Step::Thawed(attempt));
+            if started {
+                self.run(id, |program, cx| program.thawed(cx));
+            }
             self.go_on(id);
         }
     }
 
     pub fn on_departed(&mut self, attempt: MoveId, id: ProcessId) {
         self.report(id, Step::Departed(attempt));
-        if let Some(process) = self.processes.get(&id)
+        if let Some(process) = self.processes.get_mut(&id)
             && process.frozen == Some(attempt)
         {
-            self.remove(id, process.bound_for);
+            if let Body::Alive(program) = &mut process.body {
+                program.departed();
+            }
+            let went_to = process.bound_for;
+            self.remove(id, went_to);
         }
     }
 
     pub fn on_restore(&mut self, attempt: MoveId, id: ProcessId, state: &Bytes) {
-        let result = Process::restore(state, &self.programs).map(|process| {
-            self.moves.arrivals.insert(attempt, Arrival { id, process, checksum: xxh3_64(state) });
+        // Timers and sockets find a process by its identifier, so there can be only one of it. A
+        // second comes only when word of how an earlier move ended is late.
+        let made = match self.find(id) {
+            Some(_) => Err("an earlier move of it has not ended here; try again".to_owned()),
+            None => Process::restore(state, &self.programs),
+        };
+        let mut process = match made {
+            Ok(process) => process,
+            Err(reason) => {
+                return self.inputs.push_back(Input::Restored { id: attempt, result: Err(reason) });
+            }
+        };
+        (process.frozen, process.owes) = (Some(attempt), Some(attempt));
+        self.moves.arrivals.insert(id, Arrival { attempt, process, checksum: xxh3_64(state) });
+        let mut pace = Pace::Now;
+        self.run(id, |program, cx| pace = program.prepare(cx));
+        if pace == Pace::Now {
+            self.on_restored(id, Ok(()));
+        }
+    }
+
+    pub(super) fn on_restored(&mut self, id: ProcessId, result: Result<(), String>) {
+        let owed = self.moves.arriving(id).and_then(|process| process.owes.take());
+        let Some(attempt) = owed else { return };
+        if result.is_ok() {
             self.report(id, Step::Restored(attempt));
-        });
+        } else if let Some(arrival) = self.moves.take_arrival(attempt, id) {
+            self.dispose(id, arrival.process, None);
+        }
         self.inputs.push_back(Input::Restored { id: attempt, result });
     }
 
-    pub fn on_run(&mut self, attempt: MoveId) {
-        let Some(Arrival { id, process, checksum }) = self.moves.arrivals.remove(&attempt) else {
+    pub fn on_run(&mut self, attempt: MoveId, id: ProcessId) {
+        let Some(Arrival { mut process, checksum, .. }) = self.moves.take_arrival(attempt, id)
+        else {
             return;
         };
+        process.frozen = None;
         let started = process.passport.started;
-        self.remove(id, None);
         self.processes.insert(id, process);
         self.report(id, Step::Arrived(attempt, checksum));
         if started {
@@ -123,8 +173,8 @@ impl Host {
         self.go_on(id);
     }
 
-    pub fn on_discard(&mut self, attempt: MoveId) {
-        if let Some(Arrival { id, process, .. }) = self.moves.arrivals.remove(&attempt) {
+    pub fn on_discard(&mut self, attempt: MoveId, id: ProcessId) {
+        if let Some(Arrival { process, .. }) = self.moves.take_arrival(attempt, id) {
             self.report(id, Step::Discarded(attempt));
             self.dispose(id, process, None);
         }

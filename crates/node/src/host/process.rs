@@ -14,6 +14,8 @@ pub(super) struct Process {
     pub passport: Passport,
     pub body: Body,
     pub frozen: Option<MoveId>,
+    /// The move that waits for it to save or restore itself.
+    pub owes: Option<MoveId>,
     /// The target of its latest move from here.
     pub bound_for: Option<NodeId>,
     pub timers: BTreeMap<u64, Instant>,
@@ -59,6 +61,7 @@ impl Process {
             passport,
             body,
             frozen: None,
+            owes: None,
             bound_for: None,
             timers: BTreeMap::new(),
             parked: Vec::new(),
@@ -78,6 +81,17 @@ impl Process {
 
     pub fn can_run(&self) -> bool {
         self.frozen.is_none() && self.passport.started
+    }
+
+    pub fn can_take(&self, wake: &Wake) -> bool {
+        self.can_run() || (self.owes.is_some() && wake.asker().is_none())
+    }
+
+    pub fn owner(&self) -> Option<u32> {
+        match &self.body {
+            Body::Alive(program) => program.owner(),
+            Body::Unborn(_) => None,
+        }
     }
 
     /// Makes its program, if that is still to do.
