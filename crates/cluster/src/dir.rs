@@ -3,7 +3,7 @@
 //! ```text
 //! supervisor.lock   locked by the running supervisor, and holds its pid
 //! pki/              the authority, and each node's certificate and key
-//! sockets/NAME      a node's control socket
+//! sockets/NAME      a node's control socket, and beside it NAME.clients, its socket for programs
 //! logs/NAME.log
 //! arbiter/NAME/     an etcd member's data
 //! ```
@@ -90,6 +90,7 @@ impl ClusterDir {
     ) -> Result<Vec<Asked>, ClusterError> {
         let entries = fs::read_dir(self.0.join(SOCKETS)).into_iter().flatten().flatten();
         let mut names: Vec<_> = entries.filter_map(|e| e.file_name().into_string().ok()).collect();
+        names.retain(|name| !name.ends_with(driftline_local::SOCKET_SUFFIX));
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         let ask = |name: &String| -> Result<_, ClientError> {
             let mut client = self.client(name)?;

@@ -16,7 +16,7 @@ pub struct Config {
     /// Where other nodes reach this one, by TCP and by UDP. All its packets leave from this IP
     /// address. Port 0 picks a free port.
     pub listen: SocketAddr,
-    /// Where to make the control socket.
+    /// Where to make the control socket. The socket for clients is made beside it.
     pub control: PathBuf,
     /// The embedded arbiter, or every member.
     pub arbiter: Vec<SocketAddr>,
@@ -35,6 +35,7 @@ impl Config {
         Bounds {
             reassembly_bytes: budget / 4,
             control_bytes: budget / 2,
+            client_bytes: budget,
             parked_bytes: budget / 8,
             door_bytes: budget / 4,
             processes: budget / PROCESS_BYTES,
@@ -49,6 +50,8 @@ const PROCESS_BYTES: usize = 4 << 10;
 pub(crate) struct Bounds {
     pub reassembly_bytes: usize,
     pub control_bytes: usize,
+    /// Mostly writes in flight, whose bytes the core counts too.
+    pub client_bytes: usize,
     /// Messages for processes that are moving.
     pub parked_bytes: usize,
     pub door_bytes: usize,

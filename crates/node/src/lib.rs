@@ -3,6 +3,7 @@
 
 #![deny(unsafe_code)]
 
+pub mod clients;
 mod clock;
 mod config;
 pub mod control;
@@ -18,6 +19,7 @@ mod signs;
 mod sys;
 mod tcp;
 mod token;
+mod unix;
 
 use std::io;
 use std::net::SocketAddr;
@@ -44,7 +46,7 @@ pub enum Error {
     Listen { address: SocketAddr, source: io::Error },
     #[error("other nodes cannot dial {0}; listen on one of this machine's own addresses")]
     Unspecified(SocketAddr),
-    #[error("cannot make the control socket {}: {source}; is another node using it?", path.display())]
+    #[error("cannot make the socket {}: {source}; is another node using it?", path.display())]
     Control { path: PathBuf, source: io::Error },
     #[error("the certificate was not issued for `{0}`; use this node's own, or the name in it")]
     WrongName(String),

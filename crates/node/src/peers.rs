@@ -1,6 +1,8 @@
 //! How to reach other nodes: those in the roster, and those still in use that have left it.
 
 use std::collections::{HashMap, HashSet};
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
@@ -18,6 +20,18 @@ pub(crate) struct Peers {
     /// A node that has left may only be cut off from the arbiter, and a node may dial before its
     /// joining is heard of. Each comes with the time of its last use.
     unlisted: HashMap<NodeId, (Entry, Instant)>,
+    pub names: Names,
+}
+
+/// The listed nodes by the hashes of their names, oldest first, for programs to look up.
+#[derive(Clone, Default)]
+pub(crate) struct Names(Rc<RefCell<Vec<(u64, NodeId)>>>);
+
+impl Names {
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        let hash = xxh3_64(name.as_bytes());
+        self.0.borrow().iter().rfind(|it| it.0 == hash).map(|it| it.1)
+    }
 }
 
 impl Peers {
@@ -29,7 +43,14 @@ impl Peers {
             self.unlisted.insert(entry.id, (entry, now));
         }
         let taken: HashSet<_> = joined.iter().map(|entry| entry.address).collect();
+        let mut names = self.names.0.borrow_mut();
+        if !left.is_empty() {
+            names.retain(|(_, node)| self.listed.contains_key(node));
+        }
         for entry in joined {
+            if !self.listed.contains_key(&entry.id) {
+                names.push((xxh3_64(entry.name.as_bytes()), entry.id));
+            }
             self.unlisted.remove(&entry.id);
             self.listed.insert(entry.id, entry);
         }

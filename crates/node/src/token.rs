@@ -9,6 +9,7 @@ pub(crate) enum Source {
     Wake,
     LinkListener,
     ControlListener,
+    ClientListener,
     Connection(usize),
     Client(usize),
     Process(usize),
@@ -22,6 +23,7 @@ impl From<Source> for Token {
             Source::Wake => 0,
             Source::LinkListener => 1,
             Source::ControlListener => 2,
+            Source::ClientListener => 6,
             Source::Connection(number) => number * KINDS + 3,
             Source::Client(number) => number * KINDS + 4,
             Source::Process(number) => number * KINDS + 5,
@@ -37,6 +39,7 @@ impl From<Token> for Source {
             3 => Self::Connection(token / KINDS),
             4 => Self::Client(token / KINDS),
             5 => Self::Process(token / KINDS),
+            6 => Self::ClientListener,
             _ => Self::Wake,
         }
     }

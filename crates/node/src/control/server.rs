@@ -4,20 +4,17 @@
 //! so when clients together hold too much, the one that holds most is dropped.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use mio::net::{UnixListener, UnixStream};
 use mio::{Interest, Registry};
 use tracing::{debug, warn};
 
 use super::pipe::Pipe;
 use super::{Event, Incoming, Refusal, Request, RequestId, Response};
 use crate::rota::Rota;
-use crate::tcp::unless_blocked;
 use crate::token::Source;
+use crate::unix::Listener;
 
 const CLIENTS_MAX: usize = 1024;
 const REQUEST_BYTES_MAX: usize = 6 << 20;
@@ -36,8 +33,7 @@ pub(crate) enum Notice {
 }
 
 pub(crate) struct Server {
-    path: PathBuf,
-    listener: UnixListener,
+    listener: Listener,
     registry: Registry,
     clients: HashMap<usize, Pipe>,
     numbers_used: usize,
@@ -52,17 +48,8 @@ pub(crate) struct Server {
 
 impl Server {
     pub fn bind(path: &Path, registry: Registry, held_bytes_max: usize) -> io::Result<Self> {
-        let is_socket = path.symlink_metadata().is_ok_and(|it| it.file_type().is_socket());
-        let refused = |error: io::Error| error.kind() == ErrorKind::ConnectionRefused;
-        if is_socket && UnixStream::connect(path).is_err_and(refused) {
-            // A killed node left it behind.
-            fs::remove_file(path)?;
-        }
-        let mut listener = UnixListener::bind(path)?;
-        fs::set_permissions(path, fs::Permissions::from_mode(0o600))?;
-        registry.register(&mut listener, Source::ControlListener.into(), Interest::READABLE)?;
+        let listener = Listener::bind(path, 0o600, &registry, Source::ControlListener)?;
         Ok(Self {
-            path: path.to_owned(),
             listener,
             registry,
             clients: HashMap::new(),
@@ -79,7 +66,7 @@ impl Server {
     /// Those that cannot be taken now wait in the backlog, so call this now and then as well.
     pub fn accept(&mut self) {
         while self.clients.len() < CLIENTS_MAX {
-            let Ok(Some((mut socket, _))) = unless_blocked(self.listener.accept()) else { return };
+            let Some(mut socket) = self.listener.accept() else { return };
             self.numbers_used += 1;
             let token = Source::Client(self.numbers_used).into();
             if self
@@ -181,11 +168,5 @@ impl Server {
         self.held_bytes -= self.clients.remove(&client).map_or(0, |pipe| pipe.held_bytes());
         self.subscribers.remove(&client);
         self.paused.remove(&client);
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        fs::remove_file(&self.path).ok();
     }
 }

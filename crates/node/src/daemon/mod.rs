@@ -15,6 +15,7 @@ use driftline_core::{Effect, Input, Node, Sign};
 use mio::{Events, Poll};
 
 use self::turnstile::Turnstile;
+use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::control::Server;
 use crate::door::Allowance;
@@ -39,6 +40,7 @@ pub(crate) struct Daemon {
     host: Host,
     turnstile: Turnstile,
     control: Server,
+    clients: Clients,
     doors: Allowance,
     arbiter: driftline_arbiter::Client,
     arbiter_events: Receiver<driftline_arbiter::Event>,
@@ -55,6 +57,7 @@ impl Daemon {
             self.hear_arbiter();
             self.read_links();
             self.serve_clients();
+            self.admit_clients();
             self.run_programs();
             self.keep_time();
             self.write();
@@ -63,7 +66,7 @@ impl Daemon {
     }
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
-        let requests = self.control.has_requests().then(Instant::now);
+        let requests = (self.control.has_requests() || self.clients.knocked).then(Instant::now);
         let deadlines = [
             requests,
             self.turnstile.next_deadline(Instant::now()),
@@ -83,6 +86,7 @@ impl Daemon {
                 Source::Wake => {}
                 Source::LinkListener => self.links.on_listener_event(),
                 Source::ControlListener => self.control.accept(),
+                Source::ClientListener => self.clients.knocked = true,
                 Source::Connection(number) => self.links.on_event(number, event),
                 Source::Client(number) => self.control.on_event(number, event),
                 Source::Process(number) => self.host.on_socket_event(number),
@@ -126,6 +130,12 @@ impl Daemon {
         });
     }
 
+    fn admit_clients(&mut self) {
+        self.for_a_slice(usize::MAX, |daemon| {
+            daemon.clients.accept().map(|client| daemon.launch(client)).is_some()
+        });
+    }
+
     fn run_programs(&mut self) {
         let now = Instant::now();
         self.host.fire_timer(now);
@@ -157,6 +167,7 @@ impl Daemon {
         if self.chores_at <= now {
             self.chores_at = now + CHORES_GAP;
             self.control.accept();
+            self.clients.knocked = true;
         }
         if self.core.next_deadline() <= self.clock.now() {
             let mut signs = Vec::new();

@@ -85,7 +85,7 @@ impl Daemon {
         Ok(Response::Door { process: self.launch(newborn)?, address })
     }
 
-    fn launch(&mut self, newborn: Newborn) -> Result<ProcessId, Refusal> {
+    pub(super) fn launch(&mut self, newborn: Newborn) -> Result<ProcessId, Refusal> {
         if self.host.process_count() >= self.processes_max {
             return Err(Refusal::Overloaded);
         }

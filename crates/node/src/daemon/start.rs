@@ -15,6 +15,7 @@ use tracing::{info, warn};
 
 use super::Daemon;
 use super::turnstile::Turnstile;
+use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::control::Server;
 use crate::door::Allowance;
@@ -29,7 +30,7 @@ use crate::{Config, Error, Identity, tcp};
 const JOIN_COMPLAINT_GAP: Duration = Duration::from_secs(10);
 
 impl Daemon {
-    pub fn start(config: Config, programs: Programs) -> Result<Self, Error> {
+    pub fn start(config: Config, mut programs: Programs) -> Result<Self, Error> {
         check(&config)?;
         let bounds = config.bounds();
         let descriptors = raise_descriptor_limit();
@@ -41,6 +42,13 @@ impl Daemon {
             .map_err(|source| Error::Listen { address: config.listen, source })?;
         let control = Server::bind(&config.control, registry()?, bounds.control_bytes)
             .map_err(|source| Error::Control { path: config.control.clone(), source })?;
+        let mut peers = Peers::default();
+        let path = driftline_local::socket_beside(&config.control);
+        let names = peers.names.clone();
+        let clients =
+            Clients::bind(&path, poll.registry(), names, bounds.client_bytes, descriptors / 4)
+                .map_err(|source| Error::Control { path, source })?;
+        clients.register(&mut programs);
         let Config { name, zone, credentials, arbiter: members, budget_bytes, .. } = config;
         let (address, sign_key) = (listener.local_addr()?, signs.public_key());
         let me = Entry { id, name, zone, address, sign_key };
@@ -50,7 +58,6 @@ impl Daemon {
         let waker = Waker::new(poll.registry(), Source::Wake.into())?;
         let client = ClientConfig { arbiter: members.clone(), me, credentials };
         let (arbiter, arbiter_events) = Client::start(client, move || drop(waker.wake()))?;
-        let mut peers = Peers::default();
         let era = join(&arbiter_events, &mut peers, &members)?;
         info!("{} runs at {address} as node {id}", identity.name);
 
@@ -72,6 +79,7 @@ impl Daemon {
             peers,
             signs,
             control,
+            clients,
             arbiter,
             arbiter_events,
         })

@@ -16,9 +16,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use driftline_local::{dial_request, dial_result};
 pub(crate) use inbound::InboundDoor;
 pub(crate) use outbound::OutboundDoor;
-pub use outbound::{dial_request, dial_result};
 
 const CHUNK_BYTES_MIN: usize = 2 << 10;
 const CHUNK_BYTES_MAX: usize = 128 << 10;

@@ -3,7 +3,6 @@
 //! The request is the server's address and a newline. The answer is one byte: zero, or `errno`.
 
 use std::io;
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,16 +20,6 @@ const REQUEST_BYTES_MAX: usize = 80;
 const DIAL_FOR_MAX: Duration = Duration::from_secs(4);
 /// The first and only descriptor of a connection's process.
 const INSIDE: Descriptor = Descriptor(0);
-
-/// What to write first to an outbound door.
-pub fn dial_request(server: SocketAddr) -> Bytes {
-    format!("{server}\n").into()
-}
-
-/// What the first byte from an outbound door means: the result of its `connect(2)`.
-pub fn dial_result(answer: u8) -> io::Result<()> {
-    if answer == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(answer.into())) }
-}
 
 pub(crate) struct OutboundDoor {
     name: String,

@@ -45,6 +45,13 @@ pub(crate) struct Host {
 pub(crate) struct Newborn(Process);
 
 impl Newborn {
+    /// One that is made here, and that the programs of this `kind` can restore.
+    pub fn running(kind: &str, command: String, program: Box<dyn Program>) -> Self {
+        let mut process = Process::pinned(command, program);
+        process.passport.kind = kind.to_owned();
+        Self(process)
+    }
+
     pub fn pinned(command: String, program: Box<dyn Program>, opener: Option<Asker>) -> Self {
         Self(Process { opener, ..Process::pinned(command, program) })
     }

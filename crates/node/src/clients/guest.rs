@@ -1,0 +1,392 @@
+//! The program that stands for one client in the host: it passes calls and replies between the
+//! socket and the core, and takes the client through its part of a move.
+//!
+//! Every reply goes through the core, refusals too. So none can follow a `Freeze` and be missing
+//! from the state that answers it.
+
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
+use driftline_local::{Cause, Command, DATA_BYTES_MAX, Frame, Kind, Malformed, VERSION};
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+use super::account::{Calls, Charge};
+use super::child::{Child, Owner};
+use super::reply::{self, Failure};
+use super::wire::{Trouble, Wire};
+use super::{Commons, KIND, Message};
+use crate::program::{Context, Launch, Pace, Program};
+
+/// A frozen process gets no replies, so one that does not save itself is let go.
+const SAVE_PATIENCE: Duration = Duration::from_secs(10);
+const RESTORE_PATIENCE: Duration = Duration::from_secs(20);
+/// What one client may bring in one go, before the others have theirs.
+const FRAMES_PER_GO: usize = 128;
+const BYTES_PER_GO: usize = 1 << 20;
+const TITLE_CHARS_MAX: usize = 200;
+
+const RESUME: u64 = 0;
+const PATIENCE: u64 = 1;
+/// No process ever holds this one.
+const NO_DESCRIPTOR: Descriptor = Descriptor(u64::MAX);
+
+pub(super) struct Guest {
+    commons: Rc<Commons>,
+    papers: Papers,
+    phase: Phase,
+    wire: Option<Wire>,
+    child: Option<Child>,
+    /// The client's state, while a move has it.
+    state: Bytes,
+    greeted: bool,
+    freezes: u64,
+    exit: Option<CallId>,
+}
+
+/// What travels, besides the client's own state.
+#[derive(Serialize, Deserialize)]
+struct Papers {
+    owner: Owner,
+    /// How to start it. None if it has said that it cannot move.
+    command: Option<Command>,
+    inherited: u64,
+    calls: Calls,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Running,
+    Saving,
+    Restoring,
+    /// It has done its part of a move, and is not listened to until the move is decided.
+    Waiting,
+    Over,
+}
+
+impl Guest {
+    pub fn connected(commons: Rc<Commons>, owner: Owner, socket: UnixStream) -> Self {
+        let wire = Wire::new(commons.clone(), socket);
+        let papers = Papers { owner, command: None, inherited: 0, calls: Calls::default() };
+        let mut guest = Self::new(commons, papers);
+        guest.wire = Some(wire);
+        guest
+    }
+
+    pub fn launch(commons: Rc<Commons>, arguments: Bytes) -> Result<Self, String> {
+        let mut guest = Self::restore(commons, arguments)?;
+        guest.phase = Phase::Running;
+        Ok(guest)
+    }
+
+    pub fn restore(commons: Rc<Commons>, saved: Bytes) -> Result<Self, String> {
+        let (papers, state) = postcard::take_from_bytes(&saved)
+            .map_err(|error| format!("its state is malformed: {error}"))?;
+        let mut guest = Self::new(commons, papers);
+        (guest.phase, guest.state) = (Phase::Restoring, saved.slice_ref(state));
+        Ok(guest)
+    }
+
+    fn new(commons: Rc<Commons>, papers: Papers) -> Self {
+        commons.accounts.borrow_mut().assume(&papers.calls);
+        Self {
+            commons,
+            papers,
+            phase: Phase::Running,
+            wire: None,
+            child: None,
+            state: Bytes::new(),
+            greeted: false,
+            freezes: 0,
+            exit: None,
+        }
+    }
+
+    /// Starts the client, unless it came by itself, and greets it.
+    fn welcome(&mut self, cx: &mut Context) -> std::io::Result<()> {
+        if let Some(command) = &self.papers.command {
+            let (child, socket) = Child::start(command, self.papers.owner, &self.commons.socket)?;
+            (self.child, self.wire) = (Some(child), Some(Wire::new(self.commons.clone(), socket)));
+        }
+        let wire = self.wire.as_mut().ok_or(std::io::ErrorKind::NotFound)?;
+        wire.watch(cx)?;
+        let (id, arriving) = (cx.process().0, self.phase == Phase::Restoring);
+        let numbers = [VERSION, id.birth.0, id.serial, self.papers.inherited, arriving.into()];
+        wire.carrying_state = arriving;
+        wire.send(cx, Kind::Welcome, &numbers, &[cx.node().name.clone().into()]);
+        Ok(())
+    }
+
+    fn send(&mut self, cx: &mut Context, kind: Kind, numbers: &[u64], data: &[Bytes]) {
+        self.wire.iter_mut().for_each(|wire| wire.send(cx, kind, numbers, data));
+    }
+
+    fn listen(&mut self, cx: &mut Context) -> Result<(), Trouble> {
+        let mut allowed = BYTES_PER_GO;
+        for _ in 0..if cx.is_backlogged() { 1 } else { FRAMES_PER_GO } {
+            let listening = !matches!(self.phase, Phase::Waiting | Phase::Over);
+            let Some(wire) = self.wire.as_mut().filter(|it| listening && !it.is_behind()) else {
+                return Ok(());
+            };
+            // A state may come after its move was called off, so the limit stays up until then.
+            let state_max = self.commons.accounts.borrow().state_bytes_max();
+            let max = DATA_BYTES_MAX.max(if wire.carrying_state { state_max } else { 0 });
+            match wire.receive(max, &mut allowed)? {
+                Some(frame) => self.on_frame(cx, frame)?,
+                None if allowed > 0 => return Ok(()),
+                None => break,
+            }
+        }
+        cx.set_timer(RESUME, Instant::now());
+        Ok(())
+    }
+
+    fn on_frame(&mut self, cx: &mut Context, frame: Frame) -> Result<(), Trouble> {
+        let out_of_place = Malformed::Frame(frame.kind);
+        let restoring = self.phase == Phase::Restoring;
+        match Message::parse(frame)? {
+            Message::OtherVersion(theirs) => {
+                let problem = format!("it speaks version {theirs}, and the node version {VERSION}");
+                return Err(Trouble::Misbehaved(problem));
+            }
+            Message::Hello { movable, command } if !self.greeted => {
+                self.on_hello(cx, movable, command)
+            }
+            Message::Hello { .. } => return Err(out_of_place.into()),
+            _ if !self.greeted => return Err(out_of_place.into()),
+            Message::Restored(result) if restoring => self.finish_restoring(cx, result),
+            Message::Restored(_) => return Err(out_of_place.into()),
+            _ if restoring => return Err(out_of_place.into()),
+            Message::Saved { freeze, state } if freeze == self.freezes => {
+                self.wire.iter_mut().for_each(|wire| wire.carrying_state = false);
+                self.finish_saving(cx, state);
+            }
+            Message::Saved { .. } => {}
+            Message::Cancel(call) => cx.cancel(call),
+            _ if self.papers.calls.is_flooded() => {
+                return Err(Trouble::Misbehaved("it has too many calls in progress".to_owned()));
+            }
+            Message::Call(request, timeout) => self.call(cx, request, timeout),
+            // The host kills a child that nothing will run, and so loses what it was given.
+            Message::Abandon(it) => self.call(cx, Request::Spawn { give: vec![it] }, None),
+            Message::Spawn { give, on, command } => self.spawn(cx, give, on, command),
+        }
+        Ok(())
+    }
+
+    fn on_hello(&mut self, cx: &mut Context, movable: bool, command: Command) {
+        self.greeted = true;
+        if self.child.is_none() {
+            cx.rename(title(&command));
+        }
+        // One that the node started is started the same way again, with any wrapper that it had.
+        self.papers.command = movable.then(|| self.papers.command.take().unwrap_or(command));
+        if !movable {
+            self.finish_saving(cx, Err(NOT_MOVABLE.to_owned()));
+            self.finish_restoring(cx, Err(NOT_MOVABLE.to_owned()));
+        }
+    }
+
+    fn call(&mut self, cx: &mut Context, request: Request, timeout: Option<Duration>) {
+        let charge = self.papers.calls.quote(&self.commons.accounts.borrow(), &request, 0);
+        let exits = request == Request::Exit;
+        let call = match (&charge.refusal, request) {
+            (None, request) => cx.call_within(request, timeout),
+            // The core must see this write fail, to refuse those that are chained to it.
+            (Some(_), Request::Write { to, .. }) => {
+                let (data, pass) = (Bytes::new(), vec![NO_DESCRIPTOR]);
+                cx.call(Request::Write { to, data, pass, chained: false })
+            }
+            (Some(_), _) => cx.call(Request::Status(NO_DESCRIPTOR)),
+        };
+        if exits {
+            self.exit.get_or_insert(call);
+            self.finish_saving(cx, Err("it is exiting".to_owned()));
+        }
+        self.papers.calls.begin(&mut self.commons.accounts.borrow_mut(), call, charge);
+    }
+
+    fn spawn(&mut self, cx: &mut Context, give: Vec<Descriptor>, on: Option<String>, it: Command) {
+        let (command, calls) = (title(&it), Calls::inheriting(give.len()));
+        let (owner, inherited) = (self.papers.owner, give.len() as u64);
+        let papers = Papers { owner, command: Some(it), inherited, calls };
+        let arguments: Bytes = postcard::to_stdvec(&papers).expect("papers can be encoded").into();
+        let mut accounts = self.commons.accounts.borrow_mut();
+        let request = Request::Spawn { give: give.clone() };
+        let mut charge = self.papers.calls.quote(&accounts, &request, arguments.len());
+        let target = on.as_deref().and_then(|name| self.commons.names.find(name));
+        if let (Some(name), None) = (on, target) {
+            let message = format!("no node is named `{name}`; `driftline nodes` lists them");
+            charge = Charge::refused(Failure(Cause::NoSuchNode, message));
+        }
+        let call = match charge.refusal {
+            None => cx.spawn(give, Launch { kind: KIND.to_owned(), command, arguments }, target),
+            Some(_) => cx.call(Request::Status(NO_DESCRIPTOR)),
+        };
+        self.papers.calls.begin(&mut accounts, call, charge);
+    }
+
+    fn finish_saving(&mut self, cx: &mut Context, state: Result<Bytes, String>) {
+        if self.phase == Phase::Saving {
+            self.phase = Phase::Waiting;
+            cx.clear_timer(PATIENCE);
+            cx.saved(state.map(|state| self.state = state));
+        }
+    }
+
+    fn finish_restoring(&mut self, cx: &mut Context, result: Result<(), String>) {
+        if self.phase == Phase::Restoring {
+            self.phase = Phase::Waiting;
+            self.wire.iter_mut().for_each(|wire| wire.carrying_state = false);
+            cx.clear_timer(PATIENCE);
+            cx.restored(result);
+        }
+    }
+
+    fn go_on(&mut self, cx: &mut Context) {
+        (self.phase, self.state) = (Phase::Running, Bytes::new());
+        cx.clear_timer(PATIENCE);
+        if self.papers.command.is_some() || !self.greeted {
+            self.send(cx, Kind::Run, &[], &[]);
+        }
+        self.ready(cx);
+    }
+
+    fn on_trouble(&mut self, cx: &mut Context, trouble: Trouble) {
+        let reason = match trouble {
+            Trouble::Gone => self.child.as_ref().map(Child::fate),
+            Trouble::Misbehaved(reason) => Some(reason),
+        };
+        if self.phase == Phase::Restoring {
+            return self.finish_restoring(cx, Err(reason.unwrap_or_default()));
+        }
+        self.phase = Phase::Over;
+        // One that has asked to exit need not stay for the answer.
+        if self.exit.is_some() {
+            return self.wire = None;
+        }
+        if let (Some(reason), Some(mut wire)) = (reason, self.wire.take()) {
+            warn!("client {} is lost: {reason}", cx.process());
+            wire.send_last(Kind::Goodbye, reason.into());
+        }
+        cx.abort();
+    }
+}
+
+const NOT_MOVABLE: &str = "it supplies no save and restore; see `Movable` in its client library";
+
+impl Program for Guest {
+    fn start(&mut self, cx: &mut Context) {
+        if let Err(error) = self.welcome(cx) {
+            warn!("cannot start client {}: {error}", cx.process());
+            cx.abort();
+        }
+    }
+
+    fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
+        let result = self.papers.calls.end(&mut self.commons.accounts.borrow_mut(), call, result);
+        let (kind, numbers, data) = reply::frame(call, result);
+        self.send(cx, kind, &numbers, &data);
+        if self.exit == Some(call) {
+            self.child.iter_mut().for_each(Child::release);
+        }
+    }
+
+    fn ready(&mut self, cx: &mut Context) {
+        if let Some(wire) = self.wire.as_mut().filter(|wire| wire.is_awaiting_room()) {
+            wire.flush(cx);
+        }
+        if let Err(trouble) = self.listen(cx) {
+            self.on_trouble(cx, trouble);
+        }
+    }
+
+    fn timer(&mut self, cx: &mut Context, key: u64) {
+        self.ready(cx);
+        if key == PATIENCE {
+            self.finish_saving(cx, Err(format!("it did not answer within {SAVE_PATIENCE:?}")));
+            self.finish_restoring(cx, Err(format!("it was not ready within {RESTORE_PATIENCE:?}")));
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context) {
+        let Some(wire) = &mut self.wire else { return };
+        let was_behind = wire.is_behind();
+        wire.flush(cx);
+        if was_behind && !wire.is_behind() {
+            cx.set_timer(RESUME, Instant::now());
+        }
+    }
+
+    fn owner(&self) -> Option<u32> {
+        Some(self.papers.owner.uid)
+    }
+
+    fn freeze(&mut self, cx: &mut Context) -> Pace {
+        self.phase = Phase::Saving;
+        if self.exit.is_some() {
+            self.finish_saving(cx, Err("it is exiting".to_owned()));
+        } else if self.greeted && self.papers.command.is_none() {
+            self.finish_saving(cx, Err(NOT_MOVABLE.to_owned()));
+        } else {
+            self.freezes += 1;
+            self.wire.iter_mut().for_each(|wire| wire.carrying_state = true);
+            let max = self.commons.accounts.borrow().state_bytes_max() as u64;
+            self.send(cx, Kind::Freeze, &[self.freezes, max], &[]);
+            cx.set_timer(PATIENCE, Instant::now() + SAVE_PATIENCE);
+        }
+        Pace::Later
+    }
+
+    fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
+        postcard::to_io(&self.papers, &mut *into).map_err(|error| error.to_string())?;
+        into.extend_from_slice(&self.state);
+        Ok(())
+    }
+
+    fn thawed(&mut self, cx: &mut Context) {
+        self.go_on(cx);
+    }
+
+    fn departed(&mut self) {
+        self.wire.iter_mut().for_each(|wire| wire.send_last(Kind::Departed, Bytes::new()));
+    }
+
+    fn prepare(&mut self, cx: &mut Context) -> Pace {
+        if self.phase != Phase::Restoring {
+            return Pace::Now;
+        }
+        match self.welcome(cx) {
+            Ok(()) => {
+                let state = std::mem::take(&mut self.state);
+                self.send(cx, Kind::Restore, &[], &[state]);
+                cx.set_timer(PATIENCE, Instant::now() + RESTORE_PATIENCE);
+            }
+            Err(error) => self.finish_restoring(cx, Err(error.to_string())),
+        }
+        Pace::Later
+    }
+
+    fn arrived(&mut self, cx: &mut Context) {
+        self.go_on(cx);
+    }
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        self.commons.accounts.borrow_mut().write_off(&self.papers.calls);
+    }
+}
+
+/// What `ps` shows. It goes to a terminal, so it has no control characters.
+fn title(command: &Command) -> String {
+    let program = Path::new(&command.program).file_name().unwrap_or_default();
+    let words = [program].into_iter().chain(command.arguments.iter().map(AsRef::as_ref));
+    let words: Vec<_> = words.take(TITLE_CHARS_MAX).map(|word| word.to_string_lossy()).collect();
+    let visible = |it: char| if it.is_control() { ' ' } else { it };
+    words.join(" ").chars().take(TITLE_CHARS_MAX).map(visible).collect()
+}

@@ -1,0 +1,104 @@
+//! What a client's frame asks for. Past this point nothing about it is malformed.
+
+use bytes::Bytes;
+use driftline_core::{CallId, Descriptor, Direction, Framing, Interest, Request};
+use driftline_local::{Command, Frame, Kind, Malformed, decode_timeout};
+use std::time::Duration;
+
+const _: () = assert!(driftline_local::DATA_BYTES_MAX == driftline_core::WRITE_BYTES_MAX);
+const REASON_BYTES_MAX: usize = 1024;
+
+#[derive(Debug)]
+pub enum Message {
+    Hello { movable: bool, command: Command },
+    OtherVersion(u64),
+    Cancel(CallId),
+    Saved { freeze: u64, state: Result<Bytes, String> },
+    Restored(Result<(), String>),
+    Call(Request, Option<Duration>),
+    Spawn { give: Vec<Descriptor>, on: Option<String>, command: Command },
+    Abandon(Descriptor),
+}
+
+impl Message {
+    pub fn parse(frame: Frame) -> Result<Self, Malformed> {
+        let Frame { kind, numbers, data } = frame;
+        let reason = || String::from_utf8_lossy(&data[..data.len().min(REASON_BYTES_MAX)]).into();
+        Ok(match (kind, &numbers[..]) {
+            (Kind::Hello, &[version, ..]) if version != driftline_local::VERSION => {
+                Self::OtherVersion(version)
+            }
+            (Kind::Hello, &[_, movable, arguments]) => {
+                Self::Hello { movable: movable != 0, command: Command::decode(arguments, &data)? }
+            }
+            (Kind::Cancel, &[call]) => Self::Cancel(CallId(call)),
+            (Kind::State, &[freeze]) => Self::Saved { freeze, state: Ok(data) },
+            (Kind::NotSaved, &[freeze]) => Self::Saved { freeze, state: Err(reason()) },
+            (Kind::Restored, []) => Self::Restored(Ok(())),
+            (Kind::NotRestored, []) => Self::Restored(Err(reason())),
+            (Kind::Spawn, &[arguments, ref give @ ..]) => {
+                let end = data.iter().position(|&byte| byte == 0).ok_or(Malformed::Command)?;
+                let command = Command::decode(arguments, &data[end + 1..])?;
+                let on = (end > 0).then(|| String::from_utf8_lossy(&data[..end.min(255)]).into());
+                Self::Spawn { give: descriptors(give), on, command }
+            }
+            (Kind::Abandon, &[descriptor]) => Self::Abandon(Descriptor(descriptor)),
+            _ => {
+                let (request, timeout) =
+                    call(kind, &numbers, data).ok_or(Malformed::Frame(kind))?;
+                Self::Call(request, decode_timeout(timeout))
+            }
+        })
+    }
+}
+
+fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
+    let name = || String::from_utf8(data.to_vec()).ok();
+    let framing = |number| [Framing::Bytes, Framing::Messages].get(number as usize).copied();
+    let direction = |number| [Direction::Read, Direction::Write].get(number as usize).copied();
+    let narrow = |number: u64, max: usize| number.min(max as u64) as u32;
+    let untimed = match (kind, numbers) {
+        (Kind::Write, &[to, timeout, chained, ref pass @ ..]) => {
+            let (to, pass, chained) = (Descriptor(to), descriptors(pass), chained != 0);
+            return Some((Request::Write { to, data, pass, chained }, timeout));
+        }
+        (Kind::Read, &[from, timeout, max]) => {
+            let max = narrow(max, driftline_local::DATA_BYTES_MAX);
+            return Some((Request::Read { from: Descriptor(from), max }, timeout));
+        }
+        (Kind::Wait, &[timeout, ref pairs @ ..]) => {
+            let (pairs, []) = pairs.as_chunks() else { return None };
+            let pair = |&[on, interest]: &[u64; 2]| {
+                Some((Descriptor(on), *INTERESTS.get(interest as usize)?))
+            };
+            return Some((Request::Wait(pairs.iter().map(pair).collect::<Option<_>>()?), timeout));
+        }
+        (Kind::Accept, &[on, timeout]) => return Some((Request::Accept(Descriptor(on)), timeout)),
+        (Kind::Connect, &[timeout]) => return Some((Request::Connect { name: name()? }, timeout)),
+        (Kind::Pipe, []) => Request::Pipe,
+        (Kind::SocketPair, &[number]) => Request::SocketPair(framing(number)?),
+        (Kind::Duplicate, &[on]) => Request::Duplicate(Descriptor(on)),
+        (Kind::Recover, &[on]) => Request::Recover(Descriptor(on)),
+        (Kind::Shutdown, &[on, number]) => Request::Shutdown(Descriptor(on), direction(number)?),
+        (Kind::Close, &[on]) => Request::Close(Descriptor(on)),
+        (Kind::Status, &[on]) => Request::Status(Descriptor(on)),
+        (Kind::OpenFifo, &[end]) => Request::OpenFifo { name: name()?, end: direction(end)? },
+        (Kind::BindDatagram, []) => Request::BindDatagram { name: name()? },
+        (Kind::Listen, &[number, backlog]) => {
+            let backlog = narrow(backlog, u32::MAX as usize);
+            Request::Listen { name: name()?, framing: framing(number)?, backlog }
+        }
+        (Kind::JoinListener, []) => Request::JoinListener { name: name()? },
+        (Kind::Exit, []) => Request::Exit,
+        _ => return None,
+    };
+    Some((untimed, u64::MAX))
+}
+
+/// In the order of their numbers.
+pub(super) const INTERESTS: [Interest; 3] =
+    [Interest::Readable, Interest::Writable, Interest::Loss];
+
+fn descriptors(numbers: &[u64]) -> Vec<Descriptor> {
+    numbers.iter().copied().map(Descriptor).collect()
+}

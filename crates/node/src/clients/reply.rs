@@ -1,0 +1,81 @@
+//! The frame that tells a client how its call ended.
+
+use bytes::Bytes;
+use driftline_core::{CallError, CallId, Opened, Reply};
+use driftline_local::{Cause, Frame, Kind};
+use serde::{Deserialize, Serialize};
+
+use super::message::INTERESTS;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Failure(pub Cause, pub String);
+
+pub(super) fn frame(call: CallId, result: Result<Reply, Failure>) -> (Kind, Vec<u64>, Vec<Bytes>) {
+    let mut numbers = Vec::with_capacity(4);
+    numbers.push(call.0);
+    let number = |opened: Opened| opened.descriptor.0;
+    let (mut kind, mut data) = (Kind::Done, Vec::new());
+    match result {
+        Ok(Reply::Done | Reply::Saved { .. }) => {}
+        Ok(Reply::Opened(one)) => {
+            kind = Kind::Opened;
+            numbers.push(number(one));
+        }
+        Ok(Reply::Pair(one, other)) => {
+            kind = Kind::Opened;
+            numbers.extend([one, other].map(number));
+        }
+        Ok(Reply::Spawned(child)) => numbers.extend([child.0.birth.0, child.0.serial]),
+        Ok(Reply::Data { chunks, passed }) => {
+            (kind, data) = (Kind::Data, chunks);
+            numbers.extend(passed.into_iter().map(number));
+        }
+        Ok(Reply::End) => kind = Kind::End,
+        Ok(Reply::SetAside { chunks, maybe_delivered }) => {
+            (kind, data) = (Kind::SetAside, chunks);
+            numbers.push(maybe_delivered.into());
+        }
+        Ok(Reply::Status(status)) => {
+            numbers.extend([status.writers_lost, status.set_aside].map(u64::from));
+            numbers
+                .extend([status.reading_lost, status.writing_lost, status.broken].map(u64::from));
+        }
+        Ok(Reply::Ready(ready)) => numbers.extend(ready.into_iter().flat_map(|(on, interest)| {
+            [on.0, INTERESTS.iter().take_while(|&&other| other != interest).count() as u64]
+        })),
+        Err(Failure(cause, message)) => {
+            (kind, data) = (Kind::Failed, vec![message.into()]);
+            numbers.push(cause as u64);
+        }
+    }
+    numbers.truncate(Frame::NUMBERS_MAX);
+    (kind, numbers, data)
+}
+
+impl From<CallError> for Failure {
+    fn from(error: CallError) -> Self {
+        let cause = match error {
+            CallError::BadDescriptor(_) => Cause::BadDescriptor,
+            CallError::Busy(_) => Cause::Busy,
+            CallError::NoSuchProcess => Cause::Disconnected,
+            CallError::TooLarge { .. } => Cause::TooLarge,
+            CallError::Invalid(_) => Cause::Invalid,
+            CallError::WouldBlock => Cause::WouldBlock,
+            CallError::TimedOut => Cause::TimedOut,
+            CallError::Cancelled => Cause::Cancelled,
+            CallError::EarlierRefused => Cause::EarlierRefused,
+            CallError::Overloaded => Cause::Overloaded,
+            CallError::BrokenPipe => Cause::BrokenPipe,
+            CallError::Lost => Cause::Lost,
+            CallError::Unknown => Cause::Unknown,
+            CallError::WriterLost => Cause::WriterLost,
+            CallError::NameInUse(_) => Cause::NameInUse,
+            CallError::NoSuchName(_) => Cause::NoSuchName,
+            CallError::WrongKind(_) => Cause::WrongKind,
+            CallError::ConnectionRefused => Cause::ConnectionRefused,
+            CallError::BacklogFull => Cause::BacklogFull,
+            CallError::ArbiterUnavailable => Cause::ArbiterUnavailable,
+        };
+        Self(cause, error.to_string())
+    }
+}
