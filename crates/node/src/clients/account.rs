@@ -1,11 +1,13 @@
 //! The bounds on what clients can make a node hold.
 //!
-//! Calls can be refused, so those over the bound are. Replies cannot, nor can half a frame, so when
-//! clients together hold too much of those, the one that holds most is dropped.
+//! Calls over the bound are refused, and large frames wait for room. Replies can do neither. So when
+//! room is short, a client that has stalled on a frame is dropped; and at twice the bound, whichever
+//! holds most.
 
 use std::collections::{BTreeMap, HashMap};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use driftline_core::{CallError, CallId, Reply, Request};
 use driftline_local::Cause;
@@ -20,6 +22,9 @@ const CALL_BYTES: usize = 512;
 const CALL_BYTES_ASSURED: usize = 64 << 10;
 /// Refusals are calls too, and pile up while a process is frozen.
 const CALLS_MAX: usize = 1 << 17;
+/// A client has stalled if it holds a frame this long without moving so many bytes.
+const STALL: Duration = Duration::from_secs(2);
+const PROGRESS_BYTES: usize = 256 << 10;
 
 /// The books of all the clients of a node.
 pub(super) struct Accounts {
@@ -34,6 +39,8 @@ pub(super) struct Accounts {
 struct Holder {
     socket: Rc<UnixStream>,
     frame_bytes: usize,
+    since: Instant,
+    moved: usize,
     evicted: bool,
 }
 
@@ -52,7 +59,9 @@ impl Accounts {
 
     pub fn open(&mut self, socket: Rc<UnixStream>) -> u64 {
         self.opened += 1;
-        self.holders.insert(self.opened, Holder { socket, frame_bytes: 0, evicted: false });
+        let holder =
+            Holder { socket, frame_bytes: 0, since: Instant::now(), moved: 0, evicted: false };
+        self.holders.insert(self.opened, holder);
         self.opened
     }
 
@@ -64,13 +73,37 @@ impl Accounts {
         self.holders.get(&account).is_some_and(|holder| holder.evicted)
     }
 
-    /// An evicted client's socket is shut, which wakes its guest to clean up.
-    pub fn hold(&mut self, account: u64, frame_bytes: usize) {
+    /// `moved` is how many bytes have gone through its socket since the last time.
+    pub fn hold(&mut self, account: u64, frame_bytes: usize, moved: usize) {
         let Some(holder) = self.holders.get_mut(&account).filter(|it| !it.evicted) else { return };
+        holder.moved += moved;
+        if frame_bytes > 0 && (holder.frame_bytes == 0 || holder.moved >= PROGRESS_BYTES) {
+            (holder.since, holder.moved) = (Instant::now(), 0);
+        }
         self.frame_bytes = self.frame_bytes - holder.frame_bytes + frame_bytes;
         holder.frame_bytes = frame_bytes;
-        if self.frame_bytes > self.bytes_max / 2
-            && let Some(worst) = self.holders.values_mut().max_by_key(|it| it.frame_bytes)
+        if self.frame_bytes > self.bytes_max / 2 {
+            self.evict_one();
+        }
+    }
+
+    /// Whether a large frame may be read now.
+    pub fn has_room(&mut self, frame_bytes: usize) -> bool {
+        let fits = self.frame_bytes + frame_bytes <= self.bytes_max / 2;
+        if !fits {
+            self.evict_one();
+        }
+        fits
+    }
+
+    /// Its socket is shut, which wakes its guest to clean up.
+    fn evict_one(&mut self) {
+        let desperate = self.frame_bytes > self.bytes_max;
+        let now = Instant::now();
+        let eligible =
+            |it: &&mut Holder| it.frame_bytes > 0 && (desperate || now > it.since + STALL);
+        if let Some(worst) =
+            self.holders.values_mut().filter(eligible).max_by_key(|it| it.frame_bytes)
         {
             self.frame_bytes -= std::mem::take(&mut worst.frame_bytes);
             worst.evicted = true;

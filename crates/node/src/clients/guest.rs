@@ -11,14 +11,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
-use driftline_local::{Cause, Command, DATA_BYTES_MAX, Frame, Kind, Malformed, VERSION};
+use driftline_local::{Cause, Command, Frame, Kind, Malformed, VERSION};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::account::{Calls, Charge};
 use super::child::{Child, Owner};
 use super::reply::{self, Failure};
-use super::wire::{Trouble, Wire};
+use super::wire::{Received, Trouble, Wire};
 use super::{Commons, KIND, Message};
 use crate::program::{Context, Launch, Pace, Program};
 
@@ -132,13 +132,13 @@ impl Guest {
             let Some(wire) = self.wire.as_mut().filter(|it| listening && !it.is_behind()) else {
                 return Ok(());
             };
-            // A state may come after its move was called off, so the limit stays up until then.
-            let state_max = self.commons.accounts.borrow().state_bytes_max();
-            let max = DATA_BYTES_MAX.max(if wire.carrying_state { state_max } else { 0 });
-            match wire.receive(max, &mut allowed)? {
-                Some(frame) => self.on_frame(cx, frame)?,
-                None if allowed > 0 => return Ok(()),
-                None => break,
+            match wire.receive(&mut allowed)? {
+                Received::Frame(frame) => self.on_frame(cx, frame)?,
+                Received::Drained => return Ok(()),
+                Received::Later(delay) => {
+                    cx.set_timer(RESUME, Instant::now() + delay);
+                    return Ok(());
+                }
             }
         }
         cx.set_timer(RESUME, Instant::now());

@@ -3,9 +3,10 @@
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use driftline_local::{Decoder, Encoder, Frame, Kind, Malformed};
+use driftline_local::{DATA_BYTES_MAX, Decoder, Encoder, Frame, Kind, Malformed};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 
 use super::Commons;
@@ -13,6 +14,7 @@ use crate::program::Context;
 
 /// A client with this much unread is not read from.
 const UNSENT_BYTES_PAUSE: usize = 1 << 20;
+const ROOM_RETRY: Duration = Duration::from_millis(1);
 
 pub(super) struct Wire {
     socket: Rc<UnixStream>,
@@ -20,10 +22,19 @@ pub(super) struct Wire {
     account: u64,
     decoder: Decoder,
     encoder: Encoder,
+    /// The size of the large frame that is being read, once there is room for it.
+    admitted_bytes: usize,
     flush_due: bool,
     awaiting_room: bool,
-    /// A state is on its way through. Only a move asks for one, and it has a bound of its own.
+    /// A state is on its way through, or may be. Only a move asks for one, and it has its own bound.
     pub carrying_state: bool,
+}
+
+pub(super) enum Received {
+    Frame(Frame),
+    Drained,
+    /// There is more, which is to wait this long.
+    Later(Duration),
 }
 
 pub(super) enum Trouble {
@@ -57,6 +68,7 @@ impl Wire {
             account,
             decoder,
             encoder,
+            admitted_bytes: 0,
             flush_due: false,
             awaiting_room: false,
             carrying_state: false,
@@ -70,7 +82,7 @@ impl Wire {
 
     pub fn send(&mut self, cx: &mut Context, kind: Kind, numbers: &[u64], data: &[Bytes]) {
         self.encoder.push(kind, numbers, data);
-        self.settle();
+        self.settle(0);
         if !std::mem::replace(&mut self.flush_due, true) {
             cx.flush_later();
         }
@@ -85,6 +97,7 @@ impl Wire {
     /// the calls that it made before it went.
     pub fn flush(&mut self, cx: &mut Context) {
         self.flush_due = false;
+        let before = self.encoder.unsent_bytes();
         if self.encoder.flush(&self.socket).is_err() {
             self.encoder = Encoder::default();
         }
@@ -92,7 +105,7 @@ impl Wire {
         if full != self.awaiting_room && cx.watch_for(&self.socket, full).is_ok() {
             self.awaiting_room = full;
         }
-        self.settle();
+        self.settle(before - self.encoder.unsent_bytes());
     }
 
     pub fn is_awaiting_room(&self) -> bool {
@@ -103,30 +116,47 @@ impl Wire {
         self.encoder.unsent_bytes() > UNSENT_BYTES_PAUSE
     }
 
-    /// Reads until it has a frame, or the socket is drained, or `allowed` bytes are used up.
-    pub fn receive(&mut self, max: usize, allowed: &mut usize) -> Result<Option<Frame>, Trouble> {
-        let frame = loop {
-            if self.commons.accounts.borrow().is_evicted(self.account) {
-                return Err(Trouble::Misbehaved("it was too far behind".to_owned()));
-            }
+    /// Takes what it reads off `allowed`.
+    pub fn receive(&mut self, allowed: &mut usize) -> Result<Received, Trouble> {
+        let accounts = &self.commons.accounts;
+        if accounts.borrow().is_evicted(self.account) {
+            return Err(Trouble::Misbehaved("it stalled while the node was short of room".into()));
+        }
+        let max = DATA_BYTES_MAX.max(self.state_bytes_max());
+        let before = *allowed;
+        let received = loop {
             if let Some(frame) = self.decoder.take(max)? {
-                break Some(frame);
+                self.admitted_bytes = 0;
+                break Received::Frame(frame);
             }
-            match if *allowed > 0 { self.decoder.fill(&self.socket) } else { Ok(0) } {
-                Ok(0) => break None,
+            let wanted = self.decoder.reserved_bytes();
+            if wanted > self.admitted_bytes {
+                if !self.carrying_state && !accounts.borrow_mut().has_room(wanted) {
+                    break Received::Later(ROOM_RETRY);
+                }
+                self.admitted_bytes = wanted;
+            }
+            if *allowed == 0 {
+                break Received::Later(Duration::ZERO);
+            }
+            match self.decoder.fill(&self.socket) {
+                Ok(0) => break Received::Drained,
                 Ok(count) => *allowed = allowed.saturating_sub(count),
                 Err(_) => return Err(Trouble::Gone),
             }
         };
-        self.settle();
-        Ok(frame)
+        self.settle(before - *allowed);
+        Ok(received)
     }
 
-    fn settle(&mut self) {
-        let mut accounts = self.commons.accounts.borrow_mut();
-        let spared = if self.carrying_state { accounts.state_bytes_max() } else { 0 };
-        let held = self.encoder.unsent_bytes() + self.decoder.reserved_bytes();
-        accounts.hold(self.account, held.saturating_sub(spared));
+    fn state_bytes_max(&self) -> usize {
+        if self.carrying_state { self.commons.accounts.borrow().state_bytes_max() } else { 0 }
+    }
+
+    fn settle(&mut self, moved: usize) {
+        let held = self.encoder.unsent_bytes() + self.admitted_bytes;
+        let held = held.saturating_sub(self.state_bytes_max());
+        self.commons.accounts.borrow_mut().hold(self.account, held, moved);
     }
 }
 

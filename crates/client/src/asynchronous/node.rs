@@ -1,0 +1,173 @@
+//! A process's connection to its node: all the ways of making endpoints.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use driftline_local::{Cause, Kind, dial_request, dial_result, encode_timeout};
+use tokio::runtime::Handle;
+
+use super::{Listener, Stream};
+use crate::endpoint::values;
+use crate::greeting::{Greeting, describe};
+use crate::session::{Mode, Session};
+use crate::{Direction, Endpoint, Error, Framing, Interest, ProcessId, Result};
+
+/// One Driftline process. It exits when its last clone and its last endpoint are dropped; if the
+/// program dies before that, its peers see a loss.
+#[derive(Clone)]
+pub struct Node(pub(crate) Arc<Session>);
+
+impl Node {
+    /// Joins the node that started this program; or else the one at `$DRIFTLINE_SOCKET`; or else
+    /// `$DRIFTLINE_NODE`, by default the first, of the cluster in `$DRIFTLINE_DIR`.
+    pub async fn connect() -> Result<Self> {
+        Self::greet(None).await
+    }
+
+    /// `socket` is a node's socket for clients: `sockets/NAME.clients` in its directory.
+    pub async fn connect_at(socket: impl AsRef<Path>) -> Result<Self> {
+        Self::greet(Some(socket.as_ref())).await
+    }
+
+    /// As `driftline ps` and `driftline move` know this process.
+    pub fn process(&self) -> ProcessId {
+        self.0.process
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.node
+    }
+
+    /// What the parent gave to `spawn`, in order. Only the first call gets them.
+    pub fn inherited(&self) -> Vec<Endpoint> {
+        let count = self.0.inherited.swap(0, Ordering::Relaxed);
+        (0..count).map(|descriptor| Endpoint::new(&self.0, descriptor)).collect()
+    }
+
+    /// The reading end and the writing end.
+    pub async fn pipe(&self) -> Result<(Stream, Stream)> {
+        self.open_two(Kind::Pipe, &[]).await
+    }
+
+    pub async fn socket_pair(&self, framing: Framing) -> Result<(Stream, Stream)> {
+        self.open_two(Kind::SocketPair, &[framing as u64]).await
+    }
+
+    /// One end of a named pipe, which is made if need be. Each byte goes to one of its readers.
+    pub async fn open_fifo(&self, name: &str, end: Direction) -> Result<Stream> {
+        self.open(Kind::OpenFifo, &[end as u64], name).await
+    }
+
+    /// A named socket that many may send messages to, and that never ends.
+    pub async fn bind_datagram(&self, name: &str) -> Result<Stream> {
+        self.open(Kind::BindDatagram, &[], name).await
+    }
+
+    /// `backlog` bounds the connections that wait on each connecting node.
+    pub async fn listen(&self, name: &str, framing: Framing, backlog: u32) -> Result<Listener> {
+        self.open(Kind::Listen, &[framing as u64, backlog.into()], name).await
+    }
+
+    /// Becomes one more sharer of a listener. Each connection goes to one of them.
+    pub async fn join_listener(&self, name: &str) -> Result<Listener> {
+        self.open(Kind::JoinListener, &[], name).await
+    }
+
+    /// Connects to a listener, once it accepts, or to a datagram socket.
+    pub async fn connect_to(&self, name: &str, timeout: Option<Duration>) -> Result<Stream> {
+        self.open(Kind::Connect, &[encode_timeout(timeout)], name).await
+    }
+
+    /// A TCP connection to `server`, made by the outbound door with the name `door`. It stays at the
+    /// door wherever this process moves. What the door's `connect(2)` met is returned as it is.
+    pub async fn dial(&self, door: &str, server: SocketAddr) -> io::Result<Stream> {
+        let stream = self.connect_to(door, None).await?;
+        stream.send_with(&dial_request(server), &[]).await?;
+        let answer = stream.receive(1).await?.and_then(|message| message.data.first().copied());
+        let stranger = || Error::new(Cause::WrongKind, format!("`{door}` is not an outbound door"));
+        dial_result(answer.ok_or_else(stranger)?)?;
+        Ok(stream)
+    }
+
+    /// Starts a program as this user, and gives it endpoints, which it gets from `inherited`. It has
+    /// this program's directory and environment, with `command`'s changes to them.
+    ///
+    /// It starts on the node named `on`, or here if that node cannot take it. If it cannot be
+    /// started, its endpoints are lost and the node's log says why. Its output goes to that log.
+    pub async fn spawn(
+        &self,
+        command: &Command,
+        mut give: Vec<Endpoint>,
+        on: Option<&str>,
+    ) -> Result<ProcessId> {
+        let command = describe(command);
+        let mut numbers = vec![command.arguments.len() as u64];
+        for endpoint in &give {
+            numbers.push(endpoint.number_in(&self.0)?);
+            self.0.flush(endpoint.descriptor).await?;
+            if self.0.holds_reply(endpoint.descriptor).await {
+                return Err(Error::new(
+                    Cause::Busy,
+                    "an endpoint has taken what nobody has read yet",
+                ));
+            }
+        }
+        let mut data = [on.unwrap_or("").replace('\0', " ").as_bytes(), &[0]].concat();
+        command.encode(&mut data).map_err(|error| Error::new(Cause::Invalid, error.to_string()))?;
+        let [birth, serial] = values(self.0.call(Kind::Spawn, &numbers, &data).await?)?;
+        give.iter_mut().for_each(Endpoint::disown);
+        Ok(ProcessId(birth, serial))
+    }
+
+    /// Waits until one of `interests` is ready, and returns the places of those that are: none if
+    /// the time runs out.
+    pub async fn wait(
+        &self,
+        interests: &[(&Endpoint, Interest)],
+        timeout: Option<Duration>,
+    ) -> Result<Vec<usize>> {
+        let mut numbers = vec![encode_timeout(timeout)];
+        for &(endpoint, interest) in interests {
+            numbers.extend([endpoint.number_in(&self.0)?, interest as u64]);
+        }
+        let ready = match self.0.wait(&numbers).await {
+            Err(error) if matches!(error.cause(), Cause::TimedOut | Cause::WouldBlock) => {
+                Vec::new()
+            }
+            reply => reply?.values,
+        };
+        // They come in the order that they were asked for.
+        let mut ready = ready.chunks(2).peekable();
+        let asked = numbers[1..].chunks(2).enumerate();
+        Ok(asked.filter_map(|(at, pair)| ready.next_if_eq(&pair).map(|_| at)).collect())
+    }
+
+    /// Closes every endpoint, and waits until all that was written and the closes are saved.
+    pub async fn exit(&self) -> Result<()> {
+        self.0.exit().await
+    }
+
+    async fn greet(socket: Option<&Path>) -> Result<Self> {
+        let (runtime, socket) = (Handle::current(), socket.map(Path::to_owned));
+        let greeting = runtime.spawn_blocking(move || Greeting::exchange(socket.as_deref(), false));
+        let greeting =
+            greeting.await.map_err(|it| Error::new(Cause::Disconnected, it.to_string()))?;
+        Session::open(greeting?, Mode::Tokio(runtime)).map(Self)
+    }
+
+    async fn open<T: From<Endpoint>>(&self, kind: Kind, numbers: &[u64], name: &str) -> Result<T> {
+        let [opened] =
+            Endpoint::opened(&self.0, self.0.call(kind, numbers, name.as_bytes()).await?)?;
+        Ok(opened.into())
+    }
+
+    async fn open_two(&self, kind: Kind, numbers: &[u64]) -> Result<(Stream, Stream)> {
+        let [one, other] = Endpoint::opened(&self.0, self.0.call(kind, numbers, &[]).await?)?;
+        Ok((one.into(), other.into()))
+    }
+}

@@ -1,0 +1,167 @@
+//! Owning a descriptor: what happens when it is dropped, and how it goes into a saved state.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::{fmt, thread};
+
+use driftline_local::{Cause, Kind};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::session::{Mode, Reply, Session};
+use crate::{Error, Result};
+
+/// A stream or a listener that was passed or inherited. Turn it into whichever it is with `into`.
+///
+/// Dropping it closes it, after any writes in flight, and tells nobody how that went. Dropped in a
+/// panic it is lost instead, so that its peer does not take a broken-off stream for a whole one.
+pub struct Endpoint {
+    pub(crate) session: Arc<Session>,
+    pub(crate) descriptor: u64,
+    owned: bool,
+}
+
+thread_local! {
+    static RESTORING: RefCell<Option<Arc<Session>>> = const { RefCell::new(None) };
+}
+
+/// Endpoints can be deserialized within `restore`.
+pub(crate) fn restoring<T>(session: &Arc<Session>, restore: impl FnOnce() -> T) -> T {
+    RESTORING.set(Some(session.clone()));
+    let restored = restore();
+    RESTORING.take();
+    restored
+}
+
+impl Endpoint {
+    pub(crate) fn new(session: &Arc<Session>, descriptor: u64) -> Self {
+        Self { session: session.clone(), descriptor, owned: true }
+    }
+
+    /// The descriptors that a call has opened.
+    pub(crate) fn opened<const N: usize>(
+        session: &Arc<Session>,
+        reply: Reply,
+    ) -> Result<[Self; N]> {
+        Ok(values(reply)?.map(|descriptor| Self::new(session, descriptor)))
+    }
+
+    /// Descriptors mean nothing to another connection.
+    pub(crate) fn number_in(&self, session: &Arc<Session>) -> Result<u64> {
+        let stranger = || Error::new(Cause::BadDescriptor, "the endpoint is another `Node`'s");
+        Arc::ptr_eq(&self.session, session).then_some(self.descriptor).ok_or_else(stranger)
+    }
+
+    pub(crate) async fn duplicate(&self) -> Result<Self> {
+        let reply = self.session.call(Kind::Duplicate, &[self.descriptor], &[]).await?;
+        Self::opened(&self.session, reply).map(|[duplicate]| duplicate)
+    }
+
+    pub(crate) async fn close(mut self) -> Result<()> {
+        let flushed = self.session.flush(self.descriptor).await;
+        self.disown();
+        flushed.and(self.session.call(Kind::Close, &[self.descriptor], &[]).await.map(drop))
+    }
+
+    pub(crate) async fn abort(mut self) {
+        self.owned = false;
+        let session = self.session.clone();
+        let descriptor = self.descriptor;
+        match &self.session.mode {
+            // As a task, so that it is done even if this future is dropped.
+            Mode::Tokio(runtime) => {
+                session.with(|books| books.doom(descriptor));
+                runtime.spawn(async move { session.abandon(descriptor).await }).await.ok();
+            }
+            Mode::Blocking | Mode::Movable => session.abandon(descriptor).await,
+        }
+    }
+
+    pub(crate) fn disown(&mut self) {
+        self.owned = false;
+        self.session.with(|books| books.strike(self.descriptor));
+    }
+}
+
+/// The numbers in a reply that always has the same count of them.
+pub(crate) fn values<const N: usize>(reply: Reply) -> Result<[u64; N]> {
+    let wrong = |_| Error::new(Cause::Invalid, "the node's reply has the wrong form");
+    reply.values.try_into().map_err(wrong)
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        let (session, descriptor) = (self.session.clone(), self.descriptor);
+        match (&self.session.mode, thread::panicking()) {
+            _ if !self.owned => {}
+            (Mode::Movable, true) => session.hang_up("this process has panicked"),
+            (Mode::Movable, false) if RESTORING.with_borrow(Option::is_some) => {}
+            (Mode::Blocking, true) => session.block_on(session.abandon(descriptor)),
+            (Mode::Blocking | Mode::Movable, false) => {
+                session.block_on(session.release(descriptor))
+            }
+            (Mode::Tokio(runtime), true) => {
+                session.with(|books| books.doom(descriptor));
+                runtime.spawn(async move { session.abandon(descriptor).await });
+            }
+            (Mode::Tokio(runtime), false) if session.with(|it| it.has_writes_ahead(descriptor)) => {
+                runtime.spawn(async move { session.release(descriptor).await });
+            }
+            (Mode::Tokio(_), false) => session.with(|books| {
+                books.strike(descriptor);
+                books.fire(Kind::Close, &[descriptor]);
+            }),
+        }
+    }
+}
+
+impl AsRef<Self> for Endpoint {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Endpoint({})", self.descriptor)
+    }
+}
+
+impl Serialize for Endpoint {
+    fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        self.descriptor.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Endpoint {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> std::result::Result<Self, D::Error> {
+        let descriptor = u64::deserialize(from)?;
+        let made = RESTORING.with_borrow(|it| it.as_ref().map(|it| Self::new(it, descriptor)));
+        made.ok_or_else(|| {
+            de::Error::custom("an endpoint can be restored only in `Movable::restore`")
+        })
+    }
+}
+
+/// Makes `$type` a kind of endpoint, given how to reach the one inside and how to wrap one.
+macro_rules! is_an_endpoint {
+    ($type:ident, $($inside:tt).+, $wrap:expr) => {
+        impl From<Endpoint> for $type {
+            fn from(endpoint: Endpoint) -> Self {
+                $wrap(endpoint)
+            }
+        }
+
+        impl From<$type> for Endpoint {
+            fn from(outer: $type) -> Self {
+                outer.$($inside).+
+            }
+        }
+
+        impl AsRef<Endpoint> for $type {
+            fn as_ref(&self) -> &Endpoint {
+                &self.$($inside).+
+            }
+        }
+    };
+}
+pub(crate) use is_an_endpoint;

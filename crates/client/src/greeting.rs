@@ -1,0 +1,152 @@
+//! Finding this machine's node, and the first words with it.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::{env, fs, process};
+
+use bytes::Bytes;
+use driftline_local::{
+    Cause, Command, Decoder, Frame, Kind, SOCKET_SUFFIX, SOCKET_VARIABLE, STARTED_VARIABLE, VERSION,
+};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::sockopt::{set_socket_send_buffer_size, socket_peercred};
+use rustix::process::geteuid;
+
+use crate::{Error, ProcessId, Result};
+
+/// The kernel grants what it can. The more, the fewer turns a large write takes.
+const SEND_BUFFER_BYTES: usize = 2 << 20;
+
+/// A connection that a node has welcomed.
+pub(crate) struct Greeting {
+    pub socket: UnixStream,
+    pub decoder: Decoder,
+    pub process: ProcessId,
+    pub node: String,
+    pub inherited: u64,
+    /// What this process saved on the node that it is moving from.
+    pub state: Option<Bytes>,
+}
+
+impl Greeting {
+    /// Without a `path`, goes by the environment.
+    pub fn exchange(path: Option<&Path>, movable: bool) -> Result<Self> {
+        let socket = match path {
+            Some(path) => dial(path)?,
+            None => handed_over().map_or_else(dial_default, Ok)?,
+        };
+        Self::over(socket, movable).map_err(|error| {
+            Error::new(Cause::Disconnected, format!("the node did not take this program: {error}"))
+        })
+    }
+
+    fn over(mut socket: UnixStream, movable: bool) -> io::Result<Self> {
+        set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
+        let mut this = process::Command::new(env::current_exe()?);
+        let mut command = describe(this.args(env::args_os().skip(1)));
+        if !movable {
+            // Only `ps` will use it.
+            command.environment.clear();
+            command.arguments.truncate(16);
+            command.arguments.retain(|argument| argument.len() < 1024);
+        }
+        let (mut data, mut hello) = (Vec::new(), Vec::new());
+        command.encode(&mut data).map_err(io::Error::other)?;
+        let numbers = [VERSION, movable.into(), command.arguments.len() as u64];
+        driftline_local::head(Kind::Hello, &numbers, data.len(), &mut hello);
+        // A node that has hung up has left its reason to be read.
+        socket.write_all(&[hello, data].concat()).ok();
+
+        let mut decoder = Decoder::default();
+        let welcome = expect(&socket, &mut decoder, Kind::Welcome)?;
+        let [VERSION, birth, serial, inherited, arriving] = welcome.numbers[..] else {
+            return Err(io::Error::other(format!("it does not speak version {VERSION}")));
+        };
+        let state = (arriving != 0).then(|| expect(&socket, &mut decoder, Kind::Restore));
+        let state = state.transpose()?.map(|frame| frame.data);
+        let node = String::from_utf8_lossy(&welcome.data).into();
+        Ok(Self { socket, decoder, process: ProcessId(birth, serial), node, inherited, state })
+    }
+}
+
+/// `command`, with the directory and the environment that it would get here.
+pub(crate) fn describe(command: &process::Command) -> Command {
+    let mut environment: BTreeMap<_, _> = env::vars_os().collect();
+    for (name, value) in command.get_envs() {
+        match value {
+            Some(value) => environment.insert(name.to_owned(), value.to_owned()),
+            None => environment.remove(name),
+        };
+    }
+    let here = env::current_dir().unwrap_or_else(|_| "/".into());
+    let pair = |(name, value)| OsString::from_iter([name, "=".into(), value]);
+    Command {
+        directory: command.get_current_dir().map_or(here.clone(), |it| here.join(it)).into(),
+        program: command.get_program().to_owned(),
+        arguments: command.get_args().map(ToOwned::to_owned).collect(),
+        environment: environment.into_iter().map(pair).collect(),
+    }
+}
+
+/// The connection of a process that a node has started. No child of ours must inherit it, or the
+/// node would not notice our death.
+fn handed_over() -> Option<UnixStream> {
+    let node: i32 = env::var(STARTED_VARIABLE).ok()?.parse().ok()?;
+    let input = io::stdin();
+    socket_peercred(&input).ok().filter(|peer| peer.pid.as_raw_pid() == node)?;
+    let socket = input.as_fd().try_clone_to_owned().ok()?;
+    rustix::stdio::dup2_stdin(File::open("/dev/null").ok()?).ok()?;
+    Some(socket.into())
+}
+
+fn dial_default() -> Result<UnixStream> {
+    if let Some(path) = env::var_os(SOCKET_VARIABLE) {
+        return dial(path.as_ref());
+    }
+    let us = geteuid();
+    let given = env::var_os("DRIFTLINE_DIR").map(PathBuf::from);
+    let ours = || env::temp_dir().join(format!("driftline-{}", us.as_raw()));
+    let sockets = given.clone().unwrap_or_else(ours).join("sockets");
+    let first = || {
+        let names =
+            fs::read_dir(&sockets).ok()?.flatten().flat_map(|it| it.file_name().into_string());
+        names.filter_map(|name| Some(name.strip_suffix(SOCKET_SUFFIX)?.to_owned())).min()
+    };
+    let name = env::var("DRIFTLINE_NODE").ok().or_else(first).unwrap_or_else(|| "n0".to_owned());
+    let socket = dial(&driftline_local::socket_beside(&sockets.join(name)))?;
+    // Under a shared `/tmp`, someone else may have made the directory first.
+    if given.is_none() && !socket_peercred(&socket).is_ok_and(|it| it.uid == us || it.uid.is_root())
+    {
+        let problem = format!("the node in {} is another user's", sockets.display());
+        return Err(Error::new(Cause::Disconnected, problem));
+    }
+    Ok(socket)
+}
+
+fn dial(path: &Path) -> Result<UnixStream> {
+    UnixStream::connect(path).map_err(|error| {
+        let advice = format!("start one with `driftline up`, or set {SOCKET_VARIABLE}");
+        let problem = format!("cannot reach a node at {} ({error}); {advice}", path.display());
+        Error::new(Cause::Disconnected, problem)
+    })
+}
+
+fn expect(socket: &UnixStream, decoder: &mut Decoder, kind: Kind) -> io::Result<Frame> {
+    loop {
+        match decoder.take(usize::MAX).map_err(io::Error::other)? {
+            Some(frame) if frame.kind == kind => return Ok(frame),
+            Some(frame) => return Err(io::Error::other(String::from_utf8_lossy(&frame.data))),
+            None => {
+                rustix::io::retry_on_intr(|| {
+                    poll(&mut [PollFd::new(socket, PollFlags::IN)], None)
+                })?;
+                decoder.fill(socket)?;
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! A movable program's part in a move: saving itself when asked, and proving on the target that it
+//! can get back to where it was, before the source lets it go.
+
+use std::cell::{Cell, RefCell};
+use std::process;
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use driftline_local::{Cause, Kind};
+
+use super::Session;
+use super::books::Books;
+use super::journal::{Journal, Turn};
+use super::link::Stage;
+use crate::{Error, Result};
+
+/// Gives the program's state as its step began: none if it is still starting.
+pub(crate) type Saver = Rc<dyn Fn() -> std::result::Result<Option<Bytes>, String>>;
+
+const DIVERGED: &str = "its step did not repeat the calls that it had made; a step's calls must \
+                        depend only on the program's state and on their own results";
+
+thread_local! {
+    /// Only on the thread that runs the steps, and not while it is in use.
+    static SAVER: RefCell<Option<Saver>> = const { RefCell::new(None) };
+    static NEWS_SEEN: Cell<u64> = const { Cell::new(0) };
+}
+
+impl Session {
+    /// Returns the program's part of the `state` that it arrived with.
+    pub fn become_movable(&self, saver: Saver, state: Option<&Bytes>) -> Result<Option<Bytes>> {
+        SAVER.set(Some(saver));
+        let mut ours = self.link.lock();
+        ours.journal = Some(Journal::default());
+        let Some(state) = state else { return Ok(None) };
+        ours.stage = Stage::Held;
+        let ((books, journal, started), program): ((Books, Journal, bool), _) =
+            postcard::take_from_bytes(state).map_err(|error| {
+                Error::new(Cause::Invalid, format!("another version saved its state ({error})"))
+            })?;
+        (ours.books, ours.journal) = (books, Some(journal));
+        if started {
+            self.inherited.store(0, Ordering::Relaxed);
+        }
+        Ok(started.then(|| state.slice_ref(program)))
+    }
+
+    /// Comes before the first step. One that was stopped in a step is ready when it is back there.
+    pub fn on_restored(&self) {
+        if self.is_arriving() && !self.link.lock().journal.iter().any(Journal::is_replaying) {
+            self.hold(Kind::Restored, &[], &[]);
+        }
+    }
+
+    pub fn on_step_ended(&self) -> Result<()> {
+        if self.is_arriving() { Err(self.refuse(DIVERGED)) } else { self.link.lock().books.check() }
+    }
+
+    pub fn between_steps(&self) {
+        let mut state = self.link.lock();
+        state.journal.iter_mut().for_each(Journal::clear);
+        // A step that never had to wait has not heard of a move.
+        if self.link.news.load(Ordering::Relaxed) == NEWS_SEEN.get() {
+            self.link.receive(&mut state);
+            self.link.send(&mut state);
+        }
+        NEWS_SEEN.set(self.link.news.load(Ordering::Relaxed));
+        drop(state);
+        self.answer_freeze();
+    }
+
+    /// The program has failed. If it was arriving, it stays on its source; if not, it is lost.
+    pub fn refuse(&self, reason: &str) -> Error {
+        if self.is_arriving() {
+            let reason = Bytes::from(reason.to_owned());
+            self.with(|books| books.outgoing.push(Kind::NotRestored, &[], &[reason]));
+            self.link.drain();
+        }
+        self.hang_up(reason);
+        Error::new(Cause::Disconnected, reason)
+    }
+
+    pub fn stop_saving(&self) {
+        SAVER.take();
+    }
+
+    pub(super) fn begin_operation(&self, fingerprint: u64) -> Result<Turn> {
+        if SAVER.with_borrow(Option::is_none) {
+            let rule =
+                "a movable program may call only from the thread of its steps, and not in `save`";
+            return Err(Error::new(Cause::Invalid, rule));
+        }
+        let turn = self.link.lock().journal.as_mut().map(|journal| journal.begin(fingerprint));
+        match turn {
+            Some(Turn::CaughtUp) => self.hold(Kind::Restored, &[], &[]),
+            Some(Turn::Replayed(result)) => return Ok(Turn::Replayed(result)),
+            _ if self.is_arriving() => return Err(self.refuse(DIVERGED)),
+            _ => {}
+        }
+        Ok(Turn::New)
+    }
+
+    pub(super) fn answer_freeze(&self) {
+        let Stage::Asked { freeze, bytes_max } = self.link.lock().stage else { return };
+        let Some(saver) = SAVER.take() else { return };
+        let saved = saver().and_then(|program| self.pack(program, bytes_max));
+        SAVER.set(Some(saver));
+        match saved {
+            Ok(state) => self.hold(Kind::State, &[freeze], &state),
+            Err(reason) => self.hold(Kind::NotSaved, &[freeze], &[reason.into()]),
+        }
+    }
+
+    fn pack(&self, program: Option<Bytes>, max: u64) -> std::result::Result<[Bytes; 2], String> {
+        let state = self.link.lock();
+        let journal = state.journal.as_ref().ok_or("it is not movable")?;
+        journal.check_size()?;
+        let ours = postcard::to_stdvec(&(&state.books, journal, program.is_some()));
+        let parts = [ours.map_err(|error| error.to_string())?.into(), program.unwrap_or_default()];
+        match parts.iter().map(Bytes::len).sum::<usize>() as u64 {
+            size if size > max => {
+                Err(format!("its state has {size} bytes, and the node takes {max}"))
+            }
+            _ => Ok(parts),
+        }
+    }
+
+    /// Gives the node its answer, and returns only if the process is to go on here.
+    fn hold(&self, kind: Kind, numbers: &[u64], data: &[Bytes]) {
+        let mut state = self.link.lock();
+        state.stage = Stage::Held;
+        state.books.outgoing.push(kind, numbers, data);
+        self.link.send(&mut state);
+        while state.stage == Stage::Held && state.books.gone.is_none() {
+            state = self.link.turn(state, false, None);
+        }
+        // A copy that was never let run must not act, not even on an error.
+        if state.stage == Stage::Departed || (state.stage == Stage::Held && kind == Kind::Restored)
+        {
+            process::exit(0);
+        }
+        if state.stage == Stage::Held {
+            state.stage = Stage::Running;
+        }
+    }
+
+    fn is_arriving(&self) -> bool {
+        self.link.lock().stage == Stage::Held
+    }
+}
