@@ -1,7 +1,7 @@
 //! How to reach other nodes: those in the roster, and those still in use that have left it.
 
-use std::collections::{HashMap, HashSet};
 use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 

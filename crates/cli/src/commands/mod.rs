@@ -5,6 +5,7 @@ mod bench;
 mod certs;
 mod check;
 mod demo;
+mod door;
 mod down;
 mod r#move;
 mod node;
@@ -28,6 +29,7 @@ pub enum Command {
     Streams(streams::Args),
     Spawn(spawn::Args),
     Move(r#move::Args),
+    Door(door::Args),
     Bench(bench::Args),
     Check(check::Args),
     Node(node::Args),
@@ -46,6 +48,7 @@ impl Command {
             Self::Streams(args) => args.run(dir),
             Self::Spawn(args) => args.run(dir),
             Self::Move(args) => args.run(dir),
+            Self::Door(args) => args.run(dir),
             Self::Bench(args) => args.run(),
             Self::Check(args) => args.run(),
             Self::Node(args) => args.run(dir),

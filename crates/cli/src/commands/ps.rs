@@ -25,6 +25,8 @@ struct Process {
     node: String,
     state: &'static str,
     moves: u32,
+    /// A uid. Processes that run inside a node have none.
+    owner: Option<u32>,
     command: String,
 }
 
@@ -35,6 +37,7 @@ impl Args {
             node,
             state: if process.frozen { "moving" } else { "running" },
             moves: process.moves,
+            owner: process.owner,
             command: process.command,
         };
         self.format.list(&survey::processes(dir)?.into_iter().map(row).collect::<Vec<_>>())
@@ -45,7 +48,7 @@ impl Row for Process {
     const COLUMNS: &[&str] = &["ID", "NODE", "STATE", "MOVES", "COMMAND"];
 
     fn cells(&self) -> Vec<String> {
-        let Self { id, node, state, moves, command } = self;
+        let Self { id, node, state, moves, command, .. } = self;
         vec![id.to_string(), node.clone(), (*state).into(), moves.to_string(), command.clone()]
     }
 }

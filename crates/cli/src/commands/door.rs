@@ -1,0 +1,59 @@
+//! `driftline door`.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use driftline_cluster::ClusterDir;
+use driftline_node::control::{Request, Response};
+use serde::Serialize;
+
+use crate::options::Format;
+use crate::shown_id::ShownId;
+
+/// Taking the name needs the arbiter, which may be recovering.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Open a door through which programs reach TCP servers, and keep their connections as they move
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  driftline door out
+  driftline door database --on n3")]
+pub struct Args {
+    /// The name that programs give to `dial`
+    name: String,
+    /// The node that makes the TCP connections [default: the first]
+    #[arg(long, value_name = "NODE")]
+    on: Option<String>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Door {
+    id: ShownId,
+    name: String,
+    node: String,
+}
+
+impl Args {
+    pub fn run(self, dir: &ClusterDir) -> Result<()> {
+        let Self { name, on, format } = self;
+        let nodes = dir.ask_all(&Request::Info, TIMEOUT)?.into_iter();
+        let mut live = nodes.filter(|asked| asked.answer.is_ok()).map(|asked| asked.name);
+        let node = live
+            .find(|node| on.as_ref().is_none_or(|on| on == node))
+            .context("no such node runs here; `driftline nodes` lists those that do")?;
+        let request = Request::OpenOutboundDoor { name: name.clone() };
+        match dir.client(&node)?.call(request, TIMEOUT)? {
+            Response::Launched(id) => format.print(&Door { id: ShownId(id.0), name, node }),
+            other => bail!("{node} answered with {other:?}; do versions match?"),
+        }
+    }
+}
+
+impl fmt::Display for Door {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "opened the door `{}` on {}, as {}", self.name, self.node, self.id)
+    }
+}

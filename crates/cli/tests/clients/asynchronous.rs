@@ -1,0 +1,139 @@
+//! The library under tokio, and above all the dropping of futures.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+use driftline_client::asynchronous::Node;
+use driftline_client::{Cause, Direction, Framing, Interest};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Builder;
+
+use crate::rig::{Rig, cause, pattern};
+
+crate::tests! {
+    no_byte_is_lost_with_a_dropped_read_or_write,
+    no_connection_is_lost_with_a_dropped_accept,
+    a_dropped_read_leaves_later_bytes_to_other_sharers,
+    many_tasks_share_one_connection,
+    a_dead_node_fails_the_calls_in_progress,
+}
+
+fn on_a_cluster(test: impl AsyncFnOnce(&Rig, Node, Node)) {
+    let rig = Rig::start();
+    Builder::new_multi_thread().worker_threads(3).enable_all().build().unwrap().block_on(async {
+        let near = Node::connect_at(rig.socket(0)).await.unwrap();
+        test(&rig, near, Node::connect_at(rig.socket(1)).await.unwrap()).await;
+    });
+}
+
+/// Polls once, and drops the future a while later, whatever has come for it by then.
+async fn impatiently<T>(micros: u64, future: impl Future<Output = T>) -> Option<T> {
+    let mut future = pin!(future);
+    if let Poll::Ready(result) = poll_fn(|cx| Poll::Ready(future.as_mut().poll(cx))).await {
+        return Some(result);
+    }
+    std::thread::sleep(Duration::from_micros(micros % 400));
+    None
+}
+
+fn no_byte_is_lost_with_a_dropped_read_or_write() {
+    on_a_cluster(async |_, near, far| {
+        let from = far.open_fifo("bytes", Direction::Read).await.unwrap();
+        let to = near.open_fifo("bytes", Direction::Write).await.unwrap();
+        let all = pattern(500_000);
+        let chunks: Vec<_> = all.chunks(1000).map(<[u8]>::to_vec).collect();
+        tokio::spawn(async move {
+            for (turn, chunk) in (0..).zip(chunks) {
+                impatiently(turn * 7, to.send(chunk)).await.transpose().unwrap();
+            }
+        });
+        let mut read = Vec::new();
+        // No read is ever awaited, so every byte comes by one that was dropped.
+        for turn in 0.. {
+            match impatiently(turn * 13, from.receive(700)).await.map(Result::unwrap) {
+                Some(Some(message)) => read.extend(message.data),
+                Some(None) => break,
+                None => {}
+            }
+        }
+        assert!(read == all);
+    });
+}
+
+fn no_connection_is_lost_with_a_dropped_accept() {
+    on_a_cluster(async |_, near, far| {
+        let listener = far.listen("service", Framing::Bytes, 128).await.unwrap();
+        let connect = |number: u8| {
+            let near = near.clone();
+            tokio::spawn(async move {
+                near.connect_to("service", None).await.unwrap().send(vec![number]).await.unwrap();
+            })
+        };
+        let connecting: Vec<_> = (0..100).map(connect).collect();
+        let (mut heard, mut turn) = (Vec::new(), 0);
+        while heard.len() < 100 {
+            turn += 13;
+            if let Some(stream) = impatiently(turn, listener.accept()).await {
+                heard.push(stream.unwrap().read_u8().await.unwrap());
+            }
+        }
+        heard.sort_unstable();
+        assert_eq!(heard, Vec::from_iter(0..100));
+        for connection in connecting {
+            connection.await.unwrap();
+        }
+        assert!(listener.stop_accepting().await.unwrap().is_none());
+    });
+}
+
+fn a_dropped_read_leaves_later_bytes_to_other_sharers() {
+    on_a_cluster(async |_, node, _| {
+        let (first, to) = node.pipe().await.unwrap();
+        let mut second = first.duplicate().await.unwrap();
+        assert!(impatiently(0, first.receive(10)).await.is_none());
+        assert!(first.stop_reading().await.unwrap().is_none());
+        to.send("a").await.unwrap();
+        assert_eq!(second.read_u8().await.unwrap(), b'a');
+
+        // One that has been answered keeps its bytes, and they make the stream readable.
+        to.send("b").await.unwrap();
+        assert!(impatiently(0, first.receive(10)).await.is_none());
+        assert_eq!(node.wait(&[(first.as_ref(), Interest::Readable)], None).await.unwrap(), [0]);
+        assert_eq!(first.receive(10).await.unwrap().unwrap().data, "b");
+    });
+}
+
+fn many_tasks_share_one_connection() {
+    on_a_cluster(async |_, near, far| {
+        let listener = far.listen("bulk", Framing::Bytes, 128).await.unwrap();
+        let mut tasks = tokio::task::JoinSet::new();
+        for size in (0..32).map(|it| 1 + it * 170_000) {
+            let (to, from) = tokio::join!(near.connect_to("bulk", None), listener.accept());
+            let (mut to, mut from) = (to.unwrap(), from.unwrap());
+            tasks.spawn(async move {
+                to.write_all(&pattern(size)).await.unwrap();
+                to.shutdown().await.unwrap();
+            });
+            tasks.spawn(async move {
+                let mut read = Vec::new();
+                from.read_to_end(&mut read).await.unwrap();
+                assert!(read == pattern(size));
+            });
+        }
+        tasks.join_all().await;
+        near.exit().await.unwrap();
+    });
+}
+
+fn a_dead_node_fails_the_calls_in_progress() {
+    on_a_cluster(async |rig, node, _| {
+        let (from, _to) = node.pipe().await.unwrap();
+        let mut unread = node.open_fifo("unread", Direction::Write).await.unwrap();
+        unread.write_all(b"in flight").await.unwrap();
+        let (read, ()) = tokio::join!(from.receive(1), async { rig.0.kill(0) });
+        assert_eq!(cause(read), Cause::Disconnected);
+        assert_eq!(cause(unread.flush().await), Cause::Unknown);
+    });
+}

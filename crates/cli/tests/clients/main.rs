@@ -1,0 +1,60 @@
+//! The client libraries and their examples, on clusters of real daemons.
+//!
+//! Nodes start programs by their command lines, so this binary is those programs too: `ROLE` in the
+//! environment says which.
+
+#[path = "../../../client/examples/echo.rs"]
+mod echo;
+#[path = "../../../client/examples/redis_counter.rs"]
+mod redis_counter;
+#[path = "../../../client/examples/shout.rs"]
+mod shout;
+
+mod asynchronous;
+mod blocking;
+mod examples;
+mod hostile;
+mod losses;
+mod moves;
+mod programs;
+mod python;
+mod rig;
+
+use libtest_mimic::{Arguments, Trial};
+
+/// Makes a module's `TESTS` of the functions named.
+macro_rules! tests {
+    ($($name:ident,)*) => {
+        pub const TESTS: &[(&str, fn())] = &[$((concat!(module_path!(), "::", stringify!($name)), $name),)*];
+    };
+}
+use tests;
+
+fn main() -> std::io::Result<()> {
+    match std::env::var(rig::ROLE).as_deref() {
+        Ok("echo") => return echo::main(),
+        Ok("redis_counter") => return redis_counter::main(),
+        Ok("shout") => return shout::main(),
+        Ok(role) => return programs::run(role),
+        Err(_) => {}
+    }
+    let mut arguments = Arguments::from_args();
+    // Each test has a cluster of its own.
+    arguments.test_threads.get_or_insert(6);
+    let all = [
+        asynchronous::TESTS,
+        blocking::TESTS,
+        examples::TESTS,
+        hostile::TESTS,
+        losses::TESTS,
+        moves::TESTS,
+        python::TESTS,
+    ];
+    let trial = |(name, test): (&'static str, fn())| {
+        Trial::test(name.trim_start_matches("clients::"), move || {
+            rig::within_patience(test);
+            Ok(())
+        })
+    };
+    libtest_mimic::run(&arguments, all.concat().into_iter().map(trial).collect()).exit()
+}

@@ -1,0 +1,206 @@
+//! Moving programs that supply save and restore. The scenes are played by both libraries.
+
+use std::fs::{self, Permissions};
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use driftline_client::{Cause, Direction, Framing, Node, ProcessId, Stream};
+
+use crate::programs::RECORD_BYTES;
+use crate::rig::{ROLE, Rig, cause, eventually, pattern, role};
+
+crate::tests! {
+    no_byte_is_lost_or_repeated_while_bytes_flow,
+    it_moves_while_blocked_in_a_read_or_a_write,
+    it_moves_while_blocked_in_an_accept_and_runs_as_its_owner,
+    a_failed_save_or_restore_leaves_it_on_its_source,
+    one_that_is_slow_to_save_is_let_go_on,
+    a_large_state_moves,
+    one_without_hooks_refuses_with_the_reason,
+}
+
+struct Relay {
+    id: ProcessId,
+    into: Stream,
+    out_of: Stream,
+}
+
+impl Relay {
+    fn start(node: &Node, command: &Command) -> Self {
+        let ((from, into), (out_of, to)) = (node.pipe().unwrap(), node.pipe().unwrap());
+        Self { id: node.spawn(command, vec![from.into(), to.into()], None).unwrap(), into, out_of }
+    }
+
+    fn passes_a_record(&self) {
+        let (record, mut read) = (pattern(RECORD_BYTES as usize), vec![0; RECORD_BYTES as usize]);
+        self.into.send(&record).unwrap();
+        (&self.out_of).read_exact(&mut read).unwrap();
+        assert!(read == record);
+    }
+
+    fn ends_having_copied(self, bytes: u64) {
+        self.into.close().unwrap();
+        assert_eq!(io::read_to_string(self.out_of).unwrap(), bytes.to_string());
+    }
+}
+
+fn no_byte_is_lost_or_repeated_while_bytes_flow() {
+    flowing(&role("relay"), 100);
+}
+
+pub fn flowing(command: &Command, moves: usize) {
+    let rig = Rig::start();
+    let Relay { id, into, mut out_of } = Relay::start(&rig.node(0), command);
+    let (moved, mut read) = (AtomicBool::new(false), Vec::new());
+    let written = thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut written = 0;
+            for size in [4, 4000, 70_000].into_iter().cycle() {
+                let numbers = (written / 4..).take(size / 4);
+                into.send(&numbers.flat_map(u32::to_le_bytes).collect::<Vec<_>>()).unwrap();
+                written += size as u32;
+                if moved.load(Ordering::Relaxed) || written > 1 << 30 {
+                    break;
+                }
+            }
+            into.close().unwrap();
+            written as usize
+        });
+        scope.spawn(|| out_of.read_to_end(&mut read).unwrap());
+        let moving = scope.spawn(|| rig.move_around(id, moves)).join();
+        moved.store(true, Ordering::Relaxed);
+        moving.unwrap();
+        writer.join().unwrap()
+    });
+    assert!(read == [pattern(written), written.to_string().into()].concat());
+}
+
+fn it_moves_while_blocked_in_a_read_or_a_write() {
+    blocked(&role("relay"));
+}
+
+pub fn blocked(command: &Command) {
+    let rig = Rig::start();
+    let mut relay = Relay::start(&rig.node(0), command);
+    let all = pattern(100 * RECORD_BYTES as usize);
+    // It holds half a record, and waits for the rest.
+    let mut sent = RECORD_BYTES as usize / 2;
+    relay.into.send(&all[..sent]).unwrap();
+    rig.move_around(relay.id, 4);
+    // Nobody reads its output, so in the end it waits in a write.
+    relay.into.set_write_timeout(Some(Duration::from_millis(500)));
+    while relay.into.send(&all[sent..][..10_000]).is_ok() {
+        sent += 10_000;
+    }
+    rig.move_around(relay.id, 4);
+    relay.into.close().unwrap();
+    let mut read = Vec::new();
+    relay.out_of.read_to_end(&mut read).unwrap();
+    assert!(read == [&all[..sent], sent.to_string().as_bytes()].concat());
+    eventually("its exit", || {
+        rig.look_for(|it| it.id.to_string() == relay.id.to_string()).is_none().then_some(())
+    });
+}
+
+/// A node that is not root runs only its own user's programs, and a user namespace may have no other.
+fn another_user() -> (u32, u32) {
+    let ours = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
+    let possible = ours.0 == 0 && Command::new("true").uid(1234).current_dir("/").status().is_ok();
+    if possible { (1234, 5678) } else { ours }
+}
+
+fn it_moves_while_blocked_in_an_accept_and_runs_as_its_owner() {
+    let (rig, (uid, gid)) = (Rig::start(), another_user());
+    let program = rig.0.dir().join("server");
+    fs::copy(std::env::current_exe().unwrap(), &program).unwrap();
+    for path in [rig.0.dir(), &rig.0.dir().join("sockets"), &program] {
+        fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+    }
+    let node = rig.node(0);
+    let _listener = node.listen("service", Framing::Bytes, 8).unwrap();
+    // Another test's child may have the copy open for a moment, between its fork and its exec.
+    let mut command = Command::new(program);
+    command.env(ROLE, "server").env("DRIFTLINE_SOCKET", rig.socket(1));
+    command.current_dir("/").uid(uid).gid(gid);
+    let mut first = eventually("its start", || command.spawn().ok());
+    let (_, server) = rig.find("server");
+    assert_eq!(server.owner, Some(uid));
+    rig.move_around(server.id, 2);
+    assert!(first.wait().unwrap().success());
+    node.open_fifo("go", Direction::Write).unwrap().send(b"!").unwrap();
+    for serial in 0..5 {
+        rig.move_around(server.id, 1);
+        let mut connection = node.connect_to("service", None).unwrap();
+        connection.read_exact(&mut [0]).unwrap();
+        rig.move_around(server.id, 1);
+        connection.send(&[42]).unwrap();
+        assert_eq!(io::read_to_string(connection).unwrap(), format!("42 {serial} {uid}:{gid}"));
+    }
+}
+
+fn a_failed_save_or_restore_leaves_it_on_its_source() {
+    failing(role("relay"), &[("save fails", "no ink"), ("save panics", "`save` panicked")]);
+}
+
+fn one_that_is_slow_to_save_is_let_go_on() {
+    failing(role("relay"), &[("save is slow", "did not answer")]);
+}
+
+/// Each of `saving` is a trouble, and what the refusal must say.
+pub fn failing(mut command: Command, saving: &[(&str, &str)]) {
+    let rig = Rig::start();
+    let (trouble, home) = (rig.0.dir().join("trouble"), rig.0.dir().join("home"));
+    fs::create_dir(&home).unwrap();
+    let relay = Relay::start(&rig.node(0), command.env("TROUBLE", &trouble).current_dir(&home));
+    let mut records = 0;
+    // By the end of the second, a step has begun that knows of the trouble.
+    let mut cause_trouble = |what: &str| {
+        fs::write(&trouble, what).unwrap();
+        (0..2).for_each(|_| relay.passes_a_record());
+        records += 2;
+    };
+    let restoring = [("restore fails", "no glasses"), ("restore dies", "it ended")];
+    for (what, phrase) in saving.iter().chain(&restoring) {
+        cause_trouble(what);
+        rig.refuses(relay.id, phrase);
+    }
+    cause_trouble("");
+    // It is in the middle of a step once it has taken this byte.
+    relay.into.send(&pattern(RECORD_BYTES as usize)[..1]).unwrap();
+    fs::remove_dir(&home).unwrap();
+    rig.refuses(relay.id, "cannot run");
+    fs::create_dir(&home).unwrap();
+    fs::write(&trouble, "diverge").unwrap();
+    rig.refuses(relay.id, "did not repeat the calls");
+    fs::write(&trouble, "").unwrap();
+    assert_eq!(rig.look_for(|it| it.id.to_string() == relay.id.to_string()).unwrap().0, 0);
+    rig.move_around(relay.id, 1);
+    relay.into.send(&pattern(RECORD_BYTES as usize)[1..]).unwrap();
+    (&relay.out_of).read_exact(&mut [0; RECORD_BYTES as usize]).unwrap();
+    relay.ends_having_copied((records + 1) * RECORD_BYTES);
+}
+
+fn a_large_state_moves() {
+    let rig = Rig::start();
+    let relay = Relay::start(&rig.node(0), role("relay").env("BALLAST", "10000000"));
+    relay.passes_a_record();
+    rig.move_around(relay.id, 3);
+    relay.passes_a_record();
+    relay.ends_having_copied(2 * RECORD_BYTES);
+}
+
+fn one_without_hooks_refuses_with_the_reason() {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    let (mut from, to) = node.pipe().unwrap();
+    rig.refuses(node.process(), "supplies no save and restore");
+    from.set_read_timeout(Some(Duration::ZERO));
+    assert_eq!(cause(from.receive(1)), Cause::WouldBlock);
+    to.send(b"x").unwrap();
+    assert_eq!(from.receive(1).unwrap().unwrap().data, "x");
+}

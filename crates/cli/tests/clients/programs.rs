@@ -1,0 +1,122 @@
+//! The programs that tests start, besides the examples.
+
+use std::io::{self, Read};
+use std::ops::ControlFlow;
+use std::{env, fs, process, thread};
+
+use driftline_client::{Direction, Listener, Movable, Node, Stream};
+use serde::{Deserialize, Serialize};
+
+pub fn run(role: &str) -> io::Result<()> {
+    match role {
+        "relay" => driftline_client::run::<Relay>(),
+        "server" => driftline_client::run::<Server>(),
+        "lingerer" => {
+            let words = Node::connect()?.open_fifo("last words", Direction::Write)?;
+            words.send(b"saved")?;
+            println!("saved");
+            loop {
+                thread::park();
+            }
+        }
+        _ => panic!("no such role: {role}"),
+    }
+}
+
+/// Copies its input to its output in records, and at the end says how many bytes that was. The file
+/// `$TROUBLE` says what is to go wrong.
+#[derive(Serialize, Deserialize)]
+struct Relay {
+    from: Stream,
+    to: Stream,
+    copied: u64,
+    ballast: Vec<u8>,
+}
+
+pub const RECORD_BYTES: u64 = 50_000;
+
+fn trouble() -> String {
+    env::var("TROUBLE").ok().and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default()
+}
+
+impl Movable for Relay {
+    type Outcome = u64;
+
+    fn start(node: &Node) -> io::Result<Self> {
+        let [from, to] = node.inherited().try_into().unwrap();
+        let ballast = vec![7; env::var("BALLAST").map_or(0, |bytes| bytes.parse().unwrap())];
+        Ok(Self { from: from.into(), to: to.into(), copied: 0, ballast })
+    }
+
+    fn step(&self, _: &Node) -> io::Result<u64> {
+        if trouble() == "diverge" {
+            self.to.status()?;
+        }
+        let mut record = Vec::new();
+        (&self.from).take(RECORD_BYTES).read_to_end(&mut record)?;
+        let (ahead, saved) = record.split_at(record.len() / 2);
+        self.to.write_ahead(ahead.to_vec())?;
+        self.to.send(saved)?;
+        if record.is_empty() {
+            self.to.send(self.copied.to_string().as_bytes())?;
+        }
+        Ok(record.len() as u64)
+    }
+
+    fn apply(&mut self, copied: u64) -> ControlFlow<()> {
+        self.copied += copied;
+        if copied == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn save(&self) -> io::Result<Vec<u8>> {
+        match &*trouble() {
+            "save fails" => Err(io::Error::other("no ink")),
+            "save panics" => panic!("no paper"),
+            "save is slow" => {
+                thread::sleep(std::time::Duration::from_secs(12));
+                Ok(Vec::new())
+            }
+            _ => serde_json::to_vec(self).map_err(io::Error::other),
+        }
+    }
+
+    fn restore(saved: &[u8]) -> io::Result<Self> {
+        let restored = serde_json::from_slice(saved)?;
+        match &*trouble() {
+            "restore fails" => Err(io::Error::other("no glasses")),
+            "restore dies" => process::exit(3),
+            _ => Ok(restored),
+        }
+    }
+}
+
+/// Answers each connection's one byte with that byte, a serial number and the user that it runs as.
+#[derive(Serialize, Deserialize)]
+struct Server {
+    listener: Listener,
+    served: u32,
+}
+
+impl Movable for Server {
+    type Outcome = ();
+
+    fn start(node: &Node) -> io::Result<Self> {
+        // It waits in its start too.
+        node.open_fifo("go", Direction::Read)?.receive(1)?;
+        Ok(Self { listener: node.join_listener("service")?, served: 0 })
+    }
+
+    fn step(&self, _: &Node) -> io::Result<()> {
+        let mut connection = self.listener.accept()?;
+        connection.send(b">")?;
+        let mut asked = [0];
+        connection.read_exact(&mut asked)?;
+        let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
+        Ok(connection.send(format!("{} {} {uid}:{gid}", asked[0], self.served).as_bytes())?)
+    }
+
+    fn apply(&mut self, (): ()) -> ControlFlow<()> {
+        self.served += 1;
+        ControlFlow::Continue(())
+    }
+}

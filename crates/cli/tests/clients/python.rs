@@ -1,0 +1,70 @@
+//! The Python package, as pip installs it from the checkout.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+use driftline_local::{Cause, Kind};
+
+use crate::rig::Rig;
+use crate::{examples, moves};
+
+crate::tests! {
+    its_own_tests,
+    its_numbers_are_the_protocols,
+    shout,
+    redis_counter,
+    no_byte_is_lost_or_repeated_while_bytes_flow,
+    it_moves_while_blocked_in_a_read_or_a_write,
+    a_failed_save_or_restore_leaves_it_on_its_source,
+}
+
+static INSTALLED: LazyLock<PathBuf> = LazyLock::new(|| {
+    let target = Path::new(env!("CARGO_TARGET_TMPDIR")).join("python");
+    let mut pip = Command::new("python3");
+    pip.args(["-m", "pip", "install", "--upgrade", "--target"]).arg(&target).arg(package());
+    let output = pip.output().expect("python3 is installed");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    target
+});
+
+fn package() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../python")
+}
+
+fn python(script: &str) -> Command {
+    let mut command = Command::new("python3");
+    command.arg(package().join(script)).env("PYTHONPATH", &*INSTALLED);
+    command
+}
+
+fn its_own_tests() {
+    Rig::start().run(0, &mut python("tests/test_streams.py")).finish();
+}
+
+fn its_numbers_are_the_protocols() {
+    let kinds = Kind::ALL.iter().map(|&kind| format!("{kind:?} {}\n", kind as u16));
+    let causes = Cause::ALL.iter().map(|&it| format!("{it:?} {} {}\n", it as u16, it.errno()));
+    let theirs = python("tests/print_numbers.py").output().unwrap().stdout;
+    assert_eq!(String::from_utf8(theirs).unwrap(), kinds.chain(causes).collect::<String>());
+}
+
+fn shout() {
+    examples::shouting(python("examples/shout.py"));
+}
+
+fn redis_counter() {
+    examples::counting(python("examples/redis_counter.py"), 25);
+}
+
+fn no_byte_is_lost_or_repeated_while_bytes_flow() {
+    moves::flowing(&python("tests/relay.py"), 25);
+}
+
+fn it_moves_while_blocked_in_a_read_or_a_write() {
+    moves::blocked(&python("tests/relay.py"));
+}
+
+fn a_failed_save_or_restore_leaves_it_on_its_source() {
+    moves::failing(python("tests/relay.py"), &[("save fails", "no ink")]);
+}

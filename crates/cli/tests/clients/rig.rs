@@ -1,0 +1,166 @@
+//! A cluster, and ways to start, find and move the programs on it.
+
+use std::fmt::Debug;
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use driftline_client::{Cause, Error, Framing, Node, Stream};
+use driftline_cluster::{Cluster, ClusterDir, Plan};
+use driftline_core::{MoveOutcome, MoveRefusal, ProcessId};
+use driftline_node::control::{Client, ProcessInfo, Request, Response};
+
+pub const ROLE: &str = "DRIFTLINE_TEST_ROLE";
+pub const NODES: usize = 3;
+/// Only a hang should ever use this up.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Rig(pub Cluster);
+
+/// Killed when dropped.
+pub struct Running(pub Child);
+
+impl Rig {
+    pub fn start() -> Self {
+        Self(Cluster::start(Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into())).unwrap())
+    }
+
+    pub fn socket(&self, node: usize) -> PathBuf {
+        driftline_local::socket_beside(&self.0.node(node).socket)
+    }
+
+    pub fn node(&self, node: usize) -> Node {
+        Node::connect_at(self.socket(node)).unwrap()
+    }
+
+    /// The two ends of a socket: one on the node `near`, and one on `far`.
+    pub fn connected(&self, near: usize, far: usize, framing: Framing) -> [(Node, Stream); 2] {
+        let (near, far) = (self.node(near), self.node(far));
+        let name = far.process().to_string();
+        let listener = far.listen(&name, framing, 1).unwrap();
+        let accepted = thread::spawn(move || listener.accept().unwrap());
+        let connected = near.connect_to(&name, None).unwrap();
+        [(near, connected), (far, accepted.join().unwrap())]
+    }
+
+    pub fn run(&self, node: usize, command: &mut Command) -> Running {
+        command.env("DRIFTLINE_DIR", self.0.dir()).env("DRIFTLINE_NODE", format!("n{node}"));
+        Running(command.stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    pub fn ask(&self, node: usize, request: Request) -> Response {
+        Client::connect(&self.0.node(node).socket).unwrap().call(request, PATIENCE).unwrap()
+    }
+
+    /// The first process whose command has `word` in it, and its node.
+    pub fn find(&self, word: &str) -> (usize, ProcessInfo) {
+        eventually(word, || self.look_for(|process| process.command.contains(word)))
+    }
+
+    pub fn look_for(&self, chosen: impl Fn(&ProcessInfo) -> bool) -> Option<(usize, ProcessInfo)> {
+        (0..NODES).find_map(|node| match self.ask(node, Request::Processes) {
+            Response::Processes(all) => Some((node, all.into_iter().find(&chosen)?)),
+            other => panic!("{other:?}"),
+        })
+    }
+
+    /// Moves it to the next node.
+    pub fn try_move(&self, process: impl ToString) -> Result<(), MoveRefusal> {
+        let process: ProcessId = process.to_string().parse().unwrap();
+        let (from, _) = eventually("the process", || self.look_for(|it| it.id == process));
+        let Response::Info(to) = self.ask((from + 1) % NODES, Request::Info) else { panic!() };
+        match self.ask(from, Request::Move { process, target: to.identity.id }) {
+            Response::Moved(MoveOutcome::Completed) => Ok(()),
+            Response::Moved(MoveOutcome::Refused(refusal)) => Err(refusal),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub fn move_around(&self, process: impl ToString, times: usize) {
+        (0..times).for_each(|_| self.try_move(process.to_string()).unwrap());
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, process: impl ToString, phrase: &str) {
+        let refusal = self.try_move(process).unwrap_err().to_string();
+        assert!(refusal.contains(phrase), "{refusal}");
+    }
+
+    pub fn open_door(&self, name: &str) {
+        let mut door = Command::new(env!("CARGO_BIN_EXE_driftline"));
+        self.run(0, door.args(["door", name, "--on", "n0"])).finish();
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for log in fs::read_dir(ClusterDir::new(self.0.dir()).logs()).unwrap().flatten() {
+                eprintln!("{}", fs::read_to_string(log.path()).unwrap_or_default());
+            }
+        } else {
+            assert!(self.0.crashed().is_empty(), "{:?}", self.0.crashed());
+        }
+    }
+}
+
+impl Running {
+    /// Expects success, and returns the output.
+    #[track_caller]
+    pub fn finish(mut self) -> String {
+        let output = std::io::read_to_string(self.0.stdout.take().unwrap()).unwrap();
+        assert!(self.0.wait().unwrap().success(), "{output}");
+        output
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+/// This binary, as one of the programs.
+pub fn role(name: &str) -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.env(ROLE, name);
+    command
+}
+
+#[track_caller]
+pub fn cause<T: Debug>(result: Result<T, impl Into<std::io::Error>>) -> Cause {
+    Error::of(&result.map_err(Into::into).unwrap_err()).expect("an error of the library's").cause()
+}
+
+/// Bytes in which any loss, repeat or swap shows.
+pub fn pattern(bytes: usize) -> Vec<u8> {
+    (0u32..).flat_map(u32::to_le_bytes).take(bytes).collect()
+}
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE / 2, "never happened: {what}");
+        thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// Makes a hang a failure.
+pub fn within_patience(test: fn()) {
+    let (alive, ended) = mpsc::channel::<()>();
+    let running = thread::spawn(move || {
+        let _alive = alive;
+        test();
+    });
+    assert_eq!(ended.recv_timeout(PATIENCE), Err(RecvTimeoutError::Disconnected), "it hangs");
+    running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+}

@@ -1,0 +1,57 @@
+"""Failures, as the `OSError`s that a POSIX programmer expects. Each has a `cause` as well."""
+
+import enum
+import errno
+
+
+class Cause(enum.IntEnum):
+    """A call that failed has had no effect, unless its cause is `UNKNOWN`."""
+
+    def __new__(cls, number, nearest):
+        cause = int.__new__(cls, number)
+        cause._value_, cause.errno = number, nearest
+        return cause
+
+    BAD_DESCRIPTOR = 1, errno.EBADF
+    BUSY = 2, errno.EBUSY
+    TOO_LARGE = 3, errno.EMSGSIZE
+    INVALID = 4, errno.EINVAL
+    WOULD_BLOCK = 5, errno.EAGAIN
+    TIMED_OUT = 6, errno.ETIMEDOUT
+    CANCELLED = 7, errno.ECANCELED
+    EARLIER_REFUSED = 8, errno.ECANCELED
+    OVERLOADED = 9, errno.ENOBUFS
+    TOO_MANY_DESCRIPTORS = 10, errno.EMFILE
+    BROKEN_PIPE = 11, errno.EPIPE
+    LOST = 12, errno.ECONNRESET
+    UNKNOWN = 13, errno.ECONNRESET
+    WRITER_LOST = 14, errno.ECONNRESET
+    NAME_IN_USE = 15, errno.EADDRINUSE
+    NO_SUCH_NAME = 16, errno.ENOENT
+    WRONG_KIND = 17, errno.EPROTOTYPE
+    CONNECTION_REFUSED = 18, errno.ECONNREFUSED
+    BACKLOG_FULL = 19, errno.EAGAIN
+    ARBITER_UNAVAILABLE = 20, errno.ENETDOWN
+    NO_SUCH_NODE = 21, errno.EHOSTUNREACH
+    DISCONNECTED = 22, errno.ECONNABORTED
+
+
+class WriteUnknown(ConnectionResetError):
+    """The write was delivered whole or not at all, and nobody can say which."""
+
+
+class WriterLost(ConnectionResetError):
+    """A writer died. This comes once, after every saved byte; then the stream ends."""
+
+
+def failure(cause, message):
+    cause = Cause(cause)
+    kind = {Cause.UNKNOWN: WriteUnknown, Cause.WRITER_LOST: WriterLost}.get(cause, OSError)
+    error = kind(cause.errno, message)
+    error.cause = cause
+    return error
+
+
+def cause_of(error):
+    """`None` for an `OSError` that a signal handler raised."""
+    return getattr(error, "cause", None)

@@ -1,0 +1,170 @@
+"""A process's connection to its node: all the ways of making endpoints."""
+
+import atexit
+import contextlib
+import enum
+import os
+import socket
+import sys
+
+from . import _wire
+from ._endpoints import Listener, Stream
+from ._errors import Cause, failure
+from ._session import Session
+from ._wire import Kind
+
+_connected = set()
+
+
+class Interest(enum.IntEnum):
+    #: A read or an accept would not wait, unless another sharer gets there first.
+    READABLE = 0
+    WRITABLE = 1
+    #: The endpoint's status shows a loss.
+    LOSS = 2
+
+
+def connect(path=None):
+    """Joins the node whose socket for clients is `path`.
+
+    By default, the node that started this program; or else the one at $DRIFTLINE_SOCKET; or else
+    $DRIFTLINE_NODE, by default the first, of the cluster in $DRIFTLINE_DIR.
+    """
+    return Node(Session(path))
+
+
+class Node:
+    """One Driftline process. It exits with the program. If that dies, its peers see a loss."""
+
+    def __init__(self, session):
+        self._session = session
+        #: As `driftline ps` and `driftline move` know this process.
+        self.process = session.process
+        self.name = session.name
+        _connected.add(self)
+
+    def inherited(self):
+        """What the parent gave to `spawn`, in order. Only the first call gets them."""
+        count, self._session.inherited = self._session.inherited, 0
+        return [Stream(self._session, descriptor) for descriptor in range(count)]
+
+    def pipe(self):
+        """The reading end and the writing end."""
+        return self._open(Stream, Kind.PIPE)
+
+    def socketpair(self, *, messages=False):
+        return self._open(Stream, Kind.SOCKET_PAIR, (messages,))
+
+    def open(self, name, mode="r"):
+        """One end of a named pipe, which is made if need be. Each byte goes to one of its readers."""
+        if mode not in ("r", "rb", "w", "wb"):
+            raise ValueError(f"a FIFO's mode is 'r' or 'w', not {mode!r}")
+        return self._open(Stream, Kind.OPEN_FIFO, ("w" in mode,), name)[0]
+
+    def bind_datagram(self, name):
+        """A named socket that many may send messages to, and that never ends."""
+        return self._open(Stream, Kind.BIND_DATAGRAM, (), name)[0]
+
+    def listen(self, name, backlog=128, *, messages=False):
+        return self._open(Listener, Kind.LISTEN, (messages, backlog), name)[0]
+
+    def join_listener(self, name):
+        """Becomes one more sharer of a listener. Each connection goes to one of them."""
+        return self._open(Listener, Kind.JOIN_LISTENER, (), name)[0]
+
+    def connect(self, name, timeout=None):
+        """Connects to a listener, once it accepts, or to a datagram socket."""
+        return self._open(Stream, Kind.CONNECT, (_wire.timeout(timeout),), name)[0]
+
+    def dial(self, door, address):
+        """A TCP connection to a `(host, port)`, made by the outbound door with the name `door`."""
+        host, port = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)[0][4][:2]
+        stream = self.connect(door)
+        stream.send((f"[{host}]:{port}\n" if ":" in host else f"{host}:{port}\n").encode())
+        answer = stream.recv(1)
+        if answer == b"\0":
+            return stream
+        stream.abort()
+        if not answer:
+            raise failure(Cause.WRONG_KIND, f"`{door}` is not an outbound door")
+        raise OSError(answer[0], os.strerror(answer[0]))
+
+    def spawn(self, argv, give=(), *, on=None, cwd=".", env=None):
+        """Starts a program as this user, hands it the endpoints `give`, and returns its identifier.
+
+        It starts on the node named `on`, or here if that node cannot take it. If it cannot be
+        started, its endpoints are lost and the node's log says why. Its output goes to that log.
+        """
+        arguments, command = _wire.command(argv, cwd, os.environ if env is None else env)
+        numbers = [endpoint._number(self._session) for endpoint in give]
+        for endpoint in give:
+            if isinstance(endpoint, Stream):
+                endpoint.flush()
+            if endpoint._holds_something():
+                raise failure(Cause.BUSY, "an endpoint has taken what nobody has read yet")
+        data = (on or "").replace("\0", " ").encode() + b"\0" + command
+        _, (birth, serial), _ = self._session.call(Kind.SPAWN, (arguments, *numbers), data)
+        for endpoint in give:
+            endpoint._disown()
+        return f"{birth:x}-{serial}"
+
+    def wait(self, interests, timeout=None):
+        """Those of the `(endpoint, Interest)` pairs that are ready, once one is or time is up."""
+        pairs = {(it._number(self._session), interest): it for it, interest in interests}
+        ready = [key for key, it in pairs.items() if not key[1] and it._holds_something()]
+        if not ready:
+            with contextlib.suppress(TimeoutError, BlockingIOError):
+                asked = (_wire.timeout(timeout), *(number for key in pairs for number in key))
+                _, numbers, _ = self._session.call(Kind.WAIT, asked)
+                ready = zip(numbers[::2], numbers[1::2])
+        return [(pairs[key], Interest(key[1])) for key in ready]
+
+    def sleep(self, seconds):
+        """Unlike `time.sleep`, this does not hold up a move."""
+        self.wait([], seconds)
+
+    def close(self):
+        """Closes every endpoint, and waits until all that was written and the closes are saved."""
+        try:
+            if self in _connected:
+                for stream in list(self._session.unflushed.values()):
+                    stream.flush()
+                self._session.call(Kind.EXIT)
+        finally:
+            self.abort()
+
+    def abort(self):
+        """Leaves as if the process had died."""
+        _connected.discard(self)
+        self._session.hang_up("this process has left its node")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, kind, *_):
+        if kind is None or kind is SystemExit:
+            self.close()
+        else:
+            self.abort()
+
+    def _open(self, wrap, kind, numbers=(), name=""):
+        _, descriptors, _ = self._session.call(kind, numbers, name.encode())
+        return tuple(wrap(self._session, descriptor) for descriptor in descriptors)
+
+
+@atexit.register
+def _leave():
+    crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+    for node in list(_connected):
+        if crashed or node._session.gone:
+            node.abort()
+        else:
+            node.close()
+
+
+def _let_go():
+    for node in list(_connected):
+        node.abort()
+
+
+os.register_at_fork(after_in_child=_let_go)

@@ -1,0 +1,112 @@
+"""The local API's frames, and finding the node to send them to. docs/local-api.md defines them."""
+
+import enum
+import math
+import os
+import socket
+import struct
+
+from ._errors import Cause, failure
+
+VERSION = 1
+DATA_BYTES_MAX = 4 << 20
+NUMBERS_MAX = 0xFFFF
+NO_TIMEOUT = (1 << 64) - 1
+
+_HEADER = struct.Struct("<IHH")
+_SUFFIX = ".clients"
+
+
+class Kind(enum.IntEnum):
+    HELLO, CANCEL, STATE, NOT_SAVED, RESTORED, NOT_RESTORED = range(1, 7)
+    PIPE, SOCKET_PAIR, DUPLICATE, SPAWN, WRITE, READ, RECOVER, SHUTDOWN = range(16, 24)
+    CLOSE, ABANDON, STATUS, WAIT, OPEN_FIFO, BIND_DATAGRAM, LISTEN = range(24, 31)
+    JOIN_LISTENER, ACCEPT, CONNECT, EXIT = range(31, 35)
+    WELCOME, RESTORE, FREEZE, RUN, DEPARTED, GOODBYE = range(64, 70)
+    DONE, OPENED, DATA, END, SET_ASIDE, FAILED = range(80, 86)
+
+
+def head(kind, numbers, data_bytes):
+    return struct.pack(f"<IHH{len(numbers)}Q", data_bytes, kind, len(numbers), *numbers)
+
+
+def take_frame(buffer):
+    """Removes the first frame from a bytearray, if it is whole: its kind, numbers and data."""
+    if len(buffer) < _HEADER.size:
+        return None
+    size, kind, count = _HEADER.unpack_from(buffer)
+    start = _HEADER.size + 8 * count
+    if len(buffer) < start + size:
+        return None
+    numbers = struct.unpack_from(f"<{count}Q", buffer, _HEADER.size)
+    data = bytes(buffer[start : start + size])
+    del buffer[: start + size]
+    return kind, numbers, data
+
+
+def timeout(seconds):
+    if seconds is None:
+        return NO_TIMEOUT
+    if seconds < 0:
+        raise ValueError("a timeout cannot be negative")
+    return math.ceil(min(seconds * 1e6, NO_TIMEOUT))
+
+
+def command(argv, cwd, env):
+    """The count of arguments, and the bytes."""
+    words = [os.path.abspath(cwd), *argv, *(f"{name}={value}" for name, value in env.items())]
+    data = b"".join(os.fsencode(word) + b"\0" for word in words)
+    if not argv or data.count(0) != len(words) or len(data) > 256 << 10:
+        raise ValueError("a command needs a program, no zero bytes, and under 256 KiB in all")
+    return len(argv) - 1, data
+
+
+def dial(path):
+    """Without a path, goes by the environment."""
+    if path is None and (handed_over := _handed_over()):
+        return handed_over
+    path = path or os.environ.get("DRIFTLINE_SOCKET")
+    guessed = not path and "DRIFTLINE_DIR" not in os.environ
+    path = os.fspath(path or _in_cluster_directory())
+    connection = socket.socket(socket.AF_UNIX)
+    connection.settimeout(None)
+    try:
+        connection.connect(path)
+        # Under a shared /tmp, someone else may have made the directory first.
+        if guessed and _peer(connection)[1] not in (0, os.geteuid()):
+            raise OSError("it is another user's")
+    except OSError as error:
+        connection.close()
+        advice = "start one with `driftline up`, or set DRIFTLINE_SOCKET"
+        problem = f"cannot reach a node at {path} ({error}); {advice}"
+        raise failure(Cause.DISCONNECTED, problem) from None
+    return connection
+
+
+def _in_cluster_directory():
+    ours = os.path.join(os.environ.get("TMPDIR", "/tmp"), f"driftline-{os.geteuid()}")
+    sockets = os.path.join(os.environ.get("DRIFTLINE_DIR", ours), "sockets")
+    found = os.listdir(sockets) if os.path.isdir(sockets) else []
+    names = [name.removesuffix(_SUFFIX) for name in found if name.endswith(_SUFFIX)]
+    name = os.environ.get("DRIFTLINE_NODE") or min(names, default="n0")
+    return os.path.join(sockets, name + _SUFFIX)
+
+
+def _handed_over():
+    """A process that a node has started has its connection as its standard input."""
+    node = os.environ.get("DRIFTLINE_STARTED_BY")
+    if not node or not os.readlink("/proc/self/fd/0").startswith("socket:"):
+        return None
+    connection = socket.socket(fileno=os.dup(0))
+    if str(_peer(connection)[0]) != node:
+        connection.close()
+        return None
+    connection.settimeout(None)
+    # No child must inherit it, or the node would not notice our death.
+    with open(os.devnull, "rb") as nothing:
+        os.dup2(nothing.fileno(), 0)
+    return connection
+
+
+def _peer(connection):
+    return struct.unpack("iII", connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))

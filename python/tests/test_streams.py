@@ -1,0 +1,150 @@
+"""Needs a cluster of at least two nodes in $DRIFTLINE_DIR. `cargo test` starts one and runs this."""
+
+import errno
+import gzip
+import http.client
+import io
+import os
+import signal
+import socket
+import subprocess
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import driftline
+from driftline import Cause, Interest
+
+
+def node_at(name):
+    return driftline.connect(f"{os.environ['DRIFTLINE_DIR']}/sockets/{name}.clients")
+
+
+class Streams(unittest.TestCase):
+    def setUp(self):
+        self.near, self.far, self.pool = node_at("n0"), node_at("n1"), ThreadPoolExecutor(128)
+        for clean_up in self.pool.shutdown, self.near.abort, self.far.abort:
+            self.addCleanup(clean_up)
+
+    def connected(self):
+        with self.far.listen(self.id()) as listener:
+            accepted = self.pool.submit(listener.accept)
+            return self.near.connect(self.id()), accepted.result()[0]
+
+    def test_a_stream_is_a_file_to_the_standard_library(self):
+        near, far = self.connected()
+        lines = [f"line {number} {os.urandom(40).hex()}\n" for number in range(20_000)]
+
+        def write():
+            with near, gzip.open(near, "wt") as packed:
+                packed.writelines(lines)
+
+        written = self.pool.submit(write)
+        self.assertEqual(list(io.TextIOWrapper(gzip.GzipFile(fileobj=far, mode="rb"))), lines)
+        written.result()
+
+    def test_a_stream_is_a_socket_to_the_standard_library(self):
+        client = http.client.HTTPConnection("anywhere")
+        client.sock, server = self.connected()
+        client.request("GET", "/")
+        self.assertEqual(server.readline(), b"GET / HTTP/1.1\r\n")
+        server.sendall(b"HTTP/1.0 200 OK\r\n\r\nhello")
+        server.shutdown(socket.SHUT_WR)
+        self.assertEqual(client.getresponse().read(), b"hello")
+        self.assertTrue(server.read().endswith(b"\r\n\r\n"))
+
+    def test_threads_write_ahead_beyond_the_room_that_the_node_has(self):
+        data = os.urandom(9 << 20)
+
+        def write(stream):
+            with stream:
+                for start in range(0, len(data), 3 << 20):
+                    stream.write_ahead(data[start : start + (3 << 20) - 5])
+                    stream.write_ahead(data[start + (3 << 20) - 5 : start + (3 << 20)])
+
+        pipes = [self.near.pipe() for _ in range(16)]
+        writers = [self.pool.submit(write, sink) for _, sink in pipes]
+        self.near.sleep(1)
+        self.assertTrue(all(self.pool.map(lambda pipe: pipe[0].read() == data, pipes)))
+        for writer in writers:
+            writer.result()
+
+    def test_messages_carry_endpoints(self):
+        inbox = self.far.bind_datagram("inbox")
+        source, sink = self.near.pipe()
+        with sink, self.near.listen("passed") as listener:
+            self.near.connect("inbox").send(b"take these", passing=[sink, listener])
+        data, (sink, listener) = inbox.receive(1)
+        self.assertEqual(data, b"take these")
+        with sink, sink.dup() as copy:
+            copy.write(b"through")
+        self.assertEqual(source.read(), b"through")
+        listener = listener.as_listener()
+        self.pool.submit(lambda: listener.accept()[0].write(b"collected, so closed"))
+        self.assertEqual(self.near.connect("passed").read(), b"collected, so closed")
+
+    def test_timeouts_and_waits(self):
+        near, far = self.connected()
+        far.setblocking(False)
+        self.assertRaises(BlockingIOError, far.recv, 1)
+        far.settimeout(0.02)
+        self.assertEqual(self.far.wait([(far, Interest.READABLE)], 0.02), [])
+        near.write(b"ab")
+        self.assertEqual(self.far.wait([(far, Interest.READABLE)]), [(far, Interest.READABLE)])
+        self.assertRaises(TimeoutError, far.read, 3)
+        near.write(b"c")
+        self.assertEqual(far.read(3), b"abc")
+        self.assertIsNone(far.recover())
+
+    def test_an_interrupted_read_loses_nothing(self):
+        near, far = self.connected()
+
+        def interrupt(*_):
+            near.write(b"in time")
+            raise KeyboardInterrupt
+
+        signal.signal(signal.SIGALRM, interrupt)
+        with self.assertRaises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
+            far.recv(100)
+        self.assertEqual(far.recv(100), b"in time")
+
+    def test_mistakes_get_the_errors_of_posix(self):
+        source, sink = self.near.pipe()
+        source.close()
+        self.assertRaises(BrokenPipeError, sink.write, b"x")
+        self.assertTrue(sink.status().broken)
+        self.assertRaises(FileNotFoundError, self.near.connect, "nobody")
+        with self.assertRaises(OSError) as raised:
+            sink.send(bytes(5 << 20))
+        self.assertEqual((raised.exception.errno, raised.exception.cause), (errno.EMSGSIZE, Cause.TOO_LARGE))
+        with self.assertRaisesRegex(ConnectionAbortedError, "driftline up"):
+            node_at("absent")
+
+    def test_a_crash_is_a_loss_and_an_end_is_a_close(self):
+        for number, (ending, crashes) in enumerate(
+            [("pass", False), ("1 / 0", True), ("os._exit(0)", True), ("with out: 1 / 0", True)]
+        ):
+            source = self.far.open(f"ending {number}")
+            program = f"""
+import driftline, os
+out = driftline.connect().open("ending {number}", "w")
+out.write(b"saved")
+if not os.fork(): os._exit(0)
+os.wait()
+{ending}"""
+            subprocess.run([sys.executable, "-c", program], stderr=subprocess.DEVNULL)
+            if crashes:
+                self.assertRaises(driftline.WriterLost, source.read)
+            self.assertEqual(source.read(), b"saved")
+
+    def test_a_write_in_flight_when_the_node_goes_is_unknown(self):
+        unread = self.near.open("unread", "w")
+        unread.write_ahead(b"in flight")
+        self.near.abort()
+        self.assertRaises(driftline.WriteUnknown, unread.flush)
+        self.assertRaises(ConnectionAbortedError, self.near.pipe)
+
+
+if __name__ == "__main__":
+    unittest.main()
