@@ -77,7 +77,14 @@ impl Holder {
         if let ToInbox::Attach { in_touch, join } = body {
             return self.on_attach(cx, node, from, cx.local(node, in_touch), join);
         }
-        let Some(seat) = self.ledger.seats.get_mut(id) else { return };
+        let seat = self.ledger.seats.get_mut(id);
+        let Some(seat) = seat.filter(|seat| seat.epoch.keeper <= from.epoch.keeper) else {
+            // A keeper that was succeeded may believe itself attached, and would wait for ever.
+            if !matches!(body, ToInbox::Detach { .. } | ToInbox::Abandon) {
+                self.replication.answer(cx, self.id, node, from, ToReference::Evicted);
+            }
+            return;
+        };
         match body {
             _ if from.epoch < seat.epoch => cx.mark(Mark::StaleEpochIgnored),
             ToInbox::Detach { since } => {
@@ -128,6 +135,9 @@ impl Holder {
 
     /// Says all that the mirrors' progress allows.
     pub(super) fn send_answers(&mut self, cx: &mut Context) {
+        while let Some((parcel, custody)) = self.replication.next_custody() {
+            self.raise_custody(cx, parcel, custody);
+        }
         self.replication.release_answers(cx, self.id);
         while let Some((reference, owed)) = self.replication.next_due(self.shared) {
             match owed {
@@ -236,10 +246,17 @@ impl Holder {
         seated.chain(self.replication.held_parties().filter(unseated)).collect()
     }
 
-    pub(super) fn tell_custody(&self, cx: &mut Context, custody: Custody) {
-        for parcel in self.ledger.parcels() {
-            cx.raise(Event::Custody(parcel.clone(), Keeper::Carrier(self.address.rank()), custody));
+    pub(super) fn tell_custody(&mut self, cx: &mut Context, custody: Custody) {
+        for parcel in self.replication.take_custody() {
+            self.raise_custody(cx, parcel, Custody::Passes);
         }
+        for parcel in self.ledger.parcels() {
+            self.raise_custody(cx, parcel.clone(), custody);
+        }
+    }
+
+    fn raise_custody(&self, cx: &mut Context, parcel: Parcel, custody: Custody) {
+        cx.raise(Event::Custody(parcel, Keeper::Carrier(self.address.rank()), custody));
     }
 
     pub(super) fn apply(&mut self, cx: &mut Context, command: Command) {
@@ -253,7 +270,10 @@ impl Holder {
             cx.mark(Mark::GrantRejoined);
         }
         for (parcel, custody) in after.custody {
-            cx.raise(Event::Custody(parcel, Keeper::Carrier(self.address.rank()), custody));
+            match parcel {
+                Parcel::Stream(_) => self.replication.defer_custody(parcel, custody),
+                Parcel::Listener(_) => self.raise_custody(cx, parcel, custody),
+            }
         }
     }
 

@@ -385,7 +385,6 @@ impl Inboxes {
 
     /// Takes over from another holder, by a swap or a verdict.
     fn succeed(&mut self, cx: &mut Context, mut holder: Holder) {
-        // A holder of an earlier term can be here still, not yet knowing that it was deposed.
         if self
             .holders
             .get(&holder.id)
@@ -393,7 +392,6 @@ impl Inboxes {
         {
             return holder.tell_custody(cx, Custody::Passes);
         }
-        self.meet(cx, holder.id, Fate::Deposed(cx.now));
         holder.announce(cx);
         self.changed.insert(holder.id, true);
         self.insert(cx, holder);
@@ -423,7 +421,8 @@ impl Inboxes {
     }
 
     fn insert(&mut self, cx: &mut Context, holder: Holder) {
-        self.remove(cx, holder.id, Parting::ForGood);
+        // A holder of an earlier term can be here still, not yet knowing that it was deposed.
+        self.meet(cx, holder.id, Fate::Deposed(cx.now));
         Footprint::default().change_to(cx, Footprint::of(&holder), Parting::ForGood);
         self.changed.entry(holder.id).or_default();
         self.holders.insert(holder.id, Box::new(holder));

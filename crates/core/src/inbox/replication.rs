@@ -9,7 +9,7 @@ use std::mem::take;
 
 use super::candidacy::Candidacy;
 use super::ledger::{Command, Ledger};
-use crate::context::Context;
+use crate::context::{Context, Custody};
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::marks::Mark;
 use crate::time::Time;
@@ -36,6 +36,9 @@ pub(super) struct Replication {
     owed: VecDeque<(u64, ReferenceId, Owed)>,
     /// Reads that a failover could undo, by writer and first write. Outboxes must keep those writes.
     read: VecDeque<(u64, ReferenceId, u64)>,
+    /// Changes of custody that a failover could undo. An earlier keeper can never take over again,
+    /// nor a closed reference reopen, so they wait.
+    custody: VecDeque<(u64, Parcel, Custody)>,
 }
 
 pub(super) struct Member {
@@ -128,7 +131,7 @@ impl Replication {
     }
 
     pub fn holds_answers(&self) -> bool {
-        !self.held.is_empty()
+        !self.held.is_empty() || !self.custody.is_empty()
     }
 
     pub fn held_parties(&self) -> impl Iterator<Item = (NodeId, Party)> {
@@ -159,6 +162,21 @@ impl Replication {
 
     pub fn owe(&mut self, reference: ReferenceId, owed: Owed) {
         self.owed.push_back((self.index, reference, owed));
+    }
+
+    pub fn defer_custody(&mut self, parcel: Parcel, custody: Custody) {
+        self.custody.push_back((self.index, parcel, custody));
+    }
+
+    pub fn next_custody(&mut self) -> Option<(Parcel, Custody)> {
+        let agreed = self.agreed();
+        let (_, parcel, custody) = self.custody.pop_front_if(|(index, ..)| *index <= agreed)?;
+        Some((parcel, custody))
+    }
+
+    /// The parcels of the changes that now will never be made.
+    pub fn take_custody(&mut self) -> Vec<Parcel> {
+        take(&mut self.custody).into_iter().map(|(_, parcel, _)| parcel).collect()
     }
 
     pub fn note_read(&mut self, writer: ReferenceId, number: u64) {

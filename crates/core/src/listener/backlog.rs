@@ -28,6 +28,7 @@ pub(super) struct Backlog {
     turn: usize,
     /// The latest time at which a sharer is known to have been there, if busy.
     hope: Time,
+    hope_renewed: Time,
     /// When every desk was last asked.
     canvassed: Time,
     last_arrival: Time,
@@ -49,6 +50,7 @@ impl Backlog {
             desks: Vec::new(),
             turn: cx.id.0 as usize % DESKS,
             hope: Time::LONG_AGO,
+            hope_renewed: Time::LONG_AGO,
             canvassed: Time::LONG_AGO,
             last_arrival: cx.now,
         };
@@ -99,7 +101,7 @@ impl Backlog {
     /// Gives the oldest connection to the claimant that will read `writes`. Returns what this end
     /// reads, and the event that opens this end.
     pub fn grant(&mut self, cx: &mut Context, writes: InboxId) -> Option<(InboxId, Event)> {
-        self.hope = cx.now;
+        (self.hope, self.hope_renewed) = (cx.now, cx.now);
         let caller = self.waiting.pop_front()?.caller;
         let reads = cx.mint.inbox();
         Some((reads, Event::Connected { caller, framing: self.listener.framing, reads, writes }))
@@ -112,7 +114,9 @@ impl Backlog {
         *nobody = matches!(report, Report::Nobody).then_some(cx.now);
         match report {
             Report::Woke => return,
-            Report::Busy { as_of } => self.hope = self.hope.max(cx.local(from, as_of)),
+            Report::Busy { as_of } => {
+                (self.hope, self.hope_renewed) = (self.hope.max(cx.local(from, as_of)), cx.now);
+            }
             Report::Nobody => {}
         }
         // A sharer may be idle at another desk. While older connections wait, the ticks keep asking.
@@ -126,7 +130,9 @@ impl Backlog {
         let denied = self.desks.iter().map(|&(_, nobody)| nobody).min().flatten();
         self.waiting.retain(|&Waiting { caller, since, hope }| {
             let nobody = denied.is_some_and(|denied| denied.since(since) >= NOBODY_PATIENCE);
-            let refused = nobody || cx.now.since(self.hope.max(hope)) >= DEADLINE;
+            // What was heard before it came may be of a listener that has since lost its name.
+            let hope = if self.hope_renewed >= since { hope.max(self.hope) } else { hope };
+            let refused = nobody || cx.now.since(hope) >= DEADLINE;
             if refused {
                 cx.mark(Mark::ConnectionRefused);
                 cx.raise(Event::ConnectionRefused(caller));

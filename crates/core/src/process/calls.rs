@@ -10,6 +10,7 @@ use crate::driver::Effect;
 use crate::endpoints::{Description, Endpoints};
 use crate::id::{ProcessId, ReferenceId};
 use crate::limits::{CALLS_MAX, PARCELS_MAX, WRITE_BYTES_MAX};
+use crate::time::Time;
 use crate::wire::{Item, Parcel, Want};
 
 /// One process, with all that its calls can touch.
@@ -28,17 +29,21 @@ pub(super) enum Started {
 }
 
 impl Calls<'_> {
-    pub fn make(&mut self, call: Call) {
+    /// `made` is earlier than now for a call that was parked.
+    pub fn make(&mut self, call: Call, made: Time) {
         if self.process.must_park(&call.request) && self.process.parked.len() < CALLS_MAX {
-            return self.process.parked.push(call);
+            return self.process.parked.push((call, made));
         }
         let Call { id, request, timeout } = call;
         let timeout = timeout.filter(|_| can_expire(&request));
         match self.start(id, request) {
             Err(error) => self.deliver(id, Err(error)),
             Ok(Started::Replied(reply)) => self.deliver(id, Ok(reply)),
-            Ok(Started::Pending(task)) => {
-                let deadline = timeout.map(|timeout| (self.cx.now + timeout, timeout.is_zero()));
+            Ok(Started::Pending(mut task)) => {
+                if let Task::Opening(opening) = &mut task {
+                    opening.started = made;
+                }
+                let deadline = timeout.map(|timeout| (made + timeout, timeout.is_zero()));
                 self.process.calls.insert(id, Pending { task, deadline, expiry: None });
                 self.pursue(id);
                 self.arm(id);
@@ -103,10 +108,10 @@ impl Calls<'_> {
     pub fn expire(&mut self, call: CallId, error: CallError) {
         let parked = &mut self.process.parked;
         if let Some(at) =
-            parked.iter().position(|parked| parked.id == call && can_expire(&parked.request))
+            parked.iter().position(|(parked, _)| parked.id == call && can_expire(&parked.request))
         {
             // A parked write cannot be taken from among others without leaving a gap.
-            parked[at].timeout = Some(std::time::Duration::ZERO);
+            parked[at].0.timeout = Some(std::time::Duration::ZERO);
             return;
         }
         let caller = self.caller(call);

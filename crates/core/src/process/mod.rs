@@ -56,7 +56,7 @@ impl Processes {
 
     pub fn call(&mut self, cx: &mut Context, process: ProcessId, call: Call) {
         if self.processes.contains_key(&process) {
-            self.with(cx, process, |calls| calls.make(call));
+            self.with(cx, process, |calls| calls.make(call, calls.cx.now));
         } else {
             cx.effects.push(Effect::Complete {
                 process,
@@ -237,7 +237,9 @@ impl Processes {
                 }
                 calls.arm(call);
             }
-            take(&mut calls.process.parked).into_iter().for_each(|call| calls.make(call));
+            take(&mut calls.process.parked)
+                .into_iter()
+                .for_each(|(call, made)| calls.make(call, made));
         });
     }
 
@@ -256,6 +258,7 @@ impl Processes {
     pub fn install(&mut self, cx: &Context, source: NodeId, id: ProcessId, mut process: Process) {
         // As if no time had passed since the seal: a call may run out of time late, but never early.
         let skew = Skew::between(process.sealed.take().unwrap_or(cx.now), cx.now);
+        process.parked.iter_mut().for_each(|(_, made)| *made = skew.apply(*made));
         for pending in process.calls.values_mut() {
             pending.deadline.iter_mut().for_each(|(deadline, _)| *deadline = skew.apply(*deadline));
             if let Task::Opening(opening) = &mut pending.task {

@@ -16,8 +16,8 @@ pub(crate) struct Process {
     pub(super) hold: Hold,
     /// When it was sealed, on the clock of its calls' deadlines.
     pub(super) sealed: Option<Time>,
-    /// Calls that are to be made once the move is over, on whichever node.
-    pub(super) parked: Vec<Call>,
+    /// Calls that are to be made once the move is over, on whichever node, and when they came.
+    pub(super) parked: Vec<(Call, Time)>,
     /// Completions that came after the state was saved.
     pub(super) mailbox: Vec<(CallId, Result<Reply, CallError>)>,
     pub(super) exit: Option<Box<Exit>>,
