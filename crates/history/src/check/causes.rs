@@ -39,6 +39,12 @@ pub fn may_be_detached(model: &Model, hold: &Hold, at: Nanos) -> bool {
     if model.faults.is_empty() {
         return false;
     }
+    // A copy of what is lost is lost, wherever it goes.
+    let copied = at.min(hold.opened);
+    if hold.original.is_some_and(|original| may_be_detached(model, &model.holds[original], copied))
+    {
+        return true;
+    }
     let owner = model.owner(hold);
     let apart = |reader: &Hold| maybe_apart(model, owner, model.place(reader), window);
     if !stream.is_shared() {

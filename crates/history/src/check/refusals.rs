@@ -109,6 +109,7 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                     .sharers(model, name)
                     .any(|sharer| is_shaken(model, model.owner(sharer), during))
                 || !is_served(model, names, name, caller, during)
+                || may_be_displaced(model, names, name, lately)
         }
         Failure::BacklogFull => others().any(|other| other.during.meets(during)),
         Failure::ArbiterUnavailable => {
@@ -127,7 +128,12 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
 
 /// Which nodes keep a name does not show in a history.
 fn may_be_stale(model: &Model, call: &Call) -> bool {
-    model.faults.during(call.during.widened(STALE_NAME, PROMISED)).any(Strike::is_severe)
+    // A keeper that does not reach the arbiter cannot release the name.
+    let hinders = |strike: &Strike| {
+        strike.is_severe()
+            || matches!(strike.fault, Fault::ArbiterOut(_)) && strike.maybe.meets(call.during)
+    };
+    model.faults.during(call.during.widened(STALE_NAME, PROMISED)).any(hinders)
 }
 
 /// Whether a connection from `caller` may have been refused, or granted to a sharer that was lost.
@@ -164,6 +170,17 @@ fn is_served(model: &Model, names: &Names, name: &str, caller: &Process, during:
         there.covers(during) && !is_parted(model, caller, owner, during) && bound()
     };
     desks_safe && caller.dying > during.to && names.sharers(model, name).any(ready)
+}
+
+/// Whether the name lately had two listeners or sockets at once, as it can once the arbiter has lost
+/// track of it. When the one that has it ends, the other takes a moment to get it back.
+fn may_be_displaced(model: &Model, names: &Names, name: &str, lately: Span) -> bool {
+    let lived =
+        |hold: &Hold| span(hold.asked, hold.closed.min(model.owner(hold).died)).meets(lately);
+    let open = names.served(name).filter(|stream| model.holds_of(&stream.readers).any(lived));
+    let mut faults = model.faults.during(span(0, lately.to));
+    open.count() > 1
+        && faults.any(|strike| strike.is_severe() || matches!(strike.fault, Fault::ArbiterOut(_)))
 }
 
 fn is_shaken(model: &Model, process: &Process, during: Span) -> bool {

@@ -76,7 +76,12 @@ impl Descriptors {
     pub fn copy(model: &mut Model, original: Handle, at: Nanos, adrift: bool) -> Handle {
         let copy = |hold: usize| {
             let Hold { stream, direction, process, lineage, .. } = model.holds[hold];
-            Hold { lineage, adrift, ..Hold::new(stream, direction, process, at) }
+            Hold {
+                lineage,
+                adrift,
+                original: Some(hold),
+                ..Hold::new(stream, direction, process, at)
+            }
         };
         let (read, write) = (original.read.map(copy), original.write.map(copy));
         add(model, read, write)

@@ -87,7 +87,14 @@ impl Faults {
         for &other in others.clone() {
             let strikes =
                 self.of(other).chain(self.cuts(window).filter(|cut| cut.cuts(node, other)));
-            alone = alone.and(&strikes.map(|strike| strike.maybe).collect());
+            // Only the arbiter tells of a node that has restarted.
+            let unknown = self.arbiter_out(node, window);
+            let gone = strikes.map(|strike| {
+                let crashed = matches!(strike.fault, Fault::Crash(_));
+                let out = unknown.iter().find(|out| crashed && out.meets(strike.maybe));
+                span(strike.maybe.from, out.map_or(0, |out| out.to).max(strike.maybe.to))
+            });
+            alone = alone.and(&gone.collect());
             if alone.is_empty() {
                 break;
             }

@@ -80,6 +80,8 @@ pub struct Hold {
     pub sibling: Option<usize>,
     /// When the first of the holds that this one was copied from was asked for.
     pub lineage: Nanos,
+    /// The hold that this one was copied from.
+    pub original: Option<usize>,
     pub asked: Nanos,
     /// When its process got it.
     pub opened: Nanos,
@@ -248,6 +250,7 @@ impl Hold {
             descriptor: Descriptor(u64::MAX),
             sibling: None,
             lineage: asked,
+            original: None,
             asked,
             opened: NEVER,
             adrift: false,
