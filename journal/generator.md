@@ -60,3 +60,6 @@ moves refused while other work filled the machine, and none in a later run. `reb
 with its session's priority raised), and twice broke promises wholesale when it got 6.9 and 7.6: the doors fell half a minute behind, and nodes took busy peers for dead. The
 generator does not ease off when the system is slow, which is why this showed. Read `cost.cores` and
 `moves.due_to_requested` before believing a tail: the second was 0.08 ms at p50 in the runs that passed, and 3 ms in the others.
+
+That idle run of 400,001 streams also broke promise 15: two of the sixteen readers of one shared pipe got `Lost` with no fault, while the machine
+was full. Fourteen runs of those 300 shared pipes alone, some on one core and some with added delay, did not repeat it. Its cause is not known.
