@@ -6,6 +6,7 @@
 mod choices;
 mod cores;
 mod lie;
+mod local;
 
 use std::io::Write;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use driftline_lab::workload::Workload;
 pub use cores::cores;
 pub use driftline_arbiter::fuzzing::arbiter;
 pub use driftline_node::fuzzing::{control, datagram, link};
+pub use local::local;
 
 /// What a frame or a sign decodes to must survive being sent on.
 pub fn frame(bytes: &[u8]) {
