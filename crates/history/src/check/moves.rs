@@ -149,7 +149,8 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
         MoveRefusal::NoSuchProcess => {
             process.exiting.min(process.dying) < during.to
                 || just_moved()
-                || answerer != Node::OUTSIDE && process.nodes_in(during).all(|node| node != answerer)
+                || answerer != Node::OUTSIDE
+                    && process.nodes_in(during).all(|node| node != answerer)
         }
         MoveRefusal::AlreadyThere => process.nodes_in(during).any(|node| node == ask.target),
         MoveRefusal::AlreadyMoving => others.filter(|other| other.during.meets(during)).count() > 1,
@@ -159,17 +160,29 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
         }
         MoveRefusal::PeerUnreachable => {
             let streams = model.holds_of(&process.holds).map(|hold| &model.streams[hold.stream]);
-            let peers = streams.clone().flat_map(|stream| stream.readers.iter().chain(&stream.writers));
+            let peers =
+                streams.clone().flat_map(|stream| stream.readers.iter().chain(&stream.writers));
             let peers = peers.map(|&row| &model.holds[row]);
-            let nodes = peers.clone().flat_map(|peer| model.owner(peer).nodes_in(lately.widened(PROMISED, 0)));
-            let anywhere = streams.clone().any(|s| s.is_shared()) || peers.clone().any(|peer| peer.adrift);
-            faults.any(|strike| anywhere || on_the_way(strike) || nodes.clone().any(|node| concerns(strike, node, ask.target)))
+            let nodes = peers
+                .clone()
+                .flat_map(|peer| model.owner(peer).nodes_in(lately.widened(PROMISED, 0)));
+            let anywhere =
+                streams.clone().any(|s| s.is_shared()) || peers.clone().any(|peer| peer.adrift);
+            faults.any(|strike| {
+                anywhere
+                    || on_the_way(strike)
+                    || nodes.clone().any(|node| concerns(strike, node, ask.target))
+            })
         }
         // The call in the way may wait on a desk or the arbiter, which can be anywhere.
         MoveRefusal::NotQuiet => faults.next().is_some(),
-        MoveRefusal::TargetFull | MoveRefusal::SaveFailed | MoveRefusal::RestoreFailed => faults.any(|strike| {
-            matches!(&strike.fault, Fault::Overload(nodes) | Fault::MovesRefused(nodes) if nodes.contains(ask.source) || nodes.contains(ask.target))
-        }),
+        MoveRefusal::TargetFull | MoveRefusal::SaveFailed | MoveRefusal::RestoreFailed => faults
+            .any(|strike| match &strike.fault {
+                Fault::Overload(nodes) | Fault::MovesRefused(nodes) => {
+                    nodes.contains(ask.source) || nodes.contains(ask.target)
+                }
+                _ => false,
+            }),
     }
 }
 
