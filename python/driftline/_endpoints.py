@@ -336,6 +336,7 @@ class Stream(Endpoint, io.BufferedIOBase):
             raise failure(*self._failure)
 
     def _finish_write(self, call, data):
+        interrupted = int(Cause.UNKNOWN), "a write was interrupted, and may have been delivered"
         try:
             if call is not None:
                 self._session.result(call, delivers=True)
@@ -344,11 +345,15 @@ class Stream(Endpoint, io.BufferedIOBase):
             if cause_of(error) not in _NO_ROOM:
                 raise
             # All that were chained to it are refused as well.
+            self._failure = interrupted
             for later, _ in list(self._ahead)[1:]:
                 with contextlib.suppress(OSError):
                     self._session.result(later)
             self._ahead = collections.deque((None, it) for _, it in self._ahead)
+        # This stays set if an exception cuts in, for to try again then could repeat the write.
+        self._failure = interrupted
         self._write_patiently((self._number(), _wire.NO_TIMEOUT, False), data, True)
+        self._failure = None
 
     def _write_patiently(self, numbers, data, patient):
         while True:

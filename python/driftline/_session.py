@@ -105,6 +105,10 @@ class Session:
         with contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
 
+    def __del__(self):
+        if hasattr(self, "_socket"):
+            self._socket.close()
+
     def _take(self, call):
         return self._replies.pop(call)
 

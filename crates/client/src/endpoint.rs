@@ -95,10 +95,9 @@ impl Drop for Endpoint {
             _ if !self.owned => {}
             (Mode::Movable, true) => session.hang_up("this process has panicked"),
             (Mode::Movable, false) if RESTORING.with_borrow(Option::is_some) => {}
+            (Mode::Movable, false) => session.on_dropped(descriptor),
             (Mode::Blocking, true) => session.block_on(session.abandon(descriptor)),
-            (Mode::Blocking | Mode::Movable, false) => {
-                session.block_on(session.release(descriptor))
-            }
+            (Mode::Blocking, false) => session.block_on(session.release(descriptor)),
             (Mode::Tokio(runtime), true) => {
                 session.with(|books| books.doom(descriptor));
                 runtime.spawn(async move { session.abandon(descriptor).await });

@@ -105,7 +105,11 @@ fn step<P: Movable>(node: &Node, program: &RefCell<Option<P>>) -> io::Result<Con
     const STARTED: &str = "steps come after the start";
     let outcome = program.borrow().as_ref().expect(STARTED).step(node)?;
     node.0.0.on_step_ended()?;
-    Ok(program.borrow_mut().as_mut().expect(STARTED).apply(outcome))
+    // While this is held no move can come, for what happens now could not be replayed.
+    let mut program = program.borrow_mut();
+    let flow = program.as_mut().expect(STARTED).apply(outcome);
+    node.0.0.release_dropped();
+    Ok(flow)
 }
 
 fn save<P: Movable>(program: &RefCell<Option<P>>) -> Result<Option<Bytes>, String> {

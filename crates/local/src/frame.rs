@@ -68,6 +68,8 @@ impl Encoder {
     /// The frame's data is `chunks`, one after another. Panics as [`head`] does.
     pub fn push(&mut self, kind: Kind, numbers: &[u64], chunks: &[Bytes]) {
         let data_bytes = chunks.iter().map(Bytes::len).sum();
+        let copied_bytes = if data_bytes <= COPY_BYTES_MAX { data_bytes } else { 0 };
+        self.tail.reserve(HEADER_BYTES + size_of_val(numbers) + copied_bytes);
         head(kind, numbers, data_bytes, &mut self.tail);
         for chunk in chunks {
             if chunk.len() <= COPY_BYTES_MAX {
@@ -114,7 +116,7 @@ impl Encoder {
 
     fn seal_tail(&mut self) {
         if !self.tail.is_empty() {
-            self.pieces.push_back(self.tail.split().freeze());
+            self.pieces.push_back(std::mem::take(&mut self.tail).freeze());
         }
     }
 }
@@ -217,6 +219,7 @@ impl Decoder {
 
     /// The memory held for a large frame that has begun.
     pub fn reserved_bytes(&self) -> usize {
-        self.large.as_ref().map_or(0, |large| large.data.capacity())
+        let numbers = (self.buffer.len() - self.start) / BUFFER_BYTES * BUFFER_BYTES;
+        self.large.as_ref().map_or(numbers, |it| size_of_val(&it.numbers[..]) + it.data.capacity())
     }
 }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use driftline_client::asynchronous::Node;
+use driftline_client::asynchronous::{Node, Stream};
 use driftline_client::{Cause, Direction, Framing, Interest};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Builder;
@@ -18,6 +18,7 @@ crate::tests! {
     a_dropped_read_leaves_later_bytes_to_other_sharers,
     many_tasks_share_one_connection,
     a_dead_node_fails_the_calls_in_progress,
+    a_lost_sharer_leaves_bytes_to_recover,
 }
 
 fn on_a_cluster(test: impl AsyncFnOnce(&Rig, Node, Node)) {
@@ -135,5 +136,32 @@ fn a_dead_node_fails_the_calls_in_progress() {
         let (read, ()) = tokio::join!(from.receive(1), async { rig.0.kill(0) });
         assert_eq!(cause(read), Cause::Disconnected);
         assert_eq!(cause(unread.flush().await), Cause::Unknown);
+    });
+}
+
+fn a_lost_sharer_leaves_bytes_to_recover() {
+    on_a_cluster(async |rig, near, far| {
+        let (from, to) = near.pipe().await.unwrap();
+        let inbox = far.bind_datagram("sharer").await.unwrap();
+        let sender = near.connect_to("sharer", None).await.unwrap();
+        sender.send_with(b"x", &[from.as_ref()]).await.unwrap();
+        let sharer = Stream::from(inbox.receive(1).await.unwrap().unwrap().passed.remove(0));
+        to.send("onetwoend").await.unwrap();
+        assert_eq!(sharer.receive(3).await.unwrap().unwrap().data, "one");
+        assert_eq!(from.recover().await.unwrap(), None);
+
+        // The claim waits at the paused node, which then grants it to a reader that is gone.
+        rig.0.pause(0);
+        let (read, ()) = tokio::join!(biased; sharer.receive(3), async {
+            sharer.status().await.unwrap();
+            rig.0.kill(1);
+            rig.0.resume(0);
+        });
+        assert_eq!(cause(read), Cause::Disconnected);
+        assert_eq!(near.wait(&[(from.as_ref(), Interest::Loss)], None).await.unwrap(), [0]);
+        assert_eq!(from.status().await.unwrap().set_aside, 1);
+        let set_aside = from.recover().await.unwrap().unwrap();
+        assert_eq!((&set_aside.data[..], set_aside.maybe_delivered), (&b"two"[..], true));
+        assert_eq!(from.receive(3).await.unwrap().unwrap().data, "end");
     });
 }

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use driftline_client::{Cause, DATA_BYTES_MAX, Framing};
+use driftline_client::{Cause, DATA_BYTES_MAX, Framing, Node};
 use driftline_local::{Kind, VERSION};
 use driftline_node::Config;
 
@@ -16,6 +16,7 @@ crate::tests! {
     replies_that_nobody_takes_are_bounded,
     frames_that_never_end_are_bounded,
     descriptors_are_bounded,
+    clients_are_bounded,
 }
 
 fn frame(kind: Kind, numbers: &[u64], data: &[u8]) -> Vec<u8> {
@@ -129,4 +130,14 @@ fn descriptors_are_bounded() {
     from.close().unwrap();
     to.abort();
     node.pipe().unwrap();
+}
+
+fn clients_are_bounded() {
+    let rig = Rig::start();
+    let connect = || Node::connect_at(rig.socket(0));
+    let mut nodes: Vec<_> = std::iter::from_fn(|| connect().ok()).take(1024).collect();
+    let refusal = connect().err().unwrap().to_string();
+    assert!(refusal.contains("clients already"), "{refusal}");
+    nodes.pop().unwrap().exit().unwrap();
+    is_unharmed(&rig);
 }

@@ -1,13 +1,13 @@
 //! Clients and nodes that die.
 
 use std::io::{ErrorKind, Read};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread;
 
 use driftline_client::{Cause, Direction, Framing, Interest, Stream};
 use driftline_node::control::Request;
 
-use crate::rig::{Rig, cause, eventually, pattern, role};
+use crate::rig::{Rig, cause, pattern, role};
 
 crate::tests! {
     a_killed_client_is_lost_after_its_saved_bytes,
@@ -16,7 +16,7 @@ crate::tests! {
     a_dead_node_fails_every_call,
     a_killed_process_gets_an_error,
     a_dead_peer_makes_writes_unknown_and_then_refused,
-    a_lost_sharer_leaves_bytes_to_recover,
+    a_step_that_fails_loses_what_it_held,
 }
 
 #[track_caller]
@@ -104,26 +104,13 @@ fn a_dead_peer_makes_writes_unknown_and_then_refused() {
     assert!(near.status().unwrap().writing_lost);
 }
 
-fn a_lost_sharer_leaves_bytes_to_recover() {
+fn a_step_that_fails_loses_what_it_held() {
     let rig = Rig::start();
-    let [(node, near), (_, far)] = rig.connected(0, 1, Framing::Bytes);
-    let (from, to) = node.pipe().unwrap();
-    near.send_with(b"x", &[from.as_ref()]).unwrap();
-    let sharer = Stream::from(far.receive(1).unwrap().unwrap().passed.remove(0));
-    assert_eq!(from.recover().unwrap(), None);
-    // A kill must fall between a grant and its confirmation, where the sharer spends half its time.
-    let reading = thread::spawn(move || std::iter::from_fn(|| sharer.receive(4).ok()?).count());
-    let all = pattern(200_000);
-    to.send(&all).unwrap();
-    eventually("the sharer's reads", || {
-        let next = from.receive(4).unwrap().unwrap().data;
-        (u32::from_le_bytes(next[..].try_into().unwrap()) > 2000).then_some(())
-    });
-    rig.0.kill(1);
-    reading.join().unwrap();
-    assert_eq!(node.wait(&[(from.as_ref(), Interest::Loss)], None).unwrap(), [0]);
-    assert_eq!(from.status().unwrap().set_aside, 1);
-    let set_aside = from.recover().unwrap().unwrap();
-    assert!(set_aside.maybe_delivered && set_aside.data.len() == 4);
-    assert_eq!(from.recover().unwrap(), None);
+    let node = rig.node(0);
+    let _listener = node.listen("service", Framing::Bytes, 1).unwrap();
+    let _server = rig.run(1, role("server").stderr(Stdio::null()));
+    node.open_fifo("go", Direction::Write).unwrap().send(b"!").unwrap();
+    let connection = node.connect_to("service", None).unwrap();
+    connection.half_close(Direction::Write).unwrap();
+    is_cut_short_after(&connection, b">");
 }

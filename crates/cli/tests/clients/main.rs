@@ -38,6 +38,7 @@ fn main() -> std::io::Result<()> {
         Ok(role) => return programs::run(role),
         Err(_) => {}
     }
+    driftline_cluster::allow_many_files();
     let mut arguments = Arguments::from_args();
     // Each test has a cluster of its own.
     arguments.test_threads.get_or_insert(6);

@@ -89,9 +89,14 @@ enum Asked {
 
 impl Books {
     /// Numbers a call whose frame the caller sends.
-    pub fn enter(&mut self, kind: Kind) -> u64 {
+    pub fn enter(&mut self, kind: Kind, numbers: &[u64]) -> Result<u64> {
+        self.check()?;
+        // Among writes ahead it would break their chain, and a later one could pass a refused one.
+        if kind == Kind::Write && self.has_writes_ahead(numbers[0]) {
+            return Err(Error::new(Cause::Overloaded, "other writes are in flight; try again"));
+        }
         let delivers = matches!(kind, Kind::Write | Kind::Close | Kind::Exit);
-        self.number(Purpose::Caller { delivers })
+        Ok(self.number(Purpose::Caller { delivers }))
     }
 
     pub fn fire(&mut self, kind: Kind, numbers: &[u64]) {
@@ -210,7 +215,7 @@ impl Books {
     pub fn poll_flush(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
         match self.lanes.get_mut(&descriptor) {
             Some(lane) if !lane.ahead.is_empty() => lane.wait(waker),
-            lane => Poll::Ready(lane.map_or(Ok(()), Lane::check)),
+            lane => Poll::Ready(lane.map_or(Ok(()), |lane| lane.check())),
         }
     }
 
@@ -379,7 +384,7 @@ impl Lane {
     }
 
     /// A failure is final, for a later write would leave a gap.
-    fn check(&mut self) -> Result<()> {
+    fn check(&self) -> Result<()> {
         self.failure.clone().map_or(Ok(()), Err)
     }
 

@@ -37,6 +37,9 @@ impl Session {
         landing: Option<&mut Landing>,
     ) -> Option<T> {
         let movable = matches!(self.mode, Mode::Movable);
+        if movable {
+            self.release_dropped();
+        }
         // A journal needs the data for itself.
         let mut landing = landing.filter(|_| !movable);
         let mut operation = pin!(operation);
@@ -76,8 +79,7 @@ impl Link {
         while state.books.gone.is_none() && (state.lent || state.has_unsent()) {
             state = if state.lent { self.sleep(state) } else { self.turn(state, false, None) };
         }
-        state.books.check()?;
-        let call = state.books.enter(kind);
+        let call = state.books.enter(kind, numbers)?;
         state.journal.iter_mut().for_each(|journal| journal.call = Some(call));
         let mut head = Vec::with_capacity(8 + size_of_val(numbers));
         driftline_local::head(kind, numbers, data.len(), &mut head);

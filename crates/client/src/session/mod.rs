@@ -174,9 +174,9 @@ impl Session {
         check_size(numbers, data)?;
         let call = if let Mode::Tokio(_) = self.mode {
             self.with(|books| {
-                books.check()?;
+                let call = books.enter(kind, numbers)?;
                 books.outgoing.push(kind, numbers, &[Bytes::copy_from_slice(data)]);
-                Ok(books.enter(kind))
+                Ok(call)
             })?
         } else {
             self.link.lend(kind, numbers, data)?

@@ -24,6 +24,7 @@ const DIVERGED: &str = "its step did not repeat the calls that it had made; a st
 thread_local! {
     /// Only on the thread that runs the steps, and not while it is in use.
     static SAVER: RefCell<Option<Saver>> = const { RefCell::new(None) };
+    static DROPPED: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) };
     static NEWS_SEEN: Cell<u64> = const { Cell::new(0) };
 }
 
@@ -53,7 +54,18 @@ impl Session {
         }
     }
 
+    /// It is closed by the next call, or when the step has succeeded. So an error that is on its way
+    /// out of the step does not make a broken-off stream look whole.
+    pub fn on_dropped(&self, descriptor: u64) {
+        DROPPED.with_borrow_mut(|dropped| dropped.push(descriptor));
+    }
+
+    pub fn release_dropped(&self) {
+        DROPPED.take().into_iter().for_each(|descriptor| self.block_on(self.release(descriptor)));
+    }
+
     pub fn on_step_ended(&self) -> Result<()> {
+        self.release_dropped();
         if self.is_arriving() { Err(self.refuse(DIVERGED)) } else { self.link.lock().books.check() }
     }
 

@@ -33,11 +33,13 @@ pub(super) struct Accounts {
     call_bytes: usize,
     frame_bytes: usize,
     holders: HashMap<u64, Holder>,
+    holders_max: usize,
     opened: u64,
 }
 
 struct Holder {
     socket: Rc<UnixStream>,
+    uid: u32,
     frame_bytes: usize,
     since: Instant,
     moved: usize,
@@ -45,22 +47,30 @@ struct Holder {
 }
 
 impl Accounts {
-    pub fn new(bytes_max: usize) -> Self {
-        Self { bytes_max, call_bytes: 0, frame_bytes: 0, holders: HashMap::new(), opened: 0 }
+    pub fn new(bytes_max: usize, holders_max: usize) -> Self {
+        let holders = HashMap::new();
+        Self { bytes_max, call_bytes: 0, frame_bytes: 0, holders, holders_max, opened: 0 }
     }
 
-    pub fn len(&self) -> usize {
-        self.holders.len()
+    /// No one user can take every place.
+    pub fn check_place(&self, uid: u32) -> Result<(), String> {
+        let (all, max) = (self.holders.len(), self.holders_max);
+        match self.holders.values().filter(|holder| holder.uid == uid).count() {
+            theirs if all < max && theirs < max - max / 4 => Ok(()),
+            theirs => {
+                Err(format!("the node has {all} clients already, {theirs} of them this user's"))
+            }
+        }
     }
 
     pub fn state_bytes_max(&self) -> usize {
         (self.bytes_max / 2).min(driftline_core::STATE_BYTES_MAX / 2)
     }
 
-    pub fn open(&mut self, socket: Rc<UnixStream>) -> u64 {
+    pub fn open(&mut self, socket: Rc<UnixStream>, uid: u32) -> u64 {
         self.opened += 1;
         let holder =
-            Holder { socket, frame_bytes: 0, since: Instant::now(), moved: 0, evicted: false };
+            Holder { socket, uid, frame_bytes: 0, since: Instant::now(), moved: 0, evicted: false };
         self.holders.insert(self.opened, holder);
         self.opened
     }

@@ -70,7 +70,7 @@ enum Phase {
 
 impl Guest {
     pub fn connected(commons: Rc<Commons>, owner: Owner, socket: UnixStream) -> Self {
-        let wire = Wire::new(commons.clone(), socket);
+        let wire = Wire::new(commons.clone(), socket, owner.uid);
         let papers = Papers { owner, command: None, inherited: 0, calls: Calls::default() };
         let mut guest = Self::new(commons, papers);
         guest.wire = Some(wire);
@@ -109,8 +109,11 @@ impl Guest {
     /// Starts the client, unless it came by itself, and greets it.
     fn welcome(&mut self, cx: &mut Context) -> std::io::Result<()> {
         if let Some(command) = &self.papers.command {
+            let uid = self.papers.owner.uid;
+            self.commons.accounts.borrow().check_place(uid).map_err(std::io::Error::other)?;
             let (child, socket) = Child::start(command, self.papers.owner, &self.commons.socket)?;
-            (self.child, self.wire) = (Some(child), Some(Wire::new(self.commons.clone(), socket)));
+            (self.child, self.wire) =
+                (Some(child), Some(Wire::new(self.commons.clone(), socket, uid)));
         }
         let wire = self.wire.as_mut().ok_or(std::io::ErrorKind::NotFound)?;
         wire.watch(cx)?;

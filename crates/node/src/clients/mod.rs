@@ -30,12 +30,11 @@ use crate::unix::Listener;
 
 /// As the host knows these programs.
 const KIND: &str = "client";
-const CLIENTS_MAX: usize = 4096;
+const CLIENTS_MAX: usize = 1024;
 
 pub(crate) struct Clients {
     listener: Listener,
     commons: Rc<Commons>,
-    clients_max: usize,
     /// A client may be waiting to be accepted.
     pub knocked: bool,
 }
@@ -57,9 +56,9 @@ impl Clients {
         descriptors: usize,
     ) -> io::Result<Self> {
         let listener = Listener::bind(path, 0o666, registry, Source::ClientListener)?;
-        let accounts = RefCell::new(Accounts::new(bytes_max));
+        let accounts = RefCell::new(Accounts::new(bytes_max, descriptors.min(CLIENTS_MAX)));
         let commons = Rc::new(Commons { socket: std::path::absolute(path)?, names, accounts });
-        Ok(Self { listener, commons, clients_max: descriptors.min(CLIENTS_MAX), knocked: false })
+        Ok(Self { listener, commons, knocked: false })
     }
 
     pub fn register(&self, programs: &mut Programs) {
@@ -75,8 +74,8 @@ impl Clients {
         let socket = std::mem::take(&mut self.knocked).then(|| self.listener.accept())??.into();
         self.knocked = true;
         let peer = socket_peercred(&socket).ok()?;
-        if self.commons.accounts.borrow().len() >= self.clients_max {
-            wire::turn_away(&socket, &format!("it has {} clients already", self.clients_max));
+        if let Err(reason) = self.commons.accounts.borrow().check_place(peer.uid.as_raw()) {
+            wire::turn_away(&socket, &reason);
             return None;
         }
         let owner = Owner { uid: peer.uid.as_raw(), gid: peer.gid.as_raw() };

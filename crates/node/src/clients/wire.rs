@@ -56,11 +56,11 @@ pub(super) fn turn_away(socket: &UnixStream, reason: &str) {
 }
 
 impl Wire {
-    pub fn new(commons: Rc<Commons>, socket: UnixStream) -> Self {
+    pub fn new(commons: Rc<Commons>, socket: UnixStream, uid: u32) -> Self {
         // The kernel grants what it can. The more, the fewer turns a large read takes.
         set_socket_send_buffer_size(&socket, UNSENT_BYTES_PAUSE).ok();
         let socket = Rc::new(socket);
-        let account = commons.accounts.borrow_mut().open(socket.clone());
+        let account = commons.accounts.borrow_mut().open(socket.clone(), uid);
         let (decoder, encoder) = Default::default();
         Self {
             socket,
