@@ -69,7 +69,7 @@ impl Stream {
         }
     }
 
-    /// Sends `data` without waiting for it to be saved, unless 4 MiB or 1,024 writes are in flight.
+    /// Sends `data` without waiting for it to be saved, unless about 512 KiB are in flight.
     /// It has no timeout. A failure is reported by every later write, and leaves no gap.
     pub async fn write_ahead(&self, data: impl Into<Bytes>) -> Result<()> {
         self.endpoint.session.write_ahead(self.endpoint.descriptor, data.into()).await

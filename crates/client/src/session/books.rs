@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-/// How far writes may run ahead of being saved, on one descriptor.
-const AHEAD_BYTES_MAX: usize = 4 << 20;
+/// How far writes may run ahead of being saved, on one descriptor: twice a node's own window, or
+/// enough writes to keep each leg of the journey busy. More would only wait in the node.
+const AHEAD_BYTES_MAX: usize = 512 << 10;
+const AHEAD_WRITES_MIN: usize = 3;
 const AHEAD_WRITES_MAX: usize = 1024;
 /// How long to wait before offering again a write that the node had no room for.
 pub(crate) const RETRY_MICROS: u64 = 2_000;
@@ -200,8 +202,9 @@ impl Books {
         self.lane(descriptor).check()?;
         self.check()?;
         let lane = self.lane(descriptor);
-        let full = lane.ahead_bytes >= AHEAD_BYTES_MAX || lane.ahead.len() >= AHEAD_WRITES_MAX;
-        if full || lane.unsent > 0 {
+        let writes_max =
+            if lane.ahead_bytes < AHEAD_BYTES_MAX { AHEAD_WRITES_MAX } else { AHEAD_WRITES_MIN };
+        if lane.ahead.len() >= writes_max || lane.unsent > 0 {
             return lane.wait(waker);
         }
         let (data, chained) = (data(), !lane.ahead.is_empty());

@@ -176,7 +176,10 @@ impl Calls {
             _ => (0, 0, 0),
         };
         let bytes = CALL_BYTES + contents + extra_bytes;
-        let crowded = self.bytes + bytes > all.bytes_max / 8 || all.call_bytes > all.bytes_max / 2;
+        // Writes that queue behind others get half the room, so stalled streams cannot stop the rest.
+        let queues = matches!(request, Request::Write { chained: true, .. });
+        let room = all.bytes_max / if queues { 4 } else { 2 };
+        let crowded = self.bytes + bytes > room / 2 || all.call_bytes > room;
         // Were reads refused for the writes that wait, a client could never drain its own pipe.
         let frees = matches!(request, Request::Close(_) | Request::Shutdown(..) | Request::Exit)
             || (contents + extra_bytes == 0 && self.open.len() < CALLS_MAX / 8);
