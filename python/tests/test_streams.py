@@ -54,17 +54,18 @@ class Streams(unittest.TestCase):
         self.assertTrue(server.read().endswith(b"\r\n\r\n"))
 
     def test_threads_write_ahead_beyond_the_room_that_the_node_has(self):
-        data = os.urandom(9 << 20)
+        data = os.urandom(3 << 20)
+        # These leave room for a few chained writes.
+        for number in range(8):
+            self.near.open(f"unread {number}", "w").write_ahead(bytes((4 << 20) - 25_000))
 
         def write(stream):
             with stream:
-                for start in range(0, len(data), 3 << 20):
-                    stream.write_ahead(data[start : start + (3 << 20) - 5])
-                    stream.write_ahead(data[start + (3 << 20) - 5 : start + (3 << 20)])
+                for start in range(0, len(data), 30_000):
+                    stream.write_ahead(data[start : start + 30_000])
 
-        pipes = [self.near.pipe() for _ in range(16)]
+        pipes = [self.near.pipe() for _ in range(8)]
         writers = [self.pool.submit(write, sink) for _, sink in pipes]
-        self.near.sleep(1)
         self.assertTrue(all(self.pool.map(lambda pipe: pipe[0].read() == data, pipes)))
         for writer in writers:
             writer.result()

@@ -9,7 +9,7 @@ use driftline_client::{
     Cause, DATA_BYTES_MAX, Direction, Framing, Interest, Listener, Node, Stream,
 };
 
-use crate::rig::{Rig, cause, eventually, pattern};
+use crate::rig::{Rig, cause, pattern};
 
 crate::tests! {
     writes_of_every_size_cross_nodes_whole,
@@ -64,29 +64,31 @@ fn many_threads_share_one_connection() {
     });
 }
 
-/// Twelve streams with 4 MiB in flight each are more than one client may have.
 fn writes_ahead_keep_their_order_when_the_node_is_short_of_room() {
     let rig = Rig::start();
-    let (node, all) = (rig.node(0), &pattern(8 << 20));
-    let pipes: Vec<_> = (0..12).map(|_| node.pipe().unwrap()).collect();
-    let (first, second) = all.split_at(4 << 20);
-    let write = |to: &Stream, half: &[u8]| {
-        half.chunks(64 << 10).for_each(|chunk| to.write_ahead(chunk.to_vec()).unwrap());
+    let (node, all) = (rig.node(0), &pattern(DATA_BYTES_MAX));
+    let stall = |number: usize, bytes: usize| {
+        let unread = node.open_fifo(&format!("unread {number}"), Direction::Write).unwrap();
+        unread.write_ahead(all[..bytes].to_vec()).unwrap();
+        unread
     };
+    let mut stalled: Vec<_> = (0..15).map(|number| stall(number, DATA_BYTES_MAX)).collect();
+    let (_from, mut probe) = node.pipe().unwrap();
+    probe.set_write_timeout(MOMENT);
+    assert_eq!(cause(probe.send(all)), Cause::Overloaded);
+    // This leaves room for a few chained writes, so each stream has some taken and some refused.
+    stalled.drain(7..).for_each(Stream::abort);
+    stalled.push(stall(15, DATA_BYTES_MAX - 200_000));
     thread::scope(|scope| {
-        let mut readers = Vec::new();
-        for (from, to) in pipes {
-            scope.spawn(move || [first, second].map(|half| write(&to, half)));
-            readers.push(from);
-        }
-        let (_from, mut probe) = node.pipe().unwrap();
-        probe.set_write_timeout(MOMENT);
-        let refused = |error: driftline_client::Error| error.cause() == Cause::Overloaded;
-        eventually("a refusal", || probe.send(first).is_err_and(refused).then_some(()));
-        for from in readers {
+        for size in [5_000, 30_000, 64 << 10, 300_000] {
+            let (from, to) = node.pipe().unwrap();
+            scope.spawn(move || {
+                all.chunks(size).for_each(|it| to.write_ahead(it.to_vec()).unwrap())
+            });
             scope.spawn(move || assert!(rest(&from) == *all));
         }
     });
+    stalled.into_iter().for_each(Stream::abort);
 }
 
 fn messages_keep_their_bounds() {
