@@ -46,3 +46,9 @@ because a standby that takes over on a reader's node can take writes at once.
 
 Parking claims at the inbox would save another round trip. It is ruled out, since it spends bytes on a sharer that has died. A quick patch to put a number on it
 broke reads outright (165 to 185 violations a run), so there is no figure for it.
+
+**A bid needs a witness.** The holder bids at 0.8 s and a standby at 1.2 s, so that a cut between the two leaves the inbox with its reader.
+Striking every party at every step (`every_step.rs`) showed the flaw: a holder cut off from every node, but not from the arbiter, won, and
+a writer and a reader that could still reach each other lost their pipe. 73 of 4,672 cases failed. Making only the holder wait for
+a witness, some node that has answered since its rival fell silent, left 11: in the middle of a swap both sides are standbys. Now
+either waits 0.9 s longer without one, and none fails. Requiring a witness outright would stop a cluster of two from ever failing over.

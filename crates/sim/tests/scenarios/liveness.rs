@@ -24,6 +24,9 @@ fn a_one_way_cut_is_reported_on_both_sides_in_time() {
     for (from, to) in [(0, 1), (1, 0)] {
         let (mut s, _, losses) = idle_pipe();
         s.strike(Fault::cut_one_way(from, to));
+        // A link that gets no acknowledgements stalls, so neither side may count on being told.
+        s.hold(frames("evicted"));
+        s.hold(frames("abandon"));
         assert_told(&mut s, &losses);
         s.finish();
     }

@@ -21,7 +21,7 @@ pub struct Planted {
     /// The bugs to plant, by name [default: all of crates/xtask/planted.toml]
     names: Vec<String>,
     /// How many seeds the random simulator gets to catch a bug that names no scenario.
-    #[arg(long, default_value_t = 20_000)]
+    #[arg(long, default_value_t = 100_000)]
     seeds: u64,
     /// Also let the random simulator try the bugs that name a scenario. It may miss those.
     #[arg(long)]
