@@ -111,6 +111,12 @@ fn check_copies(model: &Model, stream: &Stream, row: usize, alone: &Spans) -> Ve
                 || reader.asked > write.during.to
                 || apart().gaps(write.during).is_empty()
         };
+        // A reader that has just come out of a message counts as being where the message was, until
+        // word of its delivery gets back there.
+        let arrived = |reader: &Hold| {
+            reader.adrift && span(reader.opened, reader.opened + PROMISED).meets(write.during)
+        };
+        let missed = |reader: &Hold| missed(reader) && !arrived(reader);
         let alone = alone.iter().find(|alone| alone.covers(write.during));
         let why = match (alone.filter(|_| model.holds_of(&stream.readers).all(missed)), isolated) {
             (Some(alone), _) => format!("no reader was within its reach {alone}"),

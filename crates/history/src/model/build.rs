@@ -8,7 +8,7 @@ use crate::call::Direction;
 use crate::event::{Event, MoveStep, What};
 use crate::id::{Nanos, Node, ProcessId};
 use crate::report::{Broken, Findings};
-use crate::span::NEVER;
+use crate::span::{NEVER, span};
 
 #[derive(Default)]
 pub struct Builder {
@@ -84,8 +84,11 @@ impl Builder {
         outside::join_peers(&mut self.model, &mut self.found);
         for hold in &mut self.model.holds {
             if hold.direction == Direction::Read && hold.closing != NEVER {
-                hold.remains =
-                    self.model.processes.leave_remains(hold.process, hold.lineage, hold.closing);
+                hold.remains = self.model.processes.leave_remains(
+                    hold.process,
+                    hold.lineage,
+                    span(hold.closing, hold.closed),
+                );
             }
         }
         self.model.processes.finish(&self.model.faults);

@@ -127,11 +127,17 @@ impl Processes {
     }
 
     /// A row that goes where the process did until `closed`, and stays there. `None` if it never left.
-    pub fn leave_remains(&mut self, row: usize, since: Nanos, closed: Nanos) -> Option<usize> {
-        let process = &self.all[row];
+    pub fn leave_remains(&mut self, row: usize, since: Nanos, close: Span) -> Option<usize> {
+        let (process, closed) = (&self.all[row], close.from);
         let (id, mut stays) = (process.id, process.stays_in(span(since, closed)).to_vec());
         let last = stays.last_mut().filter(|last| last.during.to != NEVER)?;
         last.during.to = NEVER;
+        // A close that is made during a move may be carried out on either of its nodes.
+        if let Some(stay) = process.stays_in(close).last().filter(|_| close.to != NEVER)
+            && !last.nodes.contains(&stay.nodes[0])
+        {
+            last.nodes[1] = stay.nodes[0];
+        }
         let remains = self.add(id, closed, last.nodes[0]);
         self.all[remains].stays = stays;
         Some(remains)
