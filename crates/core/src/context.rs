@@ -79,8 +79,8 @@ pub(crate) enum Event {
         in_touch: Time,
         ending: Option<Ending>,
     },
-    /// A holder has given this reference up, and may be gone by the time that it asks.
-    SeatLost(ReferenceId),
+    /// A holder has taken this reference's seat away, and may be gone by the time that it asks.
+    SeatGone(ReferenceId),
     Custody(Parcel, Keeper, Custody),
     /// A reader that this node carries in a message is to tell its inbox how deep it lies.
     Nested(ReferenceId, u8),
@@ -98,6 +98,8 @@ pub(crate) enum Custody {
     Passes,
     /// The message was dropped, so they close.
     Ends,
+    /// The message went to a reader that was lost. So are they, unless that one has attached them.
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

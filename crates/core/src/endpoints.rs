@@ -156,7 +156,7 @@ impl Endpoints {
                     .for_each(|passed| self.references.on_custody(cx, passed, keeper, custody));
             }
             (Parcel::Listener(listener), Custody::Begins) => self.listeners.share(cx, listener),
-            (Parcel::Listener(listener), Custody::Passes) => {
+            (Parcel::Listener(listener), Custody::Passes | Custody::Lost) => {
                 self.listeners.unshare(cx, &listener, Parting::ToSuccessor)
             }
             (Parcel::Listener(listener), Custody::Ends) => {

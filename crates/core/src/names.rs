@@ -36,7 +36,8 @@ pub(crate) struct Names {
 #[derive(Default)]
 struct Keeping {
     users: u32,
-    linger: Option<Time>,
+    /// Until when it waits for successors, and for how many.
+    linger: Option<(Time, u32)>,
     /// Whether the arbiter counts this node as a keeper, if that is known.
     counted: Option<bool>,
     /// What the query in flight would make of `counted`.
@@ -59,7 +60,8 @@ impl Names {
         let keeping = self.entry(name);
         keeping.users = keeping.users.saturating_sub(1);
         if parting == Parting::ToSuccessor {
-            keeping.linger = Some(now + LINGER);
+            keeping.linger =
+                Some((now + LINGER, keeping.linger.map_or(0, |(_, successors)| successors) + 1));
         }
     }
 
@@ -78,10 +80,15 @@ impl Names {
         self.entry(name).predecessors.push(predecessor);
     }
 
-    pub fn on_kept_elsewhere(&mut self, name: Name) {
-        if self.names.contains_key(&name) {
-            self.entry(name).linger = None;
+    /// Returns whether no other successor is still to report. The one that has may soon let go.
+    pub fn on_kept_elsewhere(&mut self, name: &Name) -> bool {
+        if !self.names.contains_key(name) {
+            return true;
         }
+        let linger = &mut self.entry(name.clone()).linger;
+        *linger =
+            linger.map(|(until, successors)| (until, successors - 1)).filter(|&(_, left)| left > 0);
+        linger.is_none()
     }
 
     pub fn on_answer(&mut self, now: Time, name: Name, answer: &Answer) {
@@ -110,7 +117,7 @@ impl Names {
 
     pub fn census(&mut self, now: Time) {
         for (name, keeping) in &mut self.names {
-            let lapsed = keeping.linger.take_if(|until| *until <= now).is_some();
+            let lapsed = keeping.linger.take_if(|(until, _)| *until <= now).is_some();
             if keeping.recheck.is_some() {
                 keeping.counted = None;
                 keeping.recheck.take_if(|time| *time <= now);

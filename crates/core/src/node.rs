@@ -228,7 +228,7 @@ impl Node {
                 endpoints.on_custody(cx, parcel, keeper, custody)
             }
             Event::Nested(reader, depth) => endpoints.references.on_nested(cx, reader, depth),
-            Event::SeatLost(reference) => endpoints.inboxes.note_lost(cx.now, reference),
+            Event::SeatGone(reference) => endpoints.inboxes.note_gone(cx.now, reference),
             Event::KeepName(name) => endpoints.names.keep(name),
             Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
             Event::Publish(inbox, address) => directory.publish(inbox, address),
@@ -263,8 +263,9 @@ impl Node {
             }
             Message::Found(found) => endpoints.references.on_found(cx, found),
             Message::NameKept(name) => {
-                endpoints.listeners.on_kept_elsewhere(&name);
-                endpoints.names.on_kept_elsewhere(name);
+                if endpoints.names.on_kept_elsewhere(&name) {
+                    endpoints.listeners.on_kept_elsewhere(&name);
+                }
             }
         }
     }

@@ -13,8 +13,8 @@ pub(super) struct Absent {
     expected: BTreeMap<InboxId, Expected>,
     tombstones: BTreeMap<InboxId, (Address, Time)>,
     by_age: VecDeque<(InboxId, Time)>,
-    /// References whose seats ran out of time here lately. If a cut healed just then, they may not know.
-    lost: BTreeMap<ReferenceId, Time>,
+    /// References that lately left or were lost here. One that moved or was cut off may not know.
+    gone: BTreeMap<ReferenceId, Time>,
 }
 
 #[derive(Default)]
@@ -47,12 +47,12 @@ impl Absent {
         }
     }
 
-    pub fn note_lost(&mut self, now: Time, reference: ReferenceId) {
-        self.lost.insert(reference, now);
+    pub fn note_gone(&mut self, now: Time, reference: ReferenceId) {
+        self.gone.insert(reference, now);
     }
 
-    pub fn was_lost(&self, reference: ReferenceId) -> bool {
-        self.lost.contains_key(&reference)
+    pub fn is_gone(&self, reference: ReferenceId) -> bool {
+        self.gone.contains_key(&reference)
     }
 
     pub fn expect(&mut self, inbox: InboxId) {
@@ -83,7 +83,7 @@ impl Absent {
     }
 
     pub fn census(&mut self, now: Time) {
-        self.lost.retain(|_, since| now.since(*since) < DEADLINE);
+        self.gone.retain(|_, since| now.since(*since) < DEADLINE);
         for expected in self.expected.values_mut() {
             // Their senders have given up by now.
             expected.parked.retain(|&(parked, _)| now.since(parked) < 2 * DEADLINE);

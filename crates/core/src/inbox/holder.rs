@@ -105,6 +105,7 @@ impl Holder {
                 self.confirm(cx, id, seen);
                 self.remove(cx, id, false);
                 if is_reader {
+                    cx.raise(Event::SeatGone(id));
                     self.replication.answer(cx, self.id, node, from, ToReference::Evicted);
                 }
             }
@@ -214,7 +215,7 @@ impl Holder {
             // over to its successor. Its own references are counting down anyway.
             if age >= DEADLINE && !self.replication.unsettled {
                 cx.mark(Mark::SeatLost);
-                cx.raise(Event::SeatLost(id));
+                cx.raise(Event::SeatGone(id));
                 self.lose(cx, id);
             }
         }

@@ -367,7 +367,7 @@ impl Ledger {
             return;
         }
         // A reader that may have got them may be using them, so they must not seem to close in order.
-        let custody = if maybe_delivered { Custody::Passes } else { Custody::Ends };
+        let custody = if maybe_delivered { Custody::Lost } else { Custody::Ends };
         after.note(take(&mut grant.parcels), custody);
         grant.maybe_delivered |= maybe_delivered;
         self.losses.set_aside = self.losses.set_aside.saturating_add(1);

@@ -119,7 +119,7 @@ impl Inboxes {
             cx.mark(Mark::FrameParked);
             return self.absent.park(cx.now, inbox, Parked { node, from, body });
         }
-        if self.absent.was_lost(from.reference) {
+        if self.absent.is_gone(from.reference) {
             return cx.tell(node, inbox, from, ToReference::Evicted);
         }
         // Whatever waits for an answer gets one, so that the push only saves time.
@@ -130,8 +130,8 @@ impl Inboxes {
         }
     }
 
-    pub fn note_lost(&mut self, now: Time, reference: ReferenceId) {
-        self.absent.note_lost(now, reference);
+    pub fn note_gone(&mut self, now: Time, reference: ReferenceId) {
+        self.absent.note_gone(now, reference);
     }
 
     pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {

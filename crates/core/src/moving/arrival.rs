@@ -178,7 +178,9 @@ impl Arrival {
                 self.send(cx, ToSource::Taken);
                 self.run(cx, processes, true);
             }
-            _ => {}
+            // It has won, but the source may have taken it at its word.
+            Some(_) => doubt.futile = true,
+            None => {}
         }
     }
 

@@ -55,18 +55,18 @@ struct Doubt {
     /// The question is in flight, or has had an answer that will not change.
     asked: bool,
     /// Only the other side can end the doubt now.
-    refused: bool,
+    futile: bool,
     said: Time,
 }
 
 /// Nobody will ever say who has the process, so there is nothing to wait for.
 fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: bool) -> bool {
-    waited >= DOUBT_MAX || (other_dead && doubt.is_some_and(|doubt| doubt.refused))
+    waited >= DOUBT_MAX || (other_dead && doubt.is_some_and(|doubt| doubt.futile))
 }
 
 impl Doubt {
     fn new(now: Time) -> Self {
-        Self { since: now, asked: false, refused: false, said: Time::LONG_AGO }
+        Self { since: now, asked: false, futile: false, said: Time::LONG_AGO }
     }
 
     /// Asks until there is an answer. Returns whether the other side is due another word.
@@ -92,7 +92,7 @@ impl Doubt {
             Answer::Verdict(winner) => return Some(*winner),
             Answer::Refused => {
                 cx.mark(Mark::QuestionRefused);
-                self.refused = true;
+                self.futile = true;
             }
             _ => self.asked = false,
         }

@@ -81,6 +81,7 @@ pub(super) fn on_answer(
         return;
     };
     let (request, text) = (opening.request.clone(), name_of(&opening.request).to_owned());
+    let unanswered = opening.unanswered;
     let (binding, keeper) = match answer {
         Answer::Bound { binding, keeper } => (binding, keeper),
         Answer::Unbound => {
@@ -110,6 +111,10 @@ pub(super) fn on_answer(
             create(calls, call, inbox, Framing::Messages, name, Direction::Read);
         }
         (Request::Listen { .. }, _, Some(listener)) if ours => share(calls, call, listener),
+        // An earlier try of its own may have taken the name, which is about to be released.
+        (Request::BindDatagram { .. } | Request::Listen { .. }, ..) if unanswered => {
+            retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
+        }
         (Request::BindDatagram { .. } | Request::Listen { .. }, ..) => {
             retry(calls, call, IN_USE_PATIENCE, CallError::NameInUse(name.text));
         }

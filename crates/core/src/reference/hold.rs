@@ -206,7 +206,7 @@ impl Reference {
     }
 
     /// Gives the reference up as lost, and tells the inbox if it can.
-    fn abandon(&mut self, cx: &mut Context) {
+    pub fn abandon(&mut self, cx: &mut Context) {
         self.abandoned = true;
         self.tether.send(cx, ToInbox::Abandon);
         self.end(cx, Ending::Lost);

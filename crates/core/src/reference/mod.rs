@@ -176,7 +176,8 @@ impl References {
                     reference.close(cx, None, true);
                 });
             }
-            Custody::Passes | Custody::Ends => {} // A later keeper is on this node too.
+            Custody::Lost if kept => _ = self.update(cx, id, |reference, cx| reference.abandon(cx)),
+            Custody::Passes | Custody::Ends | Custody::Lost => {} // A later keeper is on this node too.
         }
     }
 

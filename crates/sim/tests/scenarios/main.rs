@@ -6,6 +6,7 @@
 mod bad_input;
 mod every_step;
 mod failover;
+mod found;
 mod listening;
 mod liveness;
 mod moving;

@@ -1,0 +1,72 @@
+//! Second copies that were dropped too soon, or made too late.
+
+use super::shared_at_home;
+use crate::support::*;
+
+#[test]
+fn a_writer_that_joins_its_reader_settles_only_once_the_mirror_has_its_writes() {
+    let mut s = Scenario::new(4);
+    let (local, reader) = s.pipe(0, 0);
+    s.write(local, 8).unwrap();
+    let remote = s.share(local, s.other_than(&[0, s.mirrors()[0]]));
+    s.hold(frames("feed"));
+    s.write(remote, 24).unwrap();
+    let tag = s.start_move(remote.process, 0);
+    s.run(PROMPT);
+    assert_eq!(s.node(s.other_than(&[0, s.mirrors()[0]])).copies().len(), 1);
+    s.release_all();
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    assert_eq!(s.read(reader, 64), Ok(32));
+    s.finish();
+}
+
+#[test]
+fn an_outbox_keeps_a_write_whose_reading_a_failover_could_undo() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.hold(frames("feed"));
+    s.start_read(pipe.at_holder, 64);
+    s.run(PROMPT);
+    assert!(s.node(1).copies().iter().any(|copy| copy.place == Place::Outbox));
+    s.finish();
+}
+
+#[test]
+fn one_lost_sign_does_not_cost_an_inbox_its_mirror() {
+    let mut s = lossless(2);
+    let (writer, _) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    s.run(3 * SECOND);
+    let signs = Fault::Cut { from: vec![1], to: vec![0], one_way: true, traffic: Traffic::Signs };
+    s.endure(signs, SECOND);
+    s.run(PROMISED);
+    assert_eq!(s.marks().count(Mark::MirrorReplaced), 0);
+    s.finish();
+}
+
+#[test]
+fn a_node_that_was_slow_to_answer_is_still_a_better_mirror_than_none() {
+    let mut s = lossless(2);
+    let (writer, _) = s.pipe(0, 0);
+    let pause = s.strike(Fault::Pause(1));
+    let write = s.start_write(writer, 24);
+    s.run(600 * MS);
+    s.heal(pause);
+    s.within(500 * MS, write).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_mirror_whose_holder_never_learnt_of_its_demotion_goes_in_the_end() {
+    let mut s = Scenario::new(3);
+    let (_, _, second) = shared_at_home(&mut s);
+    let (from, to) = (s.mirrors(), vec![0]);
+    s.strike(Fault::ArbiterDown);
+    s.hold(frames("fed"));
+    s.start_close(second);
+    s.run(PROMPT);
+    s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::Links });
+    s.run(LONG);
+    s.finish();
+}

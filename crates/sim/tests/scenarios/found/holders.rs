@@ -1,0 +1,88 @@
+//! Holders that gave a wrong answer, or none, when their standby or their seats were in doubt.
+
+use super::shared_at_home;
+use crate::support::*;
+
+#[test]
+fn a_deposed_holder_does_not_report_a_living_writer_lost() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.endure(Fault::Pause(0), LONG);
+    s.run(PROMPT);
+    let status = s.status(pipe.at_holder);
+    assert_eq!(status.writers_lost, 0);
+    s.write(pipe.writer, 24).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_link_that_breaks_during_a_demotion_needs_no_arbiter() {
+    let mut s = lossless(3);
+    let (writer, first, second) = shared_at_home(&mut s);
+    let standby = s.mirrors()[0];
+    s.strike(Fault::ArbiterDown);
+    s.hold(frames("fed"));
+    s.start_close(second);
+    s.run(PROMPT);
+    s.strike(Fault::BreakLink(0, standby));
+    s.release_all();
+    s.run(LONG);
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(first, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_move_does_not_put_off_the_error_of_a_holder_that_cannot_go_on() {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+    let read = s.start_read(pipe.elsewhere, 64);
+    s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(pipe.standby));
+    s.run(1_700 * MS);
+    s.start_move(pipe.elsewhere.process, target);
+    assert_eq!(s.within(PROMISED - 1_700 * MS, read), Err(CallError::Lost));
+    s.finish();
+}
+
+#[test]
+fn a_duplicate_keeps_its_seat_for_as_long_as_it_waits_for_a_standby() {
+    let mut s = Scenario::new(2);
+    let (writer, reader) = s.pipe(0, 0);
+    let pause = s.strike(Fault::Pause(1));
+    let call = s.start(reader.process, Request::Duplicate(reader.descriptor));
+    s.run(LONG);
+    s.heal(pause);
+    let duplicate = s.opened(reader.process, call);
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(duplicate, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_write_stops_waiting_for_a_mirror_once_its_reader_is_gone() {
+    let mut s = Scenario::new(2);
+    let (writer, reader) = s.pipe(0, 0);
+    s.strike(Fault::Partition(vec![0]));
+    let write = s.start_write(writer, 24);
+    s.close(reader).unwrap();
+    assert_eq!(s.within(PROMISED, write), Err(CallError::Unknown));
+    s.finish();
+}
+
+#[test]
+fn a_reference_finds_an_inbox_that_has_come_to_its_own_node() {
+    let mut s = lossless(3);
+    let (writer, reader) = s.pipe(0, 0);
+    for kind in ["attach", "moved", "redirect", "publish", "lookup"] {
+        s.lose(frames(kind));
+    }
+    s.start_move(writer.process, 1);
+    s.stop_after(frames("commit"));
+    s.start_move(reader.process, 1);
+    s.stop_after(frames("commit"));
+    let write = s.start_write(writer, 24);
+    s.within(SECOND, write).unwrap();
+    s.finish();
+}

@@ -1,0 +1,97 @@
+//! References inside messages that were lost, leaked or told the wrong ending.
+
+use super::pipe_beside;
+use crate::support::*;
+
+/// Sends `end` along `carrier`, and closes the sender's own.
+fn send(s: &mut Scenario, carrier: End, end: End) {
+    let write = s.start_pass(carrier, 8, vec![end.descriptor]);
+    s.result(write).unwrap();
+    s.close(end).unwrap();
+}
+
+fn receive(s: &mut Scenario, reader: End) -> End {
+    let read = s.start_read(reader, 8);
+    let Ok(Reply::Data { passed, .. }) = s.result(read) else { panic!("nothing came") };
+    End { process: reader.process, descriptor: passed[0].descriptor }
+}
+
+#[test]
+fn a_pipe_whose_only_reader_lies_in_its_own_queue_is_freed() {
+    let mut s = lossless(2);
+    let (beside, _) = s.pipe(0, 1);
+    let (writer, reader) = pipe_beside(&mut s, beside);
+    send(&mut s, writer, reader);
+    s.run(2 * SECOND);
+    assert_eq!(s.write(writer, 8), Err(CallError::BrokenPipe));
+    s.finish();
+}
+
+#[test]
+fn a_writer_that_was_in_a_message_when_its_reader_closed_gets_a_broken_pipe() {
+    let mut s = lossless(2);
+    let (carrier, receiver) = s.pipe(0, 1);
+    let (writer, reader) = pipe_beside(&mut s, carrier);
+    send(&mut s, carrier, writer);
+    s.close(reader).unwrap();
+    s.run(PROMPT);
+    let writer = receive(&mut s, receiver);
+    assert_eq!(s.write(writer, 8), Err(CallError::BrokenPipe));
+    s.finish();
+}
+
+#[test]
+fn a_reference_that_comes_out_of_a_message_knows_where_its_inbox_has_gone() {
+    let mut s = lossless(3);
+    let (carrier, receiver) = s.pipe(0, 1);
+    let (writer, reader) = pipe_beside(&mut s, carrier);
+    send(&mut s, carrier, writer);
+    assert_eq!(s.move_to(reader.process, 2), MoveOutcome::Completed);
+    s.run(40 * SECOND);
+    let writer = receive(&mut s, receiver);
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_writer_that_went_to_a_lost_reader_is_lost_and_not_closed() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let (writer, reader) = pipe_beside(&mut s, pipe.writer);
+    send(&mut s, pipe.writer, writer);
+    let read = s.start_read(pipe.elsewhere, 8);
+    s.result(read).unwrap();
+    s.hold(frames("confirm"));
+    s.hold(frames("attach"));
+    s.strike(Fault::Partition(vec![s.machine_of(pipe.elsewhere.process)]));
+    assert_eq!(s.drain(reader), "0 bytes, WriterLost, end");
+    s.finish();
+}
+
+#[test]
+fn a_message_that_the_standby_lacks_leaves_its_references_with_the_sender() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let (writer, _) = pipe_beside(&mut s, pipe.writer);
+    s.hold(frames("feed").from(0));
+    s.start_pass(pipe.writer, 8, vec![writer.descriptor]);
+    s.run(PROMPT);
+    assert!(s.node(1).inboxes()[0].ends.iter().all(|end| end.node == s.node(1).id()));
+    s.finish();
+}
+
+#[test]
+fn a_descriptor_that_arrives_during_an_exit_is_closed() {
+    let mut s = lossless(5);
+    let pipe = s.shared_pipe();
+    let (writer, reader) = pipe_beside(&mut s, pipe.writer);
+    send(&mut s, pipe.writer, writer);
+    s.start_read(pipe.elsewhere, 8);
+    s.stop_before(frames("granted"));
+    s.start_close(pipe.elsewhere);
+    s.start(pipe.elsewhere.process, Request::Exit);
+    s.release_all();
+    assert_eq!(s.drain(reader), "0 bytes, end");
+    s.finish();
+}
