@@ -52,3 +52,20 @@ impl Certificates {
 pub fn this_binary() -> Result<PathBuf> {
     std::env::current_exe().context("cannot find the driftline binary")
 }
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Arbiter {
+    /// In this process
+    Embedded,
+    /// Three members on etcd, as on real machines; needs the etcd-server package
+    Etcd,
+}
+
+impl From<Arbiter> for driftline_cluster::ArbiterKind {
+    fn from(arbiter: Arbiter) -> Self {
+        match arbiter {
+            Arbiter::Embedded => Self::Embedded,
+            Arbiter::Etcd => Self::Etcd,
+        }
+    }
+}

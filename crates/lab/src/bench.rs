@@ -28,6 +28,8 @@ pub struct BenchOptions {
     pub binary: PathBuf,
     /// Added to each packet between nodes.
     pub delay: Duration,
+    /// `None` means etcd if the workload has faults, so that they strike the arbiter too.
+    pub arbiter: Option<ArbiterKind>,
     /// Show progress, if standard error is a terminal.
     pub progress: bool,
 }
@@ -67,7 +69,8 @@ pub fn bench(options: BenchOptions) -> Result<Report, BenchError> {
     let progress = Progress::new(options.progress);
     progress.say(format!("starting {} nodes", workload.nodes));
     let plan = Plan::new(workload.nodes as usize, options.binary.clone());
-    let arbiter = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
+    let usual = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
+    let arbiter = options.arbiter.unwrap_or(usual);
     let cluster = Arc::new(Cluster::start(Plan { network, arbiter, ..plan })?);
     let archive = Archive::create(cluster.dir())?;
     let harness = Harness::new(&workload, options.seed, &cluster, &archive, &progress)?;

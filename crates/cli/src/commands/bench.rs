@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use driftline_lab::{BenchOptions, bench};
 
-use crate::options::{Format, this_binary};
+use crate::options::{Arbiter, Format, this_binary};
 
 /// Run a workload on a cluster of its own, check every byte, and report
 ///
@@ -26,6 +26,9 @@ pub struct Args {
     /// Hold each packet between nodes for this long, such as 2ms; needs what network faults need
     #[arg(long, default_value = "0s", value_name = "TIME")]
     delay: humantime::Duration,
+    /// What settles moves in doubt [default: etcd if the workload has faults, else embedded]
+    #[arg(long, value_enum)]
+    arbiter: Option<Arbiter>,
     /// Show no progress
     #[arg(long, short)]
     quiet: bool,
@@ -35,7 +38,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { workload, seed, history, delay, quiet, format } = self;
+        let Self { workload, seed, history, delay, arbiter, quiet, format } = self;
         let binary = this_binary()?;
         let report = bench(BenchOptions {
             workload,
@@ -43,6 +46,7 @@ impl Args {
             history,
             binary,
             delay: delay.into(),
+            arbiter: arbiter.map(Into::into),
             progress: !quiet,
         })?;
         format.print(&report)?;

@@ -7,12 +7,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use clap::{ValueEnum, value_parser};
-use driftline_cluster::{ArbiterKind, Cluster, ClusterDir, PORT_DEFAULT, Plan};
+use clap::value_parser;
+use driftline_cluster::{Cluster, ClusterDir, PORT_DEFAULT, Plan};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::options::this_binary;
+use crate::options::{Arbiter, this_binary};
 use crate::output;
 
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
@@ -44,14 +44,6 @@ pub struct Args {
     detached: bool,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
-enum Arbiter {
-    /// In this process
-    Embedded,
-    /// Three members on etcd, as on real machines; needs the etcd-server package
-    Etcd,
-}
-
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         if self.detach && !self.detached { detach(dir) } else { self.supervise(dir) }
@@ -59,14 +51,10 @@ impl Args {
 
     fn supervise(self, dir: &ClusterDir) -> Result<()> {
         let began = Instant::now();
-        let arbiter = match self.arbiter {
-            Arbiter::Embedded => ArbiterKind::Embedded,
-            Arbiter::Etcd => ArbiterKind::Etcd,
-        };
         let plan = Plan::new(self.nodes.into(), this_binary()?);
         let cluster = Cluster::start(Plan {
             dir: Some(dir.path().into()),
-            arbiter,
+            arbiter: self.arbiter.into(),
             port: self.port,
             ..plan
         })?;
