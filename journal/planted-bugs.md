@@ -93,9 +93,12 @@ are from one run.
 
 ## What this found
 
-**Three scenarios could not fail.** The replayed seal was stopped by the source's abort and not by the ticket. Of two sharers that
-left at once, the wrong one sealed first. And across a one-way cut, the side that gave up could still tell the other. The last
-caught its bug at first, and stopped doing so within half an hour of changes to the core, so the tool needs running again after such changes.
+**Two scenarios could not fail.** The replayed seal was stopped by the source's abort and not by the ticket. And of two sharers that
+left at once, the wrong one sealed first.
+
+**A bug can stop being one.** `one-direction-is-proof` first took any echo for a fresh one. Half an hour later its scenario passed. We
+guessed that the side which gave up was telling the other, and then that the stalled link was being replaced; both were wrong. The core had
+stopped sending old echoes, so the edit did no harm. It now counts every sign. Run the tool again after changes to the core.
 
 **The simulator missed four bugs in 4,000 seeds.** It drew a fault after any frame with the same small chance. It now aims at the frames
 after which one side has acted for good and the other has yet to hear (`nemesis::lure`), and one harsh fault in eight takes the arbiter
