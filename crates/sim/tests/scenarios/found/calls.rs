@@ -21,23 +21,26 @@ fn a_target_lets_go_of_a_move_whose_abort_was_lost() {
 
 #[test]
 fn an_accept_that_a_thaw_and_a_lapsed_claim_both_renew_takes_one_connection() {
-    let mut s = Scenario::new(3);
-    let listener = s.listen(0, 8);
-    let accept = s.start_accept(listener);
-    s.start_connect(1);
-    s.stop_before(frames("connection-claim"));
-    s.strike(Fault::PowerLoss(1));
-    s.start_move(listener.process, 2);
-    s.stop_after(frames("ticket"));
-    s.endure(Fault::Pause(0), 7 * SECOND);
-    s.release_all();
-    s.run(SECOND);
-    let (_, first) = s.start_connect(2);
-    s.result(first).unwrap();
-    s.result(accept).unwrap();
-    let (_, second) = s.start_connect(2);
-    s.assert_waits(SECOND, second);
-    s.finish();
+    // The seed decides whether the node ticks first when it wakes.
+    for seed in 0..8 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
+        let listener = s.listen(0, 8);
+        let accept = s.start_accept(listener);
+        s.start_connect(1);
+        s.stop_before(frames("connection-claim"));
+        s.strike(Fault::PowerLoss(1));
+        s.start_move(listener.process, 2);
+        s.stop_after(frames("ticket"));
+        s.endure(Fault::Pause(0), 7 * SECOND);
+        s.release_all();
+        s.run(SECOND);
+        let (_, first) = s.start_connect(2);
+        s.result(first).unwrap();
+        s.result(accept).unwrap();
+        let (_, second) = s.start_connect(2);
+        s.assert_waits(SECOND, second);
+        s.finish();
+    }
 }
 
 #[test]

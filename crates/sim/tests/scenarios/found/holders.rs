@@ -73,16 +73,19 @@ fn a_write_stops_waiting_for_a_mirror_once_its_reader_is_gone() {
 
 #[test]
 fn a_reference_finds_an_inbox_that_has_come_to_its_own_node() {
-    let mut s = lossless(3);
-    let (writer, reader) = s.pipe(0, 0);
-    for kind in ["attach", "moved", "redirect", "publish", "lookup"] {
-        s.lose(frames(kind));
+    // Some of these are not shards of the directory.
+    for target in 1..8 {
+        let mut s = lossless(8);
+        let (writer, reader) = s.pipe(0, 0);
+        for kind in ["attach", "moved", "redirect", "publish", "lookup"] {
+            s.lose(frames(kind));
+        }
+        s.start_move(writer.process, target);
+        s.stop_after(frames("commit"));
+        s.start_move(reader.process, target);
+        s.stop_after(frames("commit"));
+        let write = s.start_write(writer, 24);
+        s.within(SECOND, write).unwrap();
+        s.finish();
     }
-    s.start_move(writer.process, 1);
-    s.stop_after(frames("commit"));
-    s.start_move(reader.process, 1);
-    s.stop_after(frames("commit"));
-    let write = s.start_write(writer, 24);
-    s.within(SECOND, write).unwrap();
-    s.finish();
 }
