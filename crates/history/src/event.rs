@@ -85,6 +85,8 @@ pub enum What {
     Finished {
         drained: bool,
     },
+    /// The node is in this zone. Crashes within one zone count as a single fault.
+    Zone(Node, u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

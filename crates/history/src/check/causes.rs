@@ -126,7 +126,7 @@ fn failover_may_fail(model: &Model, stream: &Stream, window: Span) -> bool {
             |strike: &Strike| reader_nodes(strike.disturbance()).any(|node| strike.strikes(node));
         let mut seconds = faults.during(near).filter(|second| {
             let harmful = second.parts_nodes() || matches!(second.fault, Fault::Crash(_));
-            harmful && !std::ptr::eq(*second, first) && second.disturbance().meets(near)
+            harmful && !faults.are_one(first, second) && second.disturbance().meets(near)
         });
         near.meets(window)
             && (seconds.any(|second| on_reader(first) || on_reader(second))

@@ -73,6 +73,7 @@ impl Builder {
                     self.malformed(format!("fault {id} is healed, but is not in force"));
                 }
             }
+            What::Zone(member, zone) => self.model.faults.set_zone(member, zone),
             What::ArbiterMember(member) => self.model.faults.add_arbiter_member(member),
             What::Finished { drained } => (self.finished, self.model.drained) = (true, drained),
         }

@@ -26,6 +26,7 @@ pub struct Faults {
     by_node: FxHashMap<Node, Vec<usize>>,
     cuts: Vec<usize>,
     arbiter: Vec<Node>,
+    zones: FxHashMap<Node, u32>,
     /// Every node that the history mentions. The cluster may have more.
     pub nodes: FxHashSet<Node>,
 }
@@ -56,6 +57,19 @@ impl Faults {
 
     pub fn add_arbiter_member(&mut self, node: Node) {
         self.arbiter.push(node);
+    }
+
+    pub fn set_zone(&mut self, node: Node, zone: u32) {
+        self.zones.insert(node, zone);
+    }
+
+    /// Whether they are the same fault, or crashes that the loss of one zone would bring together.
+    pub fn are_one(&self, first: &Strike, second: &Strike) -> bool {
+        let zone = |strike: &Strike| match strike.fault {
+            Fault::Crash(node) => self.zones.get(&node),
+            _ => None,
+        };
+        std::ptr::eq(first, second) || zone(first).is_some() && zone(first) == zone(second)
     }
 
     pub fn is_empty(&self) -> bool {
