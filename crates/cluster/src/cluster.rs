@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -153,6 +154,28 @@ impl Cluster {
         self.await_ready(node, 1)
     }
 
+    /// Sends SIGKILL to every etcd member, and spares the nodes that they sit with.
+    pub fn kill_arbiter(&self) {
+        for node in self.member_nodes() {
+            let mut alone = Machine { daemon: None, member: self.machine(node).member.take() };
+            lock(&self.crashes).extend(alone.check().err());
+            alone.signal(Signal::KILL);
+        }
+    }
+
+    /// Returns once every member votes again.
+    pub fn restart_arbiter(&self) -> Result<(), ClusterError> {
+        for node in self.member_nodes() {
+            self.machine(node).member = Some(self.launch_member(node)?);
+        }
+        self.member_nodes().try_for_each(|node| self.await_member(node))
+    }
+
+    /// How many verdicts the arbiter keeps. `None` if it does not answer within two seconds.
+    pub fn verdicts(&self) -> Option<usize> {
+        survey(&self.layout.arbiter_addresses(), &self.credentials).ok().map(|it| it.verdicts)
+    }
+
     /// Sends SIGSTOP, and returns once the daemon stands still.
     pub fn pause(&self, node: usize) {
         let machine = self.machine(node);
@@ -174,23 +197,30 @@ impl Cluster {
     }
 
     fn boot(&self, node: usize) -> Result<(), ClusterError> {
-        let dir = &self.layout.dir;
-        let launch = |name: String, command| self.launcher.launch(dir.log(&name), name, command);
-        let mut machine = Machine::default();
-        if node < self.layout.members() {
-            let name = Layout::member_name(node);
-            machine.member = Some(launch(name, self.layout.member_command(node))?);
-        }
-        machine.daemon = Some(launch(Layout::name(node), self.layout.node_command(node))?);
-        *self.machine(node) = machine;
+        let has_member = self.member_nodes().contains(&node);
+        let member = has_member.then(|| self.launch_member(node)).transpose()?;
+        let daemon = Some(self.launch(Layout::name(node), self.layout.node_command(node))?);
+        *self.machine(node) = Machine { daemon, member };
         Ok(())
+    }
+
+    fn launch_member(&self, node: usize) -> Result<Child, ClusterError> {
+        self.launch(Layout::member_name(node), self.layout.member_command(node))
+    }
+
+    fn launch(&self, name: String, command: Command) -> Result<Child, ClusterError> {
+        self.launcher.launch(self.layout.dir.log(&name), name, command)
+    }
+
+    fn await_member(&self, node: usize) -> Result<(), ClusterError> {
+        let address = [self.layout.arbiter_addresses()[node]];
+        self.wait(Layout::member_name(node), || survey(&address, &self.credentials).is_ok())
     }
 
     /// Waits until the node knows of `roster_size` nodes, and its etcd member votes.
     fn await_ready(&self, node: usize, roster_size: usize) -> Result<(), ClusterError> {
         if self.member_nodes().contains(&node) {
-            let address = [self.layout.arbiter_addresses()[node]];
-            self.wait(Layout::member_name(node), || survey(&address, &self.credentials).is_ok())?;
+            self.await_member(node)?;
         }
         let name = Layout::name(node);
         self.wait(name.clone(), || {

@@ -16,4 +16,4 @@ pub use cluster::{Cluster, NodeInfo, allow_many_files};
 pub use dir::{Asked, ClusterDir};
 pub use error::ClusterError;
 pub use network::{Cut, Network};
-pub use plan::{ArbiterKind, PORT_DEFAULT, Plan};
+pub use plan::{ArbiterKind, PORT_DEFAULT, Plan, ZONES};

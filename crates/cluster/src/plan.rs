@@ -14,7 +14,8 @@ use crate::network::Network;
 
 /// Where a node listens. The arbiter takes the next port.
 pub const PORT_DEFAULT: u16 = 7400;
-const ZONES: usize = 4;
+/// Node i is in zone i mod this.
+pub const ZONES: usize = 4;
 const MEMBERS: usize = 3;
 
 #[derive(Debug)]

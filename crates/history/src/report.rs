@@ -138,6 +138,16 @@ pub struct MoveFact {
     pub lost: bool,
     /// When a fault first struck the source or the target between `asked` and the move's end.
     pub struck: Option<Nanos>,
+    /// A crash of the source or the target that surely came while the move was in flight.
+    pub crash: Option<CrashInMove>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CrashInMove {
+    pub node: Node,
+    pub began: Nanos,
+    /// It surely came after the seal, and before the source heard that the move had settled.
+    pub sealed: bool,
 }
 
 /// The first time that a descriptor showed a loss which it was watching for, and had to be shown.

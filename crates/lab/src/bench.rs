@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
-use std::thread;
+use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
 use driftline_cluster::{ArbiterKind, Cluster, ClusterError, Network, Plan};
@@ -17,6 +17,7 @@ use crate::harness::{Harness, Ledger, Timeline};
 use crate::meter::{self, Readings};
 use crate::progress::Progress;
 use crate::report::{Report, Run};
+use crate::trend;
 use crate::workload::{Workload, WorkloadError};
 
 pub struct BenchOptions {
@@ -102,9 +103,17 @@ fn drive(
     thread::scope(|scope| {
         let (running, abort) = mpsc::channel();
         let meter = scope.spawn(move || meter::measure(cluster, &times, &abort));
+        let (sampling, abort) = mpsc::channel();
+        // Sampling costs the nodes a little, which a run that measures speed should not pay.
+        let sampler = (!workload.faults.is_empty())
+            .then(|| scope.spawn(move || trend::follow(cluster, timeline, &abort)));
         let ledger = harness.run(timeline)?;
-        let readings = meter.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        drop(running);
+        let readings = Readings { trend: sampler.map(join).unwrap_or_default(), ..join(meter) };
+        drop((running, sampling));
         Ok((timeline, ledger, readings))
     })
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -13,6 +13,7 @@ mod progress;
 mod random;
 pub mod report;
 mod spawn;
+mod trend;
 pub mod workload;
 mod yardstick;
 

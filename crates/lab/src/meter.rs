@@ -10,6 +10,7 @@ use std::time::Duration;
 use driftline_cluster::{Cluster, cpu_time};
 
 use crate::clock::{Nanos, SECOND, now};
+use crate::trend::Sample;
 
 /// Reading a process's PSS walks its page tables, so each sample reads only a share of them.
 const SAMPLES_PER_SWEEP: usize = 5;
@@ -19,6 +20,7 @@ const SAMPLES_PER_SWEEP: usize = 5;
 pub struct Readings {
     pub cluster: Usage,
     pub harness: Usage,
+    pub trend: Vec<Sample>,
 }
 
 #[derive(Debug, Default)]
@@ -82,14 +84,14 @@ impl Meter {
             (pid, known.unwrap_or_else(|| pss_bytes(pid)))
         };
         self.memory = pids.iter().enumerate().map(read).collect();
-        let Readings { cluster, harness } = &mut self.readings;
+        let Readings { cluster, harness, .. } = &mut self.readings;
         cluster.memory_bytes_peak = cluster.memory_bytes_peak.max(self.memory.values().sum());
         harness.memory_bytes_peak = harness.memory_bytes_peak.max(pss_bytes(std::process::id()));
     }
 }
 
 /// Zero for a process that is gone.
-fn pss_bytes(pid: u32) -> u64 {
+pub fn pss_bytes(pid: u32) -> u64 {
     let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap_or_default();
     let kib = rollup.lines().find_map(|line| line.strip_prefix("Pss:")?.split_whitespace().next());
     kib.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10

@@ -17,6 +17,9 @@ fn every_standard_workload_parses() {
     for name in names.into_iter().chain(["tessel-tenth"]) {
         standard(&format!("{name}.toml"));
     }
+    for name in ["arbiter-down", "brief-faults", "healing", "kills-in-moves", "soak", "zone-loss"] {
+        standard(&format!("faults/{name}.toml"));
+    }
     let moves = standard("rebalance.toml").moves;
     assert_eq!(moves[1].to, Destination::Range(NodeRange { first: 200, last: 399 }));
     let peak = standard("tessel-peak.toml");

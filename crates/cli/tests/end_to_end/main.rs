@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod benching;
+mod campaigns;
 mod cleanup;
 mod faults;
 mod operating;

@@ -3,7 +3,7 @@
 use super::delivery::Delivery;
 use crate::id::Nanos;
 use crate::model::{Ask, Attempt, Model, Process};
-use crate::report::{MoveFact, WriteFact};
+use crate::report::{CrashInMove, MoveFact, WriteFact};
 use crate::span::{MILLISECOND, NEVER, Span, span};
 
 /// A write still meets a move for this long after it.
@@ -68,9 +68,30 @@ pub fn of_moves(model: &Model) -> Vec<MoveFact> {
             ended: ask.outcome.map(|(outcome, _)| (ask.during.to, outcome)),
             lost: process.dying != NEVER && (stranded || attempt.is_some_and(Attempt::is_in_doubt)),
             struck: strikes.map(|strike| strike.maybe.from).find(|&at| at >= during.from),
+            crash: attempt.and_then(|attempt| crash_in(model, ask, attempt)),
         }
     };
     model.processes.asks.iter().map(fact).collect()
+}
+
+/// A source's own record shows how far it got. A target's crash is placed by the clock.
+fn crash_in(model: &Model, ask: &Ask, attempt: &Attempt) -> Option<CrashInMove> {
+    let crash = |node| model.faults.crash(node, ask.during.from);
+    let over = if ask.outcome.is_some() { ask.during.to } else { NEVER }.min(attempt.settled);
+    let source = crash(attempt.source).filter(|_| over == NEVER).map(|crash| CrashInMove {
+        node: attempt.source,
+        began: crash.maybe.from,
+        sealed: attempt.sealed != NEVER,
+    });
+    let in_flight = span(ask.during.from, over);
+    let target = crash(ask.target)
+        .filter(|crash| in_flight.covers(span(crash.maybe.from, crash.surely.from)))
+        .map(|crash| CrashInMove {
+            node: ask.target,
+            began: crash.maybe.from,
+            sealed: attempt.sealed < crash.maybe.from,
+        });
+    source.into_iter().chain(target).min_by_key(|crash| crash.began)
 }
 
 /// A move whose source died ends when the process runs again or is dead.

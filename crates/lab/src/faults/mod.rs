@@ -7,15 +7,19 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, ClusterError, Cut};
+use driftline_cluster::{Cluster, ClusterError, Cut, ZONES};
 use driftline_history::{Node, What};
 
+pub use self::strike::Outage;
 use self::strike::{Blow, Stage, Strike};
 use self::usage::Usage;
-use crate::clock::{Agenda, Nanos, SECOND, nanos, now};
+use crate::clock::{Agenda, MILLISECOND, Nanos, SECOND, nanos, now};
 use crate::process::Recording;
 use crate::random::Random;
 use crate::workload::{Eligibility, FaultKind, FaultPlan, Role, Victim, Workload};
+
+/// Lets every strike's thread start, so that a zone's nodes are struck together.
+const MUSTER: Nanos = 20 * MILLISECOND;
 
 /// Where the processes are.
 pub trait Scene {
@@ -41,6 +45,8 @@ pub struct Faults<'a> {
     /// The tables that have fired, and wait for a move to strike.
     ambushes: VecDeque<&'a FaultPlan>,
     strikes: Vec<Strike>,
+    /// The faults that have been undone.
+    pub outages: Vec<Outage>,
     pub injected: u32,
     /// Firings with nothing eligible.
     pub skipped: u32,
@@ -61,7 +67,7 @@ enum Step {
 
 /// Whether the workload drops packets, and so needs a network of its own.
 pub fn need_network(workload: &Workload) -> bool {
-    workload.faults.iter().any(|plan| !matches!(plan.kind, FaultKind::Kill | FaultKind::Pause))
+    workload.faults.iter().any(|plan| plan.kind.drops_packets())
 }
 
 impl<'a> Faults<'a> {
@@ -75,6 +81,9 @@ impl<'a> Faults<'a> {
         for node in stage.cluster.member_nodes() {
             stage.record(&What::ArbiterMember(Node(node as u32)));
         }
+        for node in 0..workload.nodes {
+            stage.record(&What::Zone(Node(node), node % ZONES as u32));
+        }
         let (agenda, ambushes, strikes) = Default::default();
         Self {
             workload,
@@ -84,6 +93,7 @@ impl<'a> Faults<'a> {
             agenda,
             ambushes,
             strikes,
+            outages: Vec::new(),
             injected: 0,
             skipped: 0,
         }
@@ -102,9 +112,9 @@ impl<'a> Faults<'a> {
     pub fn reap(&mut self) -> Result<Vec<u32>, ClusterError> {
         let mut restarted = Vec::new();
         for index in (0..self.strikes.len()).rev() {
-            if self.strikes[index].is_over()?
-                && let Blow::Kill(node) = self.strikes.swap_remove(index).blow
-            {
+            let Some(outage) = self.strikes[index].outcome()? else { continue };
+            self.outages.push(outage);
+            if let Blow::Kill(node) = self.strikes.swap_remove(index).blow {
                 restarted.push(node as u32);
             }
         }
@@ -172,6 +182,8 @@ impl<'a> Faults<'a> {
 
     fn fire(&mut self, plan: &'a FaultPlan, before: Option<Usage>, scene: &impl Scene) {
         let mut candidates: Vec<_> = match plan.victim {
+            _ if plan.kind == FaultKind::Arbiter => return self.strike_arbiter(plan),
+            Victim::Zone => return self.strike_zone(plan),
             Victim::MoveSource | Victim::MoveTarget => {
                 self.ambushes.push_back(plan);
                 return;
@@ -195,6 +207,21 @@ impl<'a> Faults<'a> {
         self.strike(plan, candidates, now());
     }
 
+    /// A member that shares its node's fault is not ours to restart, so this needs them all.
+    fn strike_arbiter(&mut self, plan: &FaultPlan) {
+        let members = self.stage.cluster.member_nodes().map(|node| (node as u32, None));
+        let all_free = members.clone().all(|(node, _)| self.can_strike(plan, node));
+        self.strike(plan, members.filter(|_| all_free).collect(), now());
+    }
+
+    fn strike_zone(&mut self, plan: &FaultPlan) {
+        let first = self.random.index(ZONES).unwrap_or_default() as u32;
+        let zone = (first..self.workload.nodes).step_by(ZONES);
+        let mut victims: Vec<_> = zone.map(|node| (node, self.any_node_but(node))).collect();
+        victims.retain(|&(node, _)| self.can_strike(plan, node));
+        self.strike(plan, victims, now() + MUSTER);
+    }
+
     fn any_node_but(&mut self, node: u32) -> Option<u32> {
         let nodes = self.workload.nodes;
         self.random.index(nodes as usize - 1).map(|step| (node + 1 + step as u32) % nodes)
@@ -216,7 +243,7 @@ impl<'a> Faults<'a> {
     }
 }
 
-/// One for each victim, but that a partition is one for all.
+/// One for each victim, but that a partition, or the arbiter's loss, is one for all.
 fn blows(plan: &FaultPlan, victims: &[(u32, Option<u32>)]) -> Vec<Blow> {
     let one_way = plan.one_way;
     let apart = |victims| Blow::Cut(Cut::Apart { victims, one_way });
@@ -227,6 +254,7 @@ fn blows(plan: &FaultPlan, victims: &[(u32, Option<u32>)]) -> Vec<Blow> {
         FaultKind::Pause => nodes.map(Blow::Pause).collect(),
         FaultKind::Isolate => nodes.map(|node| apart(vec![node])).collect(),
         FaultKind::Partition => vec![apart(nodes.collect())],
+        FaultKind::Arbiter => vec![Blow::Arbiter(nodes.collect())],
         FaultKind::Cut => {
             let between = |&(victim, other): &(u32, Option<u32>)| {
                 Some(Blow::Cut(Cut::Between {

@@ -19,6 +19,15 @@ pub(super) enum Blow {
     Kill(usize),
     Pause(usize),
     Cut(Cut),
+    /// The etcd members that sit with these nodes.
+    Arbiter(Vec<usize>),
+}
+
+/// From just before a fault struck until just before it was undone.
+#[derive(Clone, Copy, Debug)]
+pub struct Outage {
+    pub from: Nanos,
+    pub to: Nanos,
 }
 
 /// What all strikes share.
@@ -32,7 +41,7 @@ pub(super) struct Strike {
     pub blow: Blow,
     /// The fault ends early when this is dropped.
     hold: Option<mpsc::Sender<()>>,
-    thread: Option<JoinHandle<Result<(), ClusterError>>>,
+    thread: Option<JoinHandle<Result<Outage, ClusterError>>>,
 }
 
 impl Strike {
@@ -47,16 +56,16 @@ impl Strike {
         let (stage, struck) = (Arc::clone(stage), blow.clone());
         let live = move || {
             thread::sleep(Duration::from_nanos(at.saturating_sub(now())));
-            let (fault, began) = (struck.as_fault(), now());
+            let (fault, from) = (struck.as_fault(), now());
             struck.apply(&stage.cluster)?;
-            stage.record(&What::Struck { id, fault, began });
+            stage.record(&What::Struck { id, fault, began: from });
 
             let _ = released.recv_timeout(lasts.unwrap_or(Duration::MAX));
 
-            let began = now();
+            let to = now();
             struck.undo(&stage.cluster)?;
-            stage.record(&What::Healed { id, began });
-            Ok(())
+            stage.record(&What::Healed { id, began: to });
+            Ok(Outage { from, to })
         };
         Self { blow, hold: Some(hold), thread: Some(thread::spawn(live)) }
     }
@@ -65,12 +74,10 @@ impl Strike {
         self.hold = None;
     }
 
-    /// Whether the fault has been undone, or else why it could not be carried out.
-    pub fn is_over(&mut self) -> Result<bool, ClusterError> {
-        if let Some(thread) = self.thread.take_if(|thread| thread.is_finished()) {
-            thread.join().expect("a strike does not panic")?;
-        }
-        Ok(self.thread.is_none())
+    /// Says, once, that the fault has been undone, or else why it could not be carried out.
+    pub fn outcome(&mut self) -> Result<Option<Outage>, ClusterError> {
+        let finished = self.thread.take_if(|thread| thread.is_finished());
+        finished.map(|thread| thread.join().expect("a strike does not panic")).transpose()
     }
 }
 
@@ -86,7 +93,7 @@ impl Blow {
             Self::Kill(victim) | Self::Pause(victim) | Self::Cut(Cut::Between { victim, .. }) => {
                 std::slice::from_ref(victim)
             }
-            Self::Cut(Cut::Apart { victims, .. }) => victims,
+            Self::Cut(Cut::Apart { victims, .. }) | Self::Arbiter(victims) => victims,
         }
     }
 
@@ -95,6 +102,7 @@ impl Blow {
             Self::Kill(node) => cluster.kill(*node),
             Self::Pause(node) => cluster.pause(*node),
             Self::Cut(cut) => cluster.cut(cut)?,
+            Self::Arbiter(_) => cluster.kill_arbiter(),
         }
         Ok(())
     }
@@ -104,6 +112,7 @@ impl Blow {
             Self::Kill(node) => cluster.restart(*node)?,
             Self::Pause(node) => cluster.resume(*node),
             Self::Cut(cut) => cluster.heal(cut)?,
+            Self::Arbiter(_) => cluster.restart_arbiter()?,
         }
         Ok(())
     }
@@ -114,6 +123,7 @@ impl Blow {
         match *self {
             Self::Kill(victim) => Fault::Crash(node(&victim)),
             Self::Pause(victim) => Fault::Pause(node(&victim)),
+            Self::Arbiter(_) => Fault::ArbiterOut(Nodes::All),
             Self::Cut(Cut::Apart { one_way, .. }) => {
                 Fault::Cut { from: Nodes::Only(victims()), to: Nodes::AllBut(victims()), one_way }
             }

@@ -39,7 +39,7 @@ use crate::BenchError;
 use crate::archive::Archive;
 use crate::clients::{Clients, Order, Visit};
 use crate::clock::{MILLISECOND, Poller, SECOND, nanos, now, seconds};
-use crate::faults::Faults;
+use crate::faults::{Faults, Outage};
 use crate::process::Due;
 use crate::progress::Progress;
 use crate::random::Random;
@@ -78,6 +78,7 @@ pub struct Ledger {
     pub counts: Vec<Counts>,
     pub faults_injected: u64,
     pub faults_skipped: u64,
+    pub outages: Vec<Outage>,
     pub violations: Vec<String>,
 }
 
@@ -151,6 +152,7 @@ impl<'w> Harness<'w> {
             visits,
             faults_injected,
             faults_skipped,
+            outages: self.rig.faults.outages,
             counts: self.marks.totals,
             ..self.rig.ledger
         })

@@ -1,6 +1,7 @@
 //! What a run showed. The names here are the JSON's, which scripts depend on; `docs/bench.md` says
 //! what each means. Only what was due in the measured time counts.
 
+mod faults;
 mod groups;
 mod spread;
 mod text;
@@ -12,6 +13,8 @@ use std::time::Duration;
 use driftline_history::{MoveOutcome, MoveRefusal};
 use serde::Serialize;
 
+pub use crate::trend::Sample;
+pub use faults::{Faults, KillsInMoves, Sides};
 pub use groups::{GroupFigures, Half, Halves, Writes};
 use spread::Samples;
 pub use spread::Spread;
@@ -40,6 +43,8 @@ pub struct Report {
     pub faults: Faults,
     pub cost: Cost,
     pub groups: BTreeMap<String, GroupFigures>,
+    /// Empty unless the workload has faults.
+    pub trend: Vec<Sample>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -69,15 +74,6 @@ pub struct Connections {
     pub failed: u64,
     pub first_reply: Spread,
     pub busiest_node_share: f64,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct Faults {
-    pub injected: u64,
-    /// Firings with nothing eligible.
-    pub skipped: u64,
-    pub hit_a_move: u64,
-    pub error_delay: Spread,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -122,12 +118,13 @@ impl Report {
             moves: moves(run),
             location: location(run),
             connections: connections(run),
-            faults: faults(run),
+            faults: faults::figures(run),
             cost: Cost {
                 cluster: expense(run, &run.readings.cluster),
                 harness: expense(run, &run.readings.harness),
             },
             groups,
+            trend: run.readings.trend.clone(),
         })
     }
 }
@@ -192,20 +189,6 @@ fn connections(run: &Run) -> Connections {
         failed: offered - served,
         first_reply: first_reply.spread(),
         busiest_node_share: busiest as f64 / all.max(1) as f64,
-    }
-}
-
-fn faults(run: &Run) -> Faults {
-    let mut strikes: Vec<_> = run.checked.moves.iter().filter_map(|fact| fact.struck).collect();
-    strikes.sort_unstable();
-    strikes.dedup();
-    let mut delays = Samples::default();
-    run.checked.errors.iter().for_each(|error| delays.add(0, Some(error.delay)));
-    Faults {
-        injected: run.ledger.faults_injected,
-        skipped: run.ledger.faults_skipped,
-        hit_a_move: strikes.len() as u64,
-        error_delay: delays.spread(),
     }
 }
 

@@ -3,7 +3,8 @@
 use std::fmt::{self, Formatter};
 
 use super::{
-    Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Report, Spread, Writes,
+    Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Report, Sides, Spread,
+    Writes,
 };
 
 impl fmt::Display for Report {
@@ -19,6 +20,7 @@ impl fmt::Display for Report {
         row(f, "move: frozen", self.moves.frozen)?;
         row(f, "connection: first reply", self.connections.first_reply)?;
         row(f, "fault to error", self.faults.error_delay)?;
+        row(f, "healing to full service", self.faults.recovery)?;
         for (name, figures) in &self.groups {
             group(f, name, figures)?;
         }
@@ -55,6 +57,13 @@ impl Report {
                 f,
                 "faults       {injected} injected, {hit_a_move} hit a move, {skipped} skipped"
             )?;
+        }
+        let super::KillsInMoves { in_flight, sealed, sealed_with_bytes } = self.faults.kills;
+        if in_flight.all() > 0 {
+            let Sides { sources, targets } = in_flight;
+            write!(f, "kills        {sources} of a move's source and {targets} of its target")?;
+            let (sealed, with_bytes) = (sealed.all(), sealed_with_bytes.all());
+            writeln!(f, "; {sealed} after the seal, {with_bytes} of those with bytes buffered")?;
         }
         let (cluster, harness) = (expense(&self.cost.cluster), expense(&self.cost.harness));
         writeln!(f, "cost         {cluster}; the harness {harness}")

@@ -118,6 +118,8 @@ pub enum FaultKind {
     Isolate,
     Partition,
     Cut,
+    /// Every etcd member is killed, and no node.
+    Arbiter,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -129,6 +131,8 @@ pub enum Victim {
     Host,
     MoveSource,
     MoveTarget,
+    /// Every node of a random zone, at once.
+    Zone,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -139,6 +143,12 @@ enum RoleFilter {
     Source,
     Relay,
     Sink,
+}
+
+impl FaultKind {
+    pub fn drops_packets(self) -> bool {
+        matches!(self, Self::Isolate | Self::Partition | Self::Cut)
+    }
 }
 
 impl Schedule {

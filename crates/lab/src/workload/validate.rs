@@ -153,8 +153,15 @@ fn fault_plan(workload: &Workload, plan: &FaultPlan) -> Checked {
         require!(plan.count == 1, "`count` must be 1 when the victim is a move's node");
         require!(!workload.moves.is_empty(), "this `victim` needs a [[move]] table");
     }
-    let signal = matches!(plan.kind, FaultKind::Kill | FaultKind::Pause);
-    require!(!(signal && plan.one_way), "`one_way` is only for isolate, partition and cut");
+    require!(plan.victim != Victim::Zone || plan.count == 1, "`count` must be 1 for a zone");
+    require!(
+        plan.kind != FaultKind::Arbiter || plan.victim == Victim::Random && plan.count == 1,
+        "an `arbiter` fault strikes every member, so it takes no `victim` or `count`"
+    );
+    require!(
+        plan.kind.drops_packets() || !plan.one_way,
+        "`one_way` is only for isolate, partition and cut"
+    );
     Ok(())
 }
 
