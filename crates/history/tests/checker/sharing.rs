@@ -132,3 +132,16 @@ fn the_unread_tail_of_a_record_is_not_missing() {
         s.gets(survivor, data(&[part(record, if bug { 16 } else { 8 }, 24)]));
     });
 }
+
+#[test]
+fn a_lost_zone_excuses_no_more_than_one_crash() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let [_, survivor, _] = shared(s);
+        s.note(What::Zone(Node(2), 0));
+        s.note(What::Zone(Node(7), if bug { 0 } else { 1 }));
+        s.crash(2);
+        s.crash(7);
+        s.wait(4_400);
+        s.gets(survivor, Err(Failure::Lost));
+    });
+}
