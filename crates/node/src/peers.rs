@@ -1,12 +1,12 @@
 //! How to reach other nodes: those in the roster, and those still in use that have left it.
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
 use driftline_core::{NodeId, Roster, Zone};
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Identity;
@@ -16,10 +16,10 @@ const UNLISTED_FOR_MAX: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Default)]
 pub(crate) struct Peers {
-    listed: HashMap<NodeId, Entry>,
+    listed: FxHashMap<NodeId, Entry>,
     /// A node that has left may only be cut off from the arbiter, and a node may dial before its
     /// joining is heard of. Each comes with the time of its last use.
-    unlisted: HashMap<NodeId, (Entry, Instant)>,
+    unlisted: FxHashMap<NodeId, (Entry, Instant)>,
     pub names: Names,
 }
 
@@ -42,7 +42,7 @@ impl Peers {
         for entry in left.iter().filter_map(|node| self.listed.remove(node)) {
             self.unlisted.insert(entry.id, (entry, now));
         }
-        let taken: HashSet<_> = joined.iter().map(|entry| entry.address).collect();
+        let taken: FxHashSet<_> = joined.iter().map(|entry| entry.address).collect();
         let mut names = self.names.0.borrow_mut();
         if !left.is_empty() {
             names.retain(|(_, node)| self.listed.contains_key(node));

@@ -1,16 +1,18 @@
 //! A queue in which nothing waits twice, so that everything with work to do is served in turn.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::hash::Hash;
+
+use rustc_hash::FxHashSet;
 
 pub(crate) struct Rota<T> {
     order: VecDeque<T>,
-    members: HashSet<T>,
+    members: FxHashSet<T>,
 }
 
 impl<T> Default for Rota<T> {
     fn default() -> Self {
-        Self { order: VecDeque::new(), members: HashSet::new() }
+        Self { order: VecDeque::new(), members: FxHashSet::default() }
     }
 }
 

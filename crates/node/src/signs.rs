@@ -6,13 +6,13 @@
 //! A datagram is the sender's id, the receiver's id, a rising number, the sign, and a truncated
 //! HMAC-SHA256 of all those. A number no greater than the last is a replay, or late, and is dropped.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 
 use driftline_core::NodeId;
 use ring::{hkdf, hmac};
+use rustc_hash::FxHashMap;
 use socket2::{SockAddr, SockRef};
 use subtle::ConstantTimeEq;
 use x25519_dalek::{PublicKey, StaticSecret};
@@ -32,7 +32,7 @@ pub(crate) struct Signs {
     me: NodeId,
     secret: StaticSecret,
     socket: UdpSocket,
-    pairs: HashMap<NodeId, Pair>,
+    pairs: FxHashMap<NodeId, Pair>,
     sent: u64,
     unsent: Vec<(SockAddr, Vec<u8>)>,
 }
@@ -47,7 +47,7 @@ impl Signs {
         let socket = UdpSocket::bind(address)?;
         socket.set_nonblocking(true)?;
         SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        let (secret, pairs) = (secret.into(), HashMap::new());
+        let (secret, pairs) = (secret.into(), FxHashMap::default());
         Ok(Self { me, secret, socket, pairs, sent: 0, unsent: Vec::new() })
     }
 

@@ -7,6 +7,16 @@ use std::ptr;
 
 use socket2::SockAddr;
 
+/// By default glibc gives every large buffer back to the kernel, and faults the next one in again.
+pub(crate) fn keep_freed_memory(bytes: i32) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: these calls take and return only numbers.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, bytes / 2);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, bytes);
+    }
+}
+
 /// Lets `connect` choose the port, so that binding to an address does not use up a port for every
 /// connection, whatever its destination.
 pub(crate) fn defer_port_choice(socket: &impl AsRawFd) -> io::Result<()> {

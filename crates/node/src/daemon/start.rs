@@ -25,8 +25,10 @@ use crate::peers::Peers;
 use crate::program::Programs;
 use crate::signs::Signs;
 use crate::token::Source;
-use crate::{Config, Error, Identity, tcp};
+use crate::{Config, Error, Identity, sys, tcp};
 
+/// A few of the largest writes.
+const FREED_BYTES_KEPT: i32 = 16 << 20;
 const JOIN_COMPLAINT_GAP: Duration = Duration::from_secs(10);
 
 impl Daemon {
@@ -34,6 +36,7 @@ impl Daemon {
         check(&config)?;
         let bounds = config.bounds();
         let descriptors = raise_descriptor_limit();
+        sys::keep_freed_memory(FREED_BYTES_KEPT);
         let poll = Poll::new()?;
         let registry = || poll.registry().try_clone();
 

@@ -6,12 +6,13 @@
 mod moves;
 mod process;
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Input, NodeId, ProcessId, Reply, Request};
 use mio::Registry;
+use rustc_hash::FxHashMap;
 use tracing::warn;
 
 use self::moves::Moves;
@@ -27,10 +28,10 @@ pub(crate) struct Host {
     identity: Identity,
     programs: Programs,
     registry: Registry,
-    processes: HashMap<ProcessId, Process>,
+    processes: FxHashMap<ProcessId, Process>,
     moves: Moves,
     timers: BTreeSet<(Instant, ProcessId, u64)>,
-    watchers: HashMap<usize, ProcessId>,
+    watchers: FxHashMap<usize, ProcessId>,
     watches_made: usize,
     flushes: Vec<ProcessId>,
     parked_bytes: usize,
@@ -68,10 +69,10 @@ impl Host {
             identity,
             programs,
             registry,
-            processes: HashMap::new(),
+            processes: FxHashMap::default(),
             moves: Moves::default(),
             timers: BTreeSet::new(),
-            watchers: HashMap::new(),
+            watchers: FxHashMap::default(),
             watches_made: 0,
             flushes: Vec::new(),
             parked_bytes: 0,

@@ -14,7 +14,7 @@ mod queue;
 mod room;
 mod session;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,7 @@ use driftline_core::{Frame, Input, NodeId};
 use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpListener;
+use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
 pub(crate) use handshake::Introduction;
@@ -44,9 +45,9 @@ const INSPECTION_GAP: Duration = Duration::from_millis(400);
 
 pub(crate) struct Links {
     porch: Porch,
-    links: HashMap<NodeId, Link>,
+    links: FxHashMap<NodeId, Link>,
     /// The peer of each open connection.
-    owners: HashMap<usize, NodeId>,
+    owners: FxHashMap<usize, NodeId>,
     /// Connections that may have input.
     readable: Rota<usize>,
     /// Those among them whose other end has closed, which a short read does not reveal.
@@ -84,8 +85,8 @@ impl Links {
     ) -> io::Result<Self> {
         Ok(Self {
             porch: Porch::new(us, listener, registry)?,
-            links: HashMap::new(),
-            owners: HashMap::new(),
+            links: FxHashMap::default(),
+            owners: FxHashMap::default(),
             readable: Rota::default(),
             closing: Vec::new(),
             writable: Rota::default(),

@@ -4,14 +4,14 @@
 //! *chunk* starts with its lane and the length of its whole frame, and continues the frame that its
 //! lane has begun. A *go* names a lane of the other direction, for whose huge frame there is room.
 
-use std::collections::HashMap;
-
 use driftline_core::FRAME_BYTES_MAX;
+use rustc_hash::FxHashMap;
 
 use super::fault::Fault;
 
-/// A longer frame is large, and travels in chunks of this size.
-pub(super) const CHUNK_BYTES: usize = 16 << 10;
+/// A longer frame is large, and travels in chunks of this size. With its header, a chunk fills
+/// one TLS record, and so seldom has to be pieced together from two.
+pub(super) const CHUNK_BYTES: usize = (16 << 10) - WORD_BYTES - CHUNK_HEADER_BYTES;
 /// How many large frames one link may have under way.
 pub(super) const LANES_MAX: usize = 8;
 /// A longer frame is huge: it stops here until its receiver says go. That has usually come by then.
@@ -64,7 +64,7 @@ pub(super) type Deliver<'a> = dyn FnMut(&[u8]) -> Result<(), Fault> + 'a;
 pub(super) struct Reassembly {
     /// The start of a piece whose rest has not come.
     partial: Vec<u8>,
-    lanes: HashMap<u64, Vec<u8>>,
+    lanes: FxHashMap<u64, Vec<u8>>,
     news: Vec<News>,
 }
 

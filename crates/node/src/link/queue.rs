@@ -6,10 +6,11 @@
 //! them, so the queue needs no limit of its own. Nor may it have one: the core would answer a reset
 //! by sending the same again.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use driftline_core::Frame;
+use rustc_hash::FxHashMap;
 
 use super::pieces::{self, CHUNK_BYTES, LANES_MAX, UNASKED_BYTES_MAX};
 use super::session::TURN_BYTES;
@@ -48,7 +49,7 @@ pub(super) struct Queue<P = Frame> {
     /// Whatever has come since `small` filled up.
     unsorted: VecDeque<P>,
     /// The lanes that a large frame holds up.
-    lanes: HashMap<u64, Lane<P>>,
+    lanes: FxHashMap<u64, Lane<P>>,
     /// Those under way, in the order of their turns, and those that wait to be.
     turns: VecDeque<u64>,
     waiting: VecDeque<u64>,
@@ -80,7 +81,7 @@ impl<P> Default for Queue<P> {
             taken: 0,
             small: Vec::new(),
             unsorted: VecDeque::new(),
-            lanes: HashMap::new(),
+            lanes: FxHashMap::default(),
             turns: VecDeque::new(),
             waiting: VecDeque::new(),
             stopped: Vec::new(),
@@ -123,6 +124,9 @@ impl<P: Parcel> Queue<P> {
     pub fn pop<T>(&mut self, send: impl FnOnce(&[u8]) -> T) -> T {
         if self.pieces.is_empty() {
             self.pieces = std::mem::take(&mut self.small);
+            if !self.lanes.is_empty() {
+                self.pieces.reserve(TURN_BYTES.saturating_sub(self.pieces.len()));
+            }
             // At least one chunk, so that a flood of small frames cannot starve the large ones.
             while self.put_chunk() && self.pieces.len() + 2 * CHUNK_BYTES <= TURN_BYTES {}
             // Only now, or a large frame could get ahead of the small ones sorted before it.
