@@ -96,6 +96,10 @@ impl Descriptors {
     ) {
         for row in handle.holds() {
             let hold = &mut model.holds[row];
+            // A direction that is being shut down stays with the process that waits for that.
+            if hold.opened < at && hold.closing <= at {
+                continue;
+            }
             (hold.descriptor, hold.opened) = (descriptor, hold.opened.min(at));
             if !hold.outside {
                 hold.process = process;
