@@ -12,16 +12,27 @@ use crate::roster::{Roster, affinity};
 use crate::time::Time;
 
 const BUDDIES: usize = 16;
+const FORMER: usize = 3;
 const SHUN: Duration = ms(2_000);
 
 #[derive(Default)]
 pub(crate) struct Buddies {
     ranked: Vec<NodeId>,
+    /// The last to leave the roster. They may only be waiting to enter a new arbiter's, or be cut off from it.
+    former: Vec<NodeId>,
     shunned: BTreeMap<NodeId, Time>,
 }
 
 impl Buddies {
     pub fn choose(&mut self, me: NodeId, roster: &Roster) {
+        self.former = self
+            .ranked
+            .iter()
+            .chain(&self.former)
+            .copied()
+            .filter(|&node| !roster.contains(node))
+            .take(FORMER)
+            .collect();
         let mut nodes: Vec<_> = roster.nodes().filter(|&node| node != me).collect();
         nodes.sort_by_cached_key(|&node| Reverse(affinity(Id { birth: me, serial: 0 }, node)));
         let (near, far): (Vec<_>, Vec<_>) =
@@ -33,6 +44,10 @@ impl Buddies {
     /// Best first.
     pub fn ranked(&self) -> &[NodeId] {
         &self.ranked
+    }
+
+    pub fn former(&self) -> &[NodeId] {
+        &self.former
     }
 
     /// Passes over a node that has let a mirror down, for a while.

@@ -6,7 +6,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use super::ledger::{Aftermath, Command, Ledger};
-use super::replication::{Owed, Replication};
+use super::replication::{Owed, Replication, Sequel};
 use super::seat::Seat;
 use super::turns::Turns;
 use crate::call::Direction;
@@ -105,7 +105,7 @@ impl Holder {
                 self.confirm(cx, id, seen);
                 self.remove(cx, id, false);
                 if is_reader {
-                    cx.raise(Event::SeatGone(id));
+                    self.replication.defer(Sequel::Left(id));
                     self.replication.answer(cx, self.id, node, from, ToReference::Evicted);
                 }
             }
@@ -136,8 +136,12 @@ impl Holder {
 
     /// Says all that the mirrors' progress allows.
     pub(super) fn send_answers(&mut self, cx: &mut Context) {
-        while let Some((parcel, custody)) = self.replication.next_custody() {
-            self.raise_custody(cx, parcel, custody);
+        while let Some(sequel) = self.replication.next_sequel() {
+            match sequel {
+                Sequel::Read(writer, _) => self.receipts.push(writer),
+                Sequel::Custody(parcel, custody) => self.raise_custody(cx, parcel, custody),
+                Sequel::Left(reader) => cx.raise(Event::SeatGone(reader)),
+            }
         }
         self.replication.release_answers(cx, self.id);
         while let Some((reference, owed)) = self.replication.next_due(self.shared) {
@@ -155,7 +159,7 @@ impl Holder {
         if overdue && self.replication.owes() {
             receipts.extend(self.ledger.seats.keys());
         }
-        receipts.extend(std::iter::from_fn(|| self.replication.next_released()));
+
         receipts.sort_unstable();
         receipts.dedup();
         for writer in receipts {
@@ -247,9 +251,11 @@ impl Holder {
         seated.chain(self.replication.held_parties().filter(unseated)).collect()
     }
 
-    pub(super) fn tell_custody(&mut self, cx: &mut Context, custody: Custody) {
-        for parcel in self.replication.take_custody() {
-            self.raise_custody(cx, parcel, Custody::Passes);
+    pub(super) fn tell_custody(&self, cx: &mut Context, custody: Custody) {
+        for sequel in self.replication.sequels() {
+            if let Sequel::Custody(parcel, _) = sequel {
+                self.raise_custody(cx, parcel.clone(), Custody::Passes);
+            }
         }
         for parcel in self.ledger.parcels() {
             self.raise_custody(cx, parcel.clone(), custody);
@@ -265,14 +271,14 @@ impl Holder {
         let mut after = Aftermath::default();
         self.ledger.apply(cx.now, command, &mut after);
         for (writer, number) in after.released {
-            self.replication.note_read(writer, number);
+            self.replication.defer(Sequel::Read(writer, number));
         }
         if after.rejoined {
             cx.mark(Mark::GrantRejoined);
         }
         for (parcel, custody) in after.custody {
             match parcel {
-                Parcel::Stream(_) => self.replication.defer_custody(parcel, custody),
+                Parcel::Stream(_) => self.replication.defer(Sequel::Custody(parcel, custody)),
                 Parcel::Listener(_) => self.raise_custody(cx, parcel, custody),
             }
         }

@@ -62,19 +62,15 @@ pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Mem
 /// The best buddy that has never let a mirror down, or else the one that did so longest ago. One
 /// that did so just now is still better than none.
 pub(super) fn buddy(cx: &Context, free: impl Fn(&NodeId) -> bool) -> Option<NodeId> {
-    let usable =
-        cx.buddies.ranked().iter().copied().filter(|&node| !cx.suspects(node)).filter(free);
-    usable.min_by_key(|&node| {
-        (
-            cx.buddies.is_shunned(cx.now, node),
-            Reverse(is_far(cx, node)),
-            cx.buddies.shunned_at(node),
-        )
+    let known = cx.buddies.ranked().iter().chain(cx.buddies.former()).copied();
+    known.filter(|&node| !cx.suspects(node)).filter(free).min_by_key(|&node| {
+        let doubtful = (cx.buddies.is_shunned(cx.now, node), !cx.roster.contains(node));
+        (doubtful, Reverse(is_far(cx, node)), cx.buddies.shunned_at(node))
     })
 }
 
 fn is_far(cx: &Context, node: NodeId) -> bool {
-    cx.roster.zone(node) != cx.roster.zone(cx.id)
+    cx.roster.contains(node) && cx.roster.zone(node) != cx.roster.zone(cx.id)
 }
 
 fn is_usable(cx: &Context, node: NodeId) -> bool {

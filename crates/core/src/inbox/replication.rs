@@ -34,11 +34,18 @@ pub(super) struct Replication {
     held: VecDeque<(u64, NodeId, Party, ToReference)>,
     /// Answers that wait until a second node has the commands before them.
     owed: VecDeque<(u64, ReferenceId, Owed)>,
-    /// Reads that a failover could undo, by writer and first write. Outboxes must keep those writes.
-    read: VecDeque<(u64, ReferenceId, u64)>,
-    /// Changes of custody that a failover could undo. An earlier keeper can never take over again,
-    /// nor a closed reference reopen, so they wait.
-    custody: VecDeque<(u64, Parcel, Custody)>,
+    /// What must wait until no failover can undo the commands before it.
+    sequels: VecDeque<(u64, Sequel)>,
+}
+
+/// What follows from a command, and could not be taken back.
+pub(super) enum Sequel {
+    /// A writer's outbox may drop what has been read, from this write on.
+    Read(ReferenceId, u64),
+    /// An earlier keeper can never take over again, nor a closed reference reopen.
+    Custody(Parcel, Custody),
+    /// A reader may be told that it has left, even once the inbox is gone.
+    Left(ReferenceId),
 }
 
 pub(super) struct Member {
@@ -131,7 +138,7 @@ impl Replication {
     }
 
     pub fn holds_answers(&self) -> bool {
-        !self.held.is_empty() || !self.custody.is_empty()
+        !self.held.is_empty() || !self.sequels.is_empty()
     }
 
     pub fn held_parties(&self) -> impl Iterator<Item = (NodeId, Party)> {
@@ -164,35 +171,26 @@ impl Replication {
         self.owed.push_back((self.index, reference, owed));
     }
 
-    pub fn defer_custody(&mut self, parcel: Parcel, custody: Custody) {
-        self.custody.push_back((self.index, parcel, custody));
+    pub fn defer(&mut self, sequel: Sequel) {
+        self.sequels.push_back((self.index, sequel));
     }
 
-    pub fn next_custody(&mut self) -> Option<(Parcel, Custody)> {
+    pub fn next_sequel(&mut self) -> Option<Sequel> {
         let agreed = self.agreed();
-        let (_, parcel, custody) = self.custody.pop_front_if(|(index, ..)| *index <= agreed)?;
-        Some((parcel, custody))
+        self.sequels.pop_front_if(|(index, _)| *index <= agreed).map(|(_, sequel)| sequel)
     }
 
-    /// The parcels of the changes that now will never be made.
-    pub fn take_custody(&mut self) -> Vec<Parcel> {
-        take(&mut self.custody).into_iter().map(|(_, parcel, _)| parcel).collect()
-    }
-
-    pub fn note_read(&mut self, writer: ReferenceId, number: u64) {
-        self.read.push_back((self.index, writer, number));
-    }
-
-    /// A writer of which more has been read for good.
-    pub fn next_released(&mut self) -> Option<ReferenceId> {
-        let agreed = self.agreed();
-        self.read.pop_front_if(|(index, ..)| *index <= agreed).map(|(_, writer, _)| writer)
+    pub fn sequels(&self) -> impl Iterator<Item = &Sequel> {
+        self.sequels.iter().map(|(_, sequel)| sequel)
     }
 
     /// The last write that no failover could put back in the queue, if it has been read.
     pub fn releasable(&self, writer: ReferenceId) -> u64 {
-        let first = self.read.iter().find(|&&(_, read, _)| read == writer);
-        first.map_or(u64::MAX, |&(.., number)| number.saturating_sub(1))
+        let first = self.sequels().find_map(|sequel| match *sequel {
+            Sequel::Read(read, number) if read == writer => Some(number),
+            _ => None,
+        });
+        first.map_or(u64::MAX, |number| number.saturating_sub(1))
     }
 
     pub fn release_answers(&mut self, cx: &mut Context, inbox: InboxId) {
