@@ -11,6 +11,9 @@ use std::time::Duration;
 
 use driftline_client::{Cause, Direction, Framing, Node, ProcessId, Stream};
 
+use driftline_core::MoveOutcome;
+use driftline_node::control::{Client, Incoming, Request, Response};
+
 use crate::programs::RECORD_BYTES;
 use crate::rig::{ROLE, Rig, cause, eventually, pattern, role};
 
@@ -20,6 +23,8 @@ crate::tests! {
     it_moves_while_blocked_in_an_accept_and_runs_as_its_owner,
     a_failed_save_or_restore_leaves_it_on_its_source,
     one_that_is_slow_to_save_is_let_go_on,
+    a_target_that_dies_in_the_restore_leaves_it_on_its_source,
+    a_source_that_dies_in_the_restore_loses_it_and_its_copy,
     a_large_state_moves,
     one_without_hooks_refuses_with_the_reason,
 }
@@ -183,6 +188,56 @@ pub fn failing(mut command: Command, saving: &[(&str, &str)]) {
     relay.into.send(&pattern(RECORD_BYTES as usize)[1..]).unwrap();
     (&relay.out_of).read_exact(&mut [0; RECORD_BYTES as usize]).unwrap();
     relay.ends_having_copied((records + 1) * RECORD_BYTES);
+}
+
+/// Leaves a relay on its way from node 0 to node 1, with its peer on node 2. Returns the client that
+/// asked for the move, and the pid of the copy that waits in its restore.
+fn stuck_in_a_restore(rig: &Rig) -> (Relay, Client, String) {
+    let trouble = rig.0.dir().join("trouble");
+    let relay = Relay::start(&rig.node(2), role("relay").env("TROUBLE", &trouble));
+    rig.move_around(relay.id, 1);
+    relay.passes_a_record();
+    fs::write(&trouble, "restore waits").unwrap();
+    let Response::Info(target) = rig.ask(1, Request::Info) else { panic!() };
+    let (process, target) = (relay.id.to_string().parse().unwrap(), target.identity.id);
+    let mut asker = Client::connect(&rig.0.node(0).socket).unwrap();
+    asker.send(Request::Move { process, target });
+    asker.flush().unwrap();
+    let pid = eventually("the restore", || {
+        fs::read_to_string(&trouble).ok()?.strip_suffix(" waits")?.parse::<u32>().ok()
+    });
+    (relay, asker, pid.to_string())
+}
+
+fn comes_to_an_end(pid: &str) {
+    let status = || fs::read_to_string(format!("/proc/{pid}/status")).ok();
+    eventually("the copy's end", || {
+        status().is_none_or(|it| it.contains("State:\tZ")).then_some(())
+    });
+}
+
+fn a_target_that_dies_in_the_restore_leaves_it_on_its_source() {
+    let rig = Rig::start();
+    let (relay, mut asker, copy) = stuck_in_a_restore(&rig);
+    rig.0.kill(1);
+    fs::write(rig.0.dir().join("trouble"), "").unwrap();
+    relay.passes_a_record();
+    let answer = asker.wait(Duration::from_secs(60)).unwrap();
+    assert!(matches!(
+        answer,
+        Some(Incoming::Reply(_, Ok(Response::Moved(MoveOutcome::Refused(_)))))
+    ));
+    comes_to_an_end(&copy);
+    relay.ends_having_copied(2 * RECORD_BYTES);
+}
+
+/// The copy never leaves its restore, so the target has to kill it.
+fn a_source_that_dies_in_the_restore_loses_it_and_its_copy() {
+    let rig = Rig::start();
+    let (relay, _, copy) = stuck_in_a_restore(&rig);
+    rig.0.kill(0);
+    assert_eq!(cause(relay.out_of.receive(1)), Cause::WriterLost);
+    comes_to_an_end(&copy);
 }
 
 fn a_large_state_moves() {

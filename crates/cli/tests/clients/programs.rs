@@ -85,6 +85,14 @@ impl Movable for Relay {
         match &*trouble() {
             "restore fails" => Err(io::Error::other("no glasses")),
             "restore dies" => process::exit(3),
+            "restore waits" => {
+                let waiting = format!("{} waits", process::id());
+                fs::write(env::var("TROUBLE").unwrap(), &waiting)?;
+                while trouble() == waiting {
+                    thread::sleep(std::time::Duration::from_millis(5));
+                }
+                Ok(restored)
+            }
             _ => Ok(restored),
         }
     }
