@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::hash::Hash;
+use std::time::Instant;
 
 use rustc_hash::FxHashSet;
 
 pub(crate) struct Rota<T> {
-    order: VecDeque<T>,
+    order: VecDeque<(T, Instant)>,
     members: FxHashSet<T>,
 }
 
@@ -19,14 +20,19 @@ impl<T> Default for Rota<T> {
 impl<T: Copy + Eq + Hash> Rota<T> {
     pub fn push(&mut self, member: T) {
         if self.members.insert(member) {
-            self.order.push_back(member);
+            self.order.push_back((member, Instant::now()));
         }
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let member = self.order.pop_front()?;
+        let (member, _) = self.order.pop_front()?;
         self.members.remove(&member);
         Some(member)
+    }
+
+    /// Since when the one whose turn it is has waited.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.order.front().map(|&(_, since)| since)
     }
 
     pub fn contains(&self, member: T) -> bool {

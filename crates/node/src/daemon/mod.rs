@@ -22,11 +22,16 @@ use crate::door::Allowance;
 use crate::host::Host;
 use crate::link::Links;
 use crate::peers::Peers;
+use crate::rota::Rota;
 use crate::signs::Signs;
 use crate::token::Source;
 
 const SLICE: Duration = Duration::from_millis(1);
 const EVENTS_PER_TURN: usize = 256;
+/// A node that keeps a link waiting this long takes on no new work until it has caught up...
+const BEHIND: Duration = Duration::from_millis(20);
+/// ...except for one turn in this long, so that nothing starves.
+const CLOSED_FOR_MAX: Duration = Duration::from_millis(500);
 const CHORES_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Daemon {
@@ -45,6 +50,9 @@ pub(crate) struct Daemon {
     arbiter: driftline_arbiter::Client,
     arbiter_events: Receiver<driftline_arbiter::Event>,
     processes_max: usize,
+    /// Programs' sockets that are ready.
+    sockets: Rota<usize>,
+    last_open: Instant,
     chores_at: Instant,
     stopping: bool,
 }
@@ -57,8 +65,12 @@ impl Daemon {
             self.hear_arbiter();
             self.read_links();
             self.serve_clients();
-            self.admit_clients();
-            self.run_programs();
+            let open = self.is_open_to_new_work();
+            if open {
+                self.admit_clients();
+                self.hear_sockets();
+            }
+            self.run_programs(open);
             self.keep_time();
             self.write();
         }
@@ -66,7 +78,9 @@ impl Daemon {
     }
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
-        let requests = (self.control.has_requests() || self.clients.knocked).then(Instant::now);
+        let requests =
+            (self.control.has_requests() || self.clients.knocked || !self.sockets.is_empty())
+                .then(Instant::now);
         let deadlines = [
             requests,
             self.turnstile.next_deadline(Instant::now()),
@@ -89,7 +103,7 @@ impl Daemon {
                 Source::ClientListener => self.clients.knocked = true,
                 Source::Connection(number) => self.links.on_event(number, event),
                 Source::Client(number) => self.control.on_event(number, event),
-                Source::Process(number) => self.host.on_socket_event(number),
+                Source::Process(number) => self.sockets.push(number),
             }
         }
         Ok(())
@@ -136,12 +150,33 @@ impl Daemon {
         });
     }
 
-    fn run_programs(&mut self) {
+    /// What waits on a link has a deadline running on another node, and is bounded by its windows.
+    /// What programs and outside clients would start is neither, so that is what gives way.
+    fn is_open_to_new_work(&mut self) -> bool {
         let now = Instant::now();
-        self.host.fire_timer(now);
+        let behind = self.links.waiting_since().is_some_and(|since| now - since > BEHIND);
+        let open = !behind || now - self.last_open > CLOSED_FOR_MAX;
+        if open {
+            self.last_open = now;
+        }
+        open
+    }
+
+    fn hear_sockets(&mut self) {
+        self.for_a_slice(self.sockets.len(), |daemon| {
+            daemon.sockets.pop().into_iter().for_each(|watch| daemon.host.on_socket_event(watch));
+            !daemon.host.is_backlogged()
+        });
+    }
+
+    fn run_programs(&mut self, open: bool) {
+        let now = Instant::now();
+        if open {
+            self.host.fire_timer(now);
+        }
         self.for_a_slice(usize::MAX, |daemon| {
             let gave = daemon.give_from_host(now);
-            let fired = !daemon.host.is_backlogged() && daemon.host.fire_timer(now);
+            let fired = open && !daemon.host.is_backlogged() && daemon.host.fire_timer(now);
             gave || fired
         });
     }

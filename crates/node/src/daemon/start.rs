@@ -75,6 +75,8 @@ impl Daemon {
             host: Host::new(identity, programs, registry()?, bounds.parked_bytes),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
             processes_max: bounds.processes,
+            sockets: Default::default(),
+            last_open: Instant::now(),
             chores_at: Instant::now(),
             stopping: false,
             poll,

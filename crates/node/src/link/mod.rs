@@ -181,6 +181,11 @@ impl Links {
         self.writable.len()
     }
 
+    /// Since when a link has waited for its turn to be read or written.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.readable.waiting_since().into_iter().chain(self.writable.waiting_since()).min()
+    }
+
     /// Reads once from the connection whose turn it is.
     pub fn read_next(&mut self, peers: &mut Peers) {
         let Some(number) = self.readable.pop() else { return };
