@@ -27,6 +27,7 @@ use crate::signs::Signs;
 use crate::token::Source;
 
 const SLICE: Duration = Duration::from_millis(1);
+const SLICE_MAX: Duration = Duration::from_millis(150);
 const EVENTS_PER_TURN: usize = 256;
 /// A node that keeps a link waiting this long takes on no new work until it has caught up...
 const BEHIND: Duration = Duration::from_millis(20);
@@ -53,6 +54,7 @@ pub(crate) struct Daemon {
     /// Programs' sockets that are ready.
     sockets: Rota<usize>,
     last_open: Instant,
+    slice: Duration,
     chores_at: Instant,
     stopping: bool,
 }
@@ -154,7 +156,11 @@ impl Daemon {
     /// What programs and outside clients would start is neither, so that is what gives way.
     fn is_open_to_new_work(&mut self) -> bool {
         let now = Instant::now();
-        let behind = self.links.waiting_since().is_some_and(|since| now - since > BEHIND);
+        let lag = self.links.waiting_since().map_or(Duration::ZERO, |since| now - since);
+        let behind = lag > BEHIND;
+        // A tick costs the same however little was done since the last, so short slices would leave
+        // a node that is short of CPU doing little else.
+        self.slice = if behind { lag.min(SLICE_MAX) } else { SLICE };
         let open = !behind || now - self.last_open > CLOSED_FOR_MAX;
         if open {
             self.last_open = now;
@@ -231,7 +237,7 @@ impl Daemon {
 
     /// Repeats `step` while it finds work, at most `times`, and for about one slice.
     fn for_a_slice(&mut self, times: usize, mut step: impl FnMut(&mut Self) -> bool) {
-        let until = Instant::now() + SLICE;
+        let until = Instant::now() + self.slice;
         for _ in 0..times {
             if !step(self) || Instant::now() > until {
                 return;

@@ -77,6 +77,7 @@ impl Daemon {
             processes_max: bounds.processes,
             sockets: Default::default(),
             last_open: Instant::now(),
+            slice: super::SLICE,
             chores_at: Instant::now(),
             stopping: false,
             poll,
