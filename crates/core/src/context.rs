@@ -5,6 +5,7 @@
 //! both here runs the same code as any other.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -13,7 +14,7 @@ use crate::buddies::Buddies;
 use crate::call::{CallError, CallId, Framing, Reply};
 use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
-use crate::limits::{BEAT, HURRY, Limits, ms};
+use crate::limits::{BEAT, HURRY, Limits, RETRY, ms};
 use crate::marks::{Mark, Marks};
 use crate::names::Name;
 use crate::peers::Peers;
@@ -211,6 +212,19 @@ impl Context {
     /// The latest time at which both directions to `node` are known to have worked.
     pub fn in_touch(&self, node: NodeId) -> Time {
         if node == self.id { self.now } else { self.peers.in_touch(node) }
+    }
+
+    /// When the wait for an answer from `node` counts as having begun, if it began at `since`.
+    ///
+    /// A busy node is not a dead one. While either is behind on its links, the answer may be sitting
+    /// in a queue, so only the signs of life can say that it will not come.
+    pub fn waiting_since(&self, node: NodeId, since: Time) -> Time {
+        if self.peers.is_congested(self.now, node) { since.max(self.in_touch(node)) } else { since }
+    }
+
+    /// How long to leave between tries that concern `node`. They only add to a queue that is long.
+    pub fn retry_period(&self, node: NodeId) -> Duration {
+        if self.peers.is_congested(self.now, node) { 5 * RETRY } else { RETRY }
     }
 
     /// `time`, which `node` sent, on this node's clock.

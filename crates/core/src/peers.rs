@@ -24,6 +24,8 @@ const PROBE_PERIOD: Duration = ms(100);
 /// A live node answers sooner than this after its link broke.
 const SUSPECT_BROKEN: Duration = ms(250);
 const ECHO_AGE_MAX: Duration = ms(1_200);
+/// Outlasts the time between two signs.
+const BEHIND_FOR: Duration = ms(2_000);
 const LINK_IDLE_MAX: Duration = ms(60_000);
 /// Lets the estimate of a peer's clock follow one that runs slow.
 const DRIFT_PER_SIGN: Duration = ms(1);
@@ -44,6 +46,9 @@ struct Peer {
     their_stamp: Option<Time>,
     stamp_came: Time,
     their_pace: Pace,
+    /// When it last said that it was behind, and when this node last was.
+    they_were_behind: Time,
+    we_were_behind: Time,
     skew: Option<Skew>,
     heard: Time,
     in_touch: Time,
@@ -93,6 +98,17 @@ impl Peers {
         } else {
             now
         }
+    }
+
+    pub fn note_behind(&mut self, now: Time) {
+        self.peers.values_mut().for_each(|peer| peer.we_were_behind = now);
+    }
+
+    /// One of the two nodes is behind on its links.
+    pub fn is_congested(&self, now: Time, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| {
+            now.since(peer.they_were_behind.max(peer.we_were_behind)) < BEHIND_FOR
+        })
     }
 
     pub fn skew(&self, node: NodeId) -> Skew {
@@ -259,6 +275,8 @@ impl Peer {
             their_stamp: None,
             stamp_came: Time::LONG_AGO,
             their_pace: Pace::Never,
+            they_were_behind: Time::LONG_AGO,
+            we_were_behind: Time::LONG_AGO,
             skew: None,
             heard: Time::LONG_AGO,
             in_touch: Time::LONG_AGO,
@@ -283,6 +301,9 @@ impl Peer {
         if self.their_stamp <= Some(sign.stamp) {
             (self.their_stamp, self.stamp_came) = (Some(sign.stamp), now);
             self.their_pace = sign.pace;
+            if sign.behind {
+                self.they_were_behind = now;
+            }
             self.heard = self.heard.max(skew.apply(sign.stamp));
         }
         if let Some(echo) = sign.echo {
@@ -345,6 +366,7 @@ impl Peer {
             echo: self.their_stamp.filter(|_| now.since(self.stamp_came) < ECHO_AGE_MAX),
             pace: self.pace(now),
             probe,
+            behind: now.since(self.we_were_behind) < BEHIND_FOR,
         }
     }
 

@@ -12,7 +12,7 @@ use super::turns::Turns;
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event};
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{AILING, DEADLINE, RETRY, SUSPECT_UNPROVEN, ms};
+use crate::limits::{AILING, DEADLINE, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
 use crate::time::Time;
 use crate::wire::*;
@@ -212,6 +212,12 @@ impl Holder {
                 seat.inherit(in_touch);
             }
         }
+        let mut retry = None;
+        for seat in self.ledger.seats.values_mut().filter(|seat| !seat.is_attached()) {
+            cx.watch(seat.node, false);
+            seat.inherit(cx.waiting_since(seat.node, seat.in_touch(cx)));
+            retry = Some(cx.retry_period(seat.node).min(retry.unwrap_or(Duration::MAX)));
+        }
         let ages = self.ledger.seats.iter().map(|(id, seat)| (id, cx.now.since(seat.in_touch(cx))));
         for (id, age) in ages.filter(|&(_, age)| age >= AILING).collect::<Vec<_>>() {
             cx.hurry();
@@ -223,9 +229,9 @@ impl Holder {
                 self.lose(cx, id);
             }
         }
-        if self.ledger.seats.values().any(|seat| !seat.is_attached()) {
+        if let Some(retry) = retry {
             cx.hurry();
-            if cx.now.since(self.announced) >= RETRY {
+            if cx.now.since(self.announced) >= retry {
                 self.announce(cx);
                 cx.raise(Event::Publish(self.id, self.address));
             }

@@ -112,6 +112,9 @@ impl Holder {
 
     /// Looks at the standbys, and at the bid to go on without them.
     pub(super) fn tick_standbys(&mut self, cx: &mut Context) -> Fate {
+        for member in &mut self.replication.mirrors {
+            member.in_touch = cx.waiting_since(member.node, member.in_touch);
+        }
         let Some(since) = self.replication.standbys().map(|member| member.in_touch).min() else {
             self.replication.unsettled = false;
             return Fate::Stays;

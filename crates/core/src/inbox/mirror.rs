@@ -148,6 +148,7 @@ impl Mirror {
 
     pub fn tick(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
         let holder = self.holder();
+        self.in_touch = cx.waiting_since(holder, self.in_touch);
         let silence = cx.now.since(self.in_touch);
         let Some(candidacy) = &mut self.candidacy else {
             let forsaken = cx.now.since(self.in_touch.max(cx.in_touch(holder))) >= DEADLINE;

@@ -169,6 +169,10 @@ impl Station {
     pub fn tick(&mut self, cx: &mut Context) {
         self.parted.take_if(|parted| cx.now.since(*parted) >= LINGER);
         self.leads.retain(|&(_, heard)| cx.now.since(heard) < LEAD_LIFE);
+        for claim in self.claims.values_mut() {
+            cx.watch(claim.connector, false);
+            claim.made = cx.waiting_since(claim.connector, claim.made);
+        }
         // If such a claim was granted, its connector is out of touch too, and reports the loss.
         for inbox in self.claims.keys() {
             if self.claims.get(inbox).is_some_and(|claim| cx.now.since(claim.made) >= DEADLINE) {

@@ -208,7 +208,10 @@ impl References {
 
     pub fn on_found(&mut self, cx: &mut Context, found: Vec<(InboxId, Address)>) {
         let found: BTreeMap<_, _> = found.into_iter().collect();
-        for id in self.restless.clone() {
+        let sought = |&id: &ReferenceId| {
+            self.get(id).is_some_and(|reference| found.contains_key(&reference.tether.inbox))
+        };
+        for id in self.restless.iter().copied().filter(sought).collect::<Vec<_>>() {
             self.update(cx, id, |reference, cx| {
                 // A node that said "not here" is asked again on a tick; at once, it would spin.
                 if let Some(&address) = found.get(&reference.tether.inbox)

@@ -261,11 +261,14 @@ impl Tether {
         if !self.is_restless(cx) {
             return Due::Nothing;
         }
+        if let Bond::Seeking { .. } = self.bond {
+            self.in_touch = cx.waiting_since(self.hint.node, self.in_touch);
+        }
         if cx.now.since(self.in_touch(cx)) >= DEADLINE {
             return Due::Loss;
         }
         cx.hurry();
-        if cx.now.since(self.asked) < RETRY {
+        if cx.now.since(self.asked) < cx.retry_period(self.hint.node) {
             return Due::Nothing;
         }
         if self.bond == Bond::Adrift {

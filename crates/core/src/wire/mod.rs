@@ -35,6 +35,8 @@ pub struct Sign {
     pub(crate) pace: Pace,
     /// Asks for a sign in return, at once.
     pub(crate) probe: bool,
+    /// The sender is slow to read its links, so an answer may be late and yet come.
+    pub(crate) behind: bool,
 }
 
 /// How often the sender wants signs of life.

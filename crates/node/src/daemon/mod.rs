@@ -33,6 +33,8 @@ const EVENTS_PER_TURN: usize = 256;
 const BEHIND: Duration = Duration::from_millis(20);
 /// ...except for one turn in this long, so that nothing starves.
 const CLOSED_FOR_MAX: Duration = Duration::from_millis(500);
+/// From here on its peers are told to be patient.
+const FAR_BEHIND: Duration = Duration::from_millis(400);
 const CHORES_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Daemon {
@@ -161,6 +163,9 @@ impl Daemon {
         // A tick costs the same however little was done since the last, so short slices would leave
         // a node that is short of CPU doing little else.
         self.slice = if behind { lag.min(SLICE_MAX) } else { SLICE };
+        if lag > FAR_BEHIND {
+            self.give(Input::Behind);
+        }
         let open = !behind || now - self.last_open > CLOSED_FOR_MAX;
         if open {
             self.last_open = now;
