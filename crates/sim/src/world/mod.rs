@@ -266,6 +266,11 @@ impl World {
         self.feed(host, Input::Cancel { process, call })
     }
 
+    /// Tells a node, as its driver would, that it is behind on its links.
+    pub fn report_behind(&mut self, machine: Machine) -> Checked {
+        self.feed(self.tenants[machine], Input::Behind)
+    }
+
     /// Asks the node where the process last ran, which must be up, to move it. Returns the tag.
     pub fn ask_move(&mut self, process: ProcessId, to: Machine) -> Checked<u64> {
         let (source, target) = (self.process(process).host, self.tenants[to]);

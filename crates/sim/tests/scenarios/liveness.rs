@@ -82,3 +82,28 @@ fn moving_does_not_restart_the_deadline() {
         s.finish();
     }
 }
+
+/// The writer moves, and its attach then sits in the queue of the reader's node for 8 s.
+fn attach_behind_a_queue() -> (Scenario, [End; 2], [CallId; 2]) {
+    let (mut s, ends, losses) = idle_pipe();
+    s.hold(frames("attach"));
+    s.start_move(ends[0].process, 2);
+    s.run_behind(1, 8 * SECOND);
+    (s, ends, losses)
+}
+
+#[test]
+fn a_busy_node_is_not_taken_for_a_dead_one() {
+    let (mut s, [writer, reader], losses) = attach_behind_a_queue();
+    s.release_all();
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
+}
+
+#[test]
+fn a_busy_node_that_dies_is_reported_in_time() {
+    let (mut s, _, losses) = attach_behind_a_queue();
+    s.strike(Fault::PowerLoss(1));
+    assert_told(&mut s, &losses[..1]);
+}
