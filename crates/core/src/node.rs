@@ -355,7 +355,7 @@ impl Node {
         processes.endpoints.listeners.census(cx.now);
         processes.endpoints.names.census(cx.now);
         processes.census(cx.now);
-        moves.census(cx.now);
+        moves.census(cx);
         directory.census(cx.now);
     }
 }

@@ -352,6 +352,7 @@ impl Holder {
     ) {
         let Some(seat) = self.ledger.seats.get(sponsor) else { return };
         let (direction, node, registered) = (seat.direction(), seat.node, seat.registered);
+        let in_touch = seat.in_touch(cx);
         if number > registered {
             if number - registered > 1 || self.ledger.seats.get(child).is_some() {
                 return;
@@ -360,6 +361,10 @@ impl Holder {
                 cx,
                 Command::Admit { reference: child, direction, node, sponsor: Some(sponsor) },
             );
+            // The request may have waited out a pause, and must not bring a fresh deadline with it.
+            if let Some(seat) = self.ledger.seats.get_mut(child) {
+                seat.inherit(in_touch);
+            }
             self.shared |= self.must_be_shared(cx);
         }
         match direction {

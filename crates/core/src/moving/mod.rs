@@ -271,8 +271,13 @@ impl Moves {
         }
     }
 
-    pub fn census(&mut self, now: Time) {
-        self.remembered.retain(|_, (_, ended)| now.since(*ended) < DOUBT_MAX);
+    pub fn census(&mut self, cx: &mut Context) {
+        // A peer that is forgotten takes its clock's offset along, and a cargo's countdowns need that.
+        let targets = self.departures.values().map(|departure| departure.target);
+        targets
+            .chain(self.arrivals.values().map(|arrival| arrival.source))
+            .for_each(|node| cx.watch(node, false));
+        self.remembered.retain(|_, (_, ended)| cx.now.since(*ended) < DOUBT_MAX);
     }
 
     fn departure_of(&self, process: ProcessId) -> Option<MoveId> {
