@@ -6,7 +6,7 @@ use super::candidacy::{self, Candidacy};
 use super::ledger::{Aftermath, Ledger};
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
-use crate::limits::{DEADLINE, ms};
+use crate::limits::{DEADLINE, SUSPECT_UNHEARD, ms};
 use crate::marks::Mark;
 use crate::time::Time;
 use crate::wire::*;
@@ -109,6 +109,16 @@ impl Mirror {
     pub fn inherit_countdowns(&mut self, cx: &Context, from: NodeId, in_touch: &[Time]) {
         for (seat, &time) in self.ledger.seats.values_mut().zip(in_touch) {
             seat.inherit(cx.local(from, time));
+        }
+    }
+
+    /// The holder vouched for the references on its own node for as long as it could send, which
+    /// across a one-way cut is longer than they could be reached.
+    pub fn doubt_holders_seats(&mut self, cx: &Context) {
+        let (holder, answered) = (self.holder(), cx.in_touch(self.holder()));
+        for seat in self.ledger.seats.values_mut().filter(|seat| seat.node == holder) {
+            let in_touch = seat.in_touch(cx);
+            seat.inherit(in_touch.min(answered.max(in_touch - SUSPECT_UNHEARD)));
         }
     }
 

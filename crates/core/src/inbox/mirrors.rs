@@ -157,8 +157,9 @@ impl Mirrors {
                         say_gone(cx, mirror.holder(), key);
                     }
                 }
-                Some(Fate::TakesOver) => taken.extend(self.remove(cx, key).map(|mirror| {
+                Some(Fate::TakesOver) => taken.extend(self.remove(cx, key).map(|mut mirror| {
                     cx.mark(Mark::StandbyWon);
+                    mirror.doubt_holders_seats(cx);
                     cx.buddies.shun(cx.now, mirror.holder());
                     let address = mirror.address.next_term(cx.id);
                     Holder::new(cx, key.0, address, mirror.ledger, Replication::default())

@@ -227,7 +227,11 @@ impl Inboxes {
             for seat in holder.ledger.seats.values().filter(|seat| seat.is_attached()) {
                 cx.watch(seat.node, holder.shared);
             }
-            holder.replication.mirrors.iter().for_each(|member| cx.watch(member.node, false));
+            holder
+                .replication
+                .mirrors
+                .iter()
+                .for_each(|member| cx.watch(member.node, holder.shared));
             holder.report_nesting(cx);
             // Those who would join by name have no seat, so the holder cannot know that they seek it.
             if holder.ledger.name().is_some() {

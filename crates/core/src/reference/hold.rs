@@ -229,6 +229,8 @@ impl Reference {
         ending: Option<Ending>,
     ) {
         self.tether.on_born(hint, in_touch);
+        // The request for its seat may yet be granted.
+        self.abandoned |= ending == Some(Ending::Lost);
         match ending {
             Some(ending) => self.end(cx, ending),
             None => self.attach(cx),

@@ -232,7 +232,8 @@ impl References {
     }
 
     pub fn census(&mut self, cx: &mut Context) {
-        self.lost.retain(|_, (_, since)| cx.now.since(*since) < DEADLINE);
+        // For as long as what they last sent may lie parked.
+        self.lost.retain(|_, (_, since)| cx.now.since(*since) < 3 * DEADLINE);
         for (&id, reference) in &self.references {
             if let Some(holder) = reference.tether.holder() {
                 cx.watch(holder, false);
