@@ -136,7 +136,7 @@ impl Listeners {
                 }
                 (None, _) => {}
             },
-            Matching::Claim(claim) => self.on_claim(cx, from, id, claim),
+            Matching::Claim { inbox, made } => self.on_claim(cx, from, id, inbox, made),
             Matching::Report(report) => {
                 self.backlogs
                     .get_mut(&id)
@@ -182,13 +182,23 @@ impl Listeners {
         });
     }
 
-    fn on_claim(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, claim: InboxId) {
+    fn on_claim(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        id: ListenerId,
+        claim: InboxId,
+        made: Time,
+    ) {
         let mut backlog = self.backlogs.get_mut(&id);
         let (granted, connected) = match self.answered.entry(claim) {
             Entry::Occupied(answered) => (answered.get().0, None),
             Entry::Vacant(entry) => {
+                // Its maker has given up on it, and it may repeat one whose grant is forgotten.
+                let lapsed = cx.now.since(cx.local(from, made)) >= DEADLINE;
+                let backlog = backlog.as_mut().filter(|_| !lapsed);
                 let (granted, connected) =
-                    backlog.as_mut().and_then(|backlog| backlog.grant(cx, claim)).unzip();
+                    backlog.and_then(|backlog| backlog.grant(cx, claim)).unzip();
                 cx.mark(
                     granted.map_or(Mark::ConnectionClaimTurnedDown, |_| Mark::ConnectionGranted),
                 );

@@ -161,8 +161,9 @@ impl Station {
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
         self.leads.retain(|&(connector, _)| connector != node);
-        for (inbox, _) in self.claims.iter().filter(|(_, claim)| claim.connector == node) {
-            cx.send(node, Message::Listener { id: self.listener.id, body: Matching::Claim(inbox) });
+        for (inbox, claim) in self.claims.iter().filter(|(_, claim)| claim.connector == node) {
+            let body = Matching::Claim { inbox, made: claim.made };
+            cx.send(node, Message::Listener { id: self.listener.id, body });
         }
     }
 
@@ -220,10 +221,8 @@ impl Station {
     fn claim(&mut self, cx: &mut Context, caller: Caller, connector: NodeId) {
         let inbox = cx.mint.inbox();
         self.claims.insert(inbox, Claim { caller, connector, made: cx.now });
-        cx.send(
-            connector,
-            Message::Listener { id: self.listener.id, body: Matching::Claim(inbox) },
-        );
+        let body = Matching::Claim { inbox, made: cx.now };
+        cx.send(connector, Message::Listener { id: self.listener.id, body });
     }
 
     fn note_lead(&mut self, cx: &mut Context, connector: NodeId) {

@@ -225,6 +225,7 @@ impl Calls<'_> {
         } else {
             let task = Task::Closing { remaining: more, error: error.map(Box::new) };
             self.process.calls.insert(call, Pending { task, deadline: None, expiry: None });
+            self.pursue(call);
         }
     }
 

@@ -10,7 +10,10 @@ pub(crate) enum Matching {
     Desk(ToDesk),
     Station(ToStation),
     /// A claim is named by the inbox that the claimant will read if it is granted.
-    Claim(InboxId),
+    Claim {
+        inbox: InboxId,
+        made: Time,
+    },
     Report(Report),
 }
 
@@ -63,7 +66,7 @@ impl Matching {
             Self::Station(ToStation::SignedIn) => "signed-in",
             Self::Station(ToStation::Wake { .. }) => "wake-sharer",
             Self::Station(ToStation::Answer { .. }) => "connection-answer",
-            Self::Claim(_) => "connection-claim",
+            Self::Claim { .. } => "connection-claim",
             Self::Report(_) => "report",
         }
     }

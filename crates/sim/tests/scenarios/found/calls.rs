@@ -134,3 +134,20 @@ fn a_target_that_gave_way_and_then_won_does_not_wait_for_a_dead_source() {
     s.heal(outage);
     s.finish();
 }
+
+#[test]
+fn a_claim_that_comes_again_after_its_grant_is_forgotten_takes_no_second_connection() {
+    let mut s = lossless(2);
+    let listener = s.listen(0, 8);
+    let accept = s.start_accept(listener);
+    s.start_taping();
+    let (client, connect) = s.start_connect(1);
+    s.opened(client, connect);
+    s.result(accept).unwrap();
+    s.run(3 * PROMISED);
+    let (_, second) = s.start_connect(1);
+    s.run(PROMPT);
+    s.replay(frames("connection-claim"));
+    s.assert_waits(SECOND, second);
+    s.finish();
+}

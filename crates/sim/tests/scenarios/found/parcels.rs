@@ -95,3 +95,23 @@ fn a_descriptor_that_arrives_during_an_exit_is_closed() {
     assert_eq!(s.drain(reader), "0 bytes, end");
     s.finish();
 }
+
+#[test]
+fn a_listener_that_arrives_during_an_exit_does_not_hold_it_up() {
+    let mut s = lossless(5);
+    let pipe = s.shared_pipe();
+    let process = pipe.writer.process;
+    let listen = s.start(
+        process,
+        Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 },
+    );
+    let listener = s.opened(process, listen);
+    send(&mut s, pipe.writer, listener);
+    s.start_read(pipe.elsewhere, 8);
+    s.stop_before(frames("granted"));
+    s.start_close(pipe.elsewhere);
+    let exit = s.start(pipe.elsewhere.process, Request::Exit);
+    s.release_all();
+    s.within(PROMPT, exit).unwrap();
+    s.finish();
+}
