@@ -103,6 +103,21 @@ impl Node {
         self.block_on(self.0.spawn(command, give, on))
     }
 
+    pub fn launch(
+        &self,
+        kind: &str,
+        title: &str,
+        arguments: &[u8],
+        give: Vec<Endpoint>,
+        on: u64,
+    ) -> Result<ProcessId> {
+        self.block_on(self.0.launch(kind, title, arguments, give, on))
+    }
+
+    pub fn nodes(&self) -> Result<Vec<u64>> {
+        self.block_on(self.0.nodes())
+    }
+
     pub fn wait(
         &self,
         interests: &[(&Endpoint, Interest)],

@@ -82,16 +82,22 @@ impl ClusterDir {
         make_private(&self.0.join(SOCKETS))
     }
 
-    /// Puts `request` to every node at once. Nodes come in the order of their names, `n2` before `n10`.
+    /// The nodes that have a socket here, living or not, with `n2` before `n10`.
+    pub fn names(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.0.join(SOCKETS)).into_iter().flatten().flatten();
+        let mut names: Vec<_> = entries.filter_map(|e| e.file_name().into_string().ok()).collect();
+        names.retain(|name| !name.ends_with(driftline_local::SOCKET_SUFFIX));
+        names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+        names
+    }
+
+    /// Puts `request` to every node at once. Nodes come in the order of their names.
     pub fn ask_all(
         &self,
         request: &Request,
         timeout: Duration,
     ) -> Result<Vec<Asked>, ClusterError> {
-        let entries = fs::read_dir(self.0.join(SOCKETS)).into_iter().flatten().flatten();
-        let mut names: Vec<_> = entries.filter_map(|e| e.file_name().into_string().ok()).collect();
-        names.retain(|name| !name.ends_with(driftline_local::SOCKET_SUFFIX));
-        names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+        let names = self.names();
         let ask = |name: &String| -> Result<_, ClientError> {
             let mut client = self.client(name)?;
             client.send(request.clone());

@@ -83,6 +83,11 @@ numbered! {
         Connect = 33,
         /// `[]`. Closes everything, and replies `Done`. The client need not wait for that.
         Exit = 34,
+        /// `[]`. Replies `Done` with the identifier of each node of the cluster, this one first.
+        Nodes = 35,
+        /// `[node's identifier, descriptors...]` a kind of program that nodes offer, a zero byte,
+        /// what `ps` is to show, a zero byte, and that kind's arguments. Replies as `Spawn` does.
+        Launch = 36,
 
         /// `[version, the two halves of the process's identifier, descriptors inherited, arriving]`
         /// the node's name. Comes first. If the process is arriving, `Restore` follows.

@@ -28,6 +28,10 @@ pub(crate) struct Peers {
 pub(crate) struct Names(Rc<RefCell<Vec<(u64, NodeId)>>>);
 
 impl Names {
+    pub fn all(&self) -> Vec<NodeId> {
+        self.0.borrow().iter().map(|it| it.1).collect()
+    }
+
     pub fn find(&self, name: &str) -> Option<NodeId> {
         let hash = xxh3_64(name.as_bytes());
         self.0.borrow().iter().rfind(|it| it.0 == hash).map(|it| it.1)

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use driftline_core::{
-    Call, CallError, CallId, Descriptor, MoveId, MoveStep, NodeId, ProcessId, Reply, Request,
+    Call, CallError, CallId, Descriptor, MoveId, MoveRefusal, MoveStep, NodeId, ProcessId, Reply,
+    Request,
 };
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
@@ -55,6 +56,9 @@ pub trait Program {
     /// The move is off, perhaps before `Context::saved`.
     fn thawed(&mut self, _cx: &mut Context) {}
 
+    /// A move that it asked for with [`Context::move_to`] was refused.
+    fn stayed(&mut self, _cx: &mut Context, _why: MoveRefusal) {}
+
     /// It runs elsewhere now, and is about to be dropped.
     fn departed(&mut self) {}
 
@@ -79,6 +83,14 @@ pub enum Pace {
     Later,
 }
 
+/// The user of a client, as the kernel told its node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: Vec<u32>,
+}
+
 /// A program that has not started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {
@@ -88,6 +100,18 @@ pub struct Launch {
     pub command: String,
     /// For the kind's `launch`.
     pub arguments: Bytes,
+}
+
+impl Launch {
+    /// Of a kind that was given to [`Programs::offer`], and of no other.
+    pub(crate) fn offered(kind: &str, command: String, owner: &Owner, arguments: &[u8]) -> Self {
+        let owner = postcard::to_stdvec(owner).expect("an owner can be encoded");
+        Self { kind: offered(kind), command, arguments: [&owner, arguments].concat().into() }
+    }
+}
+
+fn offered(kind: &str) -> String {
+    format!("offered {kind}")
 }
 
 /// What the node did to a process, for histories. Each is reported before it takes effect.
@@ -138,6 +162,21 @@ impl Programs {
         self.kinds.insert(kind.to_owned(), made);
     }
 
+    /// As `register`, for a kind that any client may launch. `launch` is told for whom.
+    pub fn offer(
+        &mut self,
+        kind: &str,
+        launch: impl Fn(Owner, Bytes) -> Result<Box<dyn Program>, String> + 'static,
+        restore: impl Fn(Bytes) -> Result<Box<dyn Program>, String> + 'static,
+    ) {
+        let launch = move |arguments: Bytes| {
+            let (owner, rest) =
+                postcard::take_from_bytes(&arguments).map_err(|it| it.to_string())?;
+            launch(owner, arguments.slice_ref(rest))
+        };
+        self.register(&offered(kind), launch, restore);
+    }
+
     pub fn observe(&mut self, observer: impl FnMut(&Identity, ProcessId, Step) + 'static) {
         self.observers.push(Box::new(observer));
     }
@@ -183,6 +222,7 @@ pub(crate) enum Order {
     Timer { key: u64, at: Option<Instant> },
     Emit(Bytes),
     Abort,
+    Move(NodeId),
     Watch(usize),
     Flush,
     Rename(String),
@@ -242,6 +282,11 @@ impl Context<'_> {
     /// Sends `data` to the control clients that have subscribed.
     pub fn emit(&mut self, data: Bytes) {
         self.orders.push(Order::Emit(data));
+    }
+
+    /// Asks that this process be moved. See [`Program::stayed`].
+    pub fn move_to(&mut self, target: NodeId) {
+        self.orders.push(Order::Move(target));
     }
 
     /// Dies as if killed, so that peers see a loss and not a clean close.

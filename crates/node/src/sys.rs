@@ -34,6 +34,24 @@ pub(crate) fn defer_port_choice(socket: &impl AsRawFd) -> io::Result<()> {
     .map(drop)
 }
 
+/// The supplementary groups of the process that connected a Unix socket.
+pub(crate) fn peer_groups(socket: &impl AsRawFd) -> io::Result<Vec<u32>> {
+    let mut groups = Vec::<libc::gid_t>::new();
+    loop {
+        let mut length = size_of_val(&groups[..]) as libc::socklen_t;
+        // SAFETY: the kernel writes at most `length` bytes to `groups`.
+        let result = check(unsafe {
+            let (socket, groups) = (socket.as_raw_fd(), groups.as_mut_ptr().cast());
+            libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERGROUPS, groups, &mut length)
+        });
+        groups.resize(length as usize / size_of::<libc::gid_t>(), 0);
+        match result {
+            Err(error) if error.raw_os_error() == Some(libc::ERANGE) => {}
+            result => return result.map(|_| groups),
+        }
+    }
+}
+
 /// How many times in a row TCP has tried again without an answer. It doubles its wait each time.
 pub(crate) fn unanswered_retries(socket: &impl AsRawFd) -> u8 {
     // SAFETY: `tcp_info` holds only integers.

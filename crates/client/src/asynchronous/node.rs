@@ -102,11 +102,46 @@ impl Node {
     pub async fn spawn(
         &self,
         command: &Command,
-        mut give: Vec<Endpoint>,
+        give: Vec<Endpoint>,
         on: Option<&str>,
     ) -> Result<ProcessId> {
         let command = describe(command);
-        let mut numbers = vec![command.arguments.len() as u64];
+        let mut data = [on.unwrap_or("").replace('\0', " ").as_bytes(), &[0]].concat();
+        command.encode(&mut data).map_err(|error| Error::new(Cause::Invalid, error.to_string()))?;
+        self.bear(Kind::Spawn, command.arguments.len() as u64, give, &data).await
+    }
+
+    /// As `spawn`, for a `kind` of program that runs inside the nodes, such as the stages of
+    /// `driftline run`. `title` is what `ps` shows, and `on` is one of `nodes`.
+    pub async fn launch(
+        &self,
+        kind: &str,
+        title: &str,
+        arguments: &[u8],
+        give: Vec<Endpoint>,
+        on: u64,
+    ) -> Result<ProcessId> {
+        let [kind, title] = [kind, title].map(|text| text.replace('\0', " "));
+        let data = [kind.as_bytes(), title.as_bytes(), arguments].join(&0);
+        if data.len() > driftline_local::DATA_BYTES_MAX {
+            return Err(Error::new(Cause::TooLarge, "the arguments are too long"));
+        }
+        self.bear(Kind::Launch, on, give, &data).await
+    }
+
+    /// The identifier of each node of the cluster, this program's own first.
+    pub async fn nodes(&self) -> Result<Vec<u64>> {
+        Ok(self.0.call(Kind::Nodes, &[], &[]).await?.values)
+    }
+
+    async fn bear(
+        &self,
+        kind: Kind,
+        first: u64,
+        mut give: Vec<Endpoint>,
+        data: &[u8],
+    ) -> Result<ProcessId> {
+        let mut numbers = vec![first];
         for endpoint in &give {
             numbers.push(endpoint.number_in(&self.0)?);
             self.0.flush(endpoint.descriptor).await?;
@@ -117,9 +152,7 @@ impl Node {
                 ));
             }
         }
-        let mut data = [on.unwrap_or("").replace('\0', " ").as_bytes(), &[0]].concat();
-        command.encode(&mut data).map_err(|error| Error::new(Cause::Invalid, error.to_string()))?;
-        let [birth, serial] = values(self.0.call(Kind::Spawn, &numbers, &data).await?)?;
+        let [birth, serial] = values(self.0.call(kind, &numbers, data).await?)?;
         give.iter_mut().for_each(Endpoint::disown);
         Ok(ProcessId(birth, serial))
     }

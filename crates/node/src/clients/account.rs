@@ -148,6 +148,7 @@ pub(super) struct Charge {
     gives: usize,
     /// The reply that the client is to get, whatever the core says.
     pub refusal: Option<Failure>,
+    lists_nodes: bool,
 }
 
 impl Calls {
@@ -189,7 +190,7 @@ impl Calls {
         } else if crowded && !frees && self.bytes > CALL_BYTES_ASSURED {
             CallError::Overloaded.into()
         } else {
-            return Charge { bytes, takes, gives, refusal: None };
+            return Charge { bytes, takes, gives, refusal: None, lists_nodes: false };
         };
         Charge::refused(failure)
     }
@@ -199,6 +200,10 @@ impl Calls {
         all.call_bytes += charge.bytes;
         self.descriptors += charge.takes;
         self.open.insert(call, charge);
+    }
+
+    pub fn lists_nodes(&self, call: CallId) -> bool {
+        self.open.get(&call).is_some_and(|charge| charge.lists_nodes)
     }
 
     /// Returns what to tell the client.
@@ -225,6 +230,10 @@ impl Calls {
 
 impl Charge {
     pub fn refused(failure: Failure) -> Self {
-        Self { bytes: CALL_BYTES, takes: 0, gives: 0, refusal: Some(failure) }
+        Self { bytes: CALL_BYTES, takes: 0, gives: 0, refusal: Some(failure), lists_nodes: false }
+    }
+
+    pub fn listing() -> Self {
+        Self { bytes: CALL_BYTES, takes: 0, gives: 0, refusal: None, lists_nodes: true }
     }
 }

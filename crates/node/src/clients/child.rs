@@ -17,17 +17,12 @@ use std::time::Duration;
 use driftline_local::{Command, SOCKET_VARIABLE, STARTED_VARIABLE};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process_group, waitid};
-use serde::{Deserialize, Serialize};
+
+use crate::program::Owner;
 
 /// How long a program has to end by itself, once its node has hung up on it.
 const GRACE: Duration = Duration::from_secs(2);
 const STACK_BYTES: usize = 128 << 10;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Owner {
-    pub uid: u32,
-    pub gid: u32,
-}
 
 /// Kills the program when dropped, unless it has been released.
 pub(super) struct Child {
@@ -44,7 +39,11 @@ enum Fate {
 
 impl Child {
     /// Returns the node's end of the connection as well.
-    pub fn start(command: &Command, owner: Owner, socket: &Path) -> io::Result<(Self, UnixStream)> {
+    pub fn start(
+        command: &Command,
+        owner: &Owner,
+        socket: &Path,
+    ) -> io::Result<(Self, UnixStream)> {
         let (ours, theirs) = UnixStream::pair()?;
         let mut command = prepare(command, owner, socket)?;
         command.stdin(OwnedFd::from(theirs));
@@ -84,7 +83,7 @@ impl Drop for Child {
     }
 }
 
-fn prepare(command: &Command, owner: Owner, socket: &Path) -> io::Result<process::Command> {
+fn prepare(command: &Command, owner: &Owner, socket: &Path) -> io::Result<process::Command> {
     let mut prepared = process::Command::new(&command.program);
     prepared.args(&command.arguments).current_dir(&command.directory).env_clear();
     for pair in command.environment.iter().map(|pair| pair.as_bytes()) {

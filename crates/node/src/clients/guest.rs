@@ -10,17 +10,17 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, NodeId, Reply, Request};
 use driftline_local::{Cause, Command, Frame, Kind, Malformed, VERSION};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::account::{Calls, Charge};
-use super::child::{Child, Owner};
+use super::child::Child;
 use super::reply::{self, Failure};
 use super::wire::{Received, Trouble, Wire};
 use super::{Commons, KIND, Message};
-use crate::program::{Context, Launch, Pace, Program};
+use crate::program::{Context, Launch, Owner, Pace, Program};
 
 /// A frozen process gets no replies, so one that does not save itself is let go.
 const SAVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -111,7 +111,7 @@ impl Guest {
         if let Some(command) = &self.papers.command {
             let uid = self.papers.owner.uid;
             self.commons.accounts.borrow().check_place(uid).map_err(std::io::Error::other)?;
-            let (child, socket) = Child::start(command, self.papers.owner, &self.commons.socket)?;
+            let (child, socket) = Child::start(command, &self.papers.owner, &self.commons.socket)?;
             (self.child, self.wire) =
                 (Some(child), Some(Wire::new(self.commons.clone(), socket, uid)));
         }
@@ -177,6 +177,11 @@ impl Guest {
             // The host kills a child that nothing will run, and so loses what it was given.
             Message::Abandon(it) => self.call(cx, Request::Spawn { give: vec![it] }, None),
             Message::Spawn { give, on, command } => self.spawn(cx, give, on, command),
+            Message::Launch { give, on, kind, title, arguments } => {
+                let child = Launch::offered(&kind, visible(&title), &self.papers.owner, &arguments);
+                self.bear(cx, give, child, Ok(Some(on)));
+            }
+            Message::Nodes => self.list_nodes(cx),
         }
         Ok(())
     }
@@ -215,22 +220,44 @@ impl Guest {
 
     fn spawn(&mut self, cx: &mut Context, give: Vec<Descriptor>, on: Option<String>, it: Command) {
         let (command, calls) = (title(&it), Calls::inheriting(give.len()));
-        let (owner, inherited) = (self.papers.owner, give.len() as u64);
+        let (owner, inherited) = (self.papers.owner.clone(), give.len() as u64);
         let papers = Papers { owner, command: Some(it), inherited, calls };
         let arguments: Bytes = postcard::to_stdvec(&papers).expect("papers can be encoded").into();
+        let find = |name: String| {
+            let message = format!("no node is named `{name}`; `driftline nodes` lists them");
+            self.commons.names.find(&name).ok_or(Failure(Cause::NoSuchNode, message))
+        };
+        let target = on.map(find).transpose();
+        self.bear(cx, give, Launch { kind: KIND.to_owned(), command, arguments }, target);
+    }
+
+    fn bear(
+        &mut self,
+        cx: &mut Context,
+        give: Vec<Descriptor>,
+        child: Launch,
+        on: Result<Option<NodeId>, Failure>,
+    ) {
         let mut accounts = self.commons.accounts.borrow_mut();
         let request = Request::Spawn { give: give.clone() };
-        let mut charge = self.papers.calls.quote(&accounts, &request, arguments.len());
-        let target = on.as_deref().and_then(|name| self.commons.names.find(name));
-        if let (Some(name), None) = (on, target) {
-            let message = format!("no node is named `{name}`; `driftline nodes` lists them");
-            charge = Charge::refused(Failure(Cause::NoSuchNode, message));
-        }
+        let (charge, target) = match on {
+            Ok(target) => {
+                (self.papers.calls.quote(&accounts, &request, child.arguments.len()), target)
+            }
+            Err(failure) => (Charge::refused(failure), None),
+        };
         let call = match charge.refusal {
-            None => cx.spawn(give, Launch { kind: KIND.to_owned(), command, arguments }, target),
+            None => cx.spawn(give, child, target),
             Some(_) => cx.call(Request::Status(NO_DESCRIPTOR)),
         };
         self.papers.calls.begin(&mut accounts, call, charge);
+    }
+
+    /// The core knows no such call, so one that it answers at once stands in for it.
+    fn list_nodes(&mut self, cx: &mut Context) {
+        let call = cx.call(Request::Status(NO_DESCRIPTOR));
+        let mut accounts = self.commons.accounts.borrow_mut();
+        self.papers.calls.begin(&mut accounts, call, Charge::listing());
     }
 
     fn finish_saving(&mut self, cx: &mut Context, state: Result<Bytes, String>) {
@@ -291,8 +318,13 @@ impl Program for Guest {
     }
 
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
+        let lists_nodes = self.papers.calls.lists_nodes(call);
         let result = self.papers.calls.end(&mut self.commons.accounts.borrow_mut(), call, result);
-        let (kind, numbers, data) = reply::frame(call, result);
+        let (kind, numbers, data) = if lists_nodes {
+            reply::nodes(call, cx.node().id, self.commons.names.all())
+        } else {
+            reply::frame(call, result)
+        };
         self.send(cx, kind, &numbers, &data);
         if self.exit == Some(call) {
             self.child.iter_mut().for_each(Child::release);
@@ -385,11 +417,15 @@ impl Drop for Guest {
     }
 }
 
-/// What `ps` shows. It goes to a terminal, so it has no control characters.
+/// What `ps` shows.
 fn title(command: &Command) -> String {
     let program = Path::new(&command.program).file_name().unwrap_or_default();
     let words = [program].into_iter().chain(command.arguments.iter().map(AsRef::as_ref));
     let words: Vec<_> = words.take(TITLE_CHARS_MAX).map(|word| word.to_string_lossy()).collect();
-    let visible = |it: char| if it.is_control() { ' ' } else { it };
-    words.join(" ").chars().take(TITLE_CHARS_MAX).map(visible).collect()
+    visible(&words.join(" "))
+}
+
+/// A title goes to a terminal, so it has no control characters.
+fn visible(title: &str) -> String {
+    title.chars().take(TITLE_CHARS_MAX).map(|it| if it.is_control() { ' ' } else { it }).collect()
 }

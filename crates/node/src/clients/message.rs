@@ -1,7 +1,7 @@
 //! What a client's frame asks for. Past this point nothing about it is malformed.
 
 use bytes::Bytes;
-use driftline_core::{CallId, Descriptor, Direction, Framing, Interest, Request};
+use driftline_core::{CallId, Descriptor, Direction, Framing, Interest, NodeId, Request};
 use driftline_local::{Command, Frame, Kind, Malformed, decode_timeout};
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ pub enum Message {
     Restored(Result<(), String>),
     Call(Request, Option<Duration>),
     Spawn { give: Vec<Descriptor>, on: Option<String>, command: Command },
+    Launch { give: Vec<Descriptor>, on: NodeId, kind: String, title: String, arguments: Bytes },
+    Nodes,
     Abandon(Descriptor),
 }
 
@@ -42,6 +44,24 @@ impl Message {
                 let on = (end > 0).then(|| String::from_utf8_lossy(&data[..end.min(255)]).into());
                 Self::Spawn { give: descriptors(give), on, command }
             }
+            (Kind::Launch, &[on, ref give @ ..]) => {
+                let parts: Vec<_> = data.splitn(3, |&byte| byte == 0).collect();
+                let [kind, title, arguments] = parts[..] else {
+                    return Err(Malformed::Frame(kind));
+                };
+                let text = |it: &[u8]| {
+                    String::from_utf8_lossy(&it[..it.len().min(REASON_BYTES_MAX)]).into()
+                };
+                let (give, arguments) = (descriptors(give), data.slice_ref(arguments));
+                Self::Launch {
+                    give,
+                    on: NodeId(on),
+                    kind: text(kind),
+                    title: text(title),
+                    arguments,
+                }
+            }
+            (Kind::Nodes, []) => Self::Nodes,
             (Kind::Abandon, &[descriptor]) => Self::Abandon(Descriptor(descriptor)),
             _ => {
                 let (request, timeout) =

@@ -19,12 +19,12 @@ use mio::Registry;
 use rustix::net::sockopt::socket_peercred;
 
 use self::account::Accounts;
-use self::child::Owner;
 use self::guest::Guest;
 pub use self::message::Message;
 use crate::host::Newborn;
 use crate::peers::Names;
-use crate::program::Programs;
+use crate::program::{Owner, Programs};
+use crate::sys;
 use crate::token::Source;
 use crate::unix::Listener;
 
@@ -78,7 +78,11 @@ impl Clients {
             wire::turn_away(&socket, &reason);
             return None;
         }
-        let owner = Owner { uid: peer.uid.as_raw(), gid: peer.gid.as_raw() };
+        let owner = Owner {
+            uid: peer.uid.as_raw(),
+            gid: peer.gid.as_raw(),
+            groups: sys::peer_groups(&socket).ok()?,
+        };
         let guest = Guest::connected(self.commons.clone(), owner, socket);
         Some(Newborn::running(KIND, "a new client".to_owned(), Box::new(guest)))
     }

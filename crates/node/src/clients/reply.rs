@@ -1,7 +1,7 @@
 //! The frame that tells a client how its call ended.
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Opened, Reply};
+use driftline_core::{CallError, CallId, NodeId, Opened, Reply};
 use driftline_local::{Cause, Frame, Kind};
 use serde::{Deserialize, Serialize};
 
@@ -78,4 +78,10 @@ impl From<CallError> for Failure {
         };
         Self(cause, error.to_string())
     }
+}
+
+pub(super) fn nodes(call: CallId, this: NodeId, all: Vec<NodeId>) -> (Kind, Vec<u64>, Vec<Bytes>) {
+    let others = all.into_iter().filter(|&node| node != this).map(|node| node.0);
+    let numbers = [call.0, this.0].into_iter().chain(others).take(Frame::NUMBERS_MAX);
+    (Kind::Done, numbers.collect(), Vec::new())
 }

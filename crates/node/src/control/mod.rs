@@ -45,6 +45,8 @@ pub enum Request {
     Move { process: ProcessId, target: NodeId },
     /// Replies `Done`.
     Kill(ProcessId),
+    /// Replies `Done`, and kills the process when this client goes, however that happens.
+    Tie(ProcessId),
     /// Joins each TCP connection to `listen` to the listener `name`. Replies `Door`.
     OpenInboundDoor { listen: SocketAddr, name: String },
     /// Makes a listener `name`, through which processes reach TCP servers. Replies `Launched`.

@@ -3,10 +3,11 @@
 //! A client that does not read its replies is not read from. Events cannot be held back like that,
 //! so when clients together hold too much, the one that holds most is dropped.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use driftline_core::ProcessId;
 use mio::{Interest, Registry};
 use tracing::{debug, warn};
 
@@ -38,6 +39,9 @@ pub(crate) struct Server {
     clients: HashMap<usize, Pipe>,
     numbers_used: usize,
     subscribers: BTreeSet<usize>,
+    ties: BTreeMap<ProcessId, Asker>,
+    /// The ties of clients that have gone, each of which is taken for a request to kill.
+    cut_ties: Vec<(ProcessId, Asker)>,
     readable: Rota<usize>,
     writable: Rota<usize>,
     /// Those that are not read from until they have taken their replies.
@@ -55,6 +59,8 @@ impl Server {
             clients: HashMap::new(),
             numbers_used: 0,
             subscribers: BTreeSet::new(),
+            ties: BTreeMap::new(),
+            cut_ties: Vec::new(),
             readable: Rota::default(),
             writable: Rota::default(),
             paused: BTreeSet::new(),
@@ -87,11 +93,14 @@ impl Server {
     }
 
     pub fn has_requests(&self) -> bool {
-        !self.readable.is_empty()
+        !self.readable.is_empty() || !self.cut_ties.is_empty()
     }
 
     /// Takes one from each client in turn.
     pub fn next_request(&mut self) -> Option<(Asker, Request)> {
+        if let Some((process, asker)) = self.cut_ties.pop() {
+            return Some((asker, Request::Kill(process)));
+        }
         while let Some(client) = self.readable.pop() {
             if self.clients.get(&client).is_some_and(|it| it.unsent_bytes() > UNSENT_BYTES_PAUSE) {
                 self.paused.insert(client);
@@ -101,6 +110,10 @@ impl Server {
             }
         }
         None
+    }
+
+    pub fn tie(&mut self, asker: Asker, process: ProcessId) {
+        self.ties.insert(process, asker);
     }
 
     pub fn subscribe(&mut self, asker: Asker) {
@@ -166,6 +179,7 @@ impl Server {
 
     fn remove(&mut self, client: usize) {
         self.held_bytes -= self.clients.remove(&client).map_or(0, |pipe| pipe.held_bytes());
+        self.cut_ties.extend(self.ties.extract_if(.., |_, asker| asker.client == client));
         self.subscribers.remove(&client);
         self.paused.remove(&client);
     }

@@ -59,6 +59,10 @@ impl Daemon {
                 self.launch(Newborn::pinned(command, door, Some(asker)))?;
                 return Ok(None);
             }
+            Request::Tie(process) => {
+                self.control.tie(asker, process);
+                Response::Done
+            }
             Request::Subscribe => {
                 self.control.subscribe(asker);
                 Response::Done

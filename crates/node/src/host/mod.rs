@@ -293,6 +293,7 @@ impl Host {
             Order::Timer { key, at } => return self.set_timer(id, key, at),
             Order::Emit(data) => return self.announce(Event::Emitted { process: id, data }),
             Order::Abort => return self.abort(id),
+            Order::Move(target) => return self.ask_own_move(id, target),
             Order::Flush => return self.flushes.push(id),
             Order::Rename(command) => return process.passport.command = command,
             Order::Saved(result) => return self.on_saved(id, result),

@@ -27,6 +27,7 @@ pub(super) struct Moves {
 enum Reason {
     Client(Asker),
     Placement(NodeId),
+    Own,
 }
 
 /// Restored, and not yet allowed to run.
@@ -50,6 +51,10 @@ impl Moves {
 impl Host {
     pub fn ask_move(&mut self, asker: Asker, id: ProcessId, target: NodeId) {
         self.ask(id, target, Reason::Client(asker));
+    }
+
+    pub(super) fn ask_own_move(&mut self, id: ProcessId, target: NodeId) {
+        self.ask(id, target, Reason::Own);
     }
 
     pub(super) fn place(&mut self, id: ProcessId, target: NodeId) {
@@ -186,6 +191,11 @@ impl Host {
             Some(Reason::Placement(target)) => {
                 self.announce(Event::Placed { process: id, target, outcome });
                 self.go_on(id);
+            }
+            Some(Reason::Own) => {
+                if let MoveOutcome::Refused(why) = outcome {
+                    self.run(id, |program, cx| program.stayed(cx, why));
+                }
             }
             None => {}
         }
