@@ -1,9 +1,10 @@
 //! The `driftline` command. Each subcommand is a file under `commands/`.
 //!
 //! Data goes to stdout and everything else to stderr. The exit code is 0 for success, 1 for failure
-//! and 2 for wrong usage.
+//! and 2 for wrong usage; `run` exits as a shell does.
 
 mod commands;
+mod crew;
 mod options;
 mod output;
 mod shown_id;
@@ -19,7 +20,7 @@ use clap::{CommandFactory, Parser};
 #[command(after_help = "Examples:
   driftline demo                     Watch pipelines keep flowing while their stages move
   driftline up --nodes 8 --detach    Start a cluster on this machine
-  driftline spawn                    Give it a pipeline
+  driftline run 'ls | sort | wc'     Run a pipeline on it, a stage a node
   driftline ps                       See what runs where
   driftline down                     Stop it")]
 struct Cli {

@@ -11,6 +11,8 @@ mod r#move;
 mod node;
 mod nodes;
 mod ps;
+mod run;
+mod serve;
 mod spawn;
 mod streams;
 mod up;
@@ -27,6 +29,8 @@ pub enum Command {
     Nodes(nodes::Args),
     Ps(ps::Args),
     Streams(streams::Args),
+    Run(run::Args),
+    Serve(serve::Args),
     Spawn(spawn::Args),
     Move(r#move::Args),
     Door(door::Args),
@@ -35,6 +39,9 @@ pub enum Command {
     Node(node::Args),
     Arbiter(arbiter::Args),
     Certs(certs::Args),
+    /// What a node starts as the parent of each unmodified program
+    #[command(name = driftline_stage::WARDEN_ARGUMENT, hide = true)]
+    Warden,
 }
 
 impl Command {
@@ -46,6 +53,8 @@ impl Command {
             Self::Nodes(args) => args.run(dir),
             Self::Ps(args) => args.run(dir),
             Self::Streams(args) => args.run(dir),
+            Self::Run(args) => args.run(dir),
+            Self::Serve(args) => args.run(dir),
             Self::Spawn(args) => args.run(dir),
             Self::Move(args) => args.run(dir),
             Self::Door(args) => args.run(dir),
@@ -54,6 +63,7 @@ impl Command {
             Self::Node(args) => args.run(dir),
             Self::Arbiter(args) => args.run(),
             Self::Certs(args) => args.run(),
+            Self::Warden => Ok(driftline_stage::attend()?),
         }
     }
 }

@@ -61,6 +61,7 @@ impl Args {
         };
         let mut programs = Programs::default();
         driftline_lab::register(&mut programs);
+        driftline_stage::register(&mut programs);
         Ok(driftline_node::run(config, programs)?)
     }
 }

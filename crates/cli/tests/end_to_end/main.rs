@@ -6,4 +6,5 @@ mod campaigns;
 mod cleanup;
 mod faults;
 mod operating;
+mod programs;
 mod sandbox;

@@ -1,0 +1,284 @@
+//! The stages that `run` or `serve` has launched: where each is, what it reports, and its moves.
+//!
+//! This command is one Driftline process, and its stages die with it.
+
+mod churn;
+pub mod stdio;
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Instant;
+use std::{env, thread};
+
+use anyhow::{Context, Result};
+use driftline_client::{Endpoint, Framing, Node, Stream};
+use driftline_cluster::{ClusterDir, ClusterError};
+use driftline_core::NodeId;
+use driftline_stage::{Input, Order, Plan, Report};
+use rand::seq::SliceRandom;
+use rustix::fs::Mode;
+use signal_hook::iterator::Signals;
+
+use self::churn::Churn;
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Make this many random moves a second, or as many as leave each program half its time to run
+    #[arg(long, value_name = "N")]
+    churn: Option<NonZeroU32>,
+    /// Use plain kernel pipes: faster and needing no root, but a write returns before it is saved
+    #[arg(long)]
+    buffered_writes: bool,
+    /// Say on stderr where each program starts, and each move
+    #[arg(short, long)]
+    verbose: bool,
+}
+
+pub struct Crew {
+    pub node: Node,
+    options: Options,
+    /// What a member is called.
+    noun: &'static str,
+    members: Vec<Member>,
+    churn: Churn,
+    /// Each reason for refusing a move is told once.
+    refusals: BTreeSet<String>,
+    post: Sender<Event>,
+    events: Receiver<Event>,
+}
+
+struct Member {
+    title: String,
+    /// None once it has ended.
+    line: Option<Arc<Stream>>,
+    node: NodeId,
+    /// Of its node, once it has started.
+    name: Option<String>,
+    /// Since when, if it is moving.
+    moving: Option<Instant>,
+    /// When it will have run for as long as its last move took.
+    rested: Instant,
+}
+
+enum Event {
+    Report(usize, driftline_client::Result<Option<Report>>),
+    News(News),
+}
+
+pub enum News {
+    /// A member runs for the first time.
+    Started,
+    /// With its exit status, unless it was lost or could not run. The user has been told of that.
+    Ended(usize, Option<u8>),
+    /// Bytes may be missing, and the user has been told.
+    Loss,
+    Signal(i32),
+    /// A thread of [`Crew::task`] has ended.
+    TaskDone,
+}
+
+impl Crew {
+    /// Through the node that the environment names, or else the first of `names` that answers.
+    pub fn join(
+        dir: &ClusterDir,
+        names: &[String],
+        noun: &'static str,
+        options: Options,
+    ) -> Result<Self> {
+        let socket = |name: &String| driftline_local::socket_beside(&dir.socket(name));
+        let node = match env::var_os(driftline_local::SOCKET_VARIABLE) {
+            Some(socket) => Node::connect_at(socket)?,
+            None => (names.iter().find_map(|name| Node::connect_at(socket(name)).ok()))
+                .ok_or_else(|| ClusterError::NotRunning(dir.path().into()))?,
+        };
+        let (post, events) = mpsc::channel();
+        let (members, refusals, churn) = (Vec::new(), BTreeSet::new(), Churn::new(options.churn));
+        Ok(Self { node, options, noun, members, churn, refusals, post, events })
+    }
+
+    /// A node for each of `count` members. This command's own is used last, and for the last
+    /// member, since all is lost with it.
+    pub fn places(&self, count: usize) -> Result<Vec<NodeId>> {
+        let mut nodes: Vec<_> = self.node.nodes()?.into_iter().map(NodeId).collect();
+        let spare = usize::from(nodes.len() > count);
+        nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
+        let mut places: Vec<_> = nodes.into_iter().skip(spare).cycle().take(count).collect();
+        places.reverse();
+        Ok(places)
+    }
+
+    /// To run a program in this command's directory and environment.
+    pub fn plan(&self, program: OsString, arguments: Vec<OsString>, input: Input) -> Result<Plan> {
+        let directory: PathBuf = env::current_dir().context("cannot find the current directory")?;
+        let umask = rustix::process::umask(Mode::empty());
+        rustix::process::umask(umask);
+        Ok(Plan {
+            program,
+            arguments,
+            environment: env::vars_os().collect(),
+            directory: directory.into(),
+            umask: umask.bits(),
+            input,
+            buffered: self.options.buffered_writes,
+        })
+    }
+
+    /// `streams` are those that [`Plan`] lists after the socket.
+    pub fn launch(
+        &mut self,
+        title: &str,
+        plan: &Plan,
+        streams: Vec<Endpoint>,
+        node: NodeId,
+    ) -> Result<()> {
+        let (ours, theirs) = self.node.socket_pair(Framing::Messages)?;
+        let give = [theirs.into()].into_iter().chain(streams).collect();
+        self.node.launch(
+            driftline_stage::KIND,
+            title,
+            &postcard::to_stdvec(plan)?,
+            give,
+            node.0,
+        )?;
+        let (line, index, post) = (Arc::new(ours), self.members.len(), self.post.clone());
+        let member = Member {
+            title: title.into(),
+            line: Some(line.clone()),
+            node,
+            name: None,
+            moving: None,
+            rested: Instant::now(),
+        };
+        self.members.push(member);
+        thread::spawn(move || {
+            loop {
+                let report =
+                    line.receive(usize::MAX).map(|it| postcard::from_bytes(&it?.data).ok());
+                let is_last = !matches!(report, Ok(Some(_)));
+                if post.send(Event::Report(index, report)).is_err() || is_last {
+                    break;
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Its failure counts as a loss.
+    pub fn task(&self, work: impl FnOnce() -> Result<()> + Send + 'static) {
+        let post = self.post.clone();
+        thread::spawn(move || {
+            if let Err(error) = work() {
+                output::error(&error);
+                post.send(Event::News(News::Loss)).ok();
+            }
+            post.send(Event::News(News::TaskDone)).ok();
+        });
+    }
+
+    /// Turns these signals into news, except those that this command was started to ignore.
+    pub fn catch(&self, signals: &[i32]) -> Result<()> {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+        let ignored = mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok()).unwrap_or(0);
+        let mut caught = Signals::new(signals.iter().filter(|&it| ignored >> (it - 1) & 1 == 0))?;
+        let post = self.post.clone();
+        thread::spawn(move || {
+            caught.forever().try_for_each(|it| post.send(Event::News(News::Signal(it))).ok())
+        });
+        Ok(())
+    }
+
+    pub fn signal(&self, signal: i32) {
+        self.members.iter().for_each(|member| member.order(Order::Signal(signal)));
+    }
+
+    /// Makes the moves that fall due meanwhile.
+    pub fn next(&mut self) -> News {
+        loop {
+            self.churn.stir(&self.node, &mut self.members);
+            match self.events.recv_timeout(self.churn.time_left()) {
+                Ok(Event::News(news)) => return news,
+                Ok(Event::Report(index, report)) if self.members[index].line.is_some() => {
+                    if let Some(news) = self.on_report(index, report) {
+                        return news;
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn on_report(
+        &mut self,
+        index: usize,
+        report: driftline_client::Result<Option<Report>>,
+    ) -> Option<News> {
+        let member = &mut self.members[index];
+        let who = format!("{} {} (`{}`)", self.noun, index + 1, member.title);
+        let at = member.name.clone().unwrap_or_else(|| "its node".into());
+        let complain = |text: String| output::error(&anyhow::anyhow!(text));
+        let mut status = None;
+        match report {
+            Ok(Some(Report::Here { node, name, frozen })) => {
+                match frozen.map(|time| time.as_secs_f64() * 1e3) {
+                    _ if !self.options.verbose => {}
+                    Some(ms) => output::note(format_args!(
+                        "{who} moved from {at} to {name}, frozen for {ms:.1} ms"
+                    )),
+                    None => output::note(format_args!("{who} started on {name}")),
+                }
+                member.node = node;
+                member.settle();
+                return member.name.replace(name).is_none().then_some(News::Started);
+            }
+            Ok(Some(Report::Leaving)) => {
+                member.moving.get_or_insert_with(Instant::now);
+                return None;
+            }
+            Ok(Some(Report::Stayed(why))) => {
+                member.settle();
+                if let Some(why) = why.filter(|why| self.refusals.insert(why.clone())) {
+                    output::warning(format_args!("{who} stays on {at}: {why}"));
+                }
+                return None;
+            }
+            Ok(Some(Report::Loss(how))) => {
+                complain(format!("{who} on {at}: {how}"));
+                return Some(News::Loss);
+            }
+            Ok(Some(Report::Exited(code))) => status = Some(code),
+            Ok(Some(Report::Failed(why))) => complain(format!("{who} on {at}: {why}")),
+            Err(error) if error.cause() == driftline_client::Cause::Disconnected => {
+                complain(format!(
+                    "{who} on {at} was lost with this command's own node, {}",
+                    self.node.name()
+                ));
+            }
+            _ if member.moving.is_some() => {
+                complain(format!("{who} was lost while it moved from node {at}"))
+            }
+            _ => complain(format!("{who} was lost on node {at}")),
+        }
+        member.line = None;
+        Some(News::Ended(index, status))
+    }
+}
+
+impl Member {
+    fn settle(&mut self) {
+        if let Some(since) = self.moving.take() {
+            self.rested = Instant::now() + since.elapsed();
+        }
+    }
+
+    /// If this fails, so does the reading of its reports.
+    fn order(&self, order: Order) {
+        let data = postcard::to_stdvec(&order).expect("orders can be encoded");
+        self.line.iter().for_each(|line| drop(line.write_ahead(data.clone())));
+    }
+}

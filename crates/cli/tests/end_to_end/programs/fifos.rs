@@ -1,0 +1,84 @@
+//! Unmodified programs on one named FIFO.
+
+use super::{MODES, Rig, numbers};
+
+#[test]
+fn each_record_goes_to_exactly_one_of_the_moving_readers() {
+    // Whole records in every read and write, so that they can be told apart afterwards.
+    const RECORDS: usize = 3_000;
+    let rig = Rig::new();
+    let mut readers =
+        [0, 1, 2].map(|_| rig.start("--churn 10 --stdin-fifo jobs", "dd bs=16 status=none"));
+    let mut writers = [0, 1].map(|_| {
+        rig.start("--churn 10 --stdout-fifo jobs", "dd bs=16 iflag=fullblock status=none")
+    });
+    readers.iter_mut().for_each(|reader| reader.collect());
+    let record = |writer, number| format!("{writer} {number:13}\n");
+    for round in 0..5 {
+        readers.iter().chain(&writers).for_each(|job| job.await_moves(round + 1));
+        for (index, writer) in writers.iter_mut().enumerate() {
+            let numbers = round * RECORDS / 5..(round + 1) * RECORDS / 5;
+            writer.feed(numbers.map(|number| record(index, number)).collect::<String>().as_bytes());
+        }
+    }
+    writers.into_iter().for_each(|writer| assert_eq!(writer.finish().expect(0, &[]), ""));
+    let mut all = Vec::new();
+    for output in readers.map(|reader| reader.finish().expect(0, &[])) {
+        let lines: Vec<_> = output.split_inclusive('\n').map(String::from).collect();
+        assert!(
+            ["0 ", "1 "]
+                .iter()
+                .all(|it| lines.iter().filter(|line| line.starts_with(it)).is_sorted())
+        );
+        all.extend(lines);
+    }
+    all.sort();
+    assert!(all.into_iter().eq((0..2 * RECORDS).map(|it| record(it / RECORDS, it % RECORDS))));
+}
+
+#[test]
+fn a_sharer_takes_bytes_only_when_it_reads() {
+    let rig = Rig::new();
+    let mut sipper = rig.start(
+        "--stdin-fifo jobs",
+        "dd bs=4 count=1 status=none; until [ -e go ]; do sleep 0.1; done",
+    );
+    rig.await_blocked("dd bs=4 count=1 status=none", libc::SYS_read);
+    rig.ok(&rig.move_command("dd"));
+    let mut writer = rig.start("--stdout-fifo jobs", "cat");
+    writer.feed(numbers(1_000).as_bytes());
+    assert_eq!([sipper.read_line(), sipper.read_line()], ["1", "2"]);
+    let mut rest = rig.start("--stdin-fifo jobs", "cat");
+    assert_eq!(rest.read_line(), "3");
+    writer.finish().expect(0, &[]);
+    assert_eq!(rest.finish().expect(0, &[]), numbers(1_000)[6..]);
+    rig.write("go", "");
+    assert_eq!(sipper.finish().expect(0, &[]), "");
+}
+
+#[test]
+fn bytes_in_a_kernel_pipe_move_with_their_reader() {
+    let rig = Rig::new();
+    let mut reader = rig.start(
+        "--buffered-writes --stdin-fifo jobs",
+        "head -c 2; until [ -e go ]; do sleep 0.1; done; cat",
+    );
+    rig.start("--stdout-fifo jobs", "seq 10000").finish().expect(0, &[]);
+    assert_eq!(reader.read_line(), "1");
+    rig.ok(&rig.move_command("head"));
+    rig.write("go", "");
+    assert_eq!(reader.finish().expect(0, &[]), numbers(10_000)[2..]);
+}
+
+#[test]
+fn a_reader_fails_if_a_writer_of_its_fifo_is_lost() {
+    let rig = Rig::new();
+    for (index, flags) in MODES.into_iter().enumerate() {
+        let mut reader = rig.start(&format!("{flags} --stdin-fifo {index}"), "cat");
+        let writer = rig.start(&format!("--stdout-fifo {index}"), "echo half; sleep 600");
+        assert_eq!(reader.read_line(), "half");
+        writer.signal(rustix::process::Signal::KILL);
+        writer.finish();
+        reader.finish().expect(125, &["a writer was lost"]);
+    }
+}

@@ -1,0 +1,103 @@
+//! A node, or `run` itself, is killed in the middle of a pipeline.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use super::{Job, MODES, Rig};
+use crate::sandbox::eventually;
+
+/// Notes in a file how many of its writes have returned.
+const COUNTER: &str = "
+import os
+returned = os.open('returned', os.O_WRONLY | os.O_CREAT)
+for count in range(1, 10**9):
+    os.write(1, b'%99d\\n' % count)
+    os.pwrite(returned, b'%20d' % count, 0)
+";
+
+fn kill_and_expect_report(rig: &Rig, job: &Job, stage: &str, number: usize) {
+    let node = rig.stage(stage)["node"].as_str().unwrap().to_owned();
+    rig.signal_node(&node, Signal::KILL);
+    let killed = Instant::now();
+    let reported =
+        job.await_said(&[&format!("stage {number} (`{stage}"), &format!("lost on node {node}")], 1);
+    assert!(reported - killed < Duration::from_secs(5), "{:?}", reported - killed);
+}
+
+/// The stage that follows reads all along, or only once the loss has been reported.
+fn every_returned_write_arrives(reader: &str, least: usize) {
+    let rig = Rig::new();
+    rig.write("counter.py", COUNTER);
+    let mut job = rig.start("", &format!("python3 counter.py | {reader} | cat"));
+    job.collect();
+    let returned =
+        || fs::read_to_string(rig.path().join("returned")).ok()?.trim().parse::<usize>().ok();
+    eventually("it has written a lot", || returned() > Some(least));
+    rig.ok(&rig.move_command("python3"));
+    kill_and_expect_report(&rig, &job, "python3", 1);
+    rig.write("go", "");
+    let output = job.finish().expect(125, &[]);
+    let (arrived, returned) = (output.lines().count(), returned().unwrap());
+    assert!(arrived >= returned, "{arrived} of {returned}");
+    assert!(output.lines().zip(1..).all(|(line, count)| line == format!("{count:99}")));
+}
+
+#[test]
+fn every_returned_write_reaches_a_stage_that_keeps_reading() {
+    every_returned_write_arrives("cat", 1_000);
+}
+
+#[test]
+fn every_returned_write_reaches_a_stage_that_reads_late() {
+    every_returned_write_arrives("{ until [ -e go ]; do sleep 0.1; done; cat; }", 3_500);
+}
+
+#[test]
+fn a_lost_stage_fails_the_pipeline_though_the_others_succeed() {
+    for flags in MODES {
+        let rig = Rig::new();
+        let mut job = rig.start(flags, "true | { echo up; sleep 600; } | { cat; echo survived; }");
+        assert_eq!(job.read_line(), "up");
+        kill_and_expect_report(&rig, &job, "{ echo up", 2);
+        assert_eq!(job.finish().expect(125, &[]), "survived\n");
+    }
+}
+
+#[test]
+fn a_writer_whose_reader_is_lost_gets_a_broken_pipe() {
+    let rig = Rig::new();
+    let job = rig.start("", "yes | sleep 600");
+    rig.await_blocked("yes", libc::SYS_write);
+    kill_and_expect_report(&rig, &job, "sleep", 2);
+    job.finish().expect(125, &["stage 1 (`yes`)", "its output failed"]);
+}
+
+#[test]
+fn a_stage_dies_with_its_node_and_never_sees_a_false_end() {
+    let rig = Rig::new();
+    let job = rig.start("", "read -r line; : >acted");
+    job.await_said(&["started on"], 1);
+    eventually("it reads", || rig.processes().iter().any(|it| it.command.starts_with("/bin/bash")));
+    kill_and_expect_report(&rig, &job, "read", 1);
+    assert!(!rig.processes().iter().any(|it| it.command.starts_with("/bin/bash")));
+    job.finish().expect(125, &[]);
+    assert!(!rig.path().join("acted").exists());
+}
+
+#[test]
+fn the_stages_die_with_run_or_with_its_node() {
+    let rig = Rig::new();
+    let job = rig.start("", "yes | sleep 600");
+    rig.await_blocked("yes", libc::SYS_write);
+    job.signal(Signal::KILL);
+    job.finish();
+    rig.await_idle();
+
+    let job = rig.start("", "yes | sleep 600");
+    rig.await_blocked("yes", libc::SYS_write);
+    let home = rig.stage("driftline")["node"].as_str().unwrap().to_owned();
+    rig.signal_node(&home, Signal::KILL);
+    job.finish().expect(125, &["stage 2", &format!("own node, {home}")]);
+}

@@ -1,0 +1,262 @@
+//! `run` and `serve`, with real programs. These tests need root, FUSE and CRIU.
+
+mod fifos;
+mod loss;
+mod moves;
+mod pipelines;
+mod serve;
+mod shell;
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::ops::Deref;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{fs, iter};
+
+use rustix::process::{Pid, Signal};
+use rustix::thread::UnshareFlags;
+use serde_json::Value;
+
+use crate::sandbox::{Sandbox, eventually, text};
+
+/// Both ways to write, as flags.
+const MODES: [&str; 2] = ["", "--buffered-writes"];
+const NOBODY: u32 = 65_534;
+
+/// A running cluster, which checks in the end that its programs have left nothing behind.
+struct Rig(Sandbox);
+
+impl Rig {
+    fn new() -> Self {
+        Self::with(|sandbox| sandbox.command("up --detach --nodes 6"))
+    }
+
+    /// The calling thread gets a network of its own. CRIU lists every socket in that for each dump,
+    /// and other tests open thousands.
+    fn with(up: impl FnOnce(&Sandbox) -> Command) -> Self {
+        // SAFETY: this flag leaves the table of descriptors shared.
+        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNET) }
+            .expect("these tests need root");
+        assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
+        let sandbox = Sandbox::new();
+        let output = up(&sandbox).output().unwrap();
+        assert!(output.status.success(), "{}", text(&output.stderr));
+        Self(sandbox)
+    }
+
+    fn start(&self, flags: &str, pipeline: &str) -> Job {
+        Job::start(self.command(&format!("run --verbose {flags}")).arg(pipeline))
+    }
+
+    /// The entry in `ps` of the stage that starts like this, once there is one.
+    fn stage(&self, start: &str) -> Value {
+        let mut found = None;
+        eventually(start, || {
+            let is_it = |it: &Value| {
+                it["command"].as_str().unwrap().starts_with(start) && it["state"] == "running"
+            };
+            found = self.list("ps").into_iter().find(is_it);
+            found.is_some()
+        });
+        found.unwrap()
+    }
+
+    fn move_command(&self, start: &str) -> String {
+        format!("move {}", self.stage(start)["id"].as_str().unwrap())
+    }
+
+    /// For each process with exactly this command line, the system call that it sleeps in.
+    fn calls(&self, command: &str) -> Vec<String> {
+        let processes = self.processes().into_iter().filter(|it| it.command.trim() == command);
+        processes
+            .map(|it| fs::read_to_string(format!("/proc/{}/syscall", it.pid)).unwrap_or_default())
+            .collect()
+    }
+
+    /// Until the one process with this command line sleeps in this system call.
+    fn await_blocked(&self, command: &str, call: i64) {
+        let is_blocked =
+            || matches!(&self.calls(command)[..], [it] if it.starts_with(&format!("{call} ")));
+        eventually(&format!("`{command}` blocks in call {call}"), || {
+            (0..3).all(|_| {
+                thread::sleep(Duration::from_millis(30));
+                is_blocked()
+            })
+        });
+    }
+
+    fn await_idle(&self) {
+        let is_cluster = |command: &str| [" node ", " up "].iter().any(|it| command.contains(it));
+        eventually("only the cluster is left", || {
+            self.processes().iter().all(|it| is_cluster(&it.command))
+        });
+        let mounts = fs::read_to_string("/proc/self/mountinfo").unwrap();
+        assert!(!mounts.contains(self.path().to_str().unwrap()), "{mounts}");
+    }
+}
+
+/// A command of a user who may not be able to reach the build directory.
+fn as_nobody(sandbox: &Sandbox, arguments: &str) -> Command {
+    let (model, binary) = (sandbox.command(arguments), sandbox.path().join("driftline"));
+    if !binary.exists() {
+        assert!(
+            Command::new("cp").arg(model.get_program()).arg(&binary).status().unwrap().success()
+        );
+        std::os::unix::fs::chown(sandbox.path(), Some(NOBODY), Some(NOBODY)).unwrap();
+    }
+    let mut command = Command::new(binary);
+    command
+        .args(model.get_args())
+        .envs(model.get_envs().map(|(name, value)| (name, value.unwrap())));
+    command.current_dir(sandbox.path()).uid(NOBODY).gid(NOBODY);
+    command
+}
+
+impl Deref for Rig {
+    type Target = Sandbox;
+
+    fn deref(&self) -> &Sandbox {
+        &self.0
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        if !thread::panicking() {
+            self.await_idle();
+        }
+    }
+}
+
+/// A command that runs, with pipes for all three streams.
+struct Job {
+    child: Child,
+    /// Each line of stderr, with when it came.
+    log: Arc<Mutex<Vec<(Instant, String)>>>,
+    logger: JoinHandle<()>,
+    collector: Option<JoinHandle<Vec<u8>>>,
+}
+
+struct Ended {
+    status: i32,
+    stdout: Vec<u8>,
+    /// Without what `--verbose` adds.
+    stderr: String,
+    moves: usize,
+}
+
+impl Job {
+    fn start(command: &mut Command) -> Self {
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let (stderr, log) =
+            (BufReader::new(child.stderr.take().unwrap()), Arc::<Mutex<Vec<_>>>::default());
+        let lines = log.clone();
+        let note = move |line| lines.lock().unwrap().push((Instant::now(), line));
+        let logger = thread::spawn(|| stderr.lines().map_while(Result::ok).for_each(note));
+        Self { child, log, logger, collector: None }
+    }
+
+    /// From now on its stdout is read.
+    fn collect(&mut self) {
+        if let Some(mut stdout) = self.child.stdout.take() {
+            self.collector = Some(thread::spawn(move || {
+                let mut bytes = Vec::new();
+                stdout.read_to_end(&mut bytes).unwrap();
+                bytes
+            }));
+        }
+    }
+
+    fn feed(&mut self, bytes: &[u8]) {
+        self.child.stdin.as_mut().unwrap().write_all(bytes).unwrap();
+    }
+
+    fn read_line(&mut self) -> String {
+        let (stdout, mut byte) = (self.child.stdout.as_mut().unwrap(), [0]);
+        let bytes = iter::from_fn(|| stdout.read_exact(&mut byte).ok().map(|()| byte[0]));
+        text(&bytes.take_while(|&byte| byte != b'\n').collect::<Vec<_>>())
+    }
+
+    fn signal(&self, signal: Signal) {
+        rustix::process::kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    fn last_words(&self) -> String {
+        let log = self.log.lock().unwrap();
+        log[log.len().saturating_sub(20)..].iter().map(|(_, line)| format!("\n{line}")).collect()
+    }
+
+    /// When each line with all these phrases came.
+    fn said(&self, phrases: &[&str]) -> Vec<Instant> {
+        let log = self.log.lock().unwrap();
+        log.iter()
+            .filter(|(_, line)| phrases.iter().all(|it| line.contains(it)))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    #[track_caller]
+    fn await_said(&self, phrases: &[&str], times: usize) -> Instant {
+        let began = Instant::now();
+        loop {
+            if let Some(&when) = self.said(phrases).get(times - 1) {
+                return when;
+            }
+            let is_over = self.logger.is_finished() && self.said(phrases).len() < times;
+            assert!(
+                !is_over && began.elapsed().as_secs() < 60,
+                "no {phrases:?} in {}",
+                self.last_words()
+            );
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    #[track_caller]
+    fn await_moves(&self, count: usize) {
+        self.await_said(&[") moved from "], count);
+    }
+
+    /// Closes its stdin, and waits.
+    fn finish(mut self) -> Ended {
+        self.collect();
+        self.child.stdin = None;
+        let began = Instant::now();
+        while self.child.try_wait().unwrap().is_none() {
+            assert!(began.elapsed().as_secs() < 300, "it never ends: {}", self.last_words());
+            thread::sleep(Duration::from_millis(5));
+        }
+        self.logger.join().unwrap();
+        let log = self.log.lock().unwrap();
+        let is_move = |line: &&str| line.contains(") moved from ");
+        let lines = || log.iter().map(|(_, line)| line.as_str());
+        let others = lines().filter(|line| !is_move(line) && !line.contains(") started on "));
+        Ended {
+            status: self.child.wait().unwrap().code().unwrap_or(-1),
+            stdout: self.collector.map_or_else(Vec::new, |it| it.join().unwrap()),
+            stderr: others.collect::<Vec<_>>().join("\n"),
+            moves: lines().filter(is_move).count(),
+        }
+    }
+}
+
+impl Ended {
+    /// Returns stdout.
+    #[track_caller]
+    fn expect(&self, status: i32, phrases: &[&str]) -> String {
+        assert_eq!(self.status, status, "{}", self.stderr);
+        for phrase in phrases {
+            assert!(self.stderr.contains(phrase), "no `{phrase}` in: {}", self.stderr);
+        }
+        text(&self.stdout)
+    }
+}
+
+/// What `seq` prints.
+fn numbers(last: usize) -> String {
+    (1..=last).map(|number| format!("{number}\n")).collect()
+}

@@ -1,0 +1,136 @@
+//! Moves of programs that are blocked, and moves that cannot be made.
+
+use std::fs;
+use std::io::Read;
+
+use super::{Job, MODES, Rig, as_nobody, numbers};
+use crate::sandbox::eventually;
+
+#[test]
+fn a_program_moves_while_it_is_blocked_in_read_or_write() {
+    let rig = Rig::new();
+    for flags in MODES {
+        let mut job = rig.start(flags, "gzip -1 | { gunzip; exec seq 1000000; }");
+        job.feed(b"first\n");
+        for _ in 0..3 {
+            rig.await_blocked("gzip -1", libc::SYS_read);
+            rig.ok(&rig.move_command("gzip"));
+        }
+        job.child.stdin = None;
+        for _ in 0..3 {
+            rig.await_blocked("seq 1000000", libc::SYS_write);
+            rig.ok(&rig.move_command("{ gunzip"));
+        }
+        assert!(job.finish().expect(0, &[]) == format!("first\n{}", numbers(1_000_000)));
+    }
+}
+
+#[test]
+fn a_move_never_cuts_a_long_write_short() {
+    const WRITER: &str = "
+import os
+data = b''.join(b'%d\\n' % number for number in range(1, 1_000_001))
+assert os.write(1, data) == len(data)
+assert os.writev(1, [data[:1000], data[1000:5_000_000], data[5_000_000:]]) == len(data)
+";
+    let rig = Rig::new();
+    rig.write("writer.py", WRITER);
+    for flags in MODES {
+        let mut job = rig.start(&format!("--churn 20 {flags}"), "python3 writer.py && cat");
+        let expected = numbers(1_000_000).repeat(2);
+        for part in expected.as_bytes().chunks(1_500_000) {
+            let mut read = vec![0; part.len()];
+            job.child.stdout.as_mut().unwrap().read_exact(&mut read).unwrap();
+            assert!(read == part);
+            job.await_moves(job.said(&["moved from"]).len() + 1);
+        }
+        assert_eq!(job.finish().expect(0, &[]), "");
+    }
+}
+
+#[test]
+fn a_stage_that_has_moved_outlives_its_old_node() {
+    let rig = Rig::new();
+    let mut job = rig.start("", "cat -u");
+    job.feed(b"one\n");
+    assert_eq!(job.read_line(), "one");
+    let (old, home) = (rig.stage("cat")["node"].clone(), rig.stage("driftline")["node"].clone());
+    let new =
+        rig.list("nodes").into_iter().find(|it| it["name"] != old && it["name"] != home).unwrap();
+    rig.ok(&format!("{} --to {}", rig.move_command("cat"), new["name"].as_str().unwrap()));
+    eventually("the old copy is gone", || rig.calls("cat -u").len() == 1);
+    rig.signal_node(old.as_str().unwrap(), rustix::process::Signal::KILL);
+    job.feed(b"two\n");
+    assert_eq!(job.finish().expect(0, &[]), "two\n");
+}
+
+/// The move is refused with these words, and the program goes on where it was.
+fn stays(rig: &Rig, mut job: Job, stage: &str, phrases: &[&str]) {
+    job.feed(b"before\n");
+    assert_eq!(job.read_line(), "before");
+    let node = rig.stage(stage)["node"].clone();
+    rig.fails(&rig.move_command(stage), 1, phrases);
+    assert_eq!(rig.stage(stage)["node"], node);
+    job.feed(b"after\n");
+    assert_eq!(job.finish().expect(0, &[]), "after\n");
+}
+
+#[test]
+fn a_failed_dump_leaves_the_stage_running() {
+    let rig = Rig::new();
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let connected = format!("cat 3<>/dev/tcp/127.0.0.1/{}", server.local_addr().unwrap().port());
+    stays(&rig, rig.start("", &connected), "cat", &["could not be saved", "CRIU failed", "TCP"]);
+    let orphan = "(sleep 600 >/dev/null 2>&1 &); cat";
+    stays(&rig, rig.start("", orphan), "(sleep", &["could not be saved", "parent has ended"]);
+}
+
+#[test]
+fn a_failed_restore_leaves_the_stage_running() {
+    // The real CRIU, on a target whose copy of a file differs from the source's.
+    let rig = Rig::with(|sandbox| {
+        let script = "#!/bin/sh\n[ $1 = restore ] && echo more >>\"$TMPDIR/held\"\nPATH=/usr/local/sbin:/usr/sbin exec criu \"$@\"\n";
+        sandbox.write("criu.sh", script);
+        let mut install = std::process::Command::new("install");
+        assert!(
+            install
+                .args(["criu.sh", "criu"])
+                .current_dir(sandbox.path())
+                .status()
+                .unwrap()
+                .success()
+        );
+        let mut up = sandbox.command("up --detach --nodes 3");
+        up.env("DRIFTLINE_CRIU", sandbox.path().join("criu"));
+        up
+    });
+    rig.write("held", "");
+    for flags in MODES {
+        stays(&rig, rig.start(flags, "cat 3<held"), "cat", &["could not be restored", "bad size"]);
+    }
+    assert_eq!(fs::read_to_string(rig.path().join("held")).unwrap(), "more\nmore\n");
+}
+
+#[test]
+fn without_criu_pipelines_run_and_moves_are_refused() {
+    let rig = Rig::with(|sandbox| {
+        let mut up = sandbox.command("up --detach --nodes 3");
+        up.env("DRIFTLINE_CRIU", "/nowhere/criu");
+        up
+    });
+    let job = rig.start("--churn 20", "cat");
+    job.await_said(&["stage 1 (`cat`) stays on", "no CRIU at /nowhere/criu"], 1);
+    job.finish().expect(0, &[]);
+    stays(&rig, rig.start("", "cat"), "cat", &["no CRIU"]);
+}
+
+#[test]
+fn without_root_only_buffered_writes_run_and_moves_are_refused() {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    let strict = Job::start(as_nobody(&rig, "run").arg("touch ran")).finish();
+    strict.expect(125, &["need FUSE", "--buffered-writes"]);
+    assert!(!rig.path().join("ran").exists());
+    let pipeline = "cat | (setsid sleep 600 >/dev/null 2>&1 & grep --line-buffered .)";
+    let job = Job::start(as_nobody(&rig, "run --buffered-writes").arg(pipeline));
+    stays(&rig, job, "cat", &["runs as root"]);
+}

@@ -1,0 +1,115 @@
+//! Real TCP clients against workers that keep moving.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+
+use super::{Job, MODES, Rig};
+use crate::sandbox::{eventually, text};
+
+const HTTP_WORKER: [&str; 2] =
+    ["python3", concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/http_worker.py")];
+
+/// With its first address.
+fn serve(rig: &Rig, flags: &str, command: &[&str]) -> (Job, String) {
+    let mut job = Job::start(
+        rig.command(&format!("serve --verbose --listen 127.0.0.1:0 {flags} --")).args(command),
+    );
+    let address = job.read_line();
+    (job, address)
+}
+
+fn stop(job: Job) {
+    job.signal(Signal::TERM);
+    job.finish().expect(0, &[]);
+}
+
+fn exchange(address: &str, request: &str) -> String {
+    let (mut socket, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
+    socket.write_all(request.as_bytes()).unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    socket.read_to_string(&mut reply).unwrap();
+    reply
+}
+
+#[test]
+fn curl_fetches_a_gigabyte_from_a_moving_worker() {
+    let rig = Rig::new();
+    let (server, address) = serve(&rig, "--workers 2 --churn 10", &HTTP_WORKER);
+    let mut curl = Command::new("curl");
+    curl.args(["-sSf", "--noproxy", "*", &format!("http://{address}/blocks/1000")]);
+    let mut curl = curl.stdout(Stdio::piped()).spawn().unwrap();
+    let (mut body, mut block) = (curl.stdout.take().unwrap(), vec![0; 1_000_000]);
+    for number in 0..1_000 {
+        body.read_exact(&mut block).unwrap();
+        assert!(block == format!("{number:09}\n").repeat(100_000).as_bytes(), "block {number}");
+        if number % 100 == 0 {
+            let workers = [["worker 1 ", "moved from"], ["worker 2 ", "moved from"]];
+            let counts = workers.map(|it| server.said(&it).len());
+            workers.iter().zip(counts).for_each(|(it, count)| _ = server.await_said(it, count + 1));
+        }
+    }
+    assert_eq!(body.read(&mut block).unwrap(), 0);
+    assert!(curl.wait().unwrap().success());
+    stop(server);
+}
+
+#[test]
+fn wrk_sees_no_error_in_thirty_seconds_of_moves() {
+    let rig = Rig::new();
+    let (server, address) = serve(&rig, "--workers 4 --churn 10", &HTTP_WORKER);
+    let mut wrk = Command::new("wrk");
+    let output = wrk
+        .args(["-t2", "-c4", "-d30s", "--timeout", "10s", &format!("http://{address}/")])
+        .output()
+        .unwrap();
+    let report = text(&output.stdout);
+    println!("{report}{} moves", server.said(&["moved from"]).len());
+    assert!(output.status.success() && !report.contains("errors") && !report.contains("Non-2xx"));
+    let requests =
+        report.lines().find_map(|it| it.split_once(" requests in")?.0.trim().parse::<u64>().ok());
+    assert!(requests > Some(1_000));
+    for worker in 1..=4 {
+        assert!(server.said(&[&format!("worker {worker} "), "moved from"]).len() >= 5);
+    }
+    stop(server);
+}
+
+#[test]
+fn short_connections_are_served_at_every_door_while_workers_move() {
+    let rig = Rig::new();
+    for flags in MODES {
+        let flags = format!("{flags} --listen 127.0.0.2:0 --workers 2 --churn 50");
+        let (mut server, first) = serve(&rig, &flags, &["tr", "a-z", "A-Z"]);
+        let doors = [first, server.read_line()];
+        let mut count = 0;
+        while count < 100 || server.said(&["moved from"]).len() < 20 {
+            assert_eq!(
+                exchange(&doors[count % 2], &format!("hello {count}")),
+                format!("HELLO {count}")
+            );
+            count += 1;
+        }
+        server.signal(Signal::KILL);
+        server.finish();
+        eventually("the doors close", || {
+            doors.iter().all(|door| TcpStream::connect(door).is_err())
+        });
+    }
+}
+
+#[test]
+fn a_lost_worker_resets_its_connection_and_is_replaced() {
+    let rig = Rig::new();
+    let (server, address) = serve(&rig, "--workers 1", &["cat"]);
+    let mut socket = TcpStream::connect(&address).unwrap();
+    socket.write_all(b"x").unwrap();
+    socket.read_exact(&mut [0]).unwrap();
+    rig.signal_node(rig.stage("cat")["node"].as_str().unwrap(), Signal::KILL);
+    assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+    server.await_said(&["worker 1 (`cat`) was lost on node"], 1);
+    assert_eq!(exchange(&address, "again"), "again");
+    stop(server);
+}

@@ -1,0 +1,130 @@
+//! What a shell's user expects of `run`: its surroundings, signals, and errors.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::Signal;
+
+use super::{Job, MODES, NOBODY, Rig, as_nobody};
+use crate::sandbox::{Sandbox, eventually};
+
+#[test]
+fn stages_have_the_callers_directory_environment_and_stderr() {
+    let rig = Rig::new();
+    fs::create_dir(rig.path().join("here")).unwrap();
+    let mut command = rig.command("run");
+    command.arg("echo $COLOUR ${TMPDIR-unset} | { cat; pwd; echo oh >&2; }");
+    command.env("COLOUR", "sea green").env_remove("TMPDIR").current_dir(rig.path().join("here"));
+    let ended = Job::start(&mut command).finish();
+    assert_eq!(ended.expect(0, &[]), format!("sea green unset\n{}/here\n", rig.path().display()));
+    assert_eq!(ended.stderr, "oh");
+}
+
+#[test]
+fn each_stage_has_a_node_of_its_own() {
+    let rig = Rig::new();
+    let job = rig.start("", "cat | tac | rev");
+    job.await_said(&["started on"], 3);
+    let nodes = ["cat", "tac", "rev"].map(|stage| rig.stage(stage)["node"].to_string());
+    assert_eq!(std::collections::BTreeSet::from(nodes).len(), 3);
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn stages_run_as_the_caller() {
+    let rig = Rig::new();
+    for directory in ["cluster", "cluster/sockets"] {
+        fs::set_permissions(rig.path().join(directory), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    let mut command = as_nobody(&rig, "run --verbose --churn 20");
+    let job = Job::start(command.arg("id -u; cat /dev/stdin; id -G >/dev/stdout; cat /etc/shadow"));
+    // CRIU reads the program's limits, which takes a capability that some containers withhold.
+    let ours = rustix::thread::capabilities(None).unwrap().effective;
+    if ours.contains(rustix::thread::CapabilitySet::SYS_RESOURCE) {
+        job.await_moves(2);
+    } else {
+        job.await_said(&["stays on", "rlimit", "Operation not permitted"], 1);
+    }
+    assert_eq!(job.finish().expect(1, &["Permission denied"]), format!("{NOBODY}\n{NOBODY}\n"));
+}
+
+#[test]
+fn signals_reach_every_stage_even_one_that_is_blocked_writing() {
+    let rig = Rig::new();
+    for flags in MODES {
+        for (signal, status) in [(Signal::INT, 130), (Signal::TERM, 143)] {
+            let job = rig.start(flags, "yes | sleep 600");
+            rig.await_blocked("yes", libc::SYS_write);
+            job.signal(signal);
+            job.finish().expect(status, &[]);
+        }
+        let mut job = rig.start(
+            flags,
+            "trap 'echo caught; exit 9' USR1; echo ready; while :; do sleep 0.1; done",
+        );
+        assert_eq!(job.read_line(), "ready");
+        job.signal(Signal::USR1);
+        assert_eq!(job.finish().expect(9, &[]), "caught\n");
+    }
+}
+
+#[test]
+fn a_stopped_pipeline_stays_stopped_through_a_move_and_then_goes_on() {
+    let rig = Rig::new();
+    let job = rig.start("", "seq 1000000 | cat");
+    rig.await_blocked("seq 1000000", libc::SYS_write);
+    job.signal(Signal::TSTP);
+    let is_stopped =
+        || rig.processes().iter().any(|it| it.command.trim() == "seq 1000000" && it.stopped);
+    eventually("it stops", is_stopped);
+    rig.ok(&rig.move_command("seq"));
+    assert!((0..5).all(|_| is_stopped()));
+    job.signal(Signal::CONT);
+    assert!(job.finish().expect(0, &[]) == super::numbers(1_000_000));
+}
+
+#[test]
+fn the_last_stage_gets_sigpipe_when_the_caller_stops_reading() {
+    let rig = Rig::new();
+    for flags in MODES {
+        let mut job = rig.start(flags, "yes");
+        assert_eq!(job.read_line(), "y");
+        job.child.stdout = None;
+        job.finish().expect(141, &[]);
+    }
+}
+
+#[test]
+fn bad_input_gets_a_shells_message_and_status() {
+    let rig = Rig::new();
+    rig.write("plain", "");
+    for (pipeline, status, phrase) in [
+        ("true | no-such-program | cat", 127, "no-such-program: command not found"),
+        ("./plain | cat", 126, "Permission denied"),
+        ("touch ran | | cat", 2, "syntax error"),
+        ("touch ran | grep 'x", 2, "unexpected EOF"),
+        ("touch ran; true | cat", 2, "give one pipeline"),
+        ("true | cat >nowhere/file", 1, "No such file or directory"),
+    ] {
+        assert_eq!(rig.start("", pipeline).finish().expect(status, &[phrase]), "");
+    }
+    assert!(!rig.path().join("ran").exists());
+
+    let mut command = std::process::Command::new("sh");
+    command
+        .args(["-c", "mkdir gone; cd gone; rmdir ../gone; exec \"$0\" --dir ../cluster run true"]);
+    command.arg(rig.command("").get_program()).current_dir(rig.path());
+    Job::start(&mut command).finish().expect(125, &["directory", "No such file"]);
+
+    rig.fails("run", 2, &["<PIPELINE>"]);
+    rig.fails("run --churn 0 true", 2, &["--churn"]);
+    rig.fails("serve --listen 127.0.0.1:0 -- no-such-program", 127, &["command not found"]);
+    rig.fails("serve --listen 192.0.2.1:80 -- cat", 1, &["cannot listen on 192.0.2.1:80"]);
+}
+
+#[test]
+fn a_cluster_that_is_down_is_said_to_be() {
+    let sandbox = Sandbox::new();
+    sandbox.fails("run true", 125, &["driftline up"]);
+    sandbox.fails("serve --listen 127.0.0.1:0 -- cat", 1, &["driftline up"]);
+}

@@ -1,0 +1,174 @@
+//! One run of a program: its three streams, and the leash of its warden.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use driftline_core::{CallError, CallId, Descriptor, Direction, Reply, Request};
+use driftline_node::program::{Context, Owner};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use super::fuse::Fuse;
+use super::input::Input;
+use super::output::Output;
+use super::turn::{End, Turn};
+use crate::Plan;
+use crate::leash::{Cause, Failure, FromWarden, Image, Leash, Mend, ToWarden, fused};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Job {
+    input: Input,
+    output: Output,
+    errors: Output,
+    fused: [bool; 3],
+    output_shut: bool,
+    status: Option<u8>,
+    /// While a move has the program.
+    image: Option<Image>,
+    #[serde(skip)]
+    leash: Option<Leash>,
+    /// The dump that is wanted is the last that was asked for.
+    #[serde(skip)]
+    dumps: u64,
+}
+
+/// The warden has done its part of a move.
+pub(super) enum Progress {
+    Restored,
+    Dumped(Result<(), String>),
+}
+
+impl Job {
+    pub fn new(plan: &Plan, [input, output, errors]: [Descriptor; 3]) -> Self {
+        Self {
+            input: Input::new(input),
+            output: Output::new(output, 1),
+            errors: Output::new(errors, 2),
+            fused: fused(plan),
+            output_shut: false,
+            status: None,
+            image: None,
+            leash: None,
+            dumps: 0,
+        }
+    }
+
+    /// Starts the program, or restores it if the job has come with an image.
+    pub fn begin(&mut self, cx: &mut Context, plan: &Plan, owner: &Owner) -> io::Result<()> {
+        let leash = self.leash.insert(Leash::start_warden()?);
+        cx.watch(leash)?;
+        let image = self.image.take().map(Box::new);
+        leash.send(&ToWarden::Begin { plan: plan.clone(), owner: owner.clone(), image }, &[])
+    }
+
+    pub fn output(&self) -> Descriptor {
+        self.output.to
+    }
+
+    /// The program's exit status, once all that it wrote is saved.
+    pub fn outcome(&self) -> Option<u8> {
+        self.status.filter(|_| self.output.is_done() && self.errors.is_done())
+    }
+
+    /// If the warden has gone, the next `pump` finds out.
+    pub fn signal(&self, signal: i32) {
+        self.leash.iter().for_each(|leash| drop(leash.send(&ToWarden::Signal(signal), &[])));
+    }
+
+    pub fn dump(&mut self) {
+        self.dumps += 1;
+        let dump = ToWarden::Dump { attempt: self.dumps };
+        self.leash.iter().for_each(|leash| drop(leash.send(&dump, &[])));
+    }
+
+    pub fn forget_dump(&mut self) {
+        self.dumps += 1;
+        self.image = None;
+    }
+
+    /// Fails if bytes may be missing.
+    pub fn completed(
+        &mut self,
+        call: CallId,
+        result: Result<Reply, CallError>,
+    ) -> Result<(), String> {
+        if self.input.awaits(call) {
+            self.input.completed(result).map_err(|error| format!("its input failed: {error}"))
+        } else if self.output.awaits(call) {
+            let result = self.output.completed(call, result.map(drop));
+            result.map_err(|error| format!("its output failed: {error}"))
+        } else if self.errors.awaits(call) {
+            let result = self.errors.completed(call, result.map(drop));
+            result.map_err(|error| format!("its standard error failed: {error}"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Does whatever can be done now. After a failure the job is of no more use.
+    pub fn pump(
+        &mut self,
+        cx: &mut Context,
+        frozen: bool,
+        may_call: bool,
+    ) -> io::Result<Option<Progress>> {
+        let progress = self.hear_warden(cx)?;
+        let Some(leash) = &self.leash else { return Ok(progress) };
+        let mut turn = Turn { cx, leash, frozen, may_call };
+        self.input.pump(&mut turn)?;
+        self.output.pump(&mut turn)?;
+        self.errors.pump(&mut turn)?;
+        if !frozen && self.output.is_done() && !std::mem::replace(&mut self.output_shut, true) {
+            cx.call(Request::Shutdown(self.output.to, Direction::Write));
+        }
+        Ok(progress)
+    }
+
+    fn hear_warden(&mut self, cx: &mut Context) -> io::Result<Option<Progress>> {
+        let gone = |error| io::Error::other(format!("its warden has gone: {error}"));
+        let mut progress = None;
+        while let Some(leash) = &self.leash
+            && let Some((message, files)) = leash.receive().map_err(gone)?
+        {
+            match message {
+                FromWarden::Plumbed => self.connect(cx, files)?,
+                FromWarden::Begun(result) => {
+                    result.map_err(io::Error::other)?;
+                    progress = Some(Progress::Restored);
+                }
+                FromWarden::Ready(failure) => self.answer(failure),
+                FromWarden::Mend(Mend { stream, thread, remedy }) => {
+                    if stream == 1 { &mut self.output } else { &mut self.errors }
+                        .mend(thread, remedy)?;
+                    leash.send(&ToWarden::Mended(thread), &[])?;
+                }
+                FromWarden::Dumped { attempt, image } if attempt == self.dumps => {
+                    progress = Some(Progress::Dumped(image.map(|image| self.image = Some(image))));
+                }
+                FromWarden::Dumped { .. } => {}
+                FromWarden::Exited(status) => self.status = Some(status),
+            }
+        }
+        Ok(progress)
+    }
+
+    fn connect(&mut self, cx: &mut Context, files: Vec<OwnedFd>) -> io::Result<()> {
+        let files: [OwnedFd; 3] = files.try_into().map_err(|_| Errno::MFILE)?;
+        let fused = self.fused;
+        for ((file, fused), end) in files.into_iter().zip(fused).zip(self.ends()) {
+            cx.watch(&file)?;
+            *end = Some(if fused { End::Fuse(Fuse(file)) } else { End::Pipe(file) });
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, Failure { stream, request, cause, .. }: Failure) {
+        if let Some(Some(End::Fuse(fuse))) = self.ends().get(stream) {
+            fuse.fail(request, if cause == Cause::BrokenPipe { Errno::PIPE } else { Errno::INTR });
+        }
+    }
+
+    fn ends(&mut self) -> [&mut Option<End>; 3] {
+        [&mut self.input.end, &mut self.output.end, &mut self.errors.end]
+    }
+}

@@ -1,0 +1,283 @@
+//! The half of a stage that runs inside the node: one job, or one for each connection.
+//!
+//! A stage never acts in two places, because its program is stopped before it is dumped, is restored
+//! stopped, and is continued only when the core says that it is to run on this node.
+
+mod fuse;
+mod input;
+mod job;
+mod line;
+mod output;
+mod turn;
+
+use std::io;
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use driftline_core::{CallError, CallId, Descriptor, Interest, MoveRefusal, Reply, Request};
+use driftline_node::program::{Context, Owner, Pace, Program};
+use serde::{Deserialize, Serialize};
+
+use self::job::{Job, Progress};
+use self::line::{HungUp, Line};
+use self::turn::AGAIN;
+use crate::{Input, Order, Plan, Report};
+
+const ERRORS: Descriptor = Descriptor(1);
+const INPUT: Descriptor = Descriptor(2);
+const OUTPUT: Descriptor = Descriptor(3);
+
+const RESTED: u64 = AGAIN + 1;
+const REST: Duration = Duration::from_millis(20);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stage {
+    plan: Plan,
+    owner: Owner,
+    line: Line,
+    work: Work,
+    /// Waits for a shared input to lose a writer or another reader.
+    watching: Option<CallId>,
+    /// The client has stopped the program, so that a move must leave it stopped.
+    paused: bool,
+    frozen_at: Option<SystemTime>,
+    #[serde(skip)]
+    restoring: bool,
+    /// The node said that it is overloaded.
+    #[serde(skip)]
+    resting: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Work {
+    Accepting(Option<CallId>),
+    Running(Box<Job>),
+    /// It exits once its reports are saved.
+    Over,
+    Exiting,
+}
+
+impl Stage {
+    pub fn launch(owner: Owner, plan: Bytes) -> Result<Box<dyn Program>, String> {
+        Ok(Box::new(Self {
+            plan: postcard::from_bytes(&plan)
+                .map_err(|it| format!("its plan is malformed: {it}"))?,
+            owner,
+            line: Line::default(),
+            work: Work::Accepting(None),
+            watching: None,
+            paused: false,
+            frozen_at: None,
+            restoring: false,
+            resting: false,
+        }))
+    }
+
+    pub fn restore(state: Bytes) -> Result<Box<dyn Program>, String> {
+        let stage: Self =
+            postcard::from_bytes(&state).map_err(|it| format!("its state is malformed: {it}"))?;
+        Ok(Box::new(stage))
+    }
+
+    fn job(&mut self) -> Option<&mut Job> {
+        if let Work::Running(job) = &mut self.work { Some(job) } else { None }
+    }
+
+    fn run(&mut self, cx: &mut Context, input: Descriptor, output: Descriptor) {
+        self.work = Work::Running(Box::new(Job::new(&self.plan, [input, output, ERRORS])));
+        if let Err(error) = self.begin(cx) {
+            self.on_failure(cx, &error);
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context) -> io::Result<()> {
+        let Work::Running(job) = &mut self.work else { return Ok(()) };
+        job.begin(cx, &self.plan, &self.owner)
+    }
+
+    fn pump(&mut self, cx: &mut Context) {
+        let frozen = self.frozen_at.is_some();
+        let may_call = !frozen && !self.resting;
+        match self.job().map(|job| job.pump(cx, frozen, may_call)) {
+            Some(Ok(Some(Progress::Restored))) if self.restoring => cx.restored(Ok(())),
+            Some(Ok(Some(Progress::Dumped(result)))) => cx.saved(result),
+            Some(Err(error)) => self.on_failure(cx, &error),
+            _ => {}
+        }
+        if !may_call {
+            return;
+        }
+        if let Some(status) = self.job().and_then(|job| job.outcome()) {
+            self.finish(cx, status);
+        }
+        match &mut self.work {
+            Work::Accepting(call @ None) => *call = Some(cx.call(Request::Accept(INPUT))),
+            Work::Over if self.line.has_told_all() => {
+                self.work = Work::Exiting;
+                cx.call(Request::Exit);
+            }
+            _ => {}
+        }
+        if !matches!(self.work, Work::Exiting) {
+            self.line.pump(cx);
+        }
+    }
+
+    fn finish(&mut self, cx: &mut Context, status: u8) {
+        let Some(output) = self.job().map(|job| job.output()) else { return };
+        if self.plan.input == Input::Listener {
+            cx.call(Request::Close(output));
+            self.work = Work::Accepting(None);
+        } else {
+            self.line.tell(Report::Exited(status));
+            self.work = Work::Over;
+        }
+    }
+
+    /// Dropping the job kills the program.
+    fn on_failure(&mut self, cx: &mut Context, error: &io::Error) {
+        if self.restoring {
+            return cx.restored(Err(error.to_string()));
+        }
+        // Giving the output to a child that nothing runs loses it, so its reader sees no clean end.
+        if let Some(output) = self.job().map(|job| job.output()) {
+            cx.call(Request::Spawn { give: vec![output] });
+        }
+        self.line.tell(Report::Failed(error.to_string()));
+        self.work = Work::Over;
+        cx.saved(Err(error.to_string()));
+    }
+
+    fn obey(&mut self, cx: &mut Context, order: Order) {
+        match order {
+            Order::Move(target) => cx.move_to(target),
+            Order::Signal(signal) => {
+                self.paused = signal == libc::SIGSTOP || (self.paused && signal != libc::SIGCONT);
+                self.job().into_iter().for_each(|job| job.signal(signal));
+            }
+        }
+    }
+
+    fn go_on(&mut self, cx: &mut Context) {
+        (self.frozen_at, self.restoring, self.resting) = (None, false, false);
+        if let Work::Running(job) = &mut self.work {
+            job.forget_dump();
+            if !self.paused {
+                job.signal(libc::SIGCONT);
+            }
+        }
+        self.pump(cx);
+    }
+}
+
+impl Program for Stage {
+    fn start(&mut self, cx: &mut Context) {
+        self.line.tell(here(cx, None));
+        if self.plan.input == Input::Shared {
+            self.watching = Some(cx.call(Request::Wait(vec![(INPUT, Interest::Loss)])));
+        }
+        if self.plan.input != Input::Listener {
+            self.run(cx, INPUT, OUTPUT);
+        }
+        self.pump(cx);
+    }
+
+    fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
+        if result == Err(CallError::Overloaded) {
+            self.resting = true;
+            cx.set_timer(RESTED, Instant::now() + REST);
+        }
+        match &mut self.work {
+            Work::Exiting => return,
+            _ if self.line.awaits(call) => match self.line.completed(call, result) {
+                Ok(order) => order.into_iter().for_each(|order| self.obey(cx, order)),
+                Err(HungUp) => return cx.abort(),
+            },
+            _ if self.watching == Some(call) => {
+                if let Ok(Reply::Ready(_)) = result {
+                    self.line.tell(Report::Loss("a process that shared its input was lost".into()));
+                }
+            }
+            Work::Accepting(accepting) if *accepting == Some(call) => match result {
+                Ok(Reply::Opened(socket)) => self.run(cx, socket.descriptor, socket.descriptor),
+                Ok(_) | Err(CallError::Overloaded) => *accepting = None,
+                Err(error) => self.on_failure(cx, &io::Error::other(error)),
+            },
+            Work::Running(job) => {
+                // A connection that is reset is no news.
+                if let Err(loss) = job.completed(call, result)
+                    && self.plan.input != Input::Listener
+                {
+                    self.line.tell(Report::Loss(loss));
+                }
+            }
+            Work::Accepting(_) | Work::Over => {}
+        }
+        self.pump(cx);
+    }
+
+    fn ready(&mut self, cx: &mut Context) {
+        self.pump(cx);
+    }
+
+    fn timer(&mut self, cx: &mut Context, key: u64) {
+        self.resting &= key != RESTED;
+        self.pump(cx);
+    }
+
+    fn owner(&self) -> Option<u32> {
+        Some(self.owner.uid)
+    }
+
+    fn freeze(&mut self, cx: &mut Context) -> Pace {
+        self.frozen_at = Some(SystemTime::now());
+        if !matches!(self.work, Work::Over | Work::Exiting) {
+            self.line.tell(Report::Leaving);
+            self.line.pump(cx);
+        }
+        let Some(job) = self.job() else { return Pace::Now };
+        job.dump();
+        // A write that is being cancelled would otherwise keep its thread from stopping.
+        self.pump(cx);
+        Pace::Later
+    }
+
+    fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
+        if matches!(self.work, Work::Over | Work::Exiting) {
+            return Err("it is exiting".to_owned());
+        }
+        postcard::to_io(self, into).map(drop).map_err(|error| error.to_string())
+    }
+
+    fn thawed(&mut self, cx: &mut Context) {
+        self.line.tell(Report::Stayed(None));
+        self.go_on(cx);
+    }
+
+    fn stayed(&mut self, cx: &mut Context, why: MoveRefusal) {
+        let ending = matches!(self.work, Work::Over | Work::Exiting);
+        self.line.tell(Report::Stayed((!ending).then(|| why.to_string())));
+        self.pump(cx);
+    }
+
+    fn prepare(&mut self, cx: &mut Context) -> Pace {
+        if self.job().is_none() {
+            return Pace::Now;
+        }
+        self.restoring = true;
+        if let Err(error) = self.begin(cx) {
+            self.on_failure(cx, &error);
+        }
+        Pace::Later
+    }
+
+    fn arrived(&mut self, cx: &mut Context) {
+        let frozen = self.frozen_at.map(|at| at.elapsed().unwrap_or_default());
+        self.line.tell(here(cx, frozen));
+        self.go_on(cx);
+    }
+}
+
+fn here(cx: &Context, frozen: Option<Duration>) -> Report {
+    Report::Here { node: cx.node().id, name: cx.node().name.clone(), frozen }
+}

@@ -1,0 +1,52 @@
+//! What the streams of a stage work with.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::Instant;
+
+use driftline_node::program::Context;
+
+use super::fuse::{Caller, Event, Fuse};
+use crate::leash::{Cause, Failure, Leash, ToWarden};
+
+/// A kernel pipe is emptied or filled this much at a time.
+pub(super) const CHUNK_BYTES: usize = 256 << 10;
+/// What one descriptor may bring in one go, before the node's other work has its turn.
+const EVENTS_MAX: usize = 64;
+pub(super) const AGAIN: u64 = 0;
+
+/// The node's end of one of the program's descriptors.
+pub(super) enum End {
+    Pipe(OwnedFd),
+    Fuse(Fuse),
+}
+
+pub(super) struct Turn<'a, 'b> {
+    pub cx: &'a mut Context<'b>,
+    pub leash: &'a Leash,
+    /// No call completes, and the kernel pipes must stay as the warden finds them.
+    pub frozen: bool,
+    /// False while frozen, and for a moment after the node said that it is overloaded.
+    pub may_call: bool,
+}
+
+impl Turn<'_, '_> {
+    pub fn events(&mut self, fuse: &Fuse) -> io::Result<Vec<Event>> {
+        let mut events = Vec::new();
+        while !matches!(events.last(), Some(Event::Closed)) {
+            if events.len() == EVENTS_MAX {
+                self.cx.set_timer(AGAIN, Instant::now());
+                break;
+            }
+            let Some(event) = fuse.next()? else { break };
+            events.push(event);
+        }
+        Ok(events)
+    }
+
+    /// The job answers the request, once the warden has seen to the thread.
+    pub fn fail(&self, stream: usize, caller: Caller, cause: Cause) -> io::Result<()> {
+        let Caller { request, thread } = caller;
+        self.leash.send(&ToWarden::Prepare(Failure { stream, request, thread, cause }), &[])
+    }
+}

@@ -1,0 +1,202 @@
+//! The socket between a stage's two halves, and what goes over it.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Seek, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::thread;
+
+use bytes::Bytes;
+use driftline_node::program::Owner;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::Errno;
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Input, Plan, WARDEN_ARGUMENT};
+
+/// A longer message goes in a file, so that sending never has to wait.
+const PACKET_BYTES_MAX: usize = 1 << 10;
+/// The packet that stands for such a file. No encoding is this one byte.
+const IN_FILE: [u8; 1] = [u8::MAX];
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ToWarden {
+    /// Comes first. A program that comes from an image is left stopped.
+    Begin {
+        plan: Plan,
+        owner: Owner,
+        image: Option<Box<Image>>,
+    },
+    Signal(i32),
+    /// The node has closed its end of the input pipe, and means it.
+    EndInput,
+    /// Answered by `Ready`. Only then may the call be failed.
+    Prepare(Failure),
+    /// Answers `Mend`, for this thread.
+    Mended(i32),
+    /// The program stays stopped afterwards, until it is sent `SIGCONT`.
+    Dump {
+        attempt: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum FromWarden {
+    /// Brings the node's ends of descriptors 0, 1 and 2.
+    Plumbed,
+    Begun(Result<(), String>),
+    Ready(Failure),
+    Mend(Mend),
+    Dumped {
+        attempt: u64,
+        image: Result<Image, String>,
+    },
+    Exited(u8),
+}
+
+/// A read or write on a FUSE descriptor that is to fail as it would on a pipe.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub stream: usize,
+    pub request: u64,
+    pub thread: i32,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Cause {
+    BrokenPipe,
+    /// The call had no effect. It starts again, unless the signal's handler is meant to end it.
+    Signal,
+    /// The call is still in progress, and must start again whatever happens.
+    Move,
+}
+
+/// A write that was cut short by stopping its thread, which must not notice.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Mend {
+    pub stream: usize,
+    pub thread: i32,
+    pub remedy: Remedy,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Remedy {
+    /// It is made again, though this many bytes of it are saved.
+    Skip(usize),
+    /// It has returned, and these bytes follow those that are in the kernel pipe.
+    Append(Bytes),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Image {
+    /// None if the program has exited.
+    pub tree: Option<Tree>,
+    /// What was in each kernel pipe.
+    pub piped: [Bytes; 3],
+}
+
+/// CRIU's image of a program and its descendants.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tree {
+    pub root: i32,
+    pub last_pid: i32,
+    /// What the files call descriptors 0, 1 and 2.
+    pub stream_names: [String; 3],
+    pub files: Vec<(String, Bytes)>,
+}
+
+/// Which of descriptors 0, 1 and 2 are FUSE files. Many programs treat a regular file on their input
+/// differently from a pipe, so that is one only where reading ahead would rob a sharer.
+pub(crate) fn fused(plan: &Plan) -> [bool; 3] {
+    [plan.input == Input::Shared, true, true].map(|strict| strict && !plan.buffered)
+}
+
+pub(crate) struct Leash(pub OwnedFd);
+
+impl Leash {
+    /// The warden has a process group of its own, so that it outlives the node long enough to kill
+    /// the program before that can take the node's death for the end of its input.
+    pub fn start_warden() -> io::Result<Self> {
+        let (ours, theirs) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("driftline").arg(WARDEN_ARGUMENT).process_group(0);
+        command.stdin(theirs).stdout(Stdio::null());
+        // If it cannot start, its end closes.
+        let attend = move || {
+            let child = command.spawn();
+            drop(command);
+            child.and_then(|mut child| child.wait())
+        };
+        thread::Builder::new().stack_size(128 << 10).spawn(attend)?;
+        Ok(Self(ours))
+    }
+
+    pub fn send(&self, message: &impl Serialize, files: &[BorrowedFd]) -> io::Result<()> {
+        let encoded = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        if encoded.len() <= PACKET_BYTES_MAX {
+            return self.send_packet(&encoded, files);
+        }
+        let mut file = File::from(memfd_create("message", MemfdFlags::CLOEXEC)?);
+        file.write_all(&encoded)?;
+        file.rewind()?;
+        self.send_packet(&IN_FILE, &[files, &[file.as_fd()]].concat())
+    }
+
+    /// Never waits. Fails once the other side has gone.
+    pub fn receive<T: DeserializeOwned>(&self) -> io::Result<Option<(T, Vec<OwnedFd>)>> {
+        let mut packet = [0; PACKET_BYTES_MAX];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+        let mut extras = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+        let mut receive = || recvmsg(self, &mut [IoSliceMut::new(&mut packet)], &mut extras, flags);
+        // A side that leaves with packets unread causes a reset, which comes before its last words.
+        let size = match receive()
+            .or_else(|it| if it == Errno::CONNRESET { receive() } else { Err(it) })
+        {
+            Err(Errno::AGAIN) => return Ok(None),
+            received => received?.bytes,
+        };
+        let mut files = Vec::new();
+        for extra in extras.drain() {
+            if let RecvAncillaryMessage::ScmRights(rights) = extra {
+                files.extend(rights);
+            }
+        }
+        let mut long = Vec::new();
+        let encoded = match &packet[..size] {
+            [] => return Err(ErrorKind::UnexpectedEof.into()),
+            packet if packet == IN_FILE => {
+                File::from(files.pop().ok_or(Errno::MFILE)?).read_to_end(&mut long)?;
+                &long
+            }
+            packet => packet,
+        };
+        Ok(Some((postcard::from_bytes(encoded).map_err(io::Error::other)?, files)))
+    }
+
+    fn send_packet(&self, packet: &[u8], files: &[BorrowedFd]) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+        let mut extras = SendAncillaryBuffer::new(&mut space);
+        if !files.is_empty() {
+            extras.push(SendAncillaryMessage::ScmRights(files));
+        }
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        sendmsg(self, &[IoSlice::new(packet)], &mut extras, flags)?;
+        Ok(())
+    }
+}
+
+impl AsFd for Leash {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

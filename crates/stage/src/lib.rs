@@ -1,0 +1,24 @@
+//! Unmodified programs as Driftline processes. `docs/run.md` says what users get.
+//!
+//! A *stage* has two halves. The `hosted` half runs inside the node, holds the references, and
+//! carries bytes between them and the program's descriptors; it never blocks. The *warden* is a
+//! process of its own, the program's parent, and does all that blocks: it starts, stops, dumps and
+//! restores the program, and kills it the moment that the node lets go of the `leash` between them.
+
+mod hosted;
+mod leash;
+mod plan;
+mod warden;
+
+use driftline_node::program::Programs;
+pub use plan::{Input, Order, Plan, Report};
+pub use warden::attend;
+
+/// The kind of program that a client launches, with a [`Plan`].
+pub const KIND: &str = "stage";
+/// Run with this argument, the node's own binary must call [`attend`].
+pub const WARDEN_ARGUMENT: &str = "warden";
+
+pub fn register(programs: &mut Programs) {
+    programs.offer(KIND, hosted::Stage::launch, hosted::Stage::restore);
+}

@@ -1,0 +1,51 @@
+//! Starting a program as its owner, in a session of its own, with nothing of the node's.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use driftline_node::program::Owner;
+use rustix::fs::Mode;
+use rustix::process::{Gid, Pid, Uid, geteuid};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+
+use crate::Plan;
+
+pub(super) fn start(plan: &Plan, owner: &Owner, streams: [OwnedFd; 3]) -> io::Result<Pid> {
+    let ours = geteuid();
+    if !ours.is_root() && ours.as_raw() != owner.uid {
+        let (theirs, ours) = (owner.uid, ours.as_raw());
+        return Err(io::Error::other(format!(
+            "it is user {theirs}'s, and the node runs as user {ours}"
+        )));
+    }
+    let [input, output, errors] = streams;
+    let mut command = Command::new(&plan.program);
+    command.args(&plan.arguments).env_clear().envs(plan.environment.iter().cloned());
+    command.stdin(input).stdout(output).stderr(errors);
+    let (owner, directory, umask) = (owner.clone(), plan.directory.clone(), plan.umask);
+    let settle = move || {
+        rustix::process::setsid()?;
+        rustix::process::umask(Mode::from_bits_truncate(umask));
+        // A node that a script put in the background ignores SIGINT, and its children would too.
+        for signal in 1..libc::SIGRTMIN() {
+            // SAFETY: the default action is no code of ours.
+            unsafe { libc::signal(signal, libc::SIG_DFL) };
+        }
+        if ours.is_root() {
+            set_thread_groups(
+                &owner.groups.iter().map(|&it| Gid::from_raw(it)).collect::<Vec<_>>(),
+            )?;
+            set_thread_gid(Gid::from_raw(owner.gid))?;
+            set_thread_uid(Uid::from_raw(owner.uid))?;
+        }
+        // Last, so that it takes the owner's rights to get there.
+        std::env::set_current_dir(&directory)
+    };
+    // SAFETY: the warden has one thread, so its child may do anything.
+    unsafe { command.pre_exec(settle) };
+    command.spawn().map(|child| Pid::from_child(&child)).map_err(|error| {
+        io::Error::other(format!("cannot start in {}: {error}", plan.directory.display()))
+    })
+}
