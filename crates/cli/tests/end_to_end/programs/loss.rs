@@ -35,12 +35,13 @@ fn every_returned_write_arrives(reader: &str, least: usize) {
     let returned =
         || fs::read_to_string(rig.path().join("returned")).ok()?.trim().parse::<usize>().ok();
     eventually("it has written a lot", || returned() > Some(least));
-    rig.ok(&rig.move_command("python3"));
+    rig.move_to_empty_node("python3");
     kill_and_expect_report(&rig, &job, "python3", 1);
     rig.write("go", "");
-    let output = job.finish().expect(125, &[]);
+    let ended = job.finish();
+    let output = ended.expect(125, &[]);
     let (arrived, returned) = (output.lines().count(), returned().unwrap());
-    assert!(arrived >= returned, "{arrived} of {returned}");
+    assert!(arrived >= returned, "{arrived} of {returned}: {}", ended.stderr);
     assert!(output.lines().zip(1..).all(|(line, count)| line == format!("{count:99}")));
 }
 

@@ -68,6 +68,14 @@ impl Rig {
         format!("move {}", self.stage(start)["id"].as_str().unwrap())
     }
 
+    /// So that the loss of its node will take nothing else.
+    fn move_to_empty_node(&self, start: &str) {
+        let (command, all) = (self.move_command(start), self.list("ps"));
+        let is_empty = |node: &Value| all.iter().all(|it| it["node"] != node["name"]);
+        let node = self.list("nodes").into_iter().find(is_empty).unwrap();
+        self.ok(&format!("{command} --to {}", node["name"].as_str().unwrap()));
+    }
+
     /// For each process with exactly this command line, the system call that it sleeps in.
     fn calls(&self, command: &str) -> Vec<String> {
         let processes = self.processes().into_iter().filter(|it| it.command.trim() == command);

@@ -54,10 +54,8 @@ fn a_stage_that_has_moved_outlives_its_old_node() {
     let mut job = rig.start("", "cat -u");
     job.feed(b"one\n");
     assert_eq!(job.read_line(), "one");
-    let (old, home) = (rig.stage("cat")["node"].clone(), rig.stage("driftline")["node"].clone());
-    let new =
-        rig.list("nodes").into_iter().find(|it| it["name"] != old && it["name"] != home).unwrap();
-    rig.ok(&format!("{} --to {}", rig.move_command("cat"), new["name"].as_str().unwrap()));
+    let old = rig.stage("cat")["node"].clone();
+    rig.move_to_empty_node("cat");
     eventually("the old copy is gone", || rig.calls("cat -u").len() == 1);
     rig.signal_node(old.as_str().unwrap(), rustix::process::Signal::KILL);
     job.feed(b"two\n");
