@@ -50,7 +50,7 @@ pub enum Report {
     Stayed(Option<String>),
     /// Bytes may be missing, in the way that this says.
     Loss(String),
-    /// The program could not be run. Like `Exited`, it is the last, except from a listener's stage.
+    /// The program could not be run. Like `Exited`, it is the last.
     Failed(String),
     /// All that it wrote is saved. A signal counts as 128 more than its number.
     Exited(u8),

@@ -33,7 +33,7 @@ pub(super) fn start(plan: &Plan, owner: &Owner, streams: [OwnedFd; 3]) -> io::Re
             // SAFETY: the default action is no code of ours.
             unsafe { libc::signal(signal, libc::SIG_DFL) };
         }
-        if ours.is_root() {
+        if ours.as_raw() != owner.uid {
             set_thread_groups(
                 &owner.groups.iter().map(|&it| Gid::from_raw(it)).collect::<Vec<_>>(),
             )?;

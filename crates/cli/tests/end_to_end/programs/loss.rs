@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use super::{Job, MODES, Rig};
+use super::{Job, MODES, Rig, numbers};
 use crate::sandbox::eventually;
 
 /// Notes in a file how many of its writes have returned.
@@ -101,4 +101,28 @@ fn the_stages_die_with_run_or_with_its_node() {
     let home = rig.stage("driftline")["node"].as_str().unwrap().to_owned();
     rig.signal_node(&home, Signal::KILL);
     job.finish().expect(125, &["stage 2", &format!("own node, {home}")]);
+}
+
+#[test]
+fn a_node_that_dies_amid_moves_never_makes_a_stage_act_twice() {
+    let round = |round: usize| {
+        let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 4"));
+        let flags = format!("--churn 100 {}", MODES[round % 2]);
+        let mut job =
+            rig.start(&flags, "while echo $((++n)) >>acts; do echo $n; sleep 0.002; done | cat");
+        job.collect();
+        job.await_moves(5 + round);
+        let home = rig.stage("driftline")["node"].clone();
+        let victim = rig.list("nodes").into_iter().filter(|it| it["name"] != home).nth(round % 3);
+        rig.signal_node(victim.unwrap()["name"].as_str().unwrap(), Signal::KILL);
+        // By then a loss has ended the pipeline, or there was none.
+        std::thread::sleep(Duration::from_secs(7));
+        job.signal(Signal::TERM);
+        let ended = job.finish();
+        let output = ended.expect(if ended.stderr.contains("lost") { 125 } else { 143 }, &[]);
+        for text in [output, fs::read_to_string(rig.path().join("acts")).unwrap()] {
+            assert!(text == numbers(text.lines().count()), "{}", ended.stderr);
+        }
+    };
+    std::thread::scope(|scope| (0..6).for_each(|index| _ = scope.spawn(move || round(index))));
 }
