@@ -2,7 +2,7 @@
 //! every call ends and every status shows it.
 
 use super::hangs::quiet;
-use super::reach::surely_apart;
+use super::reach::{could_answer, surely_apart};
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Direction, Failure};
 use crate::event::{Fault, Seconds};
@@ -46,7 +46,15 @@ pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Ver
     {
         let others =
             writers.clone().chain(readers.clone()).filter(|&other| !std::ptr::eq(other, reader));
-        let isolated = first_long(&out_of_reach(model, reader, others), reader, writers.clone());
+        // A FIFO that is between two writers has not lost any.
+        let ends_with_opening = |alone: &Span| {
+            writers.clone().any(|writer| writer.asked == alone.to && writer.original.is_none())
+        };
+        let alone = out_of_reach(model, reader, others)
+            .iter()
+            .filter(|alone| !ends_with_opening(alone))
+            .collect();
+        let isolated = first_long(&alone, reader, writers.clone());
         let door_died = if reader.outside { model.owner(reader).died } else { NEVER };
         let calls = all_gone.unwrap_or(NEVER).min(isolated).min(door_died).max(reader.opened);
         let looks =
@@ -116,7 +124,12 @@ fn check_copies(model: &Model, stream: &Stream, row: usize, alone: &Spans) -> Ve
         let arrived = |reader: &Hold| {
             reader.adrift && span(reader.opened, reader.opened + PROMISED).meets(write.during)
         };
-        let missed = |reader: &Hold| missed(reader) && !arrived(reader);
+        let answered = |reader: &Hold| {
+            could_answer(&model.faults, owner, model.place(reader), write.during)
+                && gone(model, reader) > write.during.from
+                && reader.asked <= write.during.from
+        };
+        let missed = |reader: &Hold| missed(reader) && !arrived(reader) && !answered(reader);
         let alone = alone.iter().find(|alone| alone.covers(write.during));
         let why = match (alone.filter(|_| model.holds_of(&stream.readers).all(missed)), isolated) {
             (Some(alone), _) => format!("no reader was within its reach {alone}"),
@@ -145,6 +158,7 @@ struct Chance {
     during: Span,
     since: Nanos,
     what: &'static str,
+    caller: Option<usize>,
     /// It was answered as if all were well.
     denied: bool,
     showed_loss: bool,
@@ -157,7 +171,6 @@ impl Watch<'_> {
         if self.calls.min(self.looks) >= model.end {
             return Ok(());
         }
-        let running = running(model, owner);
         // A TCP client outlives its door, and must then be told by the kernel.
         let watched = if hold.outside { model.end } else { owner.dying.min(model.end) };
         let chances: Vec<Chance> = self.chances().filter(|chance| chance.since < NEVER).collect();
@@ -172,6 +185,9 @@ impl Watch<'_> {
             errors.push(ErrorFact { process, label, at, delay: waited.length() - paused });
         }
         for chance in chances.iter().filter(|c| c.during.to > c.since + PROMISED) {
+            // The descriptor may have been given to a child since.
+            let running =
+                running(model, chance.caller.map_or(owner, |row| &model.processes.all[row]));
             let deadline = after_waking(&running, self.deadline(chance.since));
             let patience = if self.stream.is_shared() {
                 self.deadline(chance.during.from)
@@ -223,6 +239,7 @@ impl Watch<'_> {
             during: write.during,
             since,
             what: "write",
+            caller: Some(write.process),
             denied: write.failure().is_some_and(waits),
             showed_loss: write.failure().is_some_and(Failure::is_loss),
         });
@@ -235,6 +252,7 @@ impl Watch<'_> {
             during: read.during,
             since,
             what: "read",
+            caller: Some(read.process),
             // On a shared stream, another reader's unconfirmed grant holds the ending back.
             denied: matches!(read.got, Got::Failed(failure) if waits(failure))
                 && !self.stream.is_shared(),
@@ -251,6 +269,7 @@ impl Watch<'_> {
                 during: look.during,
                 since: self.looks,
                 what: "watch for a loss",
+                caller: None,
                 denied,
                 showed_loss,
             }

@@ -1,6 +1,6 @@
 //! When two processes could not reach each other, following both through their moves.
 
-use crate::id::Node;
+use crate::id::{Nanos, Node};
 use crate::model::{Faults, Model, Process, Stay, Strike};
 use crate::span::{NEVER, Span, Spans, span};
 
@@ -27,6 +27,23 @@ pub fn surely_apart(faults: &Faults, one: &Process, other: &Process, window: Spa
         apart.extend(all_pairs.iter());
     }
     apart.into_iter().collect()
+}
+
+/// Whether what `asker` sent as `call` began could arrive, and an answer sent then be let through as it ended.
+pub fn could_answer(faults: &Faults, asker: &Process, other: &Process, call: Span) -> bool {
+    let blocked =
+        |at: Nanos, from, to| faults.cuts(span(at, at + 1)).any(|cut| cut.blocks(from, to));
+    let began = span(call.from, call.from + 1);
+    overlaps(asker, other, began, 0).any(|(mine, its, _)| {
+        pairs(mine, its).any(|(a, b)| {
+            let paused = faults.pauses(b).any(|pause| pause.maybe.meets(began));
+            let dead =
+                faults.crash(b, its.during.from).is_some_and(|crash| crash.maybe.from <= call.from);
+            let heard_at = |node| node == b || !blocked(call.to, b, node);
+            let ended = span(call.to, call.to + 1);
+            !(paused || dead || blocked(call.from, a, b)) && asker.nodes_in(ended).any(heard_at)
+        })
+    })
 }
 
 /// A cut of one direction that outlasts a short cut of the other is a fault of its own: what was sent just

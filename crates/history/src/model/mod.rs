@@ -114,6 +114,7 @@ pub struct Write {
 
 pub struct Read {
     pub hold: usize,
+    pub process: usize,
     pub during: Span,
     pub asks: Asks,
     pub got: Got,

@@ -155,8 +155,8 @@ fn read(model: &mut Model, handle: Handle, asks: Asks, at: Nanos) -> Option<Row>
     if asks != Asks::Readiness && listens != (asks == Asks::Connection) {
         return None;
     }
-    let reads = &mut model.streams[stream].reads;
-    reads.push(Read { hold, during: span(at, NEVER), asks, got: Got::Nothing });
+    let (process, reads) = (model.holds[hold].process, &mut model.streams[stream].reads);
+    reads.push(Read { hold, process, during: span(at, NEVER), asks, got: Got::Nothing });
     Some(Row::Read { stream, row: reads.len() - 1 })
 }
 
