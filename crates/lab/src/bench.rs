@@ -18,10 +18,11 @@ use crate::meter::{self, Readings};
 use crate::progress::Progress;
 use crate::report::{Report, Run};
 use crate::trend;
-use crate::workload::{Workload, WorkloadError};
+use crate::workload::{Scale, Workload, WorkloadError};
 
 pub struct BenchOptions {
     pub workload: PathBuf,
+    pub scale: Scale,
     pub seed: u64,
     /// Where to keep the history.
     pub history: Option<PathBuf>,
@@ -60,7 +61,7 @@ pub enum BenchError {
 
 /// Call this on the main thread, before any other exists: it may enter a network namespace.
 pub fn bench(options: BenchOptions) -> Result<Report, BenchError> {
-    let workload = Workload::load(&options.workload)?;
+    let workload = Workload::load(&options.workload)?.scaled(options.scale)?;
     if let Some(path) = &options.history {
         File::create(path)
             .map_err(|cause| BenchError::HistoryPath { path: path.clone(), cause })?;

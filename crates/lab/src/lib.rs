@@ -20,3 +20,4 @@ mod yardstick;
 pub use bench::{BenchError, BenchOptions, bench};
 pub use process::{Tally, register};
 pub use spawn::{PipelinePlan, SpawnError, spawn_pipeline, tally};
+pub use workload::Scale;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use driftline_lab::{BenchOptions, bench};
+use driftline_lab::{BenchOptions, Scale, bench};
 
 use crate::options::{Arbiter, Format, this_binary};
 
@@ -29,6 +29,12 @@ pub struct Args {
     /// What settles moves in doubt [default: etcd if the workload has faults, else embedded]
     #[arg(long, value_enum)]
     arbiter: Option<Arbiter>,
+    /// Multiply every group's rate of arrivals; bulk groups have none
+    #[arg(long, default_value_t = 1.0, value_name = "TIMES")]
+    write_rate: f64,
+    /// Multiply the rate of every repeated move; 0 leaves out all moves, as a control
+    #[arg(long, default_value_t = 1.0, value_name = "TIMES")]
+    move_rate: f64,
     /// Show no progress
     #[arg(long, short)]
     quiet: bool,
@@ -38,7 +44,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { workload, seed, history, delay, arbiter, quiet, format } = self;
+        let Self { workload, seed, history, delay, arbiter, write_rate, move_rate, quiet, format } =
+            self;
         let binary = this_binary()?;
         let report = bench(BenchOptions {
             workload,
@@ -47,6 +54,7 @@ impl Args {
             binary,
             delay: delay.into(),
             arbiter: arbiter.map(Into::into),
+            scale: Scale { writes: write_rate, moves: move_rate },
             progress: !quiet,
         })?;
         format.print(&report)?;

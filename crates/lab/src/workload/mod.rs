@@ -35,6 +35,14 @@ pub struct NodeRange {
     pub last: u32,
 }
 
+/// What to multiply a workload's rates by.
+#[derive(Clone, Copy, Debug)]
+pub struct Scale {
+    pub writes: f64,
+    /// At 0, even the moves that fire once are left out.
+    pub moves: f64,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
     #[error("cannot read the workload {}: {cause}", path.display())]
@@ -43,6 +51,8 @@ pub enum WorkloadError {
     Malformed(Box<toml::de::Error>),
     #[error("in {table} of the workload: {problem}")]
     Invalid { table: String, problem: String },
+    #[error("cannot multiply a rate by {0}; give a number from 0 up")]
+    Multiplier(f64),
 }
 
 impl Workload {
@@ -50,6 +60,19 @@ impl Workload {
         std::fs::read_to_string(path)
             .map_err(|cause| WorkloadError::Unreadable { path: path.to_owned(), cause })?
             .parse()
+    }
+
+    pub fn scaled(mut self, Scale { writes, moves }: Scale) -> Result<Self, WorkloadError> {
+        if let Some(&bad) = [writes, moves].iter().find(|it| !(0.0..f64::INFINITY).contains(it)) {
+            return Err(WorkloadError::Multiplier(bad));
+        }
+        self.groups.iter_mut().for_each(|group| group.rate *= writes);
+        self.moves.iter_mut().for_each(|plan| plan.multiply_rate(moves));
+        if moves == 0.0 {
+            self.moves.clear();
+        }
+        validate::workload(&self)?;
+        Ok(self)
     }
 
     /// The nodes over which `group` is dealt.

@@ -151,6 +151,12 @@ impl FaultKind {
     }
 }
 
+impl MovePlan {
+    pub(super) fn multiply_rate(&mut self, times: f64) {
+        self.rate *= times;
+    }
+}
+
 impl Schedule {
     /// The time of firing number `index`, from 0, if there is one.
     pub fn firing_s(self, index: u64) -> Option<f64> {
