@@ -161,11 +161,9 @@ impl Outbox {
             (self.awaiting_resume, self.was_tight) = (false, false);
         }
         while let Some(write) = self.writes.get(self.sent) {
-            let is_close = matches!(write.item, Item::Close);
-            if !line.tether.can_send()
-                || write.unborn > 0
-                || !(is_close || self.has_credit(line.cx))
-            {
+            // One that was sent before cannot be withdrawn until the inbox has answered it.
+            let free = matches!(write.item, Item::Close) || self.sent < self.exposed;
+            if !line.tether.can_send() || write.unborn > 0 || !(free || self.has_credit(line.cx)) {
                 break;
             }
             self.sent += 1;

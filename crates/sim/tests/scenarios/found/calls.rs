@@ -151,3 +151,19 @@ fn a_claim_that_comes_again_after_its_grant_is_forgotten_takes_no_second_connect
     s.assert_waits(SECOND, second);
     s.finish();
 }
+
+#[test]
+fn a_write_that_was_sent_before_memory_ran_out_can_still_time_out() {
+    let mut s = limited(2, Limits { budget_bytes: 4096, ..Limits::default() });
+    let (writer, _) = s.pipe(0, 1);
+    s.write(writer, 1_024).unwrap();
+    s.lose(frames("write"));
+    let data = s.payload(3_584);
+    let request = Request::Write { to: writer.descriptor, data, pass: Vec::new(), chained: false };
+    let write = s.start_timed(writer.process, request, Some(SECOND));
+    s.run(PROMPT);
+    s.release_all();
+    s.strike(Fault::BreakLink(0, 1));
+    assert_eq!(s.within(2 * SECOND, write), Err(CallError::TimedOut));
+    s.finish();
+}
