@@ -4,6 +4,7 @@ use std::io;
 use std::mem::zeroed;
 use std::os::fd::AsRawFd;
 use std::ptr;
+use std::time::Duration;
 
 use socket2::SockAddr;
 
@@ -15,6 +16,24 @@ pub(crate) fn keep_freed_memory(bytes: i32) {
         libc::mallopt(libc::M_MMAP_THRESHOLD, bytes / 2);
         libc::mallopt(libc::M_TRIM_THRESHOLD, bytes);
     }
+}
+
+/// Asks to run sooner on waking, and for less long at a time. It gains no share of the CPU, needs no
+/// privilege, and is not inherited. Linux before 6.12 ignores it.
+pub(crate) fn prefer_short_slices(slice: Duration) -> io::Result<()> {
+    // SAFETY: `sched_attr` holds only integers.
+    let mut attributes: libc::sched_attr = unsafe { zeroed() };
+    let size = size_of_val(&attributes);
+    // SAFETY: the kernel writes at most `size` bytes to `attributes`.
+    check(unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) } as _)?;
+    // Any other policy is the operator's choice.
+    if attributes.sched_policy == libc::SCHED_OTHER as u32 {
+        attributes.sched_runtime = slice.as_nanos() as u64;
+        attributes.sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
+        // SAFETY: the kernel reads as much of `attributes` as it has just filled in.
+        check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } as _)?;
+    }
+    Ok(())
 }
 
 /// Lets `connect` choose the port, so that binding to an address does not use up a port for every

@@ -11,7 +11,7 @@ use mio::net::TcpListener;
 use mio::{Poll, Waker};
 use ring::rand::{self, RandomlyConstructable, SystemRandom};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
 use super::Daemon;
 use super::turnstile::Turnstile;
@@ -29,6 +29,8 @@ use crate::{Config, Error, Identity, sys, tcp};
 
 /// A few of the largest writes.
 const FREED_BYTES_KEPT: i32 = 16 << 20;
+/// Most turns fit in it. With the default, a write can wait milliseconds for a busy core.
+const SCHEDULER_SLICE: Duration = Duration::from_micros(300);
 const JOIN_COMPLAINT_GAP: Duration = Duration::from_secs(10);
 
 impl Daemon {
@@ -37,6 +39,9 @@ impl Daemon {
         let bounds = config.bounds();
         let descriptors = raise_descriptor_limit();
         sys::keep_freed_memory(FREED_BYTES_KEPT);
+        if let Err(error) = sys::prefer_short_slices(SCHEDULER_SLICE) {
+            debug!("the scheduler's slice stays as it is: {error}");
+        }
         let poll = Poll::new()?;
         let registry = || poll.registry().try_clone();
 
