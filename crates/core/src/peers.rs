@@ -119,6 +119,11 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.suspected)
     }
 
+    /// Its link broke, and it has not answered since, as when its daemon has been killed.
+    pub fn has_hung_up(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.suspected && peer.broke.is_some())
+    }
+
     /// The link is up, and both directions worked at `since` or later.
     pub fn is_linked(&self, node: NodeId, since: Time) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.link_current && peer.in_touch >= since)

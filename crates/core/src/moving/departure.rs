@@ -295,6 +295,12 @@ impl Departure {
             Phase::Reserving if waited >= RESERVE_PATIENCE + ms(1_000) => {
                 self.call_off(cx, processes, MoveRefusal::TargetSilent)
             }
+            // A frozen process hears of no loss, so it must not wait long for a target that has died.
+            Phase::Freezing(_) | Phase::Copying(..) | Phase::Sealing(_)
+                if cx.peers.has_hung_up(self.target) =>
+            {
+                self.call_off(cx, processes, MoveRefusal::TargetSilent);
+            }
             _ if waited >= COPY_MAX
                 || (suspected
                     && cx.now.since(cx.in_touch(self.target).max(self.since))
