@@ -21,3 +21,16 @@ now carry the sender's clock, and each node estimates each peer's offset from it
 
 **A census, not reference counts.** Which peers to watch is worked out afresh every second from the streams that exist. A count that was wrong once
 would be a hang or a leak for ever.
+
+## What the simulator then found
+
+Every late error that it found was a countdown that had been restarted by something that looked fresh and was not.
+
+| what restarted it | cure |
+| --- | --- |
+| A peer's first sign had waited for the dial, so its clock seemed later than it was. | Answer a greeting with a probe, for a second sample. |
+| A pause made a node forget a peer, and its clock, in the middle of a move. | A move keeps its peer watched. |
+| Two one-way cuts in a row left an old stamp to be echoed. | Echo only a stamp heard in the last 1.2 s. |
+| The link was reset just as a long cut healed, and the seat counted from the new proof. | Such a seat gets 1.5 s, not 4.4. |
+| One side gave up as the cut healed, and the other never heard. | Each side remembers whom it gave up, and says so when asked. |
+| A request for a duplicate's seat had waited out a pause. | The duplicate takes its sponsor's countdown. |
