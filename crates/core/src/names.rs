@@ -11,8 +11,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::arbiter::{Answer, Binding, Query};
-use crate::context::{Asker, Context, Parting};
-use crate::id::NodeId;
+use crate::context::{Asker, Context, Event, Parting};
+use crate::id::{NodeId, ProcessId};
 use crate::limits::{LINGER, ms};
 use crate::time::Time;
 use crate::wire::Message;
@@ -43,6 +43,10 @@ struct Keeping {
     /// What the query in flight would make of `counted`.
     asking: Option<bool>,
     recheck: Option<Time>,
+    /// When last kept, the name stood for something else.
+    taken: bool,
+    /// Processes to stir at the next answer.
+    watchers: Vec<ProcessId>,
     /// Nodes that linger until this one is counted.
     predecessors: Vec<NodeId>,
 }
@@ -76,6 +80,19 @@ impl Names {
         }
     }
 
+    /// Whether the name still stands for its binding, as far as the arbiter can be had to say. If
+    /// that is yet to be heard, `process` is stirred when it has been.
+    pub fn is_held(&mut self, name: Name, process: ProcessId) -> Option<bool> {
+        let keeping = self.entry(name);
+        if keeping.asking.is_none() && keeping.counted != Some(false) {
+            return Some(!keeping.taken);
+        }
+        if !keeping.watchers.contains(&process) {
+            keeping.watchers.push(process);
+        }
+        None
+    }
+
     pub fn inherit(&mut self, name: Name, predecessor: NodeId) {
         self.entry(name).predecessors.push(predecessor);
     }
@@ -91,17 +108,19 @@ impl Names {
         linger.is_none()
     }
 
-    pub fn on_answer(&mut self, now: Time, name: Name, answer: &Answer) {
+    pub fn on_answer(&mut self, cx: &mut Context, name: Name, answer: &Answer) {
         let stands = matches!(answer, Answer::Bound { binding, .. } if *binding == name.binding);
         let Some(keeping) = self.names.get_mut(&name) else { return };
+        cx.events.extend(keeping.watchers.drain(..).map(Event::Stirred));
         match (keeping.asking.take(), answer) {
             // The next census asks again; at once, it could spin.
-            (None, _) | (_, Answer::Unavailable) => return keeping.doubt(now),
+            (None, _) | (_, Answer::Unavailable) => return keeping.doubt(cx.now),
             (Some(keep), _) => {
                 keeping.counted = Some(keep);
                 // Another took the name while this node was out of the roster; it may yet let go.
-                if keep && !stands {
-                    keeping.recheck = Some(now + RECHECK);
+                keeping.taken = keep && !stands;
+                if keeping.taken {
+                    keeping.recheck = Some(cx.now + RECHECK);
                 }
             }
         }

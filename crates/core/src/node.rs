@@ -278,7 +278,7 @@ impl Node {
             Some(Asker::Inbox(inbox, question)) => {
                 processes.endpoints.inboxes.on_answer(cx, inbox, question, &answer)
             }
-            Some(Asker::Name(name)) => processes.endpoints.names.on_answer(cx.now, name, &answer),
+            Some(Asker::Name(name)) => processes.endpoints.names.on_answer(cx, name, &answer),
             Some(Asker::Opening(caller, proposed)) => {
                 processes.on_answer(cx, caller, query, proposed, answer)
             }

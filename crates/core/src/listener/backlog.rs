@@ -22,9 +22,9 @@ const IDLE_LIFE: Duration = ms(30_000);
 pub(super) struct Backlog {
     listener: Listener,
     waiting: VecDeque<Waiting>,
-    /// The listener's desks, and when each last said that nobody is signed in, unless it has since
-    /// said otherwise.
-    desks: Vec<(NodeId, Option<Time>)>,
+    /// The listener's desks, and when each first and last said that nobody is signed in, unless it
+    /// has since said otherwise.
+    desks: Vec<(NodeId, Option<(Time, Time)>)>,
     turn: usize,
     /// The latest time at which a sharer is known to have been there, if busy.
     hope: Time,
@@ -111,7 +111,8 @@ impl Backlog {
         let Some((_, nobody)) = self.desks.iter_mut().find(|(node, _)| *node == from) else {
             return;
         };
-        *nobody = matches!(report, Report::Nobody).then_some(cx.now);
+        let first = nobody.map_or(cx.now, |(first, _)| first);
+        *nobody = matches!(report, Report::Nobody).then_some((first, cx.now));
         match report {
             Report::Woke => return,
             Report::Busy { as_of } => {
@@ -127,9 +128,10 @@ impl Backlog {
 
     /// Returns false once it is not needed.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        let denied = self.desks.iter().map(|&(_, nobody)| nobody).min().flatten();
+        let denied = self.denied();
         self.waiting.retain(|&Waiting { caller, since, hope }| {
-            let nobody = denied.is_some_and(|denied| denied.since(since) >= NOBODY_PATIENCE);
+            let nobody =
+                denied.is_some_and(|(from, to)| to.since(from.max(since)) >= NOBODY_PATIENCE);
             // What was heard before it came may be of a listener that has since lost its name.
             let hope = if self.hope_renewed >= since { hope.max(self.hope) } else { hope };
             let refused = nobody || cx.now.since(hope) >= DEADLINE;
@@ -149,6 +151,13 @@ impl Backlog {
         self.has_waiting() || cx.now.since(self.last_arrival) < IDLE_LIFE
     }
 
+    /// The time through which every desk has said that nobody is there. Each one's latest word alone
+    /// proves nothing, because a sharer that moves changes desks.
+    fn denied(&self) -> Option<(Time, Time)> {
+        let denials = self.desks.iter().map(|&(_, nobody)| nobody);
+        denials.reduce(|all, one| all.zip(one).map(|(a, b)| (a.0.max(b.0), a.1.min(b.1))))?
+    }
+
     fn canvass(&mut self, cx: &mut Context) {
         self.canvassed = cx.now;
         // Asking every desk for all of them would wake each idle station many times over, just when
@@ -161,7 +170,7 @@ impl Backlog {
     }
 
     fn seek(&self, cx: &mut Context, desk: NodeId, waiting: u32) {
-        let body = Matching::Desk(ToDesk::Seek { waiting });
+        let body = Matching::Desk(ToDesk::Seek { waiting, stamp: cx.now });
         cx.send(desk, Message::Listener { id: self.listener.id, body });
     }
 }

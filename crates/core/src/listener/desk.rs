@@ -10,7 +10,7 @@ use crate::id::{ListenerId, NodeId};
 use crate::limits::ms;
 use crate::time::Time;
 use crate::vec_map::VecMap;
-use crate::wire::{Matching, Message, Report, ToDesk, ToStation};
+use crate::wire::{Lead, Matching, Message, Report, ToDesk, ToStation};
 
 /// Outlasts a short pause, so that a paused sharer is busy and not gone.
 const SIGN_IN_LIFE: Duration = ms(3_500);
@@ -21,8 +21,15 @@ const SEEK_LIFE: Duration = ms(600);
 pub(super) struct Desk {
     stations: VecMap<NodeId, SignIn>,
     /// Connectors for which no station was idle, with how many connections wait on each.
-    connectors: VecMap<NodeId, (u32, Time)>,
+    connectors: VecMap<NodeId, Seek>,
     wakes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Seek {
+    lead: Lead,
+    waiting: u32,
+    heard: Time,
 }
 
 struct SignIn {
@@ -48,24 +55,27 @@ impl Desk {
                     Message::Listener { id, body: Matching::Station(ToStation::SignedIn) },
                 );
                 for connector in self.connectors.keys().into_iter().filter(|_| idle) {
-                    if let Some((waiting, sought)) = self.connectors.remove(connector)
-                        && cx.now.since(sought) < SEEK_LIFE
+                    if let Some(Seek { lead, waiting, heard }) = self.connectors.remove(connector)
+                        && cx.now.since(heard) < SEEK_LIFE
                     {
-                        self.wake(cx, id, connector, waiting);
+                        self.wake(cx, id, lead, waiting);
                     }
                 }
             }
             ToDesk::SignOut => drop(self.stations.remove(from)),
-            ToDesk::Seek { waiting } => {
-                let report = self.wake(cx, id, from, waiting);
+            ToDesk::Seek { waiting, stamp } => {
+                let report = self.wake(cx, id, Lead { connector: from, stamp }, waiting);
                 cx.send(from, Message::Listener { id, body: Matching::Report(report) });
             }
-            ToDesk::Engaged { connector } => {
+            ToDesk::Engaged(lead) => {
                 if let Some(station) = self.stations.get_mut(from) {
                     station.idle = false;
                 }
-                if let report @ Report::Busy { .. } = self.wake(cx, id, connector, 1) {
-                    cx.send(connector, Message::Listener { id, body: Matching::Report(report) });
+                if let report @ Report::Busy { .. } = self.wake(cx, id, lead, 1) {
+                    cx.send(
+                        lead.connector,
+                        Message::Listener { id, body: Matching::Report(report) },
+                    );
                 }
             }
         }
@@ -73,16 +83,10 @@ impl Desk {
 
     pub fn expire(&mut self, now: Time) {
         self.stations.retain(|station| now.since(station.as_of) < SIGN_IN_LIFE);
-        self.connectors.retain(|&(_, sought)| now.since(sought) < SEEK_LIFE);
+        self.connectors.retain(|seek| now.since(seek.heard) < SEEK_LIFE);
     }
 
-    fn wake(
-        &mut self,
-        cx: &mut Context,
-        id: ListenerId,
-        connector: NodeId,
-        waiting: u32,
-    ) -> Report {
+    fn wake(&mut self, cx: &mut Context, id: ListenerId, lead: Lead, waiting: u32) -> Report {
         let Some(as_of) = self.stations.values().map(|station| station.as_of).max() else {
             return Report::Nobody;
         };
@@ -90,7 +94,7 @@ impl Desk {
         let idle = self.stations.iter().filter(|(_, station)| station.idle && prompt(station));
         let mut idle: Vec<_> = idle.map(|(node, station)| (station.last_wake, node)).collect();
         if idle.is_empty() {
-            self.connectors.insert(connector, (waiting, cx.now));
+            self.connectors.insert(lead.connector, Seek { lead, waiting, heard: cx.now });
             return Report::Busy { as_of };
         }
         idle.sort_unstable();
@@ -99,10 +103,7 @@ impl Desk {
             if let Some(station) = self.stations.get_mut(node) {
                 station.last_wake = self.wakes;
             }
-            cx.send(
-                node,
-                Message::Listener { id, body: Matching::Station(ToStation::Wake { connector }) },
-            );
+            cx.send(node, Message::Listener { id, body: Matching::Station(ToStation::Wake(lead)) });
         }
         Report::Woke
     }

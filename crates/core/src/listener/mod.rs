@@ -28,6 +28,10 @@ use crate::time::Time;
 use crate::wire::{Matching, Message, ToDesk, ToStation};
 
 const SIGN_IN_PERIOD: Duration = ms(1_000);
+/// A station gives a claim up at the deadline. One that was held up for longer than this is turned
+/// down, since a grant might not be back in time, were it to meet a brief fault. So is a repeat
+/// whose first answer has been forgotten.
+const CLAIM_AGE_MAX: Duration = DEADLINE.saturating_sub(ms(2_000));
 
 /// All there is to a reference to a listener.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,14 +133,14 @@ impl Listeners {
             }
             Matching::Station(body) => match (self.station(id), body) {
                 (Some(station), _) => station.on_message(cx, from, body),
-                (None, ToStation::Wake { connector }) => {
-                    for body in [ToDesk::SignOut, ToDesk::Engaged { connector }] {
+                (None, ToStation::Wake(lead)) => {
+                    for body in [ToDesk::SignOut, ToDesk::Engaged(lead)] {
                         cx.send(from, Message::Listener { id, body: Matching::Desk(body) });
                     }
                 }
                 (None, _) => {}
             },
-            Matching::Claim { inbox, made } => self.on_claim(cx, from, id, inbox, made),
+            Matching::Claim { inbox, stamp } => self.on_claim(cx, from, id, inbox, stamp),
             Matching::Report(report) => {
                 self.backlogs
                     .get_mut(&id)
@@ -188,24 +192,25 @@ impl Listeners {
         from: NodeId,
         id: ListenerId,
         claim: InboxId,
-        made: Time,
+        stamp: Time,
     ) {
         let mut backlog = self.backlogs.get_mut(&id);
         let (granted, connected) = match self.answered.entry(claim) {
             Entry::Occupied(answered) => (answered.get().0, None),
             Entry::Vacant(entry) => {
-                // Its maker has given up on it, and it may repeat one whose grant is forgotten.
-                let lapsed = cx.now.since(cx.local(from, made)) >= DEADLINE;
-                let backlog = backlog.as_mut().filter(|_| !lapsed);
-                let (granted, connected) =
-                    backlog.and_then(|backlog| backlog.grant(cx, claim)).unzip();
+                let timely = cx.now.since(cx.waiting_since(from, stamp)) < CLAIM_AGE_MAX;
+                let (granted, connected) = backlog
+                    .as_mut()
+                    .filter(|_| timely)
+                    .and_then(|backlog| backlog.grant(cx, claim))
+                    .unzip();
                 cx.mark(
                     granted.map_or(Mark::ConnectionClaimTurnedDown, |_| Mark::ConnectionGranted),
                 );
                 (entry.insert((granted, cx.now)).0, connected)
             }
         };
-        let more = backlog.is_some_and(|backlog| backlog.has_waiting());
+        let more = backlog.is_some_and(|backlog| backlog.has_waiting()).then_some(cx.now);
         cx.send(
             from,
             Message::Listener {

@@ -12,7 +12,7 @@ use crate::marks::Mark;
 use crate::roster::affinity;
 use crate::time::Time;
 use crate::vec_map::VecMap;
-use crate::wire::{Matching, Message, ToDesk, ToStation};
+use crate::wire::{Lead, Matching, Message, ToDesk, ToStation};
 
 const SIGN_INS: usize = 2;
 const DESK_PATIENCE: Duration = ms(700);
@@ -29,7 +29,7 @@ pub(super) struct Station {
     idle: VecDeque<Caller>,
     claims: VecMap<InboxId, Claim>,
     /// Nodes on which a connection is believed to wait.
-    leads: VecDeque<(NodeId, Time)>,
+    leads: VecDeque<(Lead, Time)>,
     /// Processes that wait for the listener to become readable.
     watchers: Vec<ProcessId>,
     /// The listener's desks, in this node's order of preference.
@@ -38,7 +38,7 @@ pub(super) struct Station {
 
 struct Claim {
     caller: Caller,
-    connector: NodeId,
+    lead: Lead,
     made: Time,
 }
 
@@ -134,16 +134,16 @@ impl Station {
                     .filter(|desk| desk.node == from)
                     .for_each(|desk| desk.unanswered = None);
             }
-            ToStation::Wake { connector } => {
+            ToStation::Wake(lead) => {
                 if let Some(caller) = self.idle.pop_front() {
-                    return self.claim(cx, caller, connector);
+                    return self.claim(cx, caller, lead);
                 }
-                self.note_lead(cx, connector);
+                self.note_lead(cx, lead);
                 self.desks
                     .iter_mut()
                     .filter(|desk| desk.node == from)
                     .for_each(|desk| desk.thinks_idle = false);
-                self.tell_desk(cx, from, ToDesk::Engaged { connector });
+                self.tell_desk(cx, from, ToDesk::Engaged(lead));
             }
             ToStation::Answer { claim: reads, granted, more } => {
                 let Some(Claim { caller, .. }) = self.claims.remove(reads) else { return };
@@ -152,18 +152,17 @@ impl Station {
                     Some(writes) => Event::Connected { caller, framing, reads, writes },
                     None => Event::Unclaimed(caller),
                 });
-                if more {
-                    self.note_lead(cx, from);
+                if let Some(stamp) = more {
+                    self.note_lead(cx, Lead { connector: from, stamp });
                 }
             }
         }
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        self.leads.retain(|&(connector, _)| connector != node);
-        for (inbox, claim) in self.claims.iter().filter(|(_, claim)| claim.connector == node) {
-            let body = Matching::Claim { inbox, made: claim.made };
-            cx.send(node, Message::Listener { id: self.listener.id, body });
+        self.leads.retain(|(lead, _)| lead.connector != node);
+        for (inbox, claim) in self.claims.iter().filter(|(_, claim)| claim.lead.connector == node) {
+            self.send_claim(cx, inbox, claim.lead);
         }
     }
 
@@ -171,8 +170,8 @@ impl Station {
         self.parted.take_if(|parted| cx.now.since(*parted) >= LINGER);
         self.leads.retain(|&(_, heard)| cx.now.since(heard) < LEAD_LIFE);
         for claim in self.claims.values_mut() {
-            cx.watch(claim.connector, false);
-            claim.made = cx.waiting_since(claim.connector, claim.made);
+            cx.watch(claim.lead.connector, false);
+            claim.made = cx.waiting_since(claim.lead.connector, claim.made);
         }
         // If such a claim was granted, its connector is out of touch too, and reports the loss.
         for inbox in self.claims.keys() {
@@ -192,10 +191,10 @@ impl Station {
     /// Follows up leads and keeps the desks informed. Returns false once the station is not needed.
     pub fn pump(&mut self, cx: &mut Context) -> bool {
         while !self.idle.is_empty()
-            && let Some((connector, _)) = self.leads.pop_front()
+            && let Some((lead, _)) = self.leads.pop_front()
             && let Some(caller) = self.idle.pop_front()
         {
-            self.claim(cx, caller, connector);
+            self.claim(cx, caller, lead);
         }
         let as_of = if self.shares > 0 { Some(cx.now) } else { self.parted };
         let idle = self.shares > 0 && !(self.idle.is_empty() && self.watchers.is_empty());
@@ -218,17 +217,21 @@ impl Station {
         as_of.is_some() || !self.claims.is_empty()
     }
 
-    fn claim(&mut self, cx: &mut Context, caller: Caller, connector: NodeId) {
+    fn claim(&mut self, cx: &mut Context, caller: Caller, lead: Lead) {
         let inbox = cx.mint.inbox();
-        self.claims.insert(inbox, Claim { caller, connector, made: cx.now });
-        let body = Matching::Claim { inbox, made: cx.now };
+        self.claims.insert(inbox, Claim { caller, lead, made: cx.now });
+        self.send_claim(cx, inbox, lead);
+    }
+
+    fn send_claim(&self, cx: &mut Context, inbox: InboxId, Lead { connector, stamp }: Lead) {
+        let body = Matching::Claim { inbox, stamp };
         cx.send(connector, Message::Listener { id: self.listener.id, body });
     }
 
-    fn note_lead(&mut self, cx: &mut Context, connector: NodeId) {
-        match self.leads.iter_mut().find(|(known, _)| *known == connector) {
-            Some((_, heard)) => *heard = cx.now,
-            None => self.leads.push_back((connector, cx.now)),
+    fn note_lead(&mut self, cx: &mut Context, lead: Lead) {
+        match self.leads.iter_mut().find(|(known, _)| known.connector == lead.connector) {
+            Some(known) => *known = (lead, cx.now),
+            None => self.leads.push_back((lead, cx.now)),
         }
         cx.events.extend(self.watchers.drain(..).map(Event::Stirred));
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::record::{Exit, Hold, Pending, Process, Task, can_expire};
+use super::record::{Exit, Hold, Parked, Pending, Process, Task, can_expire};
 use super::{Shared, opening};
 use crate::call::*;
 use crate::context::{Caller, Context, Parting};
@@ -29,10 +29,10 @@ pub(super) enum Started {
 }
 
 impl Calls<'_> {
-    /// `made` is earlier than now for a call that was parked.
-    pub fn make(&mut self, call: Call, made: Time) {
+    /// The times are earlier than now for a call that was parked.
+    pub fn make(&mut self, call: Call, made: Time, timed_from: Time) {
         if self.process.must_park(&call.request) && self.process.parked.len() < CALLS_MAX {
-            return self.process.parked.push((call, made));
+            return self.process.parked.push(Parked { call, made, timed_from });
         }
         let Call { id, request, timeout } = call;
         let timeout = timeout.filter(|_| can_expire(&request));
@@ -43,7 +43,7 @@ impl Calls<'_> {
                 if let Task::Opening(opening) = &mut task {
                     opening.started = made;
                 }
-                let deadline = timeout.map(|timeout| (made + timeout, timeout.is_zero()));
+                let deadline = timeout.map(|timeout| (timed_from + timeout, timeout.is_zero()));
                 self.process.calls.insert(id, Pending { task, deadline, expiry: None });
                 self.pursue(id);
                 self.arm(id);
@@ -107,11 +107,12 @@ impl Calls<'_> {
 
     pub fn expire(&mut self, call: CallId, error: CallError) {
         let parked = &mut self.process.parked;
-        if let Some(at) =
-            parked.iter().position(|(parked, _)| parked.id == call && can_expire(&parked.request))
+        if let Some(at) = parked
+            .iter()
+            .position(|parked| parked.call.id == call && can_expire(&parked.call.request))
         {
             // A parked write cannot be taken from among others without leaving a gap.
-            parked[at].0.timeout = Some(std::time::Duration::ZERO);
+            parked[at].call.timeout = Some(std::time::Duration::ZERO);
             return;
         }
         let caller = self.caller(call);

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use self::calls::Calls;
 pub(crate) use self::record::Process;
-use self::record::{Hold, Stage, Task};
+use self::record::{Hold, Parked, Stage, Task};
 use crate::arbiter::{Answer, QueryId};
 use crate::call::{Call, CallError, Framing, Opened, Reply};
 use crate::context::{Caller, Context, Parting};
@@ -56,7 +56,7 @@ impl Processes {
 
     pub fn call(&mut self, cx: &mut Context, process: ProcessId, call: Call) {
         if self.processes.contains_key(&process) {
-            self.with(cx, process, |calls| calls.make(call, calls.cx.now));
+            self.with(cx, process, |calls| calls.make(call, calls.cx.now, calls.cx.now));
         } else {
             cx.effects.push(Effect::Complete {
                 process,
@@ -206,7 +206,8 @@ impl Processes {
 
     pub fn is_quiet(&self, id: ProcessId) -> bool {
         let Endpoints { references, listeners, .. } = &self.endpoints;
-        let asking = |task: &Task| matches!(task, Task::Opening(opening) if !matches!(opening.stage, Stage::Due(_)));
+        // A connection that waits in its backlog can be withdrawn at any moment.
+        let asking = |task: &Task| matches!(task, Task::Opening(opening) if matches!(opening.stage, Stage::Asking(_) | Stage::Joining(_)));
         self.get(id)
             .is_some_and(|process| !process.calls.values().any(|pending| asking(&pending.task)))
             && references
@@ -239,7 +240,7 @@ impl Processes {
             }
             take(&mut calls.process.parked)
                 .into_iter()
-                .for_each(|(call, made)| calls.make(call, made));
+                .for_each(|Parked { call, made, timed_from }| calls.make(call, made, timed_from));
         });
     }
 
@@ -258,7 +259,10 @@ impl Processes {
     pub fn install(&mut self, cx: &Context, source: NodeId, id: ProcessId, mut process: Process) {
         // As if no time had passed since the seal: a call may run out of time late, but never early.
         let skew = Skew::between(process.sealed.take().unwrap_or(cx.now), cx.now);
-        process.parked.iter_mut().for_each(|(_, made)| *made = skew.apply(*made));
+        for parked in &mut process.parked {
+            (parked.made, parked.timed_from) =
+                (cx.local(source, parked.made), skew.apply(parked.timed_from));
+        }
         for pending in process.calls.values_mut() {
             pending.deadline.iter_mut().for_each(|(deadline, _)| *deadline = skew.apply(*deadline));
             if let Task::Opening(opening) = &mut pending.task {

@@ -61,6 +61,9 @@ pub(super) fn pursue(calls: &mut Calls, call: CallId) {
             calls.shared.retries.push((time, calls.caller(call)))
         }
         Stage::Due(_) if calls.process.hold == Hold::Free => ask(calls, call, &request),
+        Stage::Joining(descriptor) if matches!(request, Request::JoinListener { .. }) => {
+            confirm_share(calls, call, descriptor)
+        }
         Stage::Joining(descriptor) if calls.is_seated(descriptor) => {
             on_joined(calls, call, &request, descriptor)
         }
@@ -118,7 +121,10 @@ pub(super) fn on_answer(
         (Request::BindDatagram { .. } | Request::Listen { .. }, ..) => {
             retry(calls, call, IN_USE_PATIENCE, CallError::NameInUse(name.text));
         }
-        (Request::JoinListener { .. }, _, Some(listener)) => share(calls, call, listener),
+        (Request::JoinListener { .. }, _, Some(listener)) => {
+            let descriptor = calls.process.add(calls.endpoints.share(calls.cx, listener));
+            advance(calls, call, Stage::Joining(descriptor));
+        }
         (Request::Connect { .. }, Binding::Datagram(inbox), _) => {
             join(calls, call, inbox, keeper, Direction::Write)
         }
@@ -243,6 +249,19 @@ fn share(calls: &mut Calls, call: CallId, listener: Listener) {
     let description = calls.endpoints.share(calls.cx, listener);
     let opened = calls.open(description);
     calls.complete(call, Ok(Reply::Opened(opened)));
+}
+
+/// The listener may have closed since its name was resolved, and another may have taken that.
+fn confirm_share(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
+    let listener = calls.process.descriptors.get(descriptor).and_then(Description::listener);
+    match listener.map_or(Some(false), |it| calls.endpoints.names.is_held(it.name(), calls.id)) {
+        None => {}
+        Some(true) => calls.complete(call, calls.opened(descriptor).map(Reply::Opened)),
+        Some(false) => {
+            discard(calls, descriptor);
+            retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
+        }
+    }
 }
 
 fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Direction) {

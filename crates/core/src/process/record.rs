@@ -16,11 +16,19 @@ pub(crate) struct Process {
     pub(super) hold: Hold,
     /// When it was sealed, on the clock of its calls' deadlines.
     pub(super) sealed: Option<Time>,
-    /// Calls that are to be made once the move is over, on whichever node, and when they came.
-    pub(super) parked: Vec<(Call, Time)>,
+    /// Calls that are to be made once the move is over, on whichever node.
+    pub(super) parked: Vec<Parked>,
     /// Completions that came after the state was saved.
     pub(super) mailbox: Vec<(CallId, Result<Reply, CallError>)>,
     pub(super) exit: Option<Box<Exit>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Parked {
+    pub call: Call,
+    pub made: Time,
+    /// Where its timeout starts. Unlike an opening's countdown, that stands still while sealed.
+    pub timed_from: Time,
 }
 
 /// How far a move has got hold of the process.
@@ -79,7 +87,7 @@ pub(super) enum Stage {
     /// It starts, or starts again, at this time.
     Due(Time),
     Asking(crate::arbiter::QueryId),
-    /// Waits for a seat at a named inbox.
+    /// Waits for a seat at a named inbox, or to be counted among the keepers of a listener's name.
     Joining(Descriptor),
     /// Waits in a listener's backlog. `doubtful` if the name was not resolved afresh.
     Connecting {

@@ -12,9 +12,17 @@ pub(crate) enum Matching {
     /// A claim is named by the inbox that the claimant will read if it is granted.
     Claim {
         inbox: InboxId,
-        made: Time,
+        stamp: Time,
     },
     Report(Report),
+}
+
+/// Word that a connection waits on `connector`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lead {
+    pub connector: NodeId,
+    /// When it said so, on its own clock. A claim quotes this, which bounds the claim's age.
+    pub stamp: Time,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -27,24 +35,22 @@ pub(crate) enum ToDesk {
     SignOut,
     Seek {
         waiting: u32,
+        stamp: Time,
     },
     /// Answers a wake when no sharer is idle after all.
-    Engaged {
-        connector: NodeId,
-    },
+    Engaged(Lead),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum ToStation {
     SignedIn,
-    Wake {
-        connector: NodeId,
-    },
+    Wake(Lead),
     /// Answers a claim with the inbox that the connector reads, or with nothing if it is turned down.
     Answer {
         claim: InboxId,
         granted: Option<InboxId>,
-        more: bool,
+        /// The stamp of a new lead, if more connections wait.
+        more: Option<Time>,
     },
 }
 
@@ -62,9 +68,9 @@ impl Matching {
             Self::Desk(ToDesk::SignIn { .. }) => "sign-in",
             Self::Desk(ToDesk::SignOut) => "sign-out",
             Self::Desk(ToDesk::Seek { .. }) => "seek",
-            Self::Desk(ToDesk::Engaged { .. }) => "engaged",
+            Self::Desk(ToDesk::Engaged(_)) => "engaged",
             Self::Station(ToStation::SignedIn) => "signed-in",
-            Self::Station(ToStation::Wake { .. }) => "wake-sharer",
+            Self::Station(ToStation::Wake(_)) => "wake-sharer",
             Self::Station(ToStation::Answer { .. }) => "connection-answer",
             Self::Claim { .. } => "connection-claim",
             Self::Report(_) => "report",

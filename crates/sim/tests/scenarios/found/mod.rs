@@ -3,6 +3,7 @@
 mod calls;
 mod copies;
 mod holders;
+mod openings;
 mod parcels;
 
 use crate::support::*;

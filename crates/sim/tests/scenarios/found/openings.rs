@@ -1,0 +1,86 @@
+//! Calls that start from a name, and connections that were refused or granted wrongly.
+
+use driftline_sim::Conditions;
+
+use crate::support::*;
+
+#[test]
+fn a_claim_that_its_station_has_given_up_is_not_granted() {
+    let mut s = lossless(3);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    let (client, connect) = s.start_connect(1);
+    s.stop_before(frames("connection-claim"));
+    s.assert_waits(4_700 * MS, connect);
+    s.release_all();
+    let (near, far) = (s.opened(client, connect), s.opened(worker.process, accept));
+    s.write(near, 24).unwrap();
+    assert_eq!(s.read(far, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_sharer_that_keeps_changing_desks_is_not_taken_for_gone() {
+    for seed in 0..8 {
+        // The desks' answers to one round of seeks come in at different ticks.
+        let conditions = Conditions { latency: MS..=40 * MS, ..Conditions::default() };
+        let mut s = Scenario::with(Setup { seed, conditions, ..Setup::plain(8) });
+        let worker = s.listen(0, 8);
+        let (_, connect) = s.start_connect(0);
+        for machine in (1..8).cycle().take(100) {
+            s.assert_waits(PROMPT, connect);
+            assert_eq!(s.move_to(worker.process, machine), MoveOutcome::Completed);
+        }
+        s.finish();
+    }
+}
+
+#[test]
+fn a_waiting_connection_does_not_hold_up_a_move_that_was_slow_to_find_quiet() {
+    let mut s = lossless(3);
+    s.listen(0, 8);
+    let (writer, _) = s.pipe(1, 0);
+    s.start(writer.process, Request::Connect { name: "web".into() });
+    s.start(writer.process, Request::Duplicate(writer.descriptor));
+    s.stop_before(frames("register"));
+    let tag = s.start_move(writer.process, 2);
+    s.run(SECOND);
+    s.release_all();
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
+fn the_countdown_of_a_parked_opening_runs_while_its_process_is_sealed() {
+    let mut s = Scenario::new(4);
+    s.open(0, Request::BindDatagram { name: "web".into() });
+    let process = s.spawn(2);
+    s.strike(Fault::PowerLoss(0));
+    s.start_move(process, 3);
+    s.stop_after(frames("ticket"));
+    let connect = s.start(process, Request::Connect { name: "web".into() });
+    s.stop_before(frames("prepared"));
+    s.run(900 * MS);
+    s.release_all();
+    s.within(PROMISED - 900 * MS, connect).unwrap_err();
+    s.finish();
+}
+
+#[test]
+fn a_listener_that_closes_while_it_is_joined_gets_no_namesake() {
+    let listen = || Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
+    for (seed, lead) in (0..8).flat_map(|seed| (0..20).map(move |step| (seed, step * 100))) {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
+        let (first, joiner, rival) = (s.listen(0, 8), s.spawn(1), s.spawn(2));
+        let join = s.start(joiner, Request::JoinListener { name: "web".into() });
+        s.close(first).unwrap();
+        s.run(lead);
+        let second = s.start(rival, listen());
+        if let [Ok(Reply::Opened(joined)), Ok(Reply::Opened(made))] =
+            [join, second].map(|call| s.result(call))
+        {
+            assert_eq!(joined.endpoint, made.endpoint);
+        }
+        s.finish();
+    }
+}
