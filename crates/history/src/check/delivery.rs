@@ -219,6 +219,7 @@ impl<'a> Delivery<'a> {
             .enumerate()
             .rev()
             .filter(|(row, write)| short(*row) > 0 && !self.is_refused(write))
+            .filter(|(row, write)| !write.may_be_withdrawn || self.fates[*row].bytes > 0)
         {
             // What a TCP client's kernel took is neither saved nor all-or-nothing.
             let inside = !self.model.holds[write.hold].outside;

@@ -109,7 +109,17 @@ impl Calls {
     }
 
     pub fn finish(&mut self, model: &mut Model) {
-        self.pending.drain().for_each(|(_, pending)| pending.keep(model));
+        for (_, pending) in self.pending.drain() {
+            if let Some(Row::Write { stream, row }) = pending.first
+                && (pending.call.cancelled || pending.call.timeout.is_some())
+            {
+                let writes = &mut model.streams[stream].writes[row..];
+                let hold = writes[0].hold;
+                let unanswered = writes.iter_mut().filter(|w| w.hold == hold && w.result.is_none());
+                unanswered.for_each(|write| write.may_be_withdrawn = true);
+            }
+            pending.keep(model);
+        }
         model.calls.sort_by_key(|call| call.during.from);
     }
 

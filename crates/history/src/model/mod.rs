@@ -110,6 +110,8 @@ pub struct Write {
     pub passed: u32,
     pub during: Span,
     pub result: Option<Result<u32, Failure>>,
+    /// It was never answered, and it or one ahead of it was cancelled or had a timeout.
+    pub may_be_withdrawn: bool,
 }
 
 pub struct Read {

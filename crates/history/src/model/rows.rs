@@ -37,7 +37,17 @@ pub fn open(
             let (stream, during) = (model.holds[hold].stream, span(at, NEVER));
             let (writes, passed) = (&mut model.streams[stream].writes, pass.len() as u32);
             keep(Row::Write { stream, row: writes.len() });
-            writes.push(Write { hold, process, record, due, tag, passed, during, result: None });
+            writes.push(Write {
+                hold,
+                process,
+                record,
+                due,
+                tag,
+                passed,
+                during,
+                result: None,
+                may_be_withdrawn: false,
+            });
             for original in pass {
                 let copy = Descriptors::copy(model, original, at, true);
                 descriptors.send(stream, record.id, copy);

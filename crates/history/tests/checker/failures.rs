@@ -323,3 +323,18 @@ fn an_exit_may_wait_only_for_writes() {
         s.wait(6_000);
     });
 }
+
+#[test]
+fn a_close_overtakes_a_write_that_was_never_answered() {
+    planted(EarlyEnd, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        let record = s.record();
+        let write = s.begin_write(writer, record, &[]);
+        if !bug {
+            s.cancel(write);
+        }
+        s.begin(writer.process, Request::Close(writer.descriptor));
+        s.crash(0);
+        s.gets(reader, Ok(Reply::End));
+    });
+}
