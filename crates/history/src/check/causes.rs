@@ -18,6 +18,7 @@ const RECOVERY: Nanos = 2_250 * MILLISECOND;
 pub fn may_be_lost(model: &Model, hold: &Hold, at: Nanos) -> bool {
     let dying = model.owner(hold).dying.min(model.place(hold).dying);
     !hold.is_unseen() && dying <= at && dying < exposure(hold).to
+        || hold.is_unseen() && hold.stranded <= at
         || may_be_detached(model, hold, at)
 }
 

@@ -125,6 +125,11 @@ impl Descriptors {
         self.carried.entry(carrier).or_default().push((record, handle));
     }
 
+    pub fn carried_by(&self, carrier: usize, record: RecordId) -> impl Iterator<Item = usize> {
+        let carried = self.carried.get(&carrier).into_iter().flatten();
+        carried.filter(move |(sent, _)| *sent == record).flat_map(|(_, handle)| handle.holds())
+    }
+
     /// Takes back what a refused write would have carried.
     pub fn withdraw(&mut self, carrier: usize, record: RecordId) -> Vec<Handle> {
         let carried = self.carried.get_mut(&carrier).into_iter();

@@ -96,6 +96,8 @@ pub struct Hold {
     /// Stands for the node where a reader closed, if its process then moved on.
     pub remains: Option<usize>,
     pub told_lost: Nanos,
+    /// When the write that carried it ended with its outcome unknown.
+    pub stranded: Nanos,
     /// When the latest write that was saved began.
     pub last_saved: Nanos,
     pub looks: Vec<Look>,
@@ -263,6 +265,7 @@ impl Hold {
             close_failed: false,
             remains: None,
             told_lost: NEVER,
+            stranded: NEVER,
             last_saved: 0,
             looks: Vec::new(),
         }

@@ -109,6 +109,10 @@ pub fn complete(
             (write.during.to, write.result) = (at, Some(failure.map_or(Ok(redirects), Err)));
             if failure.is_none() {
                 model.holds[write.hold].last_saved = write.during.from;
+            } else if failure == Some(Failure::Unknown) {
+                for hold in descriptors.carried_by(stream, write.record.id) {
+                    model.holds[hold].stranded = at;
+                }
             } else if !lost && write.passed > 0 {
                 let copies = descriptors.withdraw(stream, write.record.id);
                 copies.into_iter().for_each(|copy| undo_copy(model, copy, at));
