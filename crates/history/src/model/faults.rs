@@ -39,7 +39,14 @@ impl Faults {
                 self.nodes.insert(node);
                 self.by_node.entry(node).or_default().push(row);
             }
-            Fault::Cut { .. } | Fault::Flaky { .. } => self.cuts.push(row),
+            Fault::Cut { ref from, ref to, .. } | Fault::Flaky { ref from, ref to } => {
+                for side in [from, to] {
+                    if let Nodes::Only(named) | Nodes::AllBut(named) = side {
+                        self.nodes.extend(named);
+                    }
+                }
+                self.cuts.push(row);
+            }
             Fault::ArbiterOut(_) | Fault::Overload(_) | Fault::MovesRefused(_) => {}
         }
         self.unhealed.insert(id, row);
