@@ -28,11 +28,10 @@ const IN_FILE: [u8; 1] = [u8::MAX];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ToWarden {
-    /// Comes first. A program that comes from an image is left stopped.
+    /// Comes first. If it brings a file, that is an [`Image`], whose program is left stopped.
     Begin {
         plan: Plan,
         owner: Owner,
-        image: Option<Box<Image>>,
     },
     Signal(i32),
     /// The node has closed its end of the input pipe, and means it.
@@ -54,9 +53,10 @@ pub(crate) enum FromWarden {
     Begun(Result<(), String>),
     Ready(Failure),
     Mend(Mend),
+    /// Brings a file with the [`Image`], which the node only carries.
     Dumped {
         attempt: u64,
-        image: Result<Image, String>,
+        result: Result<(), String>,
     },
     Exited(u8),
 }
@@ -119,6 +119,14 @@ pub(crate) fn fused(plan: &Plan) -> [bool; 3] {
     [plan.input == Input::Shared, true, true].map(|strict| strict && !plan.buffered)
 }
 
+/// In memory, and ready to be read.
+pub(crate) fn file_of(bytes: &[u8]) -> io::Result<File> {
+    let mut file = File::from(memfd_create("driftline", MemfdFlags::CLOEXEC)?);
+    file.write_all(bytes)?;
+    file.rewind()?;
+    Ok(file)
+}
+
 pub(crate) struct Leash(pub OwnedFd);
 
 impl Leash {
@@ -145,9 +153,7 @@ impl Leash {
         if encoded.len() <= PACKET_BYTES_MAX {
             return self.send_packet(&encoded, files);
         }
-        let mut file = File::from(memfd_create("message", MemfdFlags::CLOEXEC)?);
-        file.write_all(&encoded)?;
-        file.rewind()?;
+        let file = file_of(&encoded)?;
         self.send_packet(&IN_FILE, &[files, &[file.as_fd()]].concat())
     }
 

@@ -1,7 +1,8 @@
 //! One run of a program: its three streams, and the leash of its warden.
 
-use std::io;
-use std::os::fd::OwnedFd;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::{AsFd, OwnedFd};
 
 use driftline_core::{CallError, CallId, Descriptor, Direction, Reply, Request};
 use driftline_node::program::{Context, Owner};
@@ -13,7 +14,7 @@ use super::input::Input;
 use super::output::Output;
 use super::turn::{End, Turn};
 use crate::Plan;
-use crate::leash::{Cause, Failure, FromWarden, Image, Leash, Mend, ToWarden, fused};
+use crate::leash::{Cause, Failure, FromWarden, Leash, Mend, ToWarden, file_of, fused};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Job {
@@ -24,7 +25,8 @@ pub(super) struct Job {
     output_shut: bool,
     status: Option<u8>,
     /// While a move has the program.
-    image: Option<Image>,
+    #[serde(skip)]
+    image: Option<File>,
     #[serde(skip)]
     leash: Option<Leash>,
     /// The dump that is wanted is the last that was asked for.
@@ -57,8 +59,17 @@ impl Job {
     pub fn begin(&mut self, cx: &mut Context, plan: &Plan, owner: &Owner) -> io::Result<()> {
         let leash = self.leash.insert(Leash::start_warden()?);
         cx.watch(leash)?;
-        let image = self.image.take().map(Box::new);
-        leash.send(&ToWarden::Begin { plan: plan.clone(), owner: owner.clone(), image }, &[])
+        let begin = ToWarden::Begin { plan: plan.clone(), owner: owner.clone() };
+        leash.send(&begin, self.image.take().as_ref().map(AsFd::as_fd).as_slice())
+    }
+
+    /// An image can be large and the node stands still meanwhile, so each side copies it only once.
+    pub fn append_image(&self, state: &mut Vec<u8>) -> io::Result<()> {
+        self.image.iter().try_for_each(|mut image| image.read_to_end(state).map(drop))
+    }
+
+    pub fn set_image(&mut self, image: &[u8]) -> io::Result<()> {
+        file_of(image).map(|file| self.image = Some(file))
     }
 
     pub fn output(&self) -> Descriptor {
@@ -128,7 +139,7 @@ impl Job {
         let gone = |error| io::Error::other(format!("its warden has gone: {error}"));
         let mut progress = None;
         while let Some(leash) = &self.leash
-            && let Some((message, files)) = leash.receive().map_err(gone)?
+            && let Some((message, mut files)) = leash.receive().map_err(gone)?
         {
             match message {
                 FromWarden::Plumbed => self.connect(cx, files)?,
@@ -142,8 +153,9 @@ impl Job {
                         .mend(thread, remedy)?;
                     leash.send(&ToWarden::Mended(thread), &[])?;
                 }
-                FromWarden::Dumped { attempt, image } if attempt == self.dumps => {
-                    progress = Some(Progress::Dumped(image.map(|image| self.image = Some(image))));
+                FromWarden::Dumped { attempt, result } if attempt == self.dumps => {
+                    self.image = files.pop().map(File::from);
+                    progress = Some(Progress::Dumped(result));
                 }
                 FromWarden::Dumped { .. } => {}
                 FromWarden::Exited(status) => self.status = Some(status),

@@ -74,8 +74,9 @@ impl Stage {
     }
 
     pub fn restore(state: Bytes) -> Result<Box<dyn Program>, String> {
-        let stage: Self =
-            postcard::from_bytes(&state).map_err(|it| format!("its state is malformed: {it}"))?;
+        let (mut stage, image): (Self, _) = postcard::take_from_bytes(&state)
+            .map_err(|it| format!("its state is malformed: {it}"))?;
+        stage.job().map_or(Ok(()), |job| job.set_image(image)).map_err(|it| it.to_string())?;
         Ok(Box::new(stage))
     }
 
@@ -246,7 +247,9 @@ impl Program for Stage {
         if matches!(self.work, Work::Over | Work::Exiting) {
             return Err("it is exiting".to_owned());
         }
-        postcard::to_io(self, into).map(drop).map_err(|error| error.to_string())
+        postcard::to_io(self, &mut *into).map_err(|error| error.to_string())?;
+        let Work::Running(job) = &self.work else { return Ok(()) };
+        job.append_image(into).map_err(|error| error.to_string())
     }
 
     fn thawed(&mut self, cx: &mut Context) {

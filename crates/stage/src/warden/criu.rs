@@ -8,7 +8,7 @@ use std::process::{Command, ExitStatus, Stdio};
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, fstatvfs, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::Pid;
 
@@ -18,6 +18,8 @@ use crate::leash::Tree;
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
 const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
+/// A node serves nothing else while it copies an image, and must not be taken for dead.
+const IMAGE_MIB_MAX: u32 = 192;
 const MAGIC_BYTES: usize = 8;
 
 pub(super) struct Criu {
@@ -38,7 +40,8 @@ impl Criu {
                 "there is no CRIU at {place}; scripts/install-criu builds one"
             )));
         };
-        let images = mount_detached("tmpfs", &[("mode", "700")])?;
+        let images =
+            mount_detached("tmpfs", &[("mode", "700"), ("size", &format!("{IMAGE_MIB_MAX}m"))])?;
         Ok(Self { program, images, log: memfd_create("log", MemfdFlags::CLOEXEC)?.into() })
     }
 
@@ -72,6 +75,11 @@ impl Criu {
     pub fn check(&self, status: ExitStatus) -> io::Result<()> {
         if status.success() {
             return Ok(());
+        }
+        if fstatvfs(&self.images)?.f_bfree == 0 {
+            return Err(io::Error::other(format!(
+                "it uses more than {IMAGE_MIB_MAX} MiB of memory"
+            )));
         }
         let mut log = Vec::new();
         (&self.log).rewind()?;

@@ -9,7 +9,8 @@ mod start;
 mod threads;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, ExitStatus};
@@ -25,7 +26,7 @@ use self::criu::Criu;
 use self::plumbing::Plumbing;
 use self::threads::Threads;
 use crate::Plan;
-use crate::leash::{FromWarden, Image, Leash, ToWarden, Tree, fused};
+use crate::leash::{FromWarden, Image, Leash, ToWarden, Tree, file_of, fused};
 
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// The parent of a `vfork` cannot stop while its child is stopped, so after this long everything is
@@ -59,7 +60,7 @@ struct Warden {
     /// Readable when a child has changed state.
     alarm: UnixStream,
     threads: Threads,
-    orders: VecDeque<ToWarden>,
+    orders: VecDeque<(ToWarden, Option<File>)>,
     plumbing: Plumbing,
     root: Option<Root>,
 }
@@ -75,19 +76,21 @@ impl Warden {
     fn serve(&mut self) -> io::Result<()> {
         loop {
             match self.orders.pop_front() {
-                Some(ToWarden::Begin { plan, owner, image }) => {
+                Some((ToWarden::Begin { plan, owner }, image)) => {
                     let begun = self.begin(&plan, &owner, image);
                     self.tell(&FromWarden::Begun(begun.map_err(|error| error.to_string())))?;
                 }
-                Some(ToWarden::Signal(signal)) => {
+                Some((ToWarden::Signal(signal), _)) => {
                     self.root.into_iter().for_each(|root| self.cell.signal(root.pid, signal));
                 }
-                Some(ToWarden::EndInput) => self.plumbing.end_input(),
-                Some(ToWarden::Dump { attempt }) => {
+                Some((ToWarden::EndInput, _)) => self.plumbing.end_input(),
+                Some((ToWarden::Dump { attempt }, _)) => {
                     let image = self.dump().map_err(|error| error.to_string());
-                    self.tell(&FromWarden::Dumped { attempt, image })?;
+                    let result = image.as_ref().map(drop).map_err(String::clone);
+                    let files: Vec<_> = image.iter().map(AsFd::as_fd).collect();
+                    self.leash.send(&FromWarden::Dumped { attempt, result }, &files)?;
                 }
-                Some(ToWarden::Prepare(_) | ToWarden::Mended(_)) | None => {
+                Some((ToWarden::Prepare(_) | ToWarden::Mended(_), _)) | None => {
                     // Waiting for CRIU may have used up the alarm.
                     self.reap()?;
                     self.watch(None)?;
@@ -99,14 +102,14 @@ impl Warden {
     /// Waits for news, does what cannot be put off, and queues the other orders.
     fn watch(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.sleep(PollFlags::IN, timeout)?;
-        while let Some((order, _)) = self.leash.receive()? {
+        while let Some((order, mut files)) = self.leash.receive()? {
             match order {
                 ToWarden::Prepare(failure) => {
                     self.threads.prepare(failure);
                     self.tell(&FromWarden::Ready(failure))?;
                 }
                 ToWarden::Mended(thread) => self.threads.release(thread),
-                order => self.orders.push_back(order),
+                order => self.orders.push_back((order, files.pop().map(File::from))),
             }
         }
         self.reap()
@@ -143,9 +146,13 @@ impl Warden {
         Ok(())
     }
 
-    fn begin(&mut self, plan: &Plan, owner: &Owner, image: Option<Box<Image>>) -> io::Result<()> {
+    fn begin(&mut self, plan: &Plan, owner: &Owner, image: Option<File>) -> io::Result<()> {
         let Image { tree, piped } = match image {
-            Some(image) => *image,
+            Some(mut file) => {
+                let mut bytes = Vec::new();
+                file.read_to_end(&mut bytes)?;
+                postcard::from_bytes(&bytes).map_err(io::Error::other)?
+            }
             None => {
                 let streams = self.plumb(plan, owner, Default::default())?;
                 self.cell.scatter_pids();
@@ -175,7 +182,7 @@ impl Warden {
         self.plumbing.lay(fused(plan), owner, piped, hand_over)
     }
 
-    fn dump(&mut self) -> io::Result<Image> {
+    fn dump(&mut self) -> io::Result<File> {
         self.cell.check_movable()?;
         let criu = Criu::new()?;
         self.threads.stopping = true;
@@ -200,7 +207,8 @@ impl Warden {
                 files: criu.files()?,
             });
         }
-        Ok(Image { tree, piped: self.plumbing.contents()? })
+        let image = Image { tree, piped: self.plumbing.contents()? };
+        file_of(&postcard::to_stdvec(&image).map_err(io::Error::other)?)
     }
 
     fn stop_all(&mut self) -> io::Result<()> {

@@ -20,8 +20,8 @@ use crate::leash::{Cause, Failure, Mend, Remedy};
 /// The kernel's own answers: start again unless a handler forbids it, and start again in any case.
 const ERESTARTSYS: i64 = 512;
 const ERESTARTNOINTR: i64 = 513;
-/// A larger state could not move anyway.
-const WRITE_BYTES_MAX: u64 = driftline_core::STATE_BYTES_MAX as u64;
+/// The node must hold the rest of a write, so one that has more left than this stays short.
+const WRITE_BYTES_MAX: u64 = 192 << 20;
 
 #[derive(Default)]
 pub(super) struct Threads {

@@ -79,6 +79,8 @@ fn a_failed_dump_leaves_the_stage_running() {
     let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let connected = format!("cat 3<>/dev/tcp/127.0.0.1/{}", server.local_addr().unwrap().port());
     stays(&rig, rig.start("", &connected), "cat", &["could not be saved", "CRIU failed", "TCP"]);
+    let large = "python3 -uc 'heap = b\"x\" * 250_000_000; print(input()); print(input())'";
+    stays(&rig, rig.start("", large), "python3", &["could not be saved", "more than 192 MiB"]);
     let orphan = "(sleep 600 >/dev/null 2>&1 &); cat";
     stays(&rig, rig.start("", orphan), "(sleep", &["could not be saved", "parent has ended"]);
 }
