@@ -6,12 +6,12 @@ use rustc_hash::FxHashMap;
 use super::causes::may_be_lost;
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Failure, Request};
-use crate::event::Fault;
+use crate::event::{Fault, Nodes};
 use crate::id::Nanos;
 use crate::model::{Call, Got, Hold, Kind, Model, Process, Read, Stream, Strike};
 use crate::record::Record;
 use crate::report::Broken;
-use crate::span::{MILLISECOND, NEVER, SECOND, Span, span};
+use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 
 /// A name may lead to a lost node until that node's lease with the arbiter has run out.
 const STALE_NAME: Nanos = 3 * PROMISED;
@@ -133,7 +133,15 @@ fn may_be_stale(model: &Model, call: &Call) -> bool {
         strike.is_severe()
             || matches!(strike.fault, Fault::ArbiterOut(_)) && strike.maybe.meets(call.during)
     };
-    model.faults.during(call.during.widened(STALE_NAME, PROMISED)).any(hinders)
+    let lately = call.during.widened(STALE_NAME, PROMISED);
+    // An arbiter that comes back cannot know who fell silent meanwhile, so every lease starts afresh.
+    let before = model.faults.during(span(0, call.during.from));
+    let outages = before.filter(|strike| matches!(strike.fault, Fault::ArbiterOut(Nodes::All)));
+    let leased: Spans = outages.map(|outage| outage.maybe.widened(STALE_NAME, 0)).collect();
+    let renewed = leased.iter().find(|leased| leased.meets(lately));
+    let mut earlier = renewed.into_iter().flat_map(|renewed| model.faults.during(renewed));
+    model.faults.during(lately).any(hinders)
+        || earlier.any(|strike| matches!(strike.fault, Fault::Crash(_)))
 }
 
 /// Whether a connection from `caller` may have been refused, or granted to a sharer that was lost.

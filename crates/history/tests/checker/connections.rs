@@ -221,3 +221,16 @@ fn a_connection_that_was_called_off_is_accepted() {
         accept(s, sharer, far);
     });
 }
+
+#[test]
+fn a_name_leads_to_a_dead_node_for_longer_only_if_the_arbiter_was_out() {
+    planted(RefusalWithoutCause, |s, bug| {
+        let crash = s.crash(1);
+        s.heal(crash);
+        s.wait(if bug { 16_000 } else { 4_000 });
+        s.suffer(Fault::ArbiterOut(Nodes::All), 20_000);
+        s.wait(6_000);
+        let (caller, end) = (s.process(0), Direction::Read);
+        s.call(caller, Request::OpenFifo { name: "fifo".into(), end }, Err(Failure::Lost));
+    });
+}
