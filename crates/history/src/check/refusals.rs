@@ -90,7 +90,13 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                     || model.faults.pauses(door).any(|pause| pause.maybe.meets(during))
             }
             Request::OpenFifo { .. } => may_be_stale(model, call) || shaken(),
-            _ => may_be_reset(model, names, name, caller, during) || shaken(),
+            _ => {
+                // It waited for the listener that had the name, and that one closed.
+                let outlived = failure == Failure::ConnectionRefused
+                    && names.sharers(model, name).any(|s| during.meets(span(s.closing, s.closed)))
+                    && may_be_displaced(model, names, name, lately);
+                outlived || may_be_reset(model, names, name, caller, during) || shaken()
+            }
         },
         Failure::BadDescriptor => call.misdirected || closed(),
         Failure::NoSuchProcess => caller.exiting.min(caller.killed) < during.to,

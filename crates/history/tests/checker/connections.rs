@@ -234,3 +234,16 @@ fn a_name_leads_to_a_dead_node_for_longer_only_if_the_arbiter_was_out() {
         s.call(caller, Request::OpenFifo { name: "fifo".into(), end }, Err(Failure::Lost));
     });
 }
+
+#[test]
+fn a_connection_is_refused_beside_a_namesake_only_if_a_listener_closes() {
+    planted(RefusalWithoutCause, |s, bug| {
+        listener(s, "api");
+        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
+        let (namesake, caller) = (listener(s, "api"), s.process(0));
+        s.wait(6_000);
+        let call = s.begin(caller, connect());
+        namesake.into_iter().filter(|_| !bug).for_each(|sharer| s.close(sharer));
+        s.end(call, Err(Failure::ConnectionRefused));
+    });
+}
