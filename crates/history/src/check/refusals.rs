@@ -250,11 +250,14 @@ fn check_accepted(model: &Model, names: &Names, call: &Call) -> Verdict {
     let mut open = accepts.filter(|accept| accept.during.meets(span(call.during.from, settled)));
     let soon = settled + PROMISED;
     // The grant may have been lost on its way, or the accept's result may have died with its process.
+    let crashed = |node| model.faults.crash(node, at).is_some_and(|crash| crash.maybe.from < soon);
+    let granter_died = caller.nodes_in(span(at, at)).any(crashed);
     let unheard = |accept: &Read| {
         let owner = model.owner(&model.holds[accept.hold]);
         let unreturned = owner.dying.min(owner.exiting).min(model.end) < soon;
         accept.got != Got::Answer && unreturned
             || caller.dying < soon
+            || granter_died
             || is_parted(model, caller, owner, span(at, soon))
     };
     // A worker that closes without reading leaves nothing to tell whose connection it had.

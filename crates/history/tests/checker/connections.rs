@@ -247,3 +247,16 @@ fn a_connection_is_refused_beside_a_namesake_only_if_a_listener_closes() {
         s.end(call, Err(Failure::ConnectionRefused));
     });
 }
+
+#[test]
+fn a_grant_dies_only_with_the_node_that_made_the_connection() {
+    planted(NeverAccepted, |s, bug| {
+        let ([sharer, _], caller, [near, _]) = (listener(s, "api"), s.process(0), s.socket());
+        s.begin(sharer.process, Request::Accept(sharer.descriptor));
+        let socket = open(s, caller, connect(), near);
+        s.migrate(caller, 3);
+        s.crash(if bug { 4 } else { 0 });
+        s.close(socket);
+        s.wait(6_000);
+    });
+}
