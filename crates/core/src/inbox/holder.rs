@@ -140,7 +140,12 @@ impl Holder {
             match sequel {
                 Sequel::Read(writer, _) => self.receipts.push(writer),
                 Sequel::Custody(parcel, custody) => self.raise_custody(cx, parcel, custody),
-                Sequel::Left(reader) => cx.raise(Event::SeatGone(reader)),
+                Sequel::Left(reader) => {
+                    cx.raise(Event::SeatGone(reader));
+                    if self.ledger.ending().is_some() {
+                        self.receipts.extend(self.ledger.seats.keys());
+                    }
+                }
             }
         }
         self.replication.release_answers(cx, self.id);
@@ -152,11 +157,18 @@ impl Holder {
                 }
             }
         }
+        self.send_receipts(cx);
+    }
+
+    fn send_receipts(&mut self, cx: &mut Context) {
         let mut receipts = take(&mut self.receipts);
+        // A failover could still bring the last reader back, and others could then join by the name.
+        let revocable = self.ledger.was_named()
+            && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left(_)));
         // With no second node to be had, a write that may have been read can be neither saved nor refused.
         let overdue = self.ledger.ending().is_some()
             && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= DEADLINE;
-        if overdue && self.replication.owes() {
+        if overdue && (revocable || self.replication.owes()) {
             receipts.extend(self.ledger.seats.keys());
         }
 
@@ -167,8 +179,9 @@ impl Holder {
                 continue;
             };
             // "Broken" tells the writer that the rest is refused, so it follows the last receipt.
-            let known =
-                |&ending: &Ending| ending == Ending::Lost || writing.saved == writing.appended;
+            let known = |&ending: &Ending| {
+                ending == Ending::Lost || writing.saved == writing.appended && !revocable
+            };
             let ending = self.ledger.ending().filter(known).or(overdue.then_some(Ending::Lost));
             let released = writing.released().min(self.replication.releasable(writer));
             let body = ToReference::Receipt { saved: writing.saved, released, ending };

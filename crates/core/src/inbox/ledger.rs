@@ -176,6 +176,10 @@ impl Ledger {
         self.rare.as_ref()?.name.as_ref().filter(|_| self.ending.is_none() && !self.finished)
     }
 
+    pub fn was_named(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.name.is_some())
+    }
+
     pub fn is_open_fifo(&self) -> bool {
         self.name().is_some_and(|name| matches!(name.binding, Binding::Fifo(_)))
     }

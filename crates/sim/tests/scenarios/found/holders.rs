@@ -89,3 +89,26 @@ fn a_reference_finds_an_inbox_that_has_come_to_its_own_node() {
         s.finish();
     }
 }
+
+#[test]
+fn a_writer_that_closes_beside_a_deposed_holder_is_not_reported_lost() {
+    let mut s = lossless(4);
+    let fifo = |end| Request::OpenFifo { name: "jobs".into(), end };
+    let reader = s.open(0, fifo(Direction::Read));
+    let writer = s.open(0, fifo(Direction::Write));
+    let second = s.share(reader, 0);
+    s.run(PROMPT);
+    let cut = s.strike(Fault::Partition(vec![0]));
+    s.start_close(reader);
+    s.start_close(second);
+    s.run(PROMPT);
+    s.start_close(writer);
+    let late = s.spawn(3);
+    let opening = s.start(late, fifo(Direction::Read));
+    s.run(1_300 * MS);
+    s.heal(cut);
+    let late = s.opened(late, opening);
+    s.run(PROMISED);
+    assert_eq!(s.drain(late), "0 bytes, end");
+    s.finish();
+}
