@@ -11,7 +11,7 @@ use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request, Status};
 use mio::net::TcpStream;
 use socket2::{SockRef, TcpKeepalive};
 
@@ -23,6 +23,9 @@ use crate::tcp::{set_reset_on_close, unless_blocked};
 /// After a loss, saved bytes still go out, unless the outside takes none for this long. It fits in
 /// what the core's deadline leaves of five seconds.
 const STALL_AFTER_LOSS_MAX: Duration = Duration::from_millis(300);
+/// How often a connection that the inside has half closed asks whether it has closed the rest.
+const HALF_CLOSED_GAP: Duration = Duration::from_secs(1);
+const HALF_CLOSED_TIMER: u64 = 1;
 /// A peer that vanishes in silence must not hold its share for ever.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 
@@ -115,6 +118,7 @@ impl Bridge {
                 }
                 Ok(Reply::End) => {
                     self.outside_failed = self.socket.shutdown(Shutdown::Write).is_err();
+                    cx.set_timer(HALF_CLOSED_TIMER, Instant::now() + HALF_CLOSED_GAP);
                     Outward::Ended
                 }
                 Err(CallError::Overloaded) => Outward::Waiting(retry_at),
@@ -137,6 +141,20 @@ impl Bridge {
             };
         } else if let Ok(Reply::Ready(_)) = result {
             self.doom();
+        } else if let Ok(Reply::Status(Status { broken: true, .. })) = result
+            && let Inward::Idle = self.inward
+        {
+            // An outside that never hangs up must not hold its share. As after any close, the
+            // kernel delivers the rest, and answers further bytes with a reset.
+            self.inward = Inward::Ended;
+        }
+        self.pump(cx);
+    }
+
+    pub fn timer(&mut self, cx: &mut Context, key: u64) {
+        if key == HALF_CLOSED_TIMER && !self.exiting {
+            cx.call(Request::Status(self.inside));
+            cx.set_timer(HALF_CLOSED_TIMER, Instant::now() + HALF_CLOSED_GAP);
         }
         self.pump(cx);
     }

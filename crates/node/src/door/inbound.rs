@@ -115,7 +115,9 @@ impl Program for Visitor {
         }
     }
 
-    fn timer(&mut self, cx: &mut Context, _: u64) {
-        self.ready(cx);
+    fn timer(&mut self, cx: &mut Context, key: u64) {
+        if let Self::Joined(bridge) = self {
+            bridge.timer(cx, key);
+        }
     }
 }

@@ -159,7 +159,10 @@ impl Program for Traveller {
         }
     }
 
-    fn timer(&mut self, cx: &mut Context, _: u64) {
+    fn timer(&mut self, cx: &mut Context, key: u64) {
+        if let Self::Joined(bridge) = self {
+            return bridge.timer(cx, key);
+        }
         self.ready(cx);
         if let Self::Dialling { .. } = self {
             self.leave(cx, &io::Error::from_raw_os_error(libc::ETIMEDOUT));

@@ -142,6 +142,16 @@ fn the_inside_may_close_its_half_first() {
     });
 }
 
+#[test]
+fn an_outside_that_lingers_after_the_inside_has_closed_holds_nothing() {
+    through_both_doors(|cluster, mut outside, inside| {
+        cluster.write(inside, b"goodbye").unwrap();
+        cluster.call(inside.0, Call::Close(inside.1)).unwrap();
+        assert_only_the_door_is_left(cluster);
+        assert_eq!(read_all(&mut outside), (b"goodbye".to_vec(), None));
+    });
+}
+
 /// More than all the buffers on the way, the kernel's included.
 const BUFFERED_MAX: u64 = 64 << 20;
 
