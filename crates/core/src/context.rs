@@ -4,7 +4,7 @@
 //! current handler has returned. A message to this node is such an event, so a stream whose ends are
 //! both here runs the same code as any other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub marks: Marks,
     pub effects: Vec<Effect>,
     pub events: VecDeque<Event>,
+    /// The processes for which an `Event::Stirred` is waiting.
+    pub stirred: BTreeSet<ProcessId>,
     pub next_tick: Time,
     askers: BTreeMap<QueryId, Asker>,
     buffered_bytes: u64,
@@ -133,6 +135,7 @@ impl Context {
             marks: Marks::default(),
             effects: Vec::new(),
             events: VecDeque::new(),
+            stirred: BTreeSet::new(),
             next_tick: now + BEAT,
             askers: BTreeMap::new(),
             buffered_bytes: 0,
@@ -166,6 +169,13 @@ impl Context {
 
     pub fn raise(&mut self, event: Event) {
         self.events.push_back(event);
+    }
+
+    /// Each stirring looks over all that the process waits for, so its streams share one.
+    pub fn stir(&mut self, process: ProcessId) {
+        if self.stirred.insert(process) {
+            self.raise(Event::Stirred(process));
+        }
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

@@ -325,6 +325,12 @@ impl Scenario {
         });
     }
 
+    /// How many of these frames have been handled so far.
+    pub fn delivered(&self, frames: Frames) -> usize {
+        let counts = |notice: &&Notice| matches!(**notice, Notice::Delivered { kind, from, to } if frames.matches(kind, from, to));
+        self.log.iter().filter(counts).count()
+    }
+
     /// Runs until a move takes a step of this kind, whatever its details.
     #[track_caller]
     pub fn stop_at(&mut self, wanted: MoveStep) {

@@ -499,14 +499,14 @@ impl Holder {
 
     /// News of a loss does not wait for the standby: it must not be late, and it takes nothing back.
     pub(super) fn remove(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) {
-        let before = self.ledger.losses();
+        let (before, ending) = (self.ledger.losses(), self.ledger.ending());
         self.forget_turns(id);
         self.apply(cx, Command::Remove { reference: id, lost });
         let losses = self.ledger.losses();
         if losses.set_aside > before.set_aside {
             cx.mark(Mark::GrantSetAside);
         }
-        if losses == before && self.ledger.ending().is_none() {
+        if losses == before && self.ledger.ending() == ending {
             return;
         }
         for (id, seat) in self.ledger.seats.iter() {

@@ -233,7 +233,7 @@ impl Station {
             Some(known) => *known = (lead, cx.now),
             None => self.leads.push_back((lead, cx.now)),
         }
-        cx.events.extend(self.watchers.drain(..).map(Event::Stirred));
+        self.watchers.drain(..).for_each(|watcher| cx.stir(watcher));
     }
 
     fn tell_desk(&self, cx: &mut Context, desk: NodeId, body: ToDesk) {

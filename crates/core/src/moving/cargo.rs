@@ -1,7 +1,7 @@
 //! All of a process that the node itself holds, sealed for a move: one piece, so that no move can
 //! take some of its references and leave others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -94,8 +94,9 @@ impl Cargo {
 
     /// Starts the countdowns of its references' seats, at the inboxes here or at those elsewhere.
     pub(super) fn detach(&self, cx: &mut Context, since: Time, here: bool) {
+        let travelling: BTreeSet<_> = self.inboxes.iter().map(|inbox| inbox.id).collect();
         for reference in &self.references {
-            let travels = self.inboxes.iter().any(|inbox| inbox.id == reference.tether.inbox);
+            let travels = travelling.contains(&reference.tether.inbox);
             if !travels && (reference.tether.hint().node == cx.id) == here {
                 let since = since.min(reference.tether.in_touch(cx));
                 reference.tether.send(cx, ToInbox::Detach { since });
@@ -125,14 +126,13 @@ impl Cargo {
             touched: live.map(|reference| reference.tether.inbox).collect(),
             all_attached: true,
         };
-        let addresses: Vec<_> = self
+        let addresses: BTreeMap<_, _> = self
             .inboxes
             .into_iter()
             .map(|inbox| (inbox.id, inboxes.install(cx, source, inbox, announce)))
             .collect();
         for mut reference in self.references {
-            let came_along = addresses.iter().find(|(inbox, _)| *inbox == reference.tether.inbox);
-            reference.tether.arrive(cx, source, came_along.map(|&(_, address)| address));
+            reference.tether.arrive(cx, source, addresses.get(&reference.tether.inbox).copied());
             references.insert(cx, reference);
         }
         processes.install(cx, source, id, self.process);
@@ -161,16 +161,24 @@ impl Cargo {
 
 impl Unsettled {
     /// Returns whether every reference is attached and every unread byte is on two nodes again.
+    ///
+    /// This follows every input, so it looks no further than the first that is not.
     pub fn check(&mut self, cx: &Context, endpoints: &Endpoints) -> bool {
-        self.references.retain(|&id| {
-            let tether = endpoints.references.get(id).map(|reference| &reference.tether);
+        let Endpoints { references, inboxes, .. } = endpoints;
+        let is_attached = |id| {
+            let tether = references.get(id).map(|reference| &reference.tether);
             let live = tether.filter(|tether| tether.ending().is_none());
             self.all_attached &= live.is_some();
-            live.is_some_and(|tether| !tether.is_attached())
-        });
-        self.travelled.retain(|&inbox| !endpoints.inboxes.has_every_seat_attached(inbox));
-        self.references.is_empty()
-            && self.travelled.is_empty()
-            && self.touched.iter().all(|&inbox| endpoints.inboxes.is_protected(cx, inbox))
+            live.is_none_or(|tether| tether.is_attached())
+        };
+        strike_off(&mut self.references, is_attached)
+            && strike_off(&mut self.travelled, |inbox| inboxes.has_every_seat_attached(inbox))
+            && strike_off(&mut self.touched, |inbox| inboxes.is_protected(cx, inbox))
     }
+}
+
+/// Returns whether none is left.
+fn strike_off<T: Copy>(list: &mut Vec<T>, mut is_done: impl FnMut(T) -> bool) -> bool {
+    while list.pop_if(|last| is_done(*last)).is_some() {}
+    list.is_empty()
 }

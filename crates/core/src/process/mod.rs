@@ -97,6 +97,7 @@ impl Processes {
     }
 
     pub fn on_stirred(&mut self, cx: &mut Context, process: ProcessId) {
+        cx.stirred.remove(&process);
         self.with(cx, process, |calls| calls.on_stirred());
     }
 

@@ -11,7 +11,7 @@ mod tether;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use self::{hold::Reference, tether::Tether};
-use crate::context::{Context, Custody, Event};
+use crate::context::{Context, Custody};
 use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId};
 use crate::limits::DEADLINE;
 use crate::marks::Mark;
@@ -99,7 +99,7 @@ impl References {
         if let Some(owner) = reference.owner
             && reference.readiness(cx) & !readiness != 0
         {
-            cx.raise(Event::Stirred(owner));
+            cx.stir(owner);
         }
         if was_live && reference.has_given_up() {
             self.lost.insert(id, (reference.tether.epoch(), cx.now));
@@ -241,7 +241,7 @@ impl References {
             // Nothing tells an outbox that the node's budget has room again, so a tick must.
             let blocked = reference.outbox().is_some_and(|outbox| !outbox.is_empty());
             if blocked && let Some(owner) = reference.owner {
-                cx.raise(Event::Stirred(owner));
+                cx.stir(owner);
             }
             if blocked || reference.tether.is_restless(cx) {
                 self.restless.insert(id);

@@ -209,7 +209,8 @@ impl Cluster {
 
     /// Hands `end` to a new process on node `on`.
     pub fn spawn(&mut self, End(parent, given): End, role: Role, on: usize) -> End {
-        let call = self.begin(parent, &Command::Spawn(given, role, self.nodes[on].identity.id));
+        let call =
+            self.begin(parent, &Command::Spawn(vec![given], role, self.nodes[on].identity.id));
         let child = self.child(parent, call);
         assert_eq!(self.home(child.0), on);
         child

@@ -53,7 +53,7 @@ fn bad_requests_are_refused_and_change_nothing() {
 fn a_child_that_cannot_be_placed_starts_beside_its_parent() {
     let mut cluster = Cluster::start(2);
     let (writer, reader) = cluster.pipe((Role::Puppet, 0), (Role::Sink { stalled: false }, 1));
-    let spawn = Command::Spawn(writer.1, Role::Source { size: 10 }, NodeId(7));
+    let spawn = Command::Spawn(vec![writer.1], Role::Source { size: 10 }, NodeId(7));
     let call = cluster.begin(writer.0, &spawn);
     let child = cluster.child(writer.0, call);
     assert_eq!(cluster.home(child.0), 0);

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod control;
+mod crowds;
 mod doors;
 mod heap;
 mod links;

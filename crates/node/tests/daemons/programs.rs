@@ -32,7 +32,7 @@ pub enum Role {
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     Call(Request),
-    Spawn(Descriptor, Role, NodeId),
+    Spawn(Vec<Descriptor>, Role, NodeId),
     Finish,
 }
 
@@ -159,7 +159,7 @@ impl Program for Actor {
     fn message(&mut self, cx: &mut Context, message: Bytes) {
         let call = match postcard::from_bytes(&message).unwrap() {
             Command::Call(request) => cx.call(request),
-            Command::Spawn(given, role, on) => cx.spawn(vec![given], role.launch(), Some(on)),
+            Command::Spawn(given, role, on) => cx.spawn(given, role.launch(), Some(on)),
             Command::Finish => {
                 self.finishing = true;
                 if let Role::Sink { stalled: stalled @ true } = &mut self.role {

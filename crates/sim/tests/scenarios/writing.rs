@@ -114,3 +114,16 @@ fn a_write_to_the_same_node_waits_for_a_mirror() {
     s.within(PROMPT, write).unwrap();
     s.finish();
 }
+
+#[test]
+fn each_of_many_writers_is_told_once_that_the_reader_has_gone() {
+    const WRITERS: usize = 40;
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(1, 0);
+    (1..WRITERS).for_each(|_| _ = s.share(writer, 1));
+    let before = s.delivered(frames("receipt"));
+    s.close(reader).unwrap();
+    s.run(PROMPT);
+    assert_eq!(s.delivered(frames("receipt")) - before, WRITERS);
+    s.finish();
+}
