@@ -70,7 +70,8 @@ impl Station {
     pub fn choose_desks(&mut self, cx: &Context) {
         let mut nodes = cx.roster.top(self.listener.id.0, DESKS);
         let key = Id { birth: cx.id, ..self.listener.id.0 };
-        nodes.sort_by_key(|&node| Reverse(affinity(key, node)));
+        // A desk on this node costs no message, and cannot be dead.
+        nodes.sort_by_key(|&node| (node != cx.id, Reverse(affinity(key, node))));
         let mut known = std::mem::take(&mut self.desks);
         for node in nodes {
             let fresh = DeskView {

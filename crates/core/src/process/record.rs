@@ -1,5 +1,7 @@
 //! All that a node knows of a process. It is plain data, because it travels in a move.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, CallError, CallId, Descriptor, Interest, Reply, Request};
@@ -78,6 +80,8 @@ pub(super) struct Opening {
     pub request: Request,
     pub stage: Stage,
     pub started: Time,
+    /// The time that its next try gets at least, however late that is.
+    pub grace: Duration,
     /// The arbiter has failed to answer it, so the names there may be out of date.
     pub unanswered: bool,
 }

@@ -84,3 +84,35 @@ fn a_listener_that_closes_while_it_is_joined_gets_no_namesake() {
         s.finish();
     }
 }
+
+#[test]
+fn a_process_that_keeps_moving_is_refused_in_time() {
+    let mut s = Scenario::new(4);
+    s.listen(0, 8);
+    let (client, connect) = s.start_connect(1);
+    s.run(PROMPT);
+    s.strike(Fault::PowerLoss(0));
+    let due = s.now() + PROMISED;
+    for machine in [2, 3].into_iter().cycle() {
+        if s.now() + 2 * PROMPT > due {
+            break;
+        }
+        assert_eq!(s.move_to(client, machine), MoveOutcome::Completed);
+        s.run(PROMPT);
+    }
+    assert_eq!(s.poll(connect), Some(&Err(CallError::ConnectionRefused)));
+    s.finish();
+}
+
+#[test]
+fn a_sharer_that_arrives_beside_dead_desks_serves_at_once() {
+    let mut s = Scenario::new(8);
+    let worker = s.listen(0, 8);
+    s.start_accept(worker);
+    (3..8).for_each(|machine| _ = s.strike(Fault::PowerLoss(machine)));
+    assert_eq!(s.move_to(worker.process, 1), MoveOutcome::Completed);
+    s.strike(Fault::PowerLoss(0));
+    let (_, connect) = s.start_connect(2);
+    s.within(3 * PROMPT, connect).unwrap();
+    s.finish();
+}
