@@ -196,15 +196,16 @@ fn restart(calls: &mut Calls, call: CallId, started: Time) {
     let now = calls.cx.now;
     if let Some(opening) = opening(calls, call) {
         (opening.stage, opening.started) = (Stage::Due(now), started);
-// Or a process that keeps moving would never be refused.
-opening.grace = DEADLINE.saturating_sub(now.since(started)).min(TRY_MIN);
+        // Or a process that keeps moving would never be refused.
+        opening.grace = DEADLINE.saturating_sub(now.since(started)).min(TRY_MIN);
     }
 }
 
 /// Retries and moves do not restart an opening's countdown, but each try has a little time.
 fn countdown(calls: &mut Calls, call: CallId) -> Time {
     let now = calls.cx.now;
-    opening(calls, call).map_or(now, |opening| opening.started.max(now - DEADLINE.saturating_sub(opening.grace)))
+    opening(calls, call)
+        .map_or(now, |opening| opening.started.max(now - DEADLINE.saturating_sub(opening.grace)))
 }
 
 fn ask(calls: &mut Calls, call: CallId, request: &Request) {

@@ -8,7 +8,7 @@ use super::{PROMISED, Verdict, breach};
 use crate::call::{Failure, Request};
 use crate::event::{Fault, Nodes};
 use crate::id::Nanos;
-use crate::model::{Call, Got, Hold, Kind, Model, Process, Read, Stream, Strike};
+use crate::model::{Call, Got, Hold, Kind, Model, Process, Read, SHORT_FAULT, Stream, Strike};
 use crate::record::Record;
 use crate::report::Broken;
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
@@ -116,6 +116,7 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                     .any(|sharer| is_shaken(model, model.owner(sharer), during))
                 || !is_served(model, names, name, caller, during)
                 || may_be_displaced(model, names, name, lately)
+                || may_be_unkept(model, names, name, lately)
         }
         Failure::BacklogFull => others().any(|other| other.during.meets(during)),
         Failure::ArbiterUnavailable => {
@@ -195,6 +196,16 @@ fn may_be_displaced(model: &Model, names: &Names, name: &str, lately: Span) -> b
     let mut faults = model.faults.during(span(0, lately.to));
     open.count() > 1
         && faults.any(|strike| strike.is_severe() || matches!(strike.fault, Fault::ArbiterOut(_)))
+}
+
+/// A datagram socket's name is kept by its holder and standby. With several readers those need not
+/// be on any given reader's node, and may have been without the arbiter for so long that it lapsed.
+fn may_be_unkept(model: &Model, names: &Names, name: &str, lately: Span) -> bool {
+    let long = |strike: &Strike| {
+        matches!(strike.fault, Fault::ArbiterOut(_)) && strike.maybe.length() >= SHORT_FAULT
+    };
+    names.served(name).any(|stream| stream.kind == Kind::Datagrams && stream.readers.len() > 1)
+        && model.faults.during(lately).any(long)
 }
 
 fn is_shaken(model: &Model, process: &Process, during: Span) -> bool {

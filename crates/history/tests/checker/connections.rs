@@ -260,3 +260,17 @@ fn a_grant_dies_only_with_the_node_that_made_the_connection() {
         s.wait(6_000);
     });
 }
+
+#[test]
+fn only_a_shared_datagram_socket_loses_its_name_to_another_nodes_outage() {
+    planted(RefusalWithoutCause, |s, bug| {
+        let ([reader, caller], reads) = ([s.process(0), s.process(1)], Some(StreamId(1)));
+        let bind = Request::BindDatagram { name: "api".into() };
+        let reader = open(s, reader, bind, Endpoint::Stream { reads, writes: None });
+        if !bug {
+            s.share(reader, 0);
+        }
+        s.suffer(Fault::ArbiterOut(only(&[2, 3])), 11_000);
+        s.call(caller, connect(), Err(Failure::NoSuchName));
+    });
+}
