@@ -37,6 +37,7 @@ pub(crate) struct Context {
     /// The processes for which an `Event::Stirred` is waiting.
     pub stirred: BTreeSet<ProcessId>,
     pub next_tick: Time,
+    pub ticked: Time,
     askers: BTreeMap<QueryId, Asker>,
     buffered_bytes: u64,
     /// When this node last came out of a pause.
@@ -137,6 +138,7 @@ impl Context {
             events: VecDeque::new(),
             stirred: BTreeSet::new(),
             next_tick: now + BEAT,
+            ticked: now,
             askers: BTreeMap::new(),
             buffered_bytes: 0,
             awake_since: Time::LONG_AGO,
@@ -153,6 +155,12 @@ impl Context {
     /// False just after a pause, when silence is more likely this node's own doing than a peer's.
     pub fn may_suspect(&self) -> bool {
         self.now.since(self.awake_since) > ms(300)
+    }
+
+    /// False after a pause, until a tick has seen what ran out of time in it. Until then, whatever
+    /// this node handed to another would look as if it were still in touch.
+    pub fn has_caught_up(&self) -> bool {
+        self.ticked >= self.awake_since
     }
 
     pub fn tick_by(&mut self, time: Time) {

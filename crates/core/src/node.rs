@@ -319,7 +319,7 @@ impl Node {
         if beat {
             self.next_beat = now + BEAT;
         }
-        self.cx.next_tick = self.next_beat;
+        (self.cx.ticked, self.cx.next_tick) = (now, self.next_beat);
         // The census goes first: after a pause it renews the watches that the peers' tick would find lapsed.
         let census = now >= self.next_census;
         if census {

@@ -80,12 +80,17 @@ impl Holder {
         if self.ledger.seats.is_empty() && !self.replication.holds_answers() {
             return Fate::Finished;
         }
-        swap_with.filter(|_| self.may_swap()).map_or(Fate::Stays, Fate::SwapsWith)
+        swap_with
+            .filter(|_| cx.has_caught_up() && self.may_swap())
+            .map_or(Fate::Stays, Fate::SwapsWith)
     }
 
     pub(super) fn on_ticket(&mut self, cx: &mut Context, from: NodeId, ticket: Ticket) {
         let already = self.replication.standbys().any(|member| member.node == from);
-        if self.replication.offer.is_none() || already {
+        // After a pause, the mirror may have forgotten a ticket that has only now been read.
+        let fresh =
+            self.replication.offer.is_some_and(|(_, sent)| cx.now.since(sent) < DEADLINE / 2);
+        if !fresh || already {
             return cx
                 .send(from, Message::ToMirror { inbox: self.id, ticket, body: ToMirror::Dismiss });
         }

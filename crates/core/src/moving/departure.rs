@@ -235,7 +235,9 @@ impl Departure {
                 cx.effects.push(Effect::Freeze { id: self.id, process: self.process });
                 self.enter(cx, Phase::Freezing(ticket));
             }
-            Phase::Sealing(ticket) if Cargo::may_seal(&processes.endpoints, self.process) => {
+            Phase::Sealing(ticket)
+                if cx.has_caught_up() && Cargo::may_seal(&processes.endpoints, self.process) =>
+            {
                 let Some(cargo) = Cargo::seal(cx, processes, self.process) else { return };
                 self.step(cx, MoveStep::Sealed { buffered: cargo.bytes() });
                 let question = Question { era: cx.era, subject: self.id.0 };
