@@ -5,9 +5,9 @@ use super::hangs::quiet;
 use super::reach::{could_answer, surely_apart};
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Direction, Failure};
-use crate::event::{Fault, Seconds};
+use crate::event::{Fault, Nodes, Seconds};
 use crate::id::Nanos;
-use crate::model::{Asks, Got, Hold, Kind, Model, Process, Saw, Stay, Stream};
+use crate::model::{Asks, Got, Hold, Kind, Model, Process, Saw, Stay, Stream, Strike};
 use crate::report::{Broken, ErrorFact};
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 
@@ -24,7 +24,8 @@ pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Ver
     for (writer, &row) in writers.clone().zip(&stream.writers) {
         let alone = out_of_reach(model, writer, readers.clone());
         verdict = verdict.and_then(|()| check_copies(model, stream, row, &alone));
-        let doomed = first_long(&alone, writer, readers.clone());
+        let doomed =
+            first_long(&beyond_routing(model, stream, alone.iter()), writer, readers.clone());
         let deserted = readers.clone().map(|reader| gone(model, reader)).max().unwrap_or(NEVER);
         let closes = |reader: &Hold| {
             reader.is_unseen()
@@ -54,7 +55,11 @@ pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Ver
             .iter()
             .filter(|alone| !ends_with_opening(alone))
             .collect();
-        let isolated = first_long(&alone, reader, writers.clone());
+        let isolated = first_long(
+            &beyond_routing(model, stream, Spans::iter(&alone)),
+            reader,
+            writers.clone(),
+        );
         let door_died = if reader.outside { model.owner(reader).died } else { NEVER };
         let calls = all_gone.unwrap_or(NEVER).min(isolated).min(door_died).max(reader.opened);
         let looks =
@@ -90,6 +95,19 @@ fn out_of_reach<'a>(model: &Model, hold: &Hold, others: impl Iterator<Item = &'a
         all = all.and(&out);
     }
     all
+}
+
+/// A shared inbox can fail over to a third node that both ends still reach, and then return to its
+/// reader. Their time starts again with that, so a cut between just those two may last twice as long.
+fn beyond_routing(model: &Model, stream: &Stream, spans: impl Iterator<Item = Span>) -> Spans {
+    let may_be_routed = |alone: &Span| {
+        let is_pairwise = |cut: &Strike| matches!(&cut.fault, Fault::Cut { from: Nodes::Only(a), to: Nodes::Only(b), .. } if a.len() + b.len() == 2);
+        let ends_it = |cut: &Strike| is_pairwise(cut) && cut.surely.to == alone.to;
+        stream.is_shared()
+            && alone.length() < 2 * PROMISED
+            && model.faults.cuts(*alone).any(ends_it)
+    };
+    spans.filter(|alone| !may_be_routed(alone)).collect()
 }
 
 /// The start of the first span that lasts out the deadline, once the stream has had a peer.
@@ -292,7 +310,8 @@ impl Watch<'_> {
                     .nodes_in(span(during.from, during.from).widened(PROMISED, PROMISED))
             });
             if during.from < deadline
-                && (nodes.any(|node| strike.strikes(node)) || std::mem::take(&mut elsewhere))
+                && (nodes.any(|node| strike.strikes(node))
+                    || (strike.is_severe() && std::mem::take(&mut elsewhere)))
             {
                 // One that struck just before may have held the inbox back from its reader's node.
                 let earlier =
