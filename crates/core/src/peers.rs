@@ -181,11 +181,11 @@ impl Peers {
         let previous = peer.their_session.replace(sign.session);
         let changed = previous.is_some_and(|previous| previous != sign.session);
         peer.link_current = on_link || (peer.link_current && !changed);
+        // A greeting may have waited for the dial, and then says little about the peer's clock.
+        let first = peer.skew.is_none();
         peer.hear(now, sign);
-        if on_link && (sign.probe || peer.greeted.is_none()) {
-            // A greeting may have waited for the dial, and then says little about the peer's clock.
-            let is_greeting = peer.greeted.is_none();
-            peer.sign_on_link(now, from, is_greeting, out);
+        if on_link && (sign.probe || first || peer.greeted.is_none()) {
+            peer.sign_on_link(now, from, first, out);
         } else if sign.probe && peer.signalled < now {
             peer.signal(now, from, out);
         }
