@@ -160,6 +160,13 @@ pub struct ErrorFact {
     pub delay: Nanos,
 }
 
+impl fmt::Display for ErrorFact {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { process, at, delay, .. } = *self;
+        write!(f, "{process:?} was told at {}, {} s after the fault", Seconds(at), Seconds(delay))
+    }
+}
+
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (number, summary) = self.broken.promise();

@@ -36,6 +36,8 @@ struct Findings {
     violations: u64,
     /// The earliest few of each kind.
     evidence: Vec<String>,
+    /// The error that came longest after its fault.
+    latest_error: Option<String>,
 }
 
 impl Args {
@@ -55,6 +57,7 @@ impl Args {
             moves: report.moves.len(),
             violations: report.violation_count,
             evidence: report.violations.iter().map(ToString::to_string).collect(),
+            latest_error: report.errors.iter().max_by_key(|it| it.delay).map(ToString::to_string),
         })?;
         ensure!(report.violation_count == 0, "the history breaks a promise");
         Ok(())
@@ -63,7 +66,8 @@ impl Args {
 
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { events, writes, moves, violations, evidence } = self;
+        let Self { events, writes, moves, violations, evidence, latest_error } = self;
+        latest_error.iter().try_for_each(|error| writeln!(f, "the latest error: {error}"))?;
         evidence.iter().try_for_each(|line| writeln!(f, "{line}"))?;
         write!(f, "{events} events, {writes} writes, {moves} moves: {violations} violations")
     }
