@@ -13,7 +13,7 @@ pub fn surely_apart(faults: &Faults, one: &Process, other: &Process, window: Spa
         let mut all_pairs = Spans::of(during);
         for (a, b) in pairs(mine, its) {
             let [a_paused, b_paused] =
-                [a, b].map(|node| faults.pauses(node).map(|pause| pause.surely).collect::<Spans>());
+                [(a, b), (b, a)].map(|(node, peer)| surely_paused(faults, node, peer, during));
             // While both stand still, neither is there to miss the other.
             let one_paused = a_paused.or(&b_paused).and(&a_paused.and(&b_paused).gaps(during));
             let cuts = surely_cut(faults, a, b, during).into_iter();
@@ -53,14 +53,24 @@ fn surely_cut(faults: &Faults, a: Node, b: Node, during: Span) -> Vec<Span> {
         let cuts = faults.cuts(during).filter(|cut| cut.blocks(from, to));
         cuts.map(|cut| cut.surely).collect::<Spans>()
     });
-    let until_outlasted = |cut: Span, others: &Spans| {
-        let next = others
-            .iter()
-            .find(|next| cut.from < next.from && next.from <= cut.to && cut.to < next.to);
-        next.filter(|_| cut.length() < PROMISED).map_or(cut, |next| span(cut.from, next.from - 1))
-    };
     let cuts = there.iter().map(|cut| until_outlasted(cut, &back));
     cuts.chain(back.iter().map(|cut| until_outlasted(cut, &there))).collect()
+}
+
+/// A paused node's kernel goes on taking in what `peer` sends. If a cut of only that direction outlasts
+/// a short pause, the node answers all of it on waking, so the cut is again a fault of its own.
+fn surely_paused(faults: &Faults, node: Node, peer: Node, during: Span) -> Spans {
+    let cuts = faults.cuts(during).filter(|cut| cut.blocks(peer, node) && !cut.blocks(node, peer));
+    let deaf: Spans = cuts.map(|cut| cut.surely).collect();
+    faults.pauses(node).map(|pause| until_outlasted(pause.surely, &deaf)).collect()
+}
+
+/// If `fault` is short, and one of `others` begins in it and ends after it, only the part before that.
+fn until_outlasted(fault: Span, others: &Spans) -> Span {
+    let outlasts =
+        |next: &Span| fault.from < next.from && next.from <= fault.to && fault.to < next.to;
+    let next = others.iter().find(outlasts).filter(|_| fault.length() < PROMISED);
+    next.map_or(fault, |next| span(fault.from, next.from - 1))
 }
 
 /// When something between them may have been held up, on any of their nodes.

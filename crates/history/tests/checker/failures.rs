@@ -139,6 +139,22 @@ fn a_paused_process_is_told_as_it_wakes() {
     });
 }
 
+#[test]
+fn a_paused_node_answers_what_reached_it_before_a_one_way_cut() {
+    planted(SavedWithoutCopy, |s, bug| {
+        let (writer, _) = s.pipe(0, 1);
+        let pause = s.strike(Fault::Pause(Node(1)));
+        s.wait(1_000);
+        let record = s.record();
+        let write = s.begin_write(writer, record, &[]);
+        s.wait(1_000);
+        s.strike(Fault::Cut { from: only(&[0]), to: only(&[1]), one_way: !bug });
+        s.wait(1_000);
+        s.heal(pause);
+        s.end(write, Ok(Reply::Saved { redirects: 0 }));
+    });
+}
+
 /// The writer is on n0, and the reader on n1.
 fn loss_after(fault: impl Fn(&mut Script, End, End)) -> impl Fn(&mut Script) {
     move |s| {
