@@ -8,7 +8,7 @@ use crate::event::{Fault, MoveOutcome, MoveRefusal, Seconds};
 use crate::id::{Nanos, Node};
 use crate::model::{Ask, Attempt, Model, Strike};
 use crate::report::Broken;
-use crate::span::{NEVER, SECOND, span};
+use crate::span::{NEVER, SECOND, Span, span};
 
 /// A move may wait out one deadline before its seal and another after its commit.
 const ANSWERED_WITHIN: Nanos = 3 * PROMISED;
@@ -176,6 +176,7 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
         }
         // The call in the way may wait on a desk or the arbiter, which can be anywhere.
         MoveRefusal::NotQuiet => faults.next().is_some(),
+        MoveRefusal::RestoreFailed if may_hold_earlier_move(model, ask, lately) => true,
         MoveRefusal::TargetFull | MoveRefusal::SaveFailed | MoveRefusal::RestoreFailed => faults
             .any(|strike| match &strike.fault {
                 Fault::Overload(nodes) | Fault::MovesRefused(nodes) => {
@@ -184,6 +185,18 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
                 _ => false,
             }),
     }
+}
+
+/// A node takes no second copy of a process while a fault keeps from it how an earlier move ended.
+fn may_hold_earlier_move(model: &Model, ask: &Ask, lately: Span) -> bool {
+    let attempts = model.processes.all[ask.process].attempts.iter();
+    let mut earlier = attempts
+        .map(|&row| &model.processes.attempts[row])
+        .filter(|it| it.begun < ask.during.from && it.frozen != NEVER && it.target == ask.target);
+    earlier.any(|it| {
+        it.running.min(it.discarded) > ask.during.from
+            && model.faults.during(lately).any(|strike| concerns(strike, it.source, it.target))
+    })
 }
 
 fn concerns(strike: &Strike, one: Node, other: Node) -> bool {

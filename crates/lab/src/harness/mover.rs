@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use driftline_core::{MoveOutcome, MoveRefusal};
 use driftline_history::{Nanos, Node, What};
-use driftline_node::control::Request;
+use driftline_node::control::{EARLIER_MOVE_UNENDED, Request};
 use driftline_transcript as transcript;
 use rustc_hash::FxHashMap;
 
@@ -121,7 +121,9 @@ impl<'w> Mover<'w> {
         let flight = self.flight(member).filter(|flight| flight.tag == tag)?;
         flight.source_done = true;
         if let Some(MoveOutcome::Refused(refusal)) = outcome {
-            if let MoveRefusal::RestoreFailed(reason) | MoveRefusal::SaveFailed(reason) = refusal {
+            if let MoveRefusal::RestoreFailed(reason) | MoveRefusal::SaveFailed(reason) = refusal
+                && reason != EARLIER_MOVE_UNENDED
+            {
                 rig.ledger
                     .violations
                     .push(format!("a move did not carry a process's state: {reason}"));

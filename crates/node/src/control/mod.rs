@@ -129,6 +129,9 @@ pub struct ProcessInfo {
     pub owner: Option<u32>,
 }
 
+/// The reason for the one failed restore that a fault can cause, and that passes by itself.
+pub const EARLIER_MOVE_UNENDED: &str = "an earlier move of it has not ended here; try again";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeUsage {
     pub core: Usage,

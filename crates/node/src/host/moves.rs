@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Host;
 use super::process::{Body, Process};
 use crate::Identity;
-use crate::control::{Asker, Event, Response};
+use crate::control::{Asker, EARLIER_MOVE_UNENDED, Event, Response};
 use crate::peers::Peers;
 use crate::program::{Pace, Step};
 
@@ -133,7 +133,7 @@ impl Host {
         // Timers and sockets find a process by its identifier, so there can be only one of it. A
         // second comes only when word of how an earlier move ended is late.
         let made = match self.find(id) {
-            Some(_) => Err("an earlier move of it has not ended here; try again".to_owned()),
+            Some(_) => Err(EARLIER_MOVE_UNENDED.to_owned()),
             None => Process::restore(state, &self.programs),
         };
         let mut process = match made {
