@@ -24,6 +24,7 @@ pub(crate) struct Reference {
     side: Side,
     /// The interests for which the owner waits, as bits.
     watched: u8,
+    /// It gave up its seat, and the inbox may not have heard.
     abandoned: bool,
 }
 
@@ -309,6 +310,8 @@ impl Reference {
                 let all_read = outbox.is_empty();
                 self.owner = None;
                 if all_read && self.tether.can_send() {
+                    // An inbox that has just been sealed misses this, and its move waits for the seat.
+                    self.abandoned = true;
                     self.leave(cx, Ending::Broken);
                 }
             }

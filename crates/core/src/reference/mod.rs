@@ -24,7 +24,7 @@ pub(crate) struct References {
     owned: BTreeSet<(ProcessId, ReferenceId)>,
     /// Those that need looking at on every tick. The rest wait for a census.
     restless: BTreeSet<ReferenceId>,
-    /// Those that gave up lately. If a cut healed just then, their inboxes may not know.
+    /// Those that gave up or left lately. If a cut healed or an inbox moved just then, it may not know.
     lost: BTreeMap<ReferenceId, (Epoch, Time)>,
 }
 

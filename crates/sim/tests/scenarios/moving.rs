@@ -223,3 +223,20 @@ fn a_writer_finds_an_inbox_whose_old_node_died_before_it_could_say() {
     assert_eq!(s.read(reader, 64), Ok(40));
     s.finish();
 }
+
+#[test]
+fn a_move_settles_at_once_though_a_writer_left_as_it_was_sealed() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    s.hold(frames("leave"));
+    s.close(writer).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.run(PROMPT);
+    let tag = s.start_move(reader.process, TARGET);
+    s.stop_at(MoveStep::Committed);
+    s.release_all();
+    s.run(PROMPT);
+    assert_eq!(s.node(SOURCE).usage().moves, 0);
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    assert_eq!(s.drain(reader), "0 bytes, end");
+    s.finish();
+}
