@@ -41,7 +41,7 @@ pub struct Sample {
 
 /// Returns at the end of the measured time, or as soon as the sender of `abort` is dropped.
 pub fn follow(cluster: &Cluster, timeline: Timeline, abort: &Receiver<()>) -> Vec<Sample> {
-    let period = PERIOD_MIN.max((timeline.end - timeline.zero) / SAMPLES_MAX);
+    let period = PERIOD_MIN.max((timeline.end - timeline.zero).div_ceil(SAMPLES_MAX));
     let await_time = |&at: &u64| {
         let pause = Duration::from_nanos(at.saturating_sub(now()));
         abort.recv_timeout(pause) == Err(RecvTimeoutError::Timeout)

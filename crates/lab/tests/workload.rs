@@ -17,7 +17,8 @@ fn every_standard_workload_parses() {
     for name in names.into_iter().chain(["tessel-tenth"]) {
         standard(&format!("{name}.toml"));
     }
-    for name in ["arbiter-down", "brief-faults", "healing", "kills-in-moves", "soak", "zone-loss"] {
+    let campaigns = ["arbiter-down", "brief-faults", "healing", "kills-in-moves", "overlapping"];
+    for name in campaigns.into_iter().chain(["soak", "zone-loss"]) {
         standard(&format!("faults/{name}.toml"));
     }
     let moves = standard("rebalance.toml").moves;
