@@ -80,9 +80,10 @@ pub fn count_maybe_lost(model: &Model, end: &[usize], at: Nanos) -> usize {
 }
 
 /// For how long a fault can turn the hold into a loss. A writer's close is saved when it returns.
-/// A reader's close, or a TCP client's, still has to travel.
+/// A reader's close still has to travel, as does a TCP client's or that of a refused write's parcel.
 fn exposure(hold: &Hold) -> Span {
-    let saved = hold.direction == Direction::Write && !hold.close_failed && !hold.outside;
+    let awaited = !hold.close_failed && !hold.outside && !hold.is_unseen();
+    let saved = hold.direction == Direction::Write && awaited;
     let end = if hold.outside { NEVER } else { hold.closed };
     span(hold.lineage, if saved { end } else { end + PROMISED })
 }
