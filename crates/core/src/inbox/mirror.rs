@@ -165,7 +165,9 @@ impl Mirror {
             let over = self.dismissed.is_some_and(|since| cx.now.since(since) >= DISMISSAL);
             return if forsaken || over { Fate::Goes } else { Fate::Stays };
         };
-        let overdue = candidacy::is_overdue(cx, self.in_touch, BID_AFTER, cx.suspects(holder));
+        // If every reader is with the holder, a quick win helps nobody, and across a cut it loses them all.
+        let urgent = cx.suspects(holder) && self.ledger.readers().any(|seat| seat.node != holder);
+        let overdue = candidacy::is_overdue(cx, self.in_touch, BID_AFTER, urgent);
         match candidacy.pursue(cx, inbox, self.ledger.questions(), overdue) {
             candidacy::Result::Won => Fate::TakesOver,
             candidacy::Result::Lost => {
