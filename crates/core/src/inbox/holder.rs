@@ -1,8 +1,8 @@
 //! The inbox on the node that holds it: the one place where order is decided.
 //!
-//! This file serves the references. How the inbox is kept on two nodes is in `keeping`.
+//! This file serves the references. Their writes are in `appending`, and how the inbox is kept on two
+//! nodes is in `keeping`.
 
-use std::mem::take;
 use std::time::Duration;
 
 use super::ledger::{Aftermath, Command, Ledger};
@@ -20,8 +20,6 @@ use crate::wire::*;
 /// An unanswered wake passes to the next reader after this long.
 const WAKE_PATIENCE: Duration = ms(30);
 const INVITATION_PATIENCE: Duration = ms(500);
-/// The size by which a write is judged that only the reserve may take.
-const BEYOND_ANY_BUDGET: u64 = u64::MAX / 2;
 
 pub(crate) struct Holder {
     pub(super) id: InboxId,
@@ -31,13 +29,13 @@ pub(crate) struct Holder {
     pub(super) shared: bool,
     pub(super) replication: Replication,
     pub(super) declined: Turns,
-    turned_down: Turns,
+    pub(super) turned_down: Turns,
     /// Writers that are due a receipt.
-    receipts: Vec<ReferenceId>,
+    pub(super) receipts: Vec<ReferenceId>,
     /// When the detached seats were last told, through the directory too, where the inbox is.
     announced: Time,
     /// When the last reader went.
-    deserted: Option<Time>,
+    pub(super) deserted: Option<Time>,
 }
 
 impl Holder {
@@ -158,35 +156,6 @@ impl Holder {
             }
         }
         self.send_receipts(cx);
-    }
-
-    fn send_receipts(&mut self, cx: &mut Context) {
-        let mut receipts = take(&mut self.receipts);
-        // A failover could still bring the last reader back, and others could then join by the name.
-        let revocable = self.ledger.was_named()
-            && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left(_)));
-        // With no second node to be had, a write that may have been read can be neither saved nor refused.
-        let overdue = self.ledger.ending().is_some()
-            && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= DEADLINE;
-        if overdue && (revocable || self.replication.owes()) {
-            receipts.extend(self.ledger.seats.keys());
-        }
-
-        receipts.sort_unstable();
-        receipts.dedup();
-        for writer in receipts {
-            let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else {
-                continue;
-            };
-            // "Broken" tells the writer that the rest is refused, so it follows the last receipt.
-            let known = |&ending: &Ending| {
-                ending == Ending::Lost || writing.saved == writing.appended && !revocable
-            };
-            let ending = self.ledger.ending().filter(known).or(overdue.then_some(Ending::Lost));
-            let released = writing.released().min(self.replication.releasable(writer));
-            let body = ToReference::Receipt { saved: writing.saved, released, ending };
-            self.tell(cx, writer, body);
-        }
     }
 
     pub(super) fn detach_from(&mut self, cx: &Context, node: NodeId) {
@@ -387,74 +356,6 @@ impl Holder {
         }
     }
 
-    fn on_write(
-        &mut self,
-        cx: &mut Context,
-        writer: ReferenceId,
-        number: u64,
-        item: Item,
-        tight: bool,
-    ) {
-        let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else { return };
-        if number <= writing.appended {
-            return cx.mark(Mark::WriteRepeated); // The attach before it has been acknowledged.
-        }
-        if self.ledger.ending().is_some() {
-            return self.receipts.push(writer);
-        }
-        if number - writing.appended > 1 || writing.closed {
-            return; // It follows one that was declined.
-        }
-        let is_close = matches!(item, Item::Close);
-        let invited = self.declined.has_come(writer) && self.has_reader_here(cx);
-        let size = if tight { BEYOND_ANY_BUDGET } else { item.cost() };
-        let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
-        if !(is_close || invited || fits()) {
-            cx.mark(Mark::WriteDeclined);
-            self.declined.wait(writer, size);
-            return self.answer(cx, writer, ToReference::Declined { number });
-        }
-        self.declined.remove(writer);
-        if !is_close && item.cost() > cx.free_bytes() {
-            cx.mark(Mark::WriteFromReserve);
-        }
-        self.apply(cx, Command::Append { writer, item });
-        self.acknowledge(cx, writer, number, is_close);
-    }
-
-    /// Tells the writer that its writes up to `number` are saved, once they are.
-    fn acknowledge(&mut self, cx: &Context, writer: ReferenceId, number: u64, is_close: bool) {
-        let Some(seat) = self.ledger.seats.get(writer) else { return };
-        let Some(writing) = seat.writing().filter(|writing| writing.saved < number) else { return };
-        let outbox_is_second_copy = seat.node != cx.id;
-        let nothing_to_copy = is_close && writing.saved + 1 == number;
-        if !self.shared && (outbox_is_second_copy || nothing_to_copy) {
-            self.save(writer, number);
-        } else {
-            self.replication.owe(writer, Owed::Saved(number));
-        }
-    }
-
-    fn save(&mut self, writer: ReferenceId, number: u64) {
-        if let Some(writing) = self.ledger.seats.get_mut(writer).and_then(Seat::writing_mut) {
-            writing.saved = writing.saved.max(number);
-            self.receipts.push(writer);
-        }
-    }
-
-    fn has_room(&self, cx: &Context, size: u64) -> bool {
-        let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
-        let within_budget = size <= cx.free_bytes() && !self.replication.is_tight();
-        // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
-        let from_reserve = taken == 0 && !self.turned_down.is_empty();
-        taken < cx.limits.inbox_bytes && (within_budget || from_reserve) && self.has_reader_here(cx)
-    }
-
-    /// A saved write is on a reader's node, so none is taken while no reader is here.
-    fn has_reader_here(&self, cx: &Context) -> bool {
-        self.ledger.readers().any(|seat| seat.is_attached_at(cx.id))
-    }
-
     fn on_claim(&mut self, cx: &mut Context, reader: ReferenceId, number: u64, want: Want) {
         self.turned_down.remove(reader);
         self.confirm(cx, reader, number.saturating_sub(1));
@@ -530,7 +431,7 @@ impl Holder {
     }
 
     /// Sends once every standby has all that led to it.
-    fn answer(&mut self, cx: &mut Context, reference: ReferenceId, body: ToReference) {
+    pub(super) fn answer(&mut self, cx: &mut Context, reference: ReferenceId, body: ToReference) {
         if let Some(seat) = self.ledger.seats.get(reference) {
             self.replication.answer(
                 cx,

@@ -1,6 +1,7 @@
 //! The inboxes that this node holds, mirrors, expects or remembers.
 
 mod absent;
+mod appending;
 mod candidacy;
 mod holder;
 mod keeping;

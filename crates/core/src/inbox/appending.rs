@@ -1,0 +1,121 @@
+//! The holder's side of writing: which writes it takes, and when it says that they are saved.
+
+use std::mem::take;
+
+use super::holder::Holder;
+use super::ledger::Command;
+use super::replication::{Owed, Sequel};
+use super::seat::Seat;
+use crate::context::Context;
+use crate::id::ReferenceId;
+use crate::limits::DEADLINE;
+use crate::marks::Mark;
+use crate::wire::*;
+
+/// The size by which a write is judged that only the reserve may take.
+const BEYOND_ANY_BUDGET: u64 = u64::MAX / 2;
+
+impl Holder {
+    pub(super) fn on_write(
+        &mut self,
+        cx: &mut Context,
+        writer: ReferenceId,
+        number: u64,
+        item: Item,
+        tight: bool,
+    ) {
+        let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else { return };
+        if number <= writing.appended {
+            return cx.mark(Mark::WriteRepeated); // The attach before it has been acknowledged.
+        }
+        if self.ledger.ending().is_some() {
+            return self.receipts.push(writer);
+        }
+        if number - writing.appended > 1 || writing.closed {
+            return; // It follows one that was declined.
+        }
+        let is_close = matches!(item, Item::Close);
+        let invited = self.declined.has_come(writer) && self.has_reader_here(cx);
+        let size = if tight { BEYOND_ANY_BUDGET } else { item.cost() };
+        let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
+        if !(is_close || invited || fits()) {
+            cx.mark(Mark::WriteDeclined);
+            self.declined.wait(writer, size);
+            return self.answer(cx, writer, ToReference::Declined { number });
+        }
+        self.declined.remove(writer);
+        if !is_close && item.cost() > cx.free_bytes() {
+            cx.mark(Mark::WriteFromReserve);
+        }
+        self.apply(cx, Command::Append { writer, item });
+        self.acknowledge(cx, writer, number, is_close);
+    }
+
+    /// Tells the writer that its writes up to `number` are saved, once they are.
+    pub(super) fn acknowledge(
+        &mut self,
+        cx: &Context,
+        writer: ReferenceId,
+        number: u64,
+        is_close: bool,
+    ) {
+        let Some(seat) = self.ledger.seats.get(writer) else { return };
+        let Some(writing) = seat.writing().filter(|writing| writing.saved < number) else { return };
+        let outbox_is_second_copy = seat.node != cx.id;
+        let nothing_to_copy = is_close && writing.saved + 1 == number;
+        if !self.shared && (outbox_is_second_copy || nothing_to_copy) {
+            self.save(writer, number);
+        } else {
+            self.replication.owe(writer, Owed::Saved(number));
+        }
+    }
+
+    pub(super) fn save(&mut self, writer: ReferenceId, number: u64) {
+        if let Some(writing) = self.ledger.seats.get_mut(writer).and_then(Seat::writing_mut) {
+            writing.saved = writing.saved.max(number);
+            self.receipts.push(writer);
+        }
+    }
+
+    pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
+        let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
+        let within_budget = size <= cx.free_bytes() && !self.replication.is_tight();
+        // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
+        let from_reserve = taken == 0 && !self.turned_down.is_empty();
+        taken < cx.limits.inbox_bytes && (within_budget || from_reserve) && self.has_reader_here(cx)
+    }
+
+    /// A saved write is on a reader's node, so none is taken while no reader is here.
+    fn has_reader_here(&self, cx: &Context) -> bool {
+        self.ledger.readers().any(|seat| seat.is_attached_at(cx.id))
+    }
+
+    pub(super) fn send_receipts(&mut self, cx: &mut Context) {
+        let mut receipts = take(&mut self.receipts);
+        // A failover could still bring the last reader back, and others could then join by the name.
+        let revocable = self.ledger.was_named()
+            && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left(_)));
+        // With no second node to be had, a write that may have been read can be neither saved nor refused.
+        let overdue = self.ledger.ending().is_some()
+            && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= DEADLINE;
+        if overdue && (revocable || self.replication.owes()) {
+            receipts.extend(self.ledger.seats.keys());
+        }
+
+        receipts.sort_unstable();
+        receipts.dedup();
+        for writer in receipts {
+            let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else {
+                continue;
+            };
+            // "Broken" tells the writer that the rest is refused, so it follows the last receipt.
+            let known = |&ending: &Ending| {
+                ending == Ending::Lost || writing.saved == writing.appended && !revocable
+            };
+            let ending = self.ledger.ending().filter(known).or(overdue.then_some(Ending::Lost));
+            let released = writing.released().min(self.replication.releasable(writer));
+            let body = ToReference::Receipt { saved: writing.saved, released, ending };
+            self.tell(cx, writer, body);
+        }
+    }
+}
