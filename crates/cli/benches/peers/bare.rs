@@ -39,7 +39,7 @@ impl Servers for Relays {
         self.processes.iter().map(Process::pid).collect()
     }
 
-    fn open(&mut self, name: &str) -> Result<[String; 2]> {
+    fn open(&self, name: &str) -> Result<[String; 2]> {
         Ok([NAME, name].map(|socket| self.directory.join(socket).display().to_string()))
     }
 }

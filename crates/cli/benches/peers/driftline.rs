@@ -24,7 +24,7 @@ impl Servers for Cluster {
             .collect()
     }
 
-    fn open(&mut self, _: &str) -> Result<[String; 2]> {
+    fn open(&self, _: &str) -> Result<[String; 2]> {
         let socket = |node| driftline_local::socket_beside(&self.node(node).socket);
         Ok([0, 1].map(|node| socket(node).display().to_string()))
     }

@@ -78,13 +78,13 @@ const CROWD: Case = Case { streams: 64, ..single(4 << 10) };
 const PIPELINED: Case = Case { pipelined: true, ..single(4 << 10) };
 
 /// A system's servers, which end when this is dropped.
-trait Servers {
+trait Servers: Sync {
     fn pids(&self) -> Vec<u32>;
 
     /// Makes a stream, and returns where its writer and its reader are to connect.
-    fn open(&mut self, name: &str) -> Result<[String; 2]>;
+    fn open(&self, name: &str) -> Result<[String; 2]>;
 
-    fn remove(&mut self, _name: &str) -> Result<()> {
+    fn remove(&self, _name: &str) -> Result<()> {
         Ok(())
     }
 }
@@ -112,14 +112,14 @@ fn compare(rounds: usize, only: &[System]) -> Result<()> {
             System::Nats => Box::new(nats::start(directory.path())?),
         })
     };
-    let mut servers = systems.iter().map(|&system| start(system)).collect::<Result<Vec<_>>>()?;
+    let servers = systems.iter().map(|&system| start(system)).collect::<Result<Vec<_>>>()?;
     let mut samples = Vec::new();
     for round in 1..=rounds {
         eprintln!("round {round} of {rounds}");
         for case in SINGLES.into_iter().chain([CROWD, PIPELINED]) {
-            for (&system, servers) in systems.iter().zip(&mut servers) {
+            for (&system, servers) in systems.iter().zip(&servers) {
                 if !case.pipelined || system == System::Driftline {
-                    samples.push(measure(system, servers.as_mut(), case, samples.len())?);
+                    samples.push(measure(system, servers.as_ref(), case, samples.len())?);
                 }
             }
         }
@@ -128,9 +128,13 @@ fn compare(rounds: usize, only: &[System]) -> Result<()> {
     Ok(())
 }
 
-fn measure(system: System, servers: &mut dyn Servers, case: Case, run: usize) -> Result<Sample> {
+fn measure(system: System, servers: &dyn Servers, case: Case, run: usize) -> Result<Sample> {
     let names: Vec<_> = (0..case.streams).map(|stream| format!("r{run}s{stream}")).collect();
-    let places = names.iter().map(|name| servers.open(name)).collect::<Result<Vec<_>>>()?;
+    // All at once, because NATS holds two elections for each.
+    let places = std::thread::scope(|scope| {
+        let opening: Vec<_> = names.iter().map(|name| scope.spawn(|| servers.open(name))).collect();
+        opening.into_iter().map(|it| it.join().expect("no panic")).collect::<Result<Vec<_>>>()
+    })?;
     let client = |role, end: usize| {
         let streams = names.iter().zip(&places).map(|(name, at)| (name.clone(), at[end].clone()));
         let job = Job { system, case, streams: streams.collect() };

@@ -36,7 +36,7 @@ pub fn start(directory: &Path) -> Result<Trio> {
         std::fs::write(&path, serde_json::to_string_pretty(&config)?)?;
         processes.push(Process::start("nats-server", &["-c", &path.display().to_string()])?);
     }
-    let mut trio = Trio { processes, addresses: [a, b, c].map(|address| address.to_string()) };
+    let trio = Trio { processes, addresses: [a, b, c].map(|address| address.to_string()) };
     trio.open("first").context("NATS did not start; is nats-server installed?")?;
     Ok(trio)
 }
@@ -44,7 +44,7 @@ pub fn start(directory: &Path) -> Result<Trio> {
 impl Trio {
     fn ask(&self, subject: &str, body: &str) -> Result<Value> {
         persist(|| async {
-            let mut client = Client::connect("admin", &self.addresses[0], "saved").await?;
+            let mut client = Client::connect(subject, &self.addresses[0], "answer").await?;
             let reply = client.request(&format!("$JS.API.{subject}"), body.as_bytes()).await?;
             let reply: Value = serde_json::from_slice(&reply)?;
             ensure!(reply["error"].is_null(), "NATS said {reply}");
@@ -58,7 +58,7 @@ impl Servers for Trio {
         self.processes.iter().map(Process::pid).collect()
     }
 
-    fn open(&mut self, name: &str) -> Result<[String; 2]> {
+    fn open(&self, name: &str) -> Result<[String; 2]> {
         let stream = json!({ "name": name, "storage": "memory", "num_replicas": 2 });
         self.ask(&format!("STREAM.CREATE.{name}"), &stream.to_string())?;
         let deliver = format!("deliver.{name}");
@@ -78,7 +78,7 @@ impl Servers for Trio {
         }
     }
 
-    fn remove(&mut self, name: &str) -> Result<()> {
+    fn remove(&self, name: &str) -> Result<()> {
         self.ask(&format!("STREAM.DELETE.{name}"), "").map(drop)
     }
 }

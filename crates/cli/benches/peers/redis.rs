@@ -39,11 +39,11 @@ impl Servers for Pair {
         self.processes.iter().map(Process::pid).collect()
     }
 
-    fn open(&mut self, _: &str) -> Result<[String; 2]> {
+    fn open(&self, _: &str) -> Result<[String; 2]> {
         Ok([self.primary.clone(), self.primary.clone()])
     }
 
-    fn remove(&mut self, name: &str) -> Result<()> {
+    fn remove(&self, name: &str) -> Result<()> {
         persist(|| async {
             let mut client = Client::connect(name, &self.primary).await?;
             client.ask(&[b"DEL", name.as_bytes()]).await?;
