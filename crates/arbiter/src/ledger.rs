@@ -98,6 +98,11 @@ impl Ledger {
         Version { generation: self.generation, changes: self.roster.changes() }
     }
 
+    /// Whether the entry's id is listed under another name.
+    pub fn is_impostor(&self, entry: &Entry) -> bool {
+        self.roster.name_of(entry.id).is_some_and(|name| name != entry.name)
+    }
+
     pub fn node_count(&self) -> usize {
         self.roster.entries().len()
     }

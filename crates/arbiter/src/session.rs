@@ -56,6 +56,11 @@ pub async fn serve_node(
             _ = news.changed(), if !has_news => has_news = true,
             message = channel.receive() => {
                 heard = Instant::now();
+                // A certificate vouches for a name, and commands are given in the name of an id.
+                if service.ledger().is_impostor(&entry) {
+                    let reason = format!("`{}` claims the id of another node", entry.name);
+                    return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
+                }
                 service.submit(command(&entry, message?), &reply_to);
             }
             () = sleep_until(heard + SILENCE_MAX) => return Err(ErrorKind::TimedOut.into()),

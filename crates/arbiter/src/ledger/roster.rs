@@ -36,6 +36,10 @@ impl Roster {
         self.leases.contains_key(&node)
     }
 
+    pub fn name_of(&self, node: NodeId) -> Option<&str> {
+        self.leases.get(&node).map(|lease| lease.entry.name.as_str())
+    }
+
     pub fn named(&self, name: &str) -> Option<NodeId> {
         self.by_name.get(name).copied()
     }

@@ -24,6 +24,7 @@ pub const TESTS: &[(&str, Test)] = named![
     every_node_learns_the_whole_roster,
     a_restarted_node_replaces_its_old_incarnation,
     strangers_and_garbage_are_turned_away,
+    no_node_speaks_for_another,
 ];
 
 fn fifo(serial: u64) -> Binding {
@@ -167,4 +168,20 @@ fn strangers_and_garbage_are_turned_away(rig: Rig) {
         let _ = stream.read_to_end(&mut Vec::new());
     }
     assert_eq!(a.insist(resolve()), Answer::Unbound);
+}
+
+fn no_node_speaks_for_another(rig: Rig) {
+    let (mut a, mut b) = (rig.node("a"), rig.node("b"));
+    // Every member has applied that `a` is listed, once it has answered for anyone after that.
+    for (serial, &member) in rig.addresses.iter().enumerate() {
+        Node::start(&rig.authority, &[member], &format!("w{serial}")).insist(resolve());
+    }
+    let era = a.era.unwrap();
+    let mut impostor = Node::start_as(a.id(), &rig.authority, &rig.addresses, "c");
+    let asked = impostor.ask(question(era, 1));
+    assert_eq!(impostor.answer(asked), Answer::Unavailable);
+    drop(impostor);
+    assert_eq!(b.insist(question(era, 1)), Answer::Verdict(b.id()));
+    assert_eq!(a.insist(keep(1)), bound(1, &a));
+    assert_eq!(a.reregistrations, 0);
 }

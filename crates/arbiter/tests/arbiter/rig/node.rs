@@ -29,7 +29,10 @@ pub fn question(era: Era, serial: u64) -> Query {
 
 impl Node {
     pub fn start(authority: &Authority, arbiter: &[SocketAddr], name: &str) -> Self {
-        let id = NodeId(getrandom::u64().unwrap());
+        Self::start_as(NodeId(getrandom::u64().unwrap()), authority, arbiter, name)
+    }
+
+    pub fn start_as(id: NodeId, authority: &Authority, arbiter: &[SocketAddr], name: &str) -> Self {
         let address = SocketAddr::from(([127, 0, 0, 1], id.0 as u16));
         let (zone, sign_key) = (format!("zone-{name}"), [id.0 as u8; 32]);
         let entry = Entry { id, name: name.to_owned(), zone, address, sign_key };
