@@ -33,7 +33,7 @@ pub use arbiter::*;
 pub use call::*;
 pub use driver::*;
 pub use id::*;
-pub use limits::{DEADLINE, FRAME_BYTES_MAX, Limits, STATE_BYTES_MAX, WRITE_BYTES_MAX};
+pub use limits::{DEADLINE, FRAME_BYTES_MAX, Limits, PARKED_MAX, STATE_BYTES_MAX, WRITE_BYTES_MAX};
 pub use marks::{Mark, Marks};
 pub use node::{Config, Node};
 pub use roster::*;

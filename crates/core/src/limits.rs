@@ -8,6 +8,9 @@ pub const WRITE_BYTES_MAX: usize = 4 << 20;
 pub const STATE_BYTES_MAX: usize = 1 << 30;
 /// The most that one encoded frame may hold.
 pub const FRAME_BYTES_MAX: usize = STATE_BYTES_MAX + (1 << 20);
+/// The most calls that may wait for a move to end. One more is refused ahead of its turn, and a
+/// chained write could then follow the gap, so a driver must stop a process short of this.
+pub const PARKED_MAX: usize = 1 << 17;
 /// A reference that is out of touch with its inbox for this long is lost, on both sides.
 pub const DEADLINE: Duration = ms(4_400);
 

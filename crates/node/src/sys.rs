@@ -3,6 +3,7 @@
 use std::io;
 use std::mem::zeroed;
 use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
 use std::ptr;
 use std::time::Duration;
 
@@ -34,6 +35,12 @@ pub(crate) fn prefer_short_slices(slice: Duration) -> io::Result<()> {
         check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } as _)?;
     }
     Ok(())
+}
+
+/// So that the child has no hold on the node's terminal. It leads a process group too.
+pub(crate) fn start_in_new_session(command: &mut std::process::Command) {
+    // SAFETY: the child makes one system call, and takes no lock.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
 }
 
 /// Lets `connect` choose the port, so that binding to an address does not use up a port for every

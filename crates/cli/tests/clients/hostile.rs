@@ -16,6 +16,7 @@ crate::tests! {
     replies_that_nobody_takes_are_bounded,
     frames_that_never_end_are_bounded,
     descriptors_are_bounded,
+    passed_descriptors_are_bounded,
     clients_are_bounded,
 }
 
@@ -130,6 +131,19 @@ fn descriptors_are_bounded() {
     from.close().unwrap();
     to.abort();
     node.pipe().unwrap();
+}
+
+/// A listener's descriptor takes no reference, so the node's own limit would never stop this.
+fn passed_descriptors_are_bounded() {
+    let rig = Rig::start();
+    let [(node, near), (_, far)] = rig.connected(0, 1, Framing::Messages);
+    let listener = node.listen("passed", Framing::Bytes, 1).unwrap();
+    let mut kept = Vec::new();
+    let refusal = (0..200).find_map(|_| {
+        near.send_with(b"!", &[listener.as_ref(); 250]).unwrap();
+        far.receive(1).map(|message| kept.push(message)).err()
+    });
+    assert_eq!(refusal.map(|error| error.cause()), Some(Cause::TooManyDescriptors));
 }
 
 fn clients_are_bounded() {

@@ -138,13 +138,15 @@ fn it_moves_while_blocked_in_an_accept_and_runs_as_its_owner() {
     rig.move_around(server.id, 2);
     assert!(first.wait().unwrap().success());
     node.open_fifo("go", Direction::Write).unwrap().send(b"!").unwrap();
+    let is_kept_apart = uid != rustix::process::getuid().as_raw();
     for serial in 0..5 {
         rig.move_around(server.id, 1);
         let mut connection = node.connect_to("service", None).unwrap();
         connection.read_exact(&mut [0]).unwrap();
         rig.move_around(server.id, 1);
         connection.send(&[42]).unwrap();
-        assert_eq!(io::read_to_string(connection).unwrap(), format!("42 {serial} {uid}:{gid}"));
+        let answer = format!("42 {serial} {uid}:{gid} {is_kept_apart}");
+        assert_eq!(io::read_to_string(connection).unwrap(), answer);
     }
 }
 

@@ -98,7 +98,8 @@ impl Movable for Relay {
     }
 }
 
-/// Answers each connection's one byte with that byte, a serial number and the user that it runs as.
+/// Answers each connection's one byte with that byte, a serial number, the user that it runs as, and
+/// whether it has neither the log nor the session of its node.
 #[derive(Serialize, Deserialize)]
 struct Server {
     listener: Listener,
@@ -120,7 +121,11 @@ impl Movable for Server {
         let mut asked = [0];
         connection.read_exact(&mut asked)?;
         let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
-        Ok(connection.send(format!("{} {} {uid}:{gid}", asked[0], self.served).as_bytes())?)
+        let log = fs::read_link("/proc/self/fd/2")?;
+        let is_kept_apart = log.to_string_lossy().starts_with("pipe:")
+            && rustix::process::getsid(None)? == rustix::process::getpid();
+        let answer = format!("{} {} {uid}:{gid} {is_kept_apart}", asked[0], self.served);
+        Ok(connection.send(answer.as_bytes())?)
     }
 
     fn apply(&mut self, (): ()) -> ControlFlow<()> {

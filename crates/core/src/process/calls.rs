@@ -9,7 +9,7 @@ use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::{Description, Endpoints};
 use crate::id::{ProcessId, ReferenceId};
-use crate::limits::{CALLS_MAX, PARCELS_MAX, WRITE_BYTES_MAX};
+use crate::limits::{CALLS_MAX, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
 use crate::time::Time;
 use crate::wire::{Item, Parcel, Want};
 
@@ -31,7 +31,7 @@ pub(super) enum Started {
 impl Calls<'_> {
     /// The times are earlier than now for a call that was parked.
     pub fn make(&mut self, call: Call, made: Time, timed_from: Time) {
-        if self.process.must_park(&call.request) && self.process.parked.len() < CALLS_MAX {
+        if self.process.must_park(&call.request) && self.process.parked.len() < PARKED_MAX {
             return self.process.parked.push(Parked { call, made, timed_from });
         }
         let Call { id, request, timeout } = call;
@@ -240,7 +240,7 @@ impl Calls<'_> {
         let frees =
             matches!(request, Request::Close(_) | Request::Exit) && self.process.parked.is_empty();
         let crowded =
-            self.process.calls.len() >= CALLS_MAX || self.process.parked.len() >= CALLS_MAX;
+            self.process.calls.len() >= CALLS_MAX || self.process.parked.len() >= PARKED_MAX;
         let full = self.endpoints.references.len() >= self.cx.limits.references_max;
         let overloaded = (crowded && !frees) || (full && makes_references(&request));
         match request {

@@ -9,7 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use driftline_core::{CallError, CallId, Reply, Request};
+use driftline_core::{CallError, CallId, PARKED_MAX, Reply, Request};
 use driftline_local::Cause;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ const CALL_BYTES: usize = 512;
 /// A client may always have this much in calls: enough to wait, read and close, whatever others do.
 const CALL_BYTES_ASSURED: usize = 64 << 10;
 /// Refusals are calls too, and pile up while a process is frozen.
-const CALLS_MAX: usize = 1 << 17;
+const CALLS_MAX: usize = PARKED_MAX;
 /// A client has stalled if it holds a frame this long without moving so many bytes.
 const STALL: Duration = Duration::from_secs(2);
 const PROGRESS_BYTES: usize = 256 << 10;
@@ -156,6 +156,15 @@ impl Calls {
         Self { descriptors, ..Self::default() }
     }
 
+    /// Whether what a peer sent as a client's calls can be worked with.
+    pub fn is_sound(&self) -> bool {
+        let small = |count: usize| count <= u32::MAX as usize;
+        let sound = |it: &Charge| small(it.bytes) && small(it.takes) && small(it.gives);
+        self.open.values().all(sound)
+            && small(self.descriptors)
+            && self.bytes == self.open.values().map(|charge| charge.bytes).sum::<usize>()
+    }
+
     pub fn is_flooded(&self) -> bool {
         self.open.len() >= CALLS_MAX
     }
@@ -184,7 +193,9 @@ impl Calls {
         // Were reads refused for the writes that wait, a client could never drain its own pipe.
         let frees = matches!(request, Request::Close(_) | Request::Shutdown(..) | Request::Exit)
             || (contents + extra_bytes == 0 && self.open.len() < CALLS_MAX / 8);
-        let failure = if takes > 0 && self.descriptors + takes > DESCRIPTORS_MAX {
+        // A read may bring descriptors that were passed.
+        let opens = takes > 0 || matches!(request, Request::Read { .. });
+        let failure = if opens && self.descriptors + takes > DESCRIPTORS_MAX {
             let message = format!("a process may hold {DESCRIPTORS_MAX} descriptors; close some");
             Failure(Cause::TooManyDescriptors, message)
         } else if crowded && !frees && self.bytes > CALL_BYTES_ASSURED {

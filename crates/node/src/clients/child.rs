@@ -3,7 +3,7 @@
 //! A thread starts it and waits for it, since `exec` can stall on a slow disk and the node must not.
 
 use std::ffi::OsStr;
-use std::io;
+use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
@@ -19,6 +19,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process_group, waitid};
 
 use crate::program::Owner;
+use crate::sys;
 
 /// How long a program has to end by itself, once its node has hung up on it.
 const GRACE: Duration = Duration::from_secs(2);
@@ -92,17 +93,31 @@ fn prepare(command: &Command, owner: &Owner, socket: &Path) -> io::Result<proces
         }
     }
     prepared.env(SOCKET_VARIABLE, socket).env(STARTED_VARIABLE, process::id().to_string());
-    prepared.stdout(io::stderr()).process_group(0);
     match geteuid().as_raw() {
-        ours if ours == owner.uid => {}
-        // This drops the node's supplementary groups too.
-        0 => drop(prepared.gid(owner.gid).uid(owner.uid)),
+        ours if ours == owner.uid => drop(prepared.stdout(io::stderr()).process_group(0)),
+        0 => {
+            // This drops the node's supplementary groups too.
+            prepared.gid(owner.gid).uid(owner.uid);
+            // The node's own output may be root's terminal, or a file that could be truncated.
+            let (output, log) = io::pipe()?;
+            prepared.stdout(log.try_clone()?).stderr(log);
+            sys::start_in_new_session(&mut prepared);
+            thread::Builder::new().stack_size(STACK_BYTES).spawn(move || relay(output))?;
+        }
         ours => {
             let problem = format!("it is user {}'s, and this node runs as user {ours}", owner.uid);
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
         }
     }
     Ok(prepared)
+}
+
+/// Not `io::copy`, which would hold the lock on the node's log while it waits.
+fn relay(mut output: io::PipeReader) {
+    let mut buffer = [0; 4096];
+    while let Ok(count @ 1..) = output.read(&mut buffer) {
+        io::stderr().write_all(&buffer[..count]).ok();
+    }
 }
 
 fn attend(mut command: process::Command, fate: &Mutex<Fate>) {

@@ -84,8 +84,11 @@ impl Guest {
     }
 
     pub fn restore(commons: Rc<Commons>, saved: Bytes) -> Result<Self, String> {
-        let (papers, state) = postcard::take_from_bytes(&saved)
+        let (papers, state): (Papers, _) = postcard::take_from_bytes(&saved)
             .map_err(|error| format!("its state is malformed: {error}"))?;
+        if !papers.calls.is_sound() {
+            return Err("its state is malformed: its calls do not add up".to_owned());
+        }
         let mut guest = Self::new(commons, papers);
         (guest.phase, guest.state) = (Phase::Restoring, saved.slice_ref(state));
         Ok(guest)

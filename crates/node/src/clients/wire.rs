@@ -100,6 +100,8 @@ impl Wire {
         let before = self.encoder.unsent_bytes();
         if self.encoder.flush(&self.socket).is_err() {
             self.encoder = Encoder::default();
+            // If the kernel was only short of memory, later replies must not follow the gap.
+            self.socket.shutdown(std::net::Shutdown::Write).ok();
         }
         let full = self.encoder.unsent_bytes() > 0;
         if full != self.awaiting_room && cx.watch_for(&self.socket, full).is_ok() {

@@ -114,6 +114,9 @@ impl Process {
     pub fn restore(state: &Bytes, programs: &Programs) -> Result<Self, String> {
         let (mut passport, rest): (Passport, _) = postcard::take_from_bytes(state)
             .map_err(|error| format!("its state is malformed: {error}"))?;
+        if passport.calls_made > u64::MAX / 2 {
+            return Err("its state is malformed: no process makes so many calls".to_owned());
+        }
         let rest = state.slice_ref(rest);
         let program = if passport.started {
             passport.moves = passport.moves.saturating_add(1);
