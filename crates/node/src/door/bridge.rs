@@ -143,9 +143,9 @@ impl Bridge {
             self.doom();
         } else if let Ok(Reply::Status(Status { broken: true, .. })) = result
             && let Inward::Idle = self.inward
+            && matches!(sys::unacknowledged_bytes(&self.socket), Ok(0))
         {
-            // An outside that never hangs up must not hold its share. As after any close, the
-            // kernel delivers the rest, and answers further bytes with a reset.
+            // An outside that has everything and never hangs up must not hold its share.
             self.inward = Inward::Ended;
         }
         self.pump(cx);
