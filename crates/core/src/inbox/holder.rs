@@ -298,7 +298,8 @@ impl Holder {
         {
             return self.replication.answer(cx, self.id, node, party, ToReference::Evicted);
         }
-        seat.detach(cx, cx.now);
+        // Its last attachment may never have been answered, so the node's signs prove nothing for it.
+        seat.detach(cx, in_touch);
         self.turned_down.remove(id);
         if node == cx.id {
             self.replication.unguarded = self.replication.index();
