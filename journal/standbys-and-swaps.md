@@ -52,3 +52,5 @@ Striking every party at every step (`every_step.rs`) showed the flaw: a holder c
 a writer and a reader that could still reach each other lost their pipe. 73 of 4,672 cases failed. Making only the holder wait for
 a witness, some node that has answered since its rival fell silent, left 11: in the middle of a swap both sides are standbys. Now
 either waits 0.9 s longer without one, and none fails. Requiring a witness outright would stop a cluster of two from ever failing over.
+Two seeds in a million then showed 0.9 s to be too short for a holder that is only deaf: its standby hears feeds until the link gives up,
+starts counting over a second late, and lost by 50 ms. The handicap is now 1.9 s.

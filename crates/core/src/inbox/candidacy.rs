@@ -18,8 +18,9 @@ use crate::time::Time;
 
 /// By now a pulse has gone unanswered. One lost datagram is enough for suspicion, but not for a bid.
 const PULSE_MISSED: Duration = ms(350);
-/// How much longer a node waits that reaches no other: long enough for its rival to bid first.
-const HANDICAP: Duration = ms(900);
+/// How much longer a node waits that reaches no other: long enough for its rival to bid first, which
+/// goes on hearing a node that is only deaf until their link gives up.
+const HANDICAP: Duration = ms(1_900);
 
 #[derive(Default)]
 pub(super) struct Candidacy {

@@ -112,3 +112,17 @@ fn a_writer_that_closes_beside_a_deposed_holder_is_not_reported_lost() {
     assert_eq!(s.drain(late), "0 bytes, end");
     s.finish();
 }
+
+#[test]
+fn a_holder_that_hears_nobody_is_outbid_by_its_standby() {
+    // The seed decides when the link gives up, and the delay where the cut falls among the pulses.
+    for seed in 0..200 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(4) });
+        let pipe = s.shared_pipe();
+        s.run(seed * 7 * MS);
+        let (from, to) = (vec![1, 2, 3], vec![0]);
+        s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::All });
+        s.run(3 * SECOND);
+        assert_eq!(s.holder().0, pipe.standby, "seed {seed}");
+    }
+}
