@@ -12,10 +12,10 @@ use super::ledger::Command;
 use super::placement::{self, Plan};
 use super::replication::Member;
 use super::seat::Seat;
-use crate::arbiter::Question;
+use crate::arbiter::{Era, Question};
 use crate::context::Context;
 use crate::id::NodeId;
-use crate::limits::{DEADLINE, ms};
+use crate::limits::{BEAT, DEADLINE, HURRY, ms};
 use crate::marks::Mark;
 use crate::time::Time;
 use crate::wire::*;
@@ -143,7 +143,7 @@ impl Holder {
                     self.unsettle(cx, since);
                 }
                 self.replication.unsettled = unsettled;
-                self.renew_question(cx);
+                self.renew_question(cx, silence);
             }
         }
         Fate::Stays
@@ -170,9 +170,14 @@ impl Holder {
         self.replication.dismiss(cx, self.id, Member::may_take_over);
     }
 
-    fn renew_question(&mut self, cx: &mut Context) {
+    /// For a new era, and to take back a bid that proved needless: while one is open, nobody can be
+    /// demoted or swapped with, and the arbiter may be down for long.
+    fn renew_question(&mut self, cx: &mut Context, silence: Duration) {
+        let has_bid = self.replication.candidacy.has_asked(self.ledger.questions())
+            || self.replication.standbys().any(|member| member.standing == Standing::Asked);
+        let outdated = |era: Era| era.generation != cx.era.generation || era.number < cx.era.number;
         match *self.ledger.questions() {
-            [old] if old.era.generation != cx.era.generation || old.era.number < cx.era.number => {
+            [old] if outdated(old.era) || (has_bid && silence < BEAT + HURRY) => {
                 let new = Question { era: cx.era, subject: cx.mint.id() };
                 self.apply(cx, Command::Questions(vec![old, new]));
                 self.replication.renewed_at = self.replication.index();

@@ -158,3 +158,18 @@ fn a_doubt_that_nobody_can_settle_ends_when_the_dead_side_restarts() {
         s.finish();
     }
 }
+
+#[test]
+fn a_needless_bid_does_not_pin_an_inbox_while_the_arbiter_is_down() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.strike(Fault::ArbiterDown);
+    s.endure(Fault::Pause(pipe.standby), 1_400 * SECOND / 1_000);
+    s.run(SECOND);
+    // With its last reader gone, the holder's node can take no write until the inbox has left it.
+    s.close(pipe.at_holder).unwrap();
+    let write = s.start_write(pipe.writer, 24);
+    s.within(2 * SECOND, write).unwrap();
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
+}
