@@ -131,7 +131,7 @@ impl References {
         // A late attach has seated one that is gone, or seeks elsewhere. Signs of life would vouch for it for ever.
         let here = self.get(to.reference).is_some_and(|known| known.tether.holder() == Some(from));
         if !here && let ToReference::Attached { .. } = body {
-            let body = ToInbox::Detach { since: cx.now };
+            let body = ToInbox::Detach { since: Time::LONG_AGO }; // The attach said all that is known.
             cx.send(from, Message::ToInbox { inbox, from: to, body });
         }
         self.update(cx, to.reference, |reference, cx| {
