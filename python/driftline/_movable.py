@@ -22,6 +22,7 @@ _DIVERGED = (
     "its step did not repeat the calls that it had made; "
     "a step's calls must depend only on the program's state and on their own results"
 )
+_ORPHANED = "driftline: its node stopped while this process was moving; it may be running elsewhere"
 
 
 class Movable:
@@ -194,8 +195,16 @@ class _MovableSession(Session):
             self.hang_up("this process was interrupted in the middle of a move")
             raise
         # No `finally` may run: the program has not ended, or has never been let run here.
-        if Kind.DEPARTED in self._notices or (self.arriving and Kind.RUN not in self._notices):
-            sys.stdout.flush()
-            sys.stderr.flush()
-            os._exit(0)
+        orphaned = Kind.RUN not in self._notices
+        if Kind.DEPARTED in self._notices or (orphaned and self.arriving):
+            _vanish(0)
+        if orphaned and kind == Kind.STATE:
+            print(_ORPHANED, file=sys.stderr)
+            _vanish(1)
         self.arriving = False
+
+
+def _vanish(status):
+    sys.stdout.flush()
+    sys.stderr.flush()
+    os._exit(status)

@@ -240,6 +240,9 @@ fn a_source_that_dies_in_the_restore_loses_it_and_its_copy() {
     rig.0.kill(0);
     assert_eq!(cause(relay.out_of.receive(1)), Cause::WriterLost);
     comes_to_an_end(&copy);
+    // The original cannot know that the copy never ran, so it must not go on to handle an error.
+    let log = || fs::read_to_string(rig.0.node(0).log).unwrap();
+    eventually("the original's end", || log().contains("may be running elsewhere").then_some(()));
 }
 
 fn a_large_state_moves() {

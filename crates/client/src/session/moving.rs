@@ -20,6 +20,8 @@ pub(crate) type Saver = Rc<dyn Fn() -> std::result::Result<Option<Bytes>, String
 
 const DIVERGED: &str = "its step did not repeat the calls that it had made; a step's calls must \
                         depend only on the program's state and on their own results";
+const ORPHANED: &str =
+    "driftline: its node stopped while this process was moving; it may be running elsewhere";
 
 thread_local! {
     /// Only on the thread that runs the steps, and not while it is in use.
@@ -151,6 +153,11 @@ impl Session {
         if state.stage == Stage::Departed || (state.stage == Stage::Held && kind == Kind::Restored)
         {
             process::exit(0);
+        }
+        // Nor may one whose state has left, for another copy may be running on it.
+        if state.stage == Stage::Held && kind == Kind::State {
+            eprintln!("{ORPHANED}");
+            process::exit(1);
         }
         if state.stage == Stage::Held {
             state.stage = Stage::Running;
