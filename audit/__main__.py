@@ -1,0 +1,101 @@
+"""The command: enters its namespaces, plays the rounds, checks each, and proves that the checks can fail."""
+
+import argparse
+import collections
+import gc
+import os
+import random
+import shutil
+import sys
+import tempfile
+
+from . import planted, record, rules
+from .faults import PLOTS
+from .machines import Machines
+from .model import DEADLINE, Round
+from .rounds import play
+from .rules.failures import error_delays
+
+_SHOWN_MAX = 12
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="scripts/audit", description="Audit a real cluster under faults.")
+    parser.add_argument("--binary", required=True, help="the driftline to audit")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument(
+        "--plots", nargs="+", choices=PLOTS, default=list(PLOTS), metavar="PLOT", help=", ".join(PLOTS)
+    )
+    parser.add_argument("--keep", metavar="DIR", help="keep records and logs here, even of a run that passes")
+    parser.add_argument("--check", nargs="+", metavar="ROUND", help="only check these kept rounds again")
+    options = parser.parse_args()
+    # A record is a great many small objects that all stay in use, which the collector only slows down.
+    gc.set_threshold(1_000_000)
+    if options.check:
+        return _judge(options.check)
+    if os.getpid() != 1:
+        if os.geteuid() != 0:
+            parser.error("it needs root, for its namespaces and for CRIU")
+        namespaces = ["--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.orig_argv[1:]])
+
+    directory = os.path.abspath(options.keep or tempfile.mkdtemp(prefix="audit-"))
+    failed = _judge(_play_all(options, directory))
+    if failed or options.keep:
+        print(f"the records and the nodes' logs are in {directory}")
+    else:
+        shutil.rmtree(directory, ignore_errors=True)
+    return failed
+
+
+def _play_all(options, directory):
+    machines, dice = Machines(options.binary, f"{directory}/cluster"), random.Random(options.seed)
+    for number, plot in enumerate(dice.sample(options.plots, len(options.plots))):
+        play(machines, f"{directory}/{number:02}-{plot}", plot, dice.getrandbits(64))
+        yield f"{directory}/{number:02}-{plot}"
+
+
+def _judge(directories):
+    totals, delays, plants = collections.Counter(), [0], planted.Tally()
+    for directory in directories:
+        events = record.load(directory)
+        played = Round(events)
+        findings = rules.check(played)
+        figures = _figures(played)
+        totals.update(figures)
+        delays += error_delays(played, rules.Harm(played))
+        load = max((sample["average"] for sample in played.load), default=0)
+        print(
+            f"{os.path.basename(directory):19} {_listed(figures)}; load {load:.0f}; {len(findings)} findings"
+        )
+        for at, finding in enumerate(findings):
+            starved = played.starvation(finding.t - DEADLINE, finding.t)
+            explained = starved > finding.stall
+            totals["findings while starved" if explained else "findings"] += 1
+            if at < _SHOWN_MAX:
+                print(f"    {finding.rule}: {finding.text} [a node waited {starved:.2f} s for a processor]")
+        for fault in played.faults if findings else ():
+            print(f"    fault: {fault}")
+        plants.try_on(events, findings)
+        sys.stdout.flush()
+    print(f"in all: {_listed(totals)}; latest of {len(delays) - 1} owed errors after {max(delays):.2f} s")
+    print(plants)
+    return bool(totals["findings"] or plants.missed)
+
+
+def _figures(played):
+    outcomes = collections.Counter((call.op, call.outcome) for call in played.calls)
+    return {
+        "writes": outcomes["write", "OK"],
+        "accepts": outcomes["accept", "OK"],
+        "moves": sum(move.outcome == "Completed" for move in played.moves),
+        "stage moves": sum("moved from" in line for it in played.pipelines.values() for _, line in it.said),
+        "deaths": sum(actor.fate == "dead" for actor in played.actors.values()),
+    }
+
+
+def _listed(figures):
+    return ", ".join(f"{count} {name}" for name, count in figures.items())
+
+
+sys.exit(main())

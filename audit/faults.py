@@ -1,0 +1,213 @@
+"""The faults. A round suffers one of `PLOTS`, which returns once everything is healed."""
+
+import contextlib
+import glob
+import os
+import signal
+import threading
+import time
+
+from .machines import EVERYONE, MEMBERS, NODES, zone
+from .record import now, wait_until
+
+#: Long enough to show an error that comes late.
+LONG = 6.5
+#: Short enough that no error is allowed.
+BRIEF = 1.2
+#: Where a move stands after each turn that its source and its target are given.
+PHASES = ("restored", "sealed", "prepared", "committed", "running")
+
+
+class Nemesis:
+    def __init__(self, machines, record, dice, mover):
+        self.machines, self.record, self.dice, self.mover = machines, record, dice, mover
+
+    @contextlib.contextmanager
+    def fault(self, dead=(), paused=(), drops=(), only=None, **traits):
+        """In force from `struck` to `healing` for certain, and from `began` to its record at most."""
+        began = now()
+        if drops:
+            self.machines.drop(drops, only)
+        self.machines.pause(paused)
+        self.machines.kill(dead)
+        struck = now()
+        yield
+        healing = now()
+        if drops:
+            self.machines.heal()
+        self.machines.resume(paused)
+        self.machines.start(dead, empty_disks=self.dice.random() < 0.5)
+        times = {"began": began, "struck": struck, "healing": healing}
+        self.record.add("fault", dead=dead, paused=paused, drops=drops, only=only, **times | traits)
+
+    def hold(self, seconds, **fault):
+        with self.fault(**fault):
+            time.sleep(seconds)
+
+    def victim(self):
+        """The busier of two nodes."""
+        return max(self.dice.sample(NODES, 2), key=lambda node: len(self.mover.actors_on(node)))
+
+    def harm(self, how, victim):
+        """One way of taking one node out, as the arguments of `fault`."""
+        rest = [name for name in EVERYONE if name != victim]
+        mute, deaf = ([victim], rest), (rest, [victim])
+        return {
+            "kill": {"dead": [victim]},
+            "power": {"dead": [victim], "drops": [mute, deaf]},
+            "pause": {"paused": [victim]},
+            "isolate": {"drops": [mute, deaf]},
+            "mute": {"drops": [mute]},
+            "deafen": {"drops": [deaf]},
+        }[how]
+
+
+def _one_node(*ways, seconds=lambda dice: LONG):
+    def plot(it):
+        it.hold(seconds(it.dice), **it.harm(it.dice.choice(ways), it.victim()))
+
+    return plot
+
+
+def _brief(it):
+    for how in it.dice.sample(["pause", "isolate", "mute", "deafen"], 2):
+        it.hold(BRIEF, **it.harm(how, it.victim()))
+        time.sleep(3)
+
+
+def _partition(it):
+    nodes, members = it.dice.sample(NODES, 4), it.dice.sample(MEMBERS, it.dice.randint(0, 2))
+    side = nodes + members
+    rest = [name for name in EVERYONE if name not in side]
+    it.hold(LONG, drops=[(side, rest), (rest, side)])
+
+
+def _cut(it):
+    """Two groups lose each other, perhaps in one direction only. All others reach both."""
+    nodes = it.dice.sample(NODES, 7)
+    one, other = nodes[:3], nodes[3:]
+    it.hold(LONG, drops=[(one, other), (other, one)][: it.dice.randint(1, 2)])
+
+
+def _leaky_cut(*kinds):
+    def plot(it):
+        nodes = it.dice.sample(NODES, 7)
+        one, other = nodes[:3], nodes[3:]
+        it.hold(LONG + 2, drops=[(one, other), (other, one)], only=it.dice.choice(kinds))
+
+    return plot
+
+
+def _off_the_roster(it):
+    """Some nodes reach all but the arbiter, for longer than their lease."""
+    nodes = it.dice.sample(NODES, 3)
+    it.hold(12, drops=[(nodes, MEMBERS), (MEMBERS, nodes)])
+
+
+def _zone(it):
+    lost = zone(it.victim())
+    it.hold(LONG, dead=[node for node in NODES if zone(node) == lost] + [it.dice.choice(MEMBERS)])
+
+
+def _arbiter(it):
+    members = it.dice.sample(MEMBERS, it.dice.randint(2, 3))
+    with it.fault(**{it.dice.choice(["dead", "paused"]): members}):
+        _brief(it)
+        # What the brief faults left undecided must not hold anything up later.
+        time.sleep(LONG)
+
+
+def _node_and_member(it):
+    it.hold(LONG, dead=[it.victim(), it.dice.choice(MEMBERS)])
+
+
+def _kill_processes(it):
+    """Their nodes live on. One that is moving just then dies on both, or on its source alone."""
+    actors = it.dice.sample([actor for node in NODES for actor in it.mover.actors_on(node)], 8)
+    began = now()
+    for entry in glob.glob("/proc/[0-9]*/cmdline"):
+        with contextlib.suppress(OSError), open(entry) as command:
+            if (words := command.read()) and any(f'"name": "{actor}"' in words for actor in actors):
+                os.kill(int(entry.split("/")[2]), signal.SIGKILL)
+    it.hold(LONG, killed=actors, began=began)
+
+
+def _storm(it):
+    """Faults on top of each other. Much may be lost, but nothing may be wrong or hang."""
+    with it.fault(dead=it.dice.sample(MEMBERS, it.dice.randint(0, 2))):
+        for _ in range(5):
+            how = it.dice.choice(["kill", "power", "pause", "isolate", "mute", "deafen"])
+            with it.fault(**it.harm(how, it.dice.choice(NODES))):
+                time.sleep(it.dice.uniform(0, 1.5))
+                it.hold(it.dice.uniform(0, 1.5), paused=it.dice.sample(EVERYONE, 2))
+
+
+def _mid_move(*ways):
+    def plot(it):
+        source, target = it.dice.sample(NODES, 2)
+        phase, how = it.dice.choice(PHASES), it.dice.choice(ways)
+        actors, stopped = _advance_moves(it, source, target, phase)
+        if how == "cut":
+            harm = {
+                "drops": it.dice.sample([([source], [target]), ([target], [source])], it.dice.randint(1, 2))
+            }
+        else:
+            harm = it.harm(how, it.dice.choice([source, target]))
+        with it.fault(**harm, move={"actors": actors, "source": source, "target": target, "phase": phase}):
+            if stopped not in harm.get("paused", ()):
+                it.machines.resume([stopped])
+            time.sleep(LONG)
+
+    return plot
+
+
+def _advance_moves(it, source, target, phase):
+    """Brings several moves to `phase` by letting the two nodes run in turns, some 30 ms each.
+
+    Returns the actors, and which of the two is left stopped.
+    """
+    elsewhere = [(actor, node) for node in NODES for actor in it.mover.actors_on(node)]
+    chosen = [pair for pair in dict(it.dice.sample(elsewhere, 5)).items() if it.mover.reserve(pair[0])]
+    for actor, node in chosen:
+        if node != source:
+            it.mover.move(actor, node, source)
+    actors = [actor for actor, _ in chosen if actor in it.mover.actors_on(source)]
+    it.record.raise_flag("gate")
+    for actor in actors:
+        it.record.raise_flag(f"gated-{actor}")
+        threading.Thread(target=it.mover.move, args=(actor, source, target), daemon=True).start()
+    waiting = lambda: [actor for actor in actors if it.record.flag(f"waiting-{actor}")]
+    wait_until(lambda: waiting() == actors, 2, 0.002)
+    actors, running, stopped = waiting(), target, source
+    it.machines.pause([stopped])
+    it.record.lower_flag("gate")
+    time.sleep(0.15)
+    for _ in range(PHASES.index(phase)):
+        it.machines.pause([running])
+        running, stopped = stopped, running
+        it.machines.resume([running])
+        time.sleep(0.03)
+        it.machines.await_idle(running)
+    return actors, stopped
+
+
+PLOTS = {
+    "crash": _one_node("kill", "power"),
+    "mid-move-crash": _mid_move("kill", "power"),
+    "mid-move-cut": _mid_move("cut", "isolate", "pause", "mute", "deafen"),
+    "brief": _brief,
+    "out": _one_node("pause", "isolate", "mute", "deafen"),
+    "partition": _partition,
+    "cut": _cut,
+    "quick-restart": _one_node("kill", seconds=lambda dice: dice.uniform(0, 1)),
+    "borderline": _one_node("pause", "isolate", "mute", "deafen", seconds=lambda dice: dice.uniform(3, 4.6)),
+    "firewall": _leaky_cut("tcp", "udp"),
+    "black-hole": _leaky_cut("large"),
+    "lossy": _leaky_cut("some"),
+    "off-the-roster": _off_the_roster,
+    "process-kill": _kill_processes,
+    "zone": _zone,
+    "arbiter": _arbiter,
+    "node-and-member": _node_and_member,
+    "storm": _storm,
+}

@@ -1,0 +1,138 @@
+"""A cluster started as the README starts one on real machines, and the means to harm it.
+
+The caller is in a network namespace and a process namespace of its own, so the packet filter
+touches nobody else, and nothing outlives the audit.
+"""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+
+from .control import Control
+from .record import wait_until
+
+NODES = [f"n{index}" for index in range(12)]
+MEMBERS = [f"a{index}" for index in range(3)]
+EVERYONE = NODES + MEMBERS
+#: Which packets a cut drops: all, or what a wrong firewall, a wrong MTU or a bad cable would.
+_PACKETS = {
+    None: "",
+    "tcp": "ip protocol tcp",
+    "udp": "ip protocol udp",
+    "large": "ip length > 1500",
+    "some": "numgen random mod 100 < 30",
+}
+
+
+def ip(name):
+    return f"127.9.{1 if name in NODES else 2}.{int(name[1:]) + 1}"
+
+
+def zone(node):
+    return f"z{NODES.index(node) % 4}"
+
+
+class Machines:
+    def __init__(self, binary, directory):
+        self.binary, self._directory = binary, directory
+        self._running = {}
+        os.makedirs(f"{directory}/logs")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        _nft("add table ip audit; add chain ip audit cuts { type filter hook input priority 0; }")
+        certs = [binary, "certs", "--out", f"{directory}/pki", "arbiter", *NODES]
+        subprocess.run(certs, check=True, capture_output=True)
+        self.start()
+
+    def control(self, node):
+        return Control(f"{self._directory}/sockets/{node}")
+
+    def client_socket(self, node):
+        return f"{self._directory}/sockets/{node}.clients"
+
+    def await_roster(self, seconds):
+        """Each node's id, once all agree on all of them; or `None`."""
+
+        def agree():
+            with contextlib.suppress(OSError):
+                first, *rest = (self.control(node).roster() for node in NODES)
+                return len(first) == len(NODES) and all(roster == first for roster in rest)
+
+        return self.control(NODES[0]).roster() if wait_until(agree, seconds, 0.1) else None
+
+    def crashed(self):
+        """Those that have ended though nobody killed them."""
+        gone = [name for name, process in self._running.items() if process.poll() is not None]
+        return [name for name in gone if self._running.pop(name)]
+
+    def start(self, names=EVERYONE, *, empty_disks=False):
+        """Starts those that are not running."""
+        for name in names:
+            if name not in self._running:
+                if empty_disks:
+                    shutil.rmtree(f"{self._directory}/{name}", ignore_errors=True)
+                with open(f"{self._directory}/logs/{name}", "a") as log:
+                    self._running[name] = subprocess.Popen(
+                        self._command(name), stdout=log, stderr=log, process_group=0
+                    )
+
+    def kill(self, names):
+        self._signal(names, signal.SIGKILL)
+        for name in names:
+            if name in self._running:
+                self._running.pop(name).wait()
+
+    def pause(self, names):
+        self._signal(names, signal.SIGSTOP)
+        wait_until(lambda: all(self._state(name) in "TZ" for name in names), 5, 0.0005)
+
+    def resume(self, names):
+        self._signal(names, signal.SIGCONT)
+
+    def await_idle(self, node):
+        wait_until(lambda: self._state(node) == "S", 0.2, 0.0005)
+
+    def drop(self, pairs, only=None):
+        """Drops packets from the first to the second of each pair of lists, all at once."""
+        group = lambda names: "{ " + ", ".join(map(ip, names)) + " }"
+        rule = "add rule ip audit cuts ip saddr {} ip daddr {} {} drop"
+        _nft("; ".join(rule.format(*map(group, pair), _PACKETS[only]) for pair in pairs))
+
+    def heal(self):
+        _nft("flush chain ip audit cuts")
+
+    def seconds_kept_waiting(self):
+        """How long each node has wanted a processor and had none, since it started."""
+        waited = {}
+        for name, process in list(self._running.items()):
+            with contextlib.suppress(OSError), open(f"/proc/{process.pid}/schedstat") as figures:
+                waited[name] = int(figures.read().split()[1]) / 1e9
+        return waited
+
+    def _state(self, name):
+        if name not in self._running:
+            return "Z"
+        with open(f"/proc/{self._running[name].pid}/stat") as figures:
+            return figures.read().rpartition(")")[2].split()[0]
+
+    def _signal(self, names, number):
+        for name in names:
+            if name in self._running:
+                os.killpg(self._running[name].pid, number)
+
+    def _command(self, name):
+        members, pki = ",".join(f"{ip(it)}:7401" for it in MEMBERS), f"{self._directory}/pki"
+        if name in MEMBERS:
+            role = ["arbiter", "--listen", f"{ip(name)}:7401", "--members", members]
+            role += ["--data-dir", f"{self._directory}/{name}"]
+        else:
+            role = ["node", "--name", name, "--zone", zone(name), "--listen", f"{ip(name)}:7400"]
+            role += ["--arbiter", members, "--dir", self._directory]
+        own = f"{pki}/{name if name in NODES else 'arbiter'}"
+        keys = ["--cacert", f"{pki}/ca.pem", "--cert", f"{own}.pem", "--key", f"{own}.key"]
+        return [self.binary, *role, *keys]
+
+
+def _nft(commands):
+    subprocess.run(["nft", commands], check=True)

@@ -1,0 +1,173 @@
+"""A round's record, arranged for the rules: calls, holds, streams, actors and faults."""
+
+import bisect
+import collections
+import math
+from types import SimpleNamespace
+
+from .machines import EVERYONE, MEMBERS, NODES
+
+#: A pause or a cut that is shorter than this must cause no error.
+HARMLESS = 1.5
+#: The promised bound on every error, and on the return of service.
+DEADLINE = 5.0
+
+#: `stall` is how long a node would have to be kept from running, to cause it without being wrong.
+Finding = collections.namedtuple("Finding", "rule t text stall", defaults=[math.inf])
+
+
+class Call(SimpleNamespace):
+    """`ended` is infinite, and `outcome` is `None`, if it never returned."""
+
+    ended, outcome, runs, also = math.inf, None, (), None
+
+    def __str__(self):
+        took = f"{self.outcome} after {self.ended - self.began:.3f} s" if self.outcome else "no result"
+        return f"{self.actor} step {self.step} on {self.node}: {self.op} at {self.began:.3f}, {took}"
+
+
+class Hold(SimpleNamespace):
+    """One direction of one descriptor. `waits` means that it is idle or stalled on purpose."""
+
+    listener, accepted, named, visitor, waits, carrier = None, False, False, False, False, False
+    __hash__, __eq__ = object.__hash__, object.__eq__
+
+    def first(self, op):
+        return self.firsts.get(op)
+
+
+class Actor:
+    def __init__(self, name):
+        self.name, self.outside, self.fate = name, False, "dead"
+        self.calls, self.moves = [], []
+        #: When it was seen running, and where.
+        self.seen = []
+        #: When it was told that its node had died, and where.
+        self.orphaned = []
+
+    def places(self, since, until):
+        """Every node on which it may have run in that time."""
+        if not self.seen:
+            return set()
+        when, node = self.seen[max(0, bisect.bisect(self.seen, (since,)) - 1)]
+        places = {node}
+        for move in self.moves:
+            if move.ended >= when and move.began <= until and move.outcome != "Refused":
+                if move.outcome == "Completed" and move.ended <= since:
+                    places.clear()
+                places.add(move.target)
+        return places
+
+
+class Fault(SimpleNamespace):
+    move, only, killed = None, None, ()
+
+    def __init__(self, **fields):
+        super().__init__(**fields)
+        self.ended = self.t
+        self._cut = {frozenset((a, b)) for one, other in self.drops for a in one for b in other}
+        self._cut |= {frozenset((a, b)) for a in self.paused + self.dead for b in EVERYONE if a != b}
+        #: Whether it may cause errors on open streams. The arbiter's troubles may not.
+        self.severe = any(pair <= set(NODES) for pair in self._cut)
+        self.severe &= bool(self.dead) or self.ended - self.began >= HARMLESS
+        self.severe |= bool(self.killed)
+        #: A cut that lets some packets through may cause errors, but need not.
+        self.leaky = self.only is not None
+        #: The nodes that can talk with no other node.
+        self.alone = {a for a in NODES if all(self.parts(a, b) for b in NODES if a != b)}
+
+    def __str__(self):
+        short = lambda names: "all others" if len(names) == len(EVERYONE) - 1 else " ".join(names)
+        drops = [f"{short(one)} -> {short(other)}" for one, other in self.drops]
+        harms = {
+            "dead": self.dead,
+            "paused": self.paused,
+            "dropped": drops,
+            "only": self.only,
+            "killed": self.killed,
+            "during": self.move,
+        }
+        return f"{self.struck:.3f} to {self.healing:.3f}: " + ", ".join(
+            f"{k} {v}" for k, v in harms.items() if v
+        )
+
+    def parts(self, one, other):
+        return frozenset((one, other)) in self._cut
+
+    def keeps_from_arbiter(self, node):
+        return sum(self.parts(node, member) for member in MEMBERS) > len(MEMBERS) // 2
+
+
+class Round:
+    def __init__(self, events):
+        self.actors, self.holds, self.faults, self.load, self.crashed = {}, {}, [], [], []
+        self.pipelines, self.whole = {}, True
+        self.ends, self.stopped, self.over = [], math.inf, math.inf
+        self._calls, self._moves = {}, {}
+        for event in events:
+            if self.over == math.inf:
+                self._take(event)
+        self.calls = list(self._calls.values())
+        self.moves = list(self._moves.values())
+        for move in self.moves:
+            self.actors[move.actor].moves.append(move)
+        self.streams = collections.defaultdict(list)
+        for hold in self.holds.values():
+            hold.calls, hold.firsts = [], {}
+            self.streams[hold.stream].append(hold)
+        for call in self.calls:
+            self.actors[call.actor].calls.append(call)
+            for name in filter(None, (call.hold, call.also)):
+                self.holds[name].calls.append(call)
+                self.holds[name].firsts.setdefault(call.op, call)
+        self.severe = [fault for fault in self.faults if fault.severe]
+
+    def opposite(self, hold):
+        return [it for it in self.streams[hold.stream] if it.writes != hold.writes]
+
+    def starvation(self, since, until):
+        """The longest that any one node was kept from running in that time, in all."""
+        waits = collections.Counter()
+        for sample in self.load:
+            if since <= sample["t"] <= until + 0.25:
+                waits.update(sample["waits"])
+        return max(waits.values(), default=0)
+
+    def _take(self, event):
+        t, name = event["t"], event.get("actor")
+        actor = name and self.actors.setdefault(name, Actor(name))
+        match event["event"]:
+            case "born":
+                actor.outside = event.get("outside", False)
+                actor.seen.append((t, event["node"]))
+            case "done":
+                actor.fate = "done"
+            case "stuck":
+                actor.fate = "stuck"
+            case "orphaned":
+                actor.orphaned.append((t, event["node"]))
+            case "hold":
+                self.holds[event["hold"]] = Hold(**event)
+            case "begin":
+                self._calls.setdefault((name, event["step"]), Call(**event, began=t))
+            case "end":
+                vars(self._calls[name, event["step"]]).update(event, ended=t)
+                actor.seen.append((t, event["node"]))
+                self.ends.append(event)
+            case "move":
+                ended = math.inf if event["outcome"] == "Pending" else t
+                self._moves[name, event["began"]] = SimpleNamespace(**event, ended=ended)
+            case "pipeline":
+                vars(self.pipelines.setdefault(event["name"], SimpleNamespace(said=[], status=None))).update(
+                    event
+                )
+            case "said":
+                self.pipelines[event["name"]].said.append((t, event["line"]))
+            case "fault":
+                self.faults.append(Fault(**event))
+            case "load":
+                self.load.append(event)
+            case "stop":
+                self.stopped = t
+            case "over":
+                self.over, self.crashed, self.whole = t, event["crashed"], event["whole"]

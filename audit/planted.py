@@ -1,0 +1,275 @@
+"""Proof that the rules can fail: each plant spoils a real record in one way, and its rule must notice.
+
+A plant gets the round as it was, and returns the spoilt events, or `None` if the round has no place for it.
+"""
+
+from . import rules
+from .model import DEADLINE, Round
+
+
+class Tally:
+    def __init__(self):
+        self.caught, self.missed = set(), []
+
+    def try_on(self, events, findings):
+        site = _Site(events)
+        for name, (rule, plant) in _PLANTS.items():
+            if name not in self.caught and not site.harm.storm and (spoilt := plant(site)):
+                found = rules.check(Round(sorted(spoilt, key=lambda event: event["t"])))
+                if any(it.rule == rule and it not in findings for it in found):
+                    self.caught.add(name)
+                else:
+                    self.missed.append(name)
+
+    def __str__(self):
+        untried = [name for name in _PLANTS if name not in self.caught and name not in self.missed]
+        lists = {"MISSED": self.missed, "no place for": untried}
+        notes = "".join(f"; {title}: {', '.join(names)}" for title, names in lists.items() if names)
+        return f"planted: {len(self.caught)} of {len(_PLANTS)} kinds caught{notes}"
+
+
+class _Site:
+    def __init__(self, events):
+        self.events, self.played = events, Round(events)
+        self.harm = rules.Harm(self.played)
+
+    def calls(self, op, outcome, stream=None):
+        stream_of = lambda call: call.hold and self.played.holds[call.hold].stream
+        calls = (it for it in self.played.calls if (it.op, it.outcome) == (op, outcome))
+        return [it for it in calls if stream in (None, stream_of(it))]
+
+    def early_reads(self, stream):
+        """Reads of the warm-up, so that more follow."""
+        return self.calls("read", "OK", stream)[2:]
+
+    def change(self, call, event="end", events=None, **fields):
+        is_it = lambda it: (it["event"], it.get("actor"), it.get("step")) == (event, call.actor, call.step)
+        return [it | fields if is_it(it) else it for it in events or self.events]
+
+    def without(self, event, actor):
+        return [it for it in self.events if (it["event"], it.get("actor")) != (event, actor)]
+
+    def add(self, **event):
+        return [*self.events, event]
+
+    def survivor(self):
+        """An actor that never came near a node that died."""
+        dead = {node for fault in self.played.faults for node in fault.dead}
+        inside = (it for it in self.played.actors.values() if not it.outside)
+        return next(
+            (it.name for it in inside if not it.places(0, self.played.over) & dead and it.fate == "done"),
+            None,
+        )
+
+
+def _repeat(stream):
+    def plant(site):
+        first, *rest = site.early_reads(stream)
+        other = next((it for it in rest if it.actor != first.actor), rest[0])
+        return site.change(other, runs=first.runs + other.runs)
+
+    return plant
+
+
+def _drop_the_tail(site):
+    reads, witnesses = site.calls("read", "OK", "plain"), site.calls("read", "END", "plain")
+    writes = site.calls("write", "OK", "plain")
+    saved = witnesses and reads[-1].runs[-1][:2] == writes[-1].writes[-1][:2]
+    return saved and site.change(reads[-1], runs=reads[-1].runs[:-1])
+
+
+def _drop_from_sharers(site):
+    calm = not any(hold in site.harm.struck for hold in site.played.streams["fan-out"])
+    return calm and site.change(site.early_reads("fan-out")[0], runs=[])
+
+
+def _swap(site):
+    reads = site.early_reads("behind")
+    return next((site.change(it, runs=it.runs[::-1]) for it in reads if len(it.runs) > 1), None)
+
+
+def _interleave(site):
+    reads = site.early_reads("fan-in")
+    for call, after in zip(reads, reads[1:]):
+        lane, number, first, count = call.runs[-1]
+        if count > 1 and after.runs[0][0] != lane:
+            events = site.change(call, runs=[*call.runs[:-1], [lane, number, first, count - 1]])
+            return site.change(after, events=events, runs=[*after.runs, [lane, number, first + count - 1, 1]])
+    return None
+
+
+def _accept_twice(site):
+    one, other = [it for it in site.played.holds.values() if it.accepted and it.stream.endswith(">")][:2]
+    return site.add(
+        t=other.t + 1e-6,
+        event="hold",
+        hold=other.hold,
+        actor=other.actor,
+        writes=False,
+        stream=one.stream,
+        accepted=True,
+    )
+
+
+def _lose_a_parcel(site):
+    return site.change(site.early_reads("carrier")[0], passed=0)
+
+
+def _hide_a_crash(site):
+    for call in site.calls("read", "WRITER_LOST"):
+        writers = site.played.opposite(site.played.holds[call.hold])
+        if any(
+            it.first("write") and it.first("write").outcome == "OK" and not it.first("close")
+            for it in writers
+        ):
+            return site.change(call, outcome="END")
+    return None
+
+
+def _owed_error(site, op):
+    for hold in site.played.holds.values():
+        for call in rules.failures.calls_owed_an_error(site.played, site.harm, hold):
+            failed = call.op == op and call.outcome in ("UNKNOWN", "LOST", "WRITER_LOST")
+            if (
+                failed
+                and not site.played.actors[call.actor].outside
+                and call.began < site.harm.fault.struck + 4
+            ):
+                yield call
+
+
+def _save_without_a_reader(site):
+    calls = (it for it in _owed_error(site, "write") if site.harm.fault.struck < it.began)
+    return next((site.change(it, outcome="OK") for it in calls if it.ended < site.harm.fault.healing), None)
+
+
+def _delay_an_error(site):
+    late = lambda call: site.change(call, t=site.harm.fault.struck + DEADLINE + 0.01)
+    return next(map(late, _owed_error(site, "read")), None)
+
+
+def _resume(site):
+    holds = (it for it in site.played.holds.values() if it.writes)
+    failures = (
+        [call for call in it.calls if call.op == "write" and call.outcome in ("UNKNOWN", "LOST")]
+        for it in holds
+    )
+    return next((site.change(calls[1], outcome="OK") for calls in failures if len(calls) > 1), None)
+
+
+def _hang(site):
+    actor = site.survivor()
+    last = actor and site.played.actors[actor].calls[-1]
+    if not last:
+        return None
+    later = {"t": site.played.over + 2 * DEADLINE}
+    return [
+        it | later if it["event"] == "over" else it
+        for it in site.change(last, t=site.played.over + DEADLINE + 1)
+    ]
+
+
+def _stall(site):
+    hold = site.played.streams["plain"][0]
+    calm = not any(site.harm.may_fail(it) for it in site.played.streams[hold.stream])
+    call = site.calls("write", "OK", "plain")[0]
+    return calm and site.change(call, "begin", t=call.began - DEADLINE)
+
+
+def _run_twice(site):
+    return site.add(**site.played.ends[len(site.played.ends) // 2] | {"node": "n0", "pid": 1})
+
+
+def _run_on_after_leaving(site):
+    moved = next(
+        it
+        for it in site.played.moves
+        if it.outcome == "Completed" and site.played.actors[it.actor].fate == "done"
+    )
+    return site.add(t=moved.began, event="orphaned", actor=moved.actor, node=moved.source)
+
+
+def _misreport_a_move(site):
+    moved = [
+        it for it in site.played.moves if it.outcome == "Completed" and it.actor.startswith("listener.worker")
+    ]
+    refuse = lambda it: it | {"outcome": "Refused", "why": "TargetSilent"}
+    return moved and [
+        refuse(it) if it["event"] == "move" and it["t"] == moved[0].t else it for it in site.events
+    ]
+
+
+def _refuse_a_move(site):
+    actor, t = next(iter(site.played.actors)), site.played.calls[0].began
+    return site.add(
+        t=t,
+        event="move",
+        actor=actor,
+        source="n0",
+        target="n1",
+        began=t - DEADLINE,
+        outcome="Refused",
+        why="TargetSilent",
+    )
+
+
+def _spoil_a_pipeline(field, spoil):
+    def plant(site):
+        run = next((it for it in site.played.pipelines.values() if it.status == 0), None)
+        is_it = lambda event: event["event"] == "pipeline" and event["t"] == run.t
+        return run and [it | {field: spoil(it[field])} if is_it(it) else it for it in site.events]
+
+    return plant
+
+
+def _first(op, stream):
+    return lambda site: site.calls(op, "OK", stream)[0]
+
+
+def _spoil(find, **fields):
+    return lambda site: site.change(find(site), **fields)
+
+
+_PLANTS = {
+    "a repeated read": ("twice", _repeat("plain")),
+    "bytes to two sharers": ("twice", _repeat("fan-out")),
+    "a gap": ("lost", _spoil(_first("read", "plain"), runs=[])),
+    "a lost tail": ("lost", _drop_the_tail),
+    "bytes to no sharer": ("lost", _drop_from_sharers),
+    "swapped writes": ("reordered", _swap),
+    "interleaved writes": ("torn", _interleave),
+    "corruption": ("corrupt", _spoil(_first("read", "plain"), runs=None)),
+    "another stream's bytes": (
+        "misrouted",
+        lambda it: it.change(_first("read", "plain")(it), runs=_first("read", "idle")(it).runs),
+    ),
+    "a refused write that arrives": (
+        "refused-but-delivered",
+        _spoil(_first("write", "plain"), outcome="OVERLOADED"),
+    ),
+    "a connection accepted twice": ("accepted-twice", _accept_twice),
+    "a message without its descriptor": ("parcel", _lose_a_parcel),
+    "an early end": ("false-end", _spoil(_first("read", "plain"), outcome="END")),
+    "a crash that looks clean": ("false-end", _hide_a_crash),
+    "a write saved without a reader": ("saved-on-one", _save_without_a_reader),
+    "an error 10 ms late": ("late-error", _delay_an_error),
+    "a write after a loss": ("resumed", _resume),
+    "an error without a fault": ("needless-error", _spoil(_first("write", "plain"), outcome="UNKNOWN")),
+    "a connection refused without a fault": (
+        "needless-error",
+        _spoil(_first("open", None), outcome="CONNECTION_REFUSED"),
+    ),
+    "a hang": ("hang", _hang),
+    "a stall": ("stall", _stall),
+    "a step run twice": ("two-places", _run_twice),
+    "an old copy that runs on": ("two-places", _run_on_after_leaving),
+    "a process lost without a crash": (
+        "process-lost",
+        lambda it: it.survivor() and it.without("done", it.survivor()),
+    ),
+    "a refused move that happened": ("false-outcome", _misreport_a_move),
+    "a move refused without a fault": ("needless-refusal", _refuse_a_move),
+    "a pipeline that skips a line": ("corrupt", _spoil_a_pipeline("output", lambda it: it[2:])),
+    "a pipeline that succeeds with no output": ("false-end", _spoil_a_pipeline("output", lambda it: "")),
+    "a stage that acts twice": ("two-places", _spoil_a_pipeline("saved", lambda it: "1\n" + it)),
+}

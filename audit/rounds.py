@@ -1,0 +1,76 @@
+"""One round: a fresh cast under load and moves, one plot of faults, and a drain."""
+
+import contextlib
+import os
+import random
+import threading
+import time
+
+from .cast import Cast
+from .faults import PLOTS, Nemesis
+from .machines import NODES
+from .mover import Mover
+from .record import Record, now, wait_until
+
+_WARM_UP = 1.5
+#: Service is promised again this long after healing, so the next round begins no later.
+_RECOVERY = 5
+_DRAIN_MAX = 15
+_LOAD_PERIOD = 0.25
+
+
+def play(machines, directory, plot, seed):
+    os.makedirs(directory)
+    record, dice = Record(directory), random.Random(seed)
+    ids = machines.await_roster(60)
+    if ids is None:
+        raise SystemExit(f"the nodes do not agree on a roster; see the logs beside {directory}")
+    threading.Thread(target=_watch_load, args=(machines, record), daemon=True).start()
+    cast = Cast(machines, record, dice, os.path.basename(directory))
+    mover = Mover(machines, record, random.Random(dice.random()), cast.processes, ids)
+    mover.start()
+    time.sleep(_WARM_UP)
+
+    PLOTS[plot](Nemesis(machines, record, random.Random(dice.random()), mover))
+    healed = now()
+    time.sleep(2)
+    record.add("stop")
+    record.raise_flag("stop")
+    _drain(record, cast, mover)
+    for node, door in cast.doors:
+        with contextlib.suppress(OSError):
+            machines.control(node).kill(door)
+    time.sleep(max(0, healed + _RECOVERY - now()))
+    record.add("over", crashed=machines.crashed(), whole=bool(machines.await_roster(0)))
+    record.raise_flag("over")
+    for node in NODES:
+        for actor in mover.actors_on(node):
+            with contextlib.suppress(OSError):
+                machines.control(node).kill(cast.processes[actor])
+    machines.start()
+
+
+def _drain(record, cast, mover):
+    """The workers leave last, so that every caller finds one."""
+
+    def busy():
+        # Twice, since a process that moves can slip past one survey.
+        found = {actor for node in NODES * 2 for actor in mover.actors_on(node)}
+        found.update(it.name for it in cast.outsiders + cast.pipelines)
+        return {actor for actor in found if not record.flag(f"done-{actor}")}
+
+    wait_until(lambda: busy() <= set(cast.workers), _DRAIN_MAX, 0.2)
+    record.raise_flag("close")
+    wait_until(lambda: not busy(), _RECOVERY + 1, 0.2)
+    for actor in busy() - {it.name for it in cast.pipelines}:
+        record.add("stuck", actor=actor)
+
+
+def _watch_load(machines, record):
+    before = machines.seconds_kept_waiting()
+    while not record.flag("over"):
+        time.sleep(_LOAD_PERIOD)
+        after = machines.seconds_kept_waiting()
+        waits = {name: round(max(0, it - before.get(name, it)), 3) for name, it in after.items()}
+        record.add("load", average=os.getloadavg()[0], waits=waits)
+        before = after

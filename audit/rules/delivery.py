@@ -1,0 +1,173 @@
+"""The rules about bytes: where they go, in what order, how often, and how a stream ends."""
+
+import collections
+import math
+
+from ..model import Finding
+
+Write = collections.namedtuple("Write", "hold call cells fate")
+
+
+def check(played, harm):
+    writes = {}
+    for hold in played.holds.values():
+        for call in hold.calls:
+            if call.op == "write" and hold.writes:
+                fate = _fate(call, played.actors[hold.actor])
+                writes.update({(lane, n): Write(hold, call, cells, fate) for lane, n, cells in call.writes})
+    by_stream = collections.defaultdict(dict)
+    for key, write in writes.items():
+        by_stream[write.hold.stream][key] = write
+    for name, holds in played.streams.items():
+        yield from Stream(played, harm, name, holds, by_stream[name]).check()
+
+
+def _fate(call, actor):
+    # TCP's own buffers take a write, and promise nothing. Of writes in flight, any prefix may arrive.
+    if actor.outside or call.outcome in (None, "UNKNOWN") or (call.outcome != "OK" and len(call.writes) > 1):
+        return "unknown"
+    return "saved" if call.outcome == "OK" else "refused"
+
+
+class Stream:
+    def __init__(self, played, harm, name, holds, writes):
+        self.played, self.harm, self.name, self.writes = played, harm, name, writes
+        self.readers = [hold for hold in holds if not hold.writes]
+        self.reads = {it: [call for call in it.calls if call.op == "read"] for it in self.readers}
+        self.recoveries = [call for it in self.readers for call in it.calls if call.op == "recover"]
+        self.shared = len(self.readers) > 1 or any(hold.named for hold in holds)
+
+    def check(self):
+        strays = list(self._provenance())
+        yield from strays
+        if not strays:
+            for rule in (
+                self._once,
+                self._order,
+                self._order_among_readers,
+                self._completeness,
+                self._endings,
+            ):
+                yield from rule()
+
+    def _found(self, rule, call, text):
+        return Finding(rule, call.ended if call.outcome else call.began, f"{self.name}: {text}: {call}")
+
+    def _provenance(self):
+        if sum(hold.accepted for hold in self.readers) > 1:
+            yield self._found("accepted-twice", self.reads[self.readers[1]][0], "a second acceptor")
+        for call in sum(self.reads.values(), self.recoveries):
+            if call.runs is None:
+                yield self._found("corrupt", call, "bytes that nobody wrote")
+            for lane, number, *_ in call.runs or ():
+                write = self.writes.get((lane, number))
+                if write is None or write.call.began > call.ended:
+                    yield self._found("misrouted", call, f"write {lane}.{number} is not this stream's")
+                elif write.fate == "refused":
+                    yield self._found("refused-but-delivered", call, f"it got ({write.call})")
+        for hold in self.readers:
+            for call in self.reads[hold]:
+                if call.outcome == "OK" and getattr(call, "passed", 0) != hold.carrier:
+                    yield self._found("parcel", call, f"{call.passed} descriptors came with a message")
+
+    def _pieces(self, calls):
+        pieces = collections.defaultdict(list)
+        for call in calls:
+            for lane, number, first, count in call.runs:
+                pieces[lane, number].append((first, first + count, call))
+        return {key: sorted(it, key=lambda piece: piece[:2]) for key, it in pieces.items()}
+
+    def _once(self):
+        surely_new = [call for call in self.recoveries if call.runs and not call.maybe]
+        for key, pieces in self._pieces(sum(self.reads.values(), surely_new)).items():
+            for (_, end, one), (start, _, other) in zip(pieces, pieces[1:]):
+                if start < end:
+                    yield self._found("twice", other, f"write {key} had gone to ({one})")
+
+    def _order(self):
+        alone = sum(bool(reads) for reads in self.reads.values()) == 1 and not self.shared
+        for reads in self.reads.values():
+            reached, latest_began, unfinished = {}, -math.inf, None
+            for call in reads:
+                for lane, number, first, count in call.runs:
+                    write = self.writes[lane, number]
+                    if (number, first) < reached.get(lane, (0, 0)):
+                        yield self._found("reordered", call, f"write {lane}.{number} came late")
+                    elif write.fate == "saved" and write.call.ended < latest_began:
+                        yield self._found("reordered", call, f"({write.call}) was overtaken")
+                    if alone and unfinished not in (None, (lane, number, first)):
+                        yield self._found("torn", call, f"write {unfinished} was broken off")
+                    reached[lane], latest_began = (number, first + count), max(latest_began, write.call.began)
+                    unfinished = (lane, number, first + count) if first + count < write.cells else None
+
+    def _order_among_readers(self):
+        """A read that begins after another has returned gets later bytes."""
+        reads = [call for calls in self.reads.values() for call in calls if call.runs]
+        moments = [(it.began, 0, it) for it in reads] + [(it.ended, 1, it) for it in reads]
+        reached = {}
+        for _, returned, call in sorted(moments, key=lambda moment: moment[:2]):
+            for lane, number, first, _ in call.runs:
+                if returned:
+                    reached[lane] = max(reached.get(lane, (0, 0)), (number, first))
+                elif (number, first) < reached.get(lane, (0, 0)):
+                    yield self._found("reordered", call, f"another had read past write {lane}.{number}")
+
+    def _completeness(self):
+        everything = sum(self.reads.values(), self.recoveries)
+        got = {key: _covered(pieces) for key, pieces in self._pieces(everything).items()}
+        last_of_lane = dict(sorted(got))
+        missing = []
+        witness = self._witness()
+        for (lane, number), write in self.writes.items():
+            cells = got.get((lane, number), 0)
+            outside = self.played.actors[write.hold.actor].outside
+            owed = write.fate == "saved" or (cells > 0 and not outside)
+            owed |= outside and witness is not None and witness.outcome == "END"
+            passed_over = write.fate != "refused" and number < last_of_lane.get(lane, -1)
+            if cells < write.cells and ((witness and owed) or (passed_over and (witness or not self.shared))):
+                missing.append((write, write.cells - cells))
+        # A sharer that dies takes along what its last read could have held, and no more.
+        allowance = sum(
+            reads[-1].cells
+            for it, reads in self.reads.items()
+            if self.shared and reads and not reads[-1].outcome
+        )
+        if (total := sum(cells for _, cells in missing)) > allowance:
+            text = f"{total} cells of {len(missing)} writes never arrived, the first being"
+            yield self._found("lost", missing[0][0].call, text)
+
+    def _witness(self):
+        """A read that shows that some reader stayed to the end, and so is owed every saved byte."""
+        for hold, reads in self.reads.items():
+            actor = self.played.actors[hold.actor]
+            ending = next((call for call in reads if call.outcome not in ("OK", None)), None)
+            if ending is None or (self.shared and actor.fate != "done"):
+                continue
+            # A reset may discard what TCP holds. A shared inbox may be on the far side of a cut.
+            excused = actor.outside or (self.shared and hold in self.harm.struck and ending.outcome == "LOST")
+            if ending.outcome == "END" or not excused:
+                return ending
+        return None
+
+    def _endings(self):
+        writers = {write.hold for write in self.writes.values() if write.fate == "saved"}
+        for reads in self.reads.values():
+            for call, after in zip(reads, reads[1:]):
+                follows = {"OK": after.outcome, "WRITER_LOST": "END"}.get(call.outcome, call.outcome)
+                # A reader that is itself lost after the end learns nothing wrong from hearing so.
+                if after.outcome not in (follows, None, "LOST"):
+                    yield self._found("resumed", after, f"after {call.outcome}")
+            ending = next((call for call in reads if call.outcome != "OK"), None)
+            if ending and ending.outcome == "END":
+                for writer in writers:
+                    close = writer.first("close")
+                    if close is None or close.began > ending.ended:
+                        yield self._found("false-end", ending, f"{writer.actor} had not closed")
+
+
+def _covered(pieces):
+    total = reached = 0
+    for start, end, _ in pieces:
+        total += max(0, end - max(start, reached))
+        reached = max(reached, end)
+    return total

@@ -1,0 +1,158 @@
+"""The rules about errors: those that must come, and in time, and those that must not."""
+
+from ..model import DEADLINE, HARMLESS, Finding
+
+_BENIGN = (None, "OK", "END", "NONE", "TIMED_OUT")
+#: What the protocol leaves of its five seconds for a busy node.
+_SLACK = 0.5
+#: Where signs of life pass, the countdown starts only when the link is given up.
+_LEAKY_DEADLINE = 6.0
+
+
+def check(played, harm):
+    for hold in played.holds.values():
+        yield from _needless_errors(played, harm, hold)
+        yield from _finality(hold)
+        if harm.fault:
+            yield from _two_copies(played, harm, hold)
+            yield from _deadline(played, harm, hold)
+        yield from _stalls(played, harm, hold)
+    yield from _openings(played, harm)
+    yield from _hangs(played)
+
+
+def error_delays(played, harm):
+    """How long after the fault each call that was waiting then, or soon after, got its error."""
+    for hold in played.holds.values():
+        for call in calls_owed_an_error(played, harm, hold):
+            if call.outcome not in _BENIGN and call.began < harm.fault.struck + 4:
+                yield call.ended - harm.fault.struck
+
+
+def _needless_errors(played, harm, hold):
+    first_fault = min((fault.began for fault in played.severe), default=played.over)
+    for call in hold.calls:
+        if (
+            call.outcome in _BENIGN
+            or call.hold != hold.hold
+            or (hold.visitor and call.ended > played.stopped)
+        ):
+            continue
+        # A door has one reset for both directions.
+        twins = [hold]
+        if played.actors[hold.actor].outside:
+            twins = [played.holds[hold.hold[:-1] + side] for side in "rw"]
+        excuse = harm.may_lose_a_writer if call.outcome == "WRITER_LOST" else harm.may_fail
+        if call.ended < first_fault or not any(map(excuse, twins)):
+            yield Finding("needless-error", call.ended, f"{hold.stream}: {call}", HARMLESS)
+        return
+
+
+def _finality(hold):
+    writes = [call for call in hold.calls if call.op == "write"] if hold.writes else []
+    for call, after in zip(writes, writes[1:]):
+        if call.outcome in ("LOST", "UNKNOWN", "BROKEN_PIPE") and after.outcome == "OK":
+            yield Finding("resumed", after.ended, f"{hold.stream}: after {call.outcome}: {after}")
+
+
+def _two_copies(played, harm, hold):
+    fault = harm.fault
+    if not hold.writes or played.actors[hold.actor].outside or fault.killed:
+        return
+    for call in hold.calls:
+        if (
+            call.op == "write"
+            and call.outcome == "OK"
+            and fault.struck < call.began < call.ended < fault.healing
+        ):
+            if harm.places(hold.actor, call.ended) <= fault.alone or harm.is_surely_parted(hold, call.ended):
+                yield Finding("saved-on-one", call.ended, f"{hold.stream}: no reader or second node: {call}")
+
+
+def calls_owed_an_error(played, harm, hold):
+    fault = harm.fault
+    if fault is None or (fault.healing < fault.struck + DEADLINE and not fault.dead):
+        return []
+    # A paused node's clients wait with it. A new stream's countdown starts when it does.
+    due = fault.struck + DEADLINE
+    if (
+        harm.places(hold.actor, due) & set(fault.paused + fault.dead)
+        or hold.actor in fault.killed
+        or hold.t > fault.struck
+    ):
+        return []
+    if not harm.is_surely_parted(hold, due) or _is_frozen_in_doubt(played.actors[hold.actor], fault):
+        return []
+    return [it for it in hold.calls if it.hold == hold.hold and it.ended > fault.struck and it.began < due]
+
+
+def _is_frozen_in_doubt(actor, fault):
+    """A source that hears neither its target nor the arbiter may not run the process, even to tell it."""
+    moves = (it for it in actor.moves if it.began < fault.struck and fault.healing < it.ended)
+    return any(fault.parts(it.source, it.target) and fault.keeps_from_arbiter(it.source) for it in moves)
+
+
+def _deadline(played, harm, hold):
+    for call in calls_owed_an_error(played, harm, hold):
+        # A call that begins at the last moment still needs a moment.
+        due = max(harm.fault.struck + DEADLINE, call.began + 0.5)
+        if call.ended > due:
+            text = f"{hold.stream}: {call.ended - harm.fault.struck:.3f} s after the fault: {call}"
+            yield Finding("late-error", due, text, call.ended - due + _SLACK)
+
+
+def _stalls(played, harm, hold):
+    """A write that is out of harm's way is not held up for long. Across a leaky cut, it ends either way."""
+    leaky = harm.fault and harm.fault.leaky
+    if not hold.writes or (harm.may_fail(hold) and not leaky):
+        return
+    if any(it.waits for it in played.streams[hold.stream]):
+        return
+    patience = _LEAKY_DEADLINE if leaky else DEADLINE
+    for call in hold.calls:
+        if call.op == "write" and min(call.ended, played.over) > (due := call.began + patience):
+            yield Finding("stall", due, f"{hold.stream}: {call}", call.ended - due + _SLACK)
+
+
+def _openings(played, harm):
+    """Opening a name, and accepting, work for all who can reach the arbiter and the name's sharers."""
+    sharers = {
+        name: harm.sharers(name) for name in {it.name for it in played.calls if it.op in ("open", "accept")}
+    }
+    for call in played.calls:
+        if call.op not in ("open", "accept") or played.actors[call.actor].fate == "dead" or harm.storm:
+            continue
+        failed, slow = call.outcome not in _BENIGN, call.ended - call.began > DEADLINE
+        if not (failed or slow) or call.ended > played.stopped:
+            continue
+        fault, others = harm.fault, sharers[call.name]
+        if not slow and any(_is_without_arbiter(played, it, call) for it in played.faults):
+            continue
+        if fault and fault.began < call.ended and call.began < fault.ended + DEADLINE:
+            here = harm.places(call.actor)
+            if here & set(fault.paused) or (
+                slow and here & fault.alone and call.ended < fault.ended + DEADLINE
+            ):
+                continue
+            cut_off = harm.is_out_of_touch(call.actor, others)
+            gone = [harm.is_gone(it) for it in others]
+            if not slow and (cut_off or all(gone) or (any(gone) and call.began < fault.struck + DEADLINE)):
+                continue
+        yield Finding(
+            "slow-opening" if slow else "needless-error", call.ended, f"{call.name}: {call}", HARMLESS
+        )
+
+
+def _is_without_arbiter(played, fault, call):
+    during = fault.began < call.ended and call.began < fault.ended + DEADLINE
+    places = played.actors[call.actor].places(call.began, call.ended)
+    return call.op == "open" and during and any(map(fault.keeps_from_arbiter, places))
+
+
+def _hangs(played):
+    """Once all is healed and every actor has been told to finish, nothing has a reason to wait."""
+    for call in played.calls:
+        actor = played.actors[call.actor]
+        due = max(call.began, played.stopped) + DEADLINE
+        if actor.fate != "dead" and min(call.ended, played.over) > due:
+            yield Finding("hang", due, f"{call.hold and played.holds[call.hold].stream}: {call}")
