@@ -35,11 +35,15 @@ impl Holder {
             return; // It follows one that was declined.
         }
         let is_close = matches!(item, Item::Close);
-        let invited = self.declined.has_come(writer) && self.has_reader_here(cx);
+        let called = self.declined.has_come(writer);
+        let invited = called && self.has_reader_here(cx);
         let size = if tight { BEYOND_ANY_BUDGET } else { item.cost() };
         let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
         if !(is_close || invited || fits()) {
             cx.mark(Mark::WriteDeclined);
+            if called {
+                self.declined.wait_first(writer, size);
+            }
             self.declined.wait(writer, size);
             return self.answer(cx, writer, ToReference::Declined { number });
         }

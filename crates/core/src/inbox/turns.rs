@@ -41,6 +41,11 @@ impl Turns {
         }
     }
 
+    /// For one that came when it was called, and could not be served after all.
+    pub fn wait_first(&mut self, reference: ReferenceId, size: u64) {
+        self.waiting.push_front((reference, size));
+    }
+
     pub fn next_size(&self) -> Option<u64> {
         self.waiting.front().map(|&(_, size)| size)
     }

@@ -28,17 +28,28 @@ const RESOLVED_LIFE: Duration = ms(30_000);
 
 /// The listeners that names were last found to stand for, so that connecting needs no arbiter.
 #[derive(Default)]
-pub(super) struct Resolved(BTreeMap<String, (Listener, Time)>);
+pub(super) struct Resolved(BTreeMap<String, Remembered>);
+
+struct Remembered {
+    listener: Listener,
+    used: Time,
+    /// Only to be used if the arbiter does not answer.
+    outdated: bool,
+}
 
 impl Resolved {
     pub fn census(&mut self, now: Time) {
-        self.0.retain(|_, (_, used)| now.since(*used) < RESOLVED_LIFE);
+        self.0.retain(|_, known| now.since(known.used) < RESOLVED_LIFE);
     }
 
-    fn get(&mut self, now: Time, name: &str) -> Option<Listener> {
-        let (listener, used) = self.0.get_mut(name)?;
-        *used = now;
-        Some(listener.clone())
+    pub fn doubt_all(&mut self) {
+        self.0.values_mut().for_each(|known| known.outdated = true);
+    }
+
+    fn get(&mut self, now: Time, name: &str, even_outdated: bool) -> Option<Listener> {
+        let known = self.0.get_mut(name)?;
+        known.used = now;
+        (even_outdated || !known.outdated).then(|| known.listener.clone())
     }
 }
 
@@ -95,7 +106,7 @@ pub(super) fn on_answer(
         _ => {
             opening.unanswered = true;
             if let Request::Connect { .. } = request
-                && let Some(listener) = calls.shared.resolved.get(calls.cx.now, &text)
+                && let Some(listener) = calls.shared.resolved.get(calls.cx.now, &text, true)
             {
                 return connect(calls, call, listener, false);
             }
@@ -130,7 +141,9 @@ pub(super) fn on_answer(
             join(calls, call, inbox, keeper, Direction::Write)
         }
         (Request::Connect { .. }, _, Some(listener)) => {
-            calls.shared.resolved.0.insert(name.text, (listener.clone(), calls.cx.now));
+            let known =
+                Remembered { listener: listener.clone(), used: calls.cx.now, outdated: false };
+            calls.shared.resolved.0.insert(name.text, known);
             connect(calls, call, listener, false);
         }
         _ => calls.complete(call, Err(CallError::WrongKind(name.text))),
@@ -216,7 +229,7 @@ fn ask(calls: &mut Calls, call: CallId, request: &Request) {
         Request::Listen { framing, backlog, .. } => {
             Some(Binding::Listener { id: calls.cx.mint.id(), framing, backlog })
         }
-        Request::Connect { .. } => match calls.shared.resolved.get(calls.cx.now, &text) {
+        Request::Connect { .. } => match calls.shared.resolved.get(calls.cx.now, &text, false) {
             Some(listener) => return connect(calls, call, listener, true),
             None => None,
         },
