@@ -23,3 +23,23 @@ down, and retries slow to one a second. A node that dies stops signing, so it is
 **Cost.** A seat whose reference was *moving* counts on its old node's signs. If the move's target dies while the holder or that old node is behind, the loss is
 reported only once they have caught up. Under such overload moves are still refused or left unconfirmed, and reads can wait over 5 s; `bench` counts those as violations,
 because it cannot know that the machine was overloaded.
+
+## Chasing late signs fed the shortage
+
+**Problem.** With the peak's 400,000 streams idle on 2,000 nodes, the drain made 480,000 processes exit at once, and the checker found 6,774 violations:
+losses with no fault, and calls that took over 5 s. The first guess, a full UDP receive buffer, was wrong: the buffer is 4 MiB.
+
+Counting frames on a fifth of that cluster, squeezed onto three busy cores, showed a loop. Once signs ran 150 ms late, each node asked every peer for another
+over its link, and such frames went from 200 a second to 46,000. Suspicions followed, with their probes, extra censuses and 6,000 lookups a second.
+
+**What was tried.** At most four such requests a tick. The 400 nodes need 1.6 to 2 cores while idle; they were pinned before their 96,000 processes exited. Violations in two runs
+each, at `f6cd27f`, on a machine that ran only three such clusters:
+
+| cores | no bound | four a tick |
+| --- | --- | --- |
+| 4 | 0 and 0 | 0 and 0 |
+| 3 | 200 and 147 | 6 and 0 |
+| 2 | 3,324 and 51,272 | 20,321 and 1,269 |
+
+**Decision.** Keep the bound. It widens the margin and is **no cure**: nodes that get under about twice their idle CPU during a burst can still lose streams, with
+an explicit error. Its cost is that a node with many peers can no longer live on its links alone when all its datagrams are dropped.

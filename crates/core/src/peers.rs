@@ -20,6 +20,9 @@ const COURTESY: Duration = ms(3_000);
 /// A sign this late has probably been lost. Asking for another keeps one lost datagram from
 /// growing into a suspicion, and so into a new mirror.
 const OVERDUE: Duration = ms(1_150);
+/// When many signs are late at once, the nodes are more likely short of CPU than the datagrams lost.
+/// A frame costs far more than a datagram, so chasing them all would deepen the shortage.
+const CHASES_PER_TICK_MAX: usize = 4;
 const PROBE_PERIOD: Duration = ms(100);
 /// A live node answers sooner than this after its link broke.
 const SUSPECT_BROKEN: Duration = ms(250);
@@ -232,6 +235,7 @@ impl Peers {
         out: &mut Vec<Effect>,
     ) -> Findings {
         let mut findings = Findings::default();
+        let mut chases = 0;
         for (&node, peer) in &mut self.peers {
             let silent = peer.is_silent(now);
             if silent && !peer.suspected && may_suspect {
@@ -243,7 +247,8 @@ impl Peers {
                 out.push(Effect::Revived(node));
             }
             findings.any_suspected |= silent;
-            if !silent && peer.is_overdue(now) {
+            if !silent && chases < CHASES_PER_TICK_MAX && peer.is_overdue(now) {
+                chases += 1;
                 peer.chased = now;
                 peer.sign_on_link(now, node, true, out);
             }
