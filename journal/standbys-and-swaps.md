@@ -53,4 +53,6 @@ a writer and a reader that could still reach each other lost their pipe. 73 of 4
 a witness, some node that has answered since its rival fell silent, left 11: in the middle of a swap both sides are standbys. Now
 either waits 0.9 s longer without one, and none fails. Requiring a witness outright would stop a cluster of two from ever failing over.
 Two seeds in a million then showed 0.9 s to be too short for a holder that is only deaf: its standby hears feeds until the link gives up,
-starts counting over a second late, and lost by 50 ms. The handicap is now 1.9 s.
+starts counting over a second late, and lost by 50 ms. The handicap is now 2 s. In a cut between just the two, the holder's
+0.4 s lead was eaten by its tick and its search for a witness, or by a standby that hurried because signs were missing. Now the
+holder looks for its witness a beat early and bids at 0.7 s, and a standby hurries only if the link broke.

@@ -127,6 +127,11 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.suspected && peer.broke.is_some())
     }
 
+    /// The link broke, and nothing has been proven since.
+    pub fn is_broken(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.broke.is_some())
+    }
+
     /// The link is up, and both directions worked at `since` or later.
     pub fn is_linked(&self, node: NodeId, since: Time) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.link_current && peer.in_touch >= since)

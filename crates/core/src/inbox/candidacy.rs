@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::arbiter::{Answer, Query, Question};
 use crate::context::{Asker, Context};
 use crate::id::InboxId;
-use crate::limits::{HURRY, ms};
+use crate::limits::{BEAT, HURRY, ms};
 use crate::marks::Mark;
 use crate::time::Time;
 
@@ -20,7 +20,7 @@ use crate::time::Time;
 const PULSE_MISSED: Duration = ms(350);
 /// How much longer a node waits that reaches no other: long enough for its rival to bid first, which
 /// goes on hearing a node that is only deaf until their link gives up.
-const HANDICAP: Duration = ms(1_900);
+const HANDICAP: Duration = ms(2_000);
 
 #[derive(Default)]
 pub(super) struct Candidacy {
@@ -108,18 +108,18 @@ pub(super) fn is_overdue(
     suspected: bool,
 ) -> bool {
     let silence = cx.now.since(since);
-    if silence < if suspected { PULSE_MISSED.max(patience / 3) } else { patience }
-        || !cx.may_suspect()
-    {
+    let due = if suspected { PULSE_MISSED.max(patience / 3) } else { patience };
+    // It makes ready a beat early, or the rivals' ticks would decide which of them bids first.
+    if silence < PULSE_MISSED.max(due - BEAT) || !cx.may_suspect() {
         return false;
     }
+    cx.hurry();
     if silence >= patience + HANDICAP || cx.peers.is_in_touch_with_any(since + PULSE_MISSED) {
-        return true;
+        return silence >= due;
     }
     let turn = (silence.as_millis() / HURRY.as_millis()) as usize;
     if let Some(at) = turn.checked_rem(cx.buddies.ranked().len()) {
         cx.probe(cx.buddies.ranked()[at]);
     }
-    cx.hurry();
     false
 }

@@ -22,7 +22,7 @@ use crate::wire::*;
 
 const OFFER_PATIENCE: Duration = ms(300);
 /// Sooner than a standby bids, so that a cut between the two leaves the inbox with its reader.
-const BID_AFTER: Duration = ms(800);
+const BID_AFTER: Duration = ms(700);
 /// From here on the references count down too, from when the standby fell silent.
 const UNSETTLE_AFTER: Duration = ms(2_000);
 

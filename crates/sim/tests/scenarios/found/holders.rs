@@ -126,3 +126,20 @@ fn a_holder_that_hears_nobody_is_outbid_by_its_standby() {
         assert_eq!(s.holder().0, pipe.standby, "seed {seed}");
     }
 }
+
+#[test]
+fn a_holder_outbids_the_standby_that_it_is_cut_from() {
+    for seed in 0..200 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(4) });
+        // Signs already flow, at the calm pace, when the standby is chosen.
+        (1..4).for_each(|machine| _ = s.pipe(0, machine));
+        s.run(seed * 7 * MS);
+        let (writer, reader, elsewhere) = shared_at_home(&mut s);
+        let standby = (1..4).find(|&machine| s.node(machine).usage().mirrors > 0).unwrap();
+        s.move_to(elsewhere.process, standby);
+        s.write(writer, 8).unwrap();
+        s.run(seed % 5 * 50 * MS);
+        s.endure(Fault::cut(0, standby), PROMISED);
+        assert_eq!(s.read(reader, 64), Ok(8), "seed {seed}");
+    }
+}
