@@ -87,6 +87,11 @@ impl Station {
     }
 
     pub fn share(&mut self) {
+        if self.shares == 0 {
+            // Its desks know only of the sharer that left, and may be about to forget that one.
+            let signed = self.desks.iter_mut().filter_map(|desk| desk.signed.as_mut());
+            signed.for_each(|signed| *signed = Time::LONG_AGO);
+        }
         self.shares += 1;
     }
 

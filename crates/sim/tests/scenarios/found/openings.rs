@@ -116,3 +116,43 @@ fn a_sharer_that_arrives_beside_dead_desks_serves_at_once() {
     s.within(3 * PROMPT, connect).unwrap();
     s.finish();
 }
+
+#[test]
+fn connections_go_on_while_an_arbiter_that_forgot_holds_names_back() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let serve = |s: &mut Scenario| {
+        s.start_accept(worker);
+        let (_, connect) = s.start_connect(1);
+        s.within(PROMPT, connect).unwrap();
+    };
+    serve(&mut s);
+    let outage = s.strike(Fault::ArbiterDown);
+    assert_eq!(s.move_to(worker.process, 2), MoveOutcome::Completed);
+    s.run(2 * PROMISED);
+    s.strike(Fault::ArbiterForgets);
+    s.heal(outage);
+    for _ in 0..40 {
+        s.run(250 * MS);
+        serve(&mut s);
+    }
+    s.finish();
+}
+
+#[test]
+fn a_station_that_was_fading_signs_in_afresh_for_a_new_sharer() {
+    for delay in (0..12).map(|step| 3 * SECOND + step * 100 * MS) {
+        let mut s = Scenario::new(3);
+        let (first, join) = (s.listen(0, 8), Request::JoinListener { name: "web".into() });
+        s.run(600 * MS);
+        s.lose(frames("name-kept"));
+        assert_eq!(s.move_to(first.process, 1), MoveOutcome::Completed);
+        s.run(delay);
+        s.open(0, join);
+        s.close(first).unwrap();
+        let (_, connect) = s.start_connect(2);
+        s.assert_waits(SECOND, connect);
+        s.release_all();
+        s.finish();
+    }
+}
