@@ -167,7 +167,9 @@ impl Mirror {
         };
         // If every reader is with the holder, a quick win helps nobody, and across a cut it loses them all.
         // Nor do missing signs tell a crash from a cut; they may be missed before the holder's own bid.
-        let urgent = cx.suspects(holder) && cx.peers.is_broken(holder) && self.ledger.readers().any(|seat| seat.node != holder);
+        let urgent = cx.suspects(holder)
+            && cx.peers.is_broken(holder)
+            && self.ledger.readers().any(|seat| seat.node != holder);
         let overdue = candidacy::is_overdue(cx, self.in_touch, BID_AFTER, urgent);
         match candidacy.pursue(cx, inbox, self.ledger.questions(), overdue) {
             candidacy::Result::Won => Fate::TakesOver,

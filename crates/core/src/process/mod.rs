@@ -183,7 +183,7 @@ impl Processes {
     /// Names may have changed hands while this node was out of the roster.
     pub fn on_reregistered(&mut self, now: Time) {
         self.endpoints.names.on_reregistered(now);
-        self.shared.resolved.doubt_all();
+        self.shared.resolved.doubt_all(now);
     }
 
     pub fn census(&mut self, now: Time) {

@@ -25,6 +25,8 @@ const TRY_MIN: Duration = ms(300);
 /// A remembered listener that shows no sign of a sharer for this long has its name resolved afresh.
 const REMEMBERED_PATIENCE: Duration = ms(700);
 const RESOLVED_LIFE: Duration = ms(30_000);
+/// An arbiter that has forgotten holds names back for 4 s. Then it denies them, until their keepers next try.
+const RECLAIM_PATIENCE: Duration = ms(6_000);
 
 /// The listeners that names were last found to stand for, so that connecting needs no arbiter.
 #[derive(Default)]
@@ -33,8 +35,8 @@ pub(super) struct Resolved(BTreeMap<String, Remembered>);
 struct Remembered {
     listener: Listener,
     used: Time,
-    /// Only to be used if the arbiter does not answer.
-    outdated: bool,
+    /// From then on, only to be used if the arbiter does not answer.
+    outdated: Option<Time>,
 }
 
 impl Resolved {
@@ -42,14 +44,15 @@ impl Resolved {
         self.0.retain(|_, known| now.since(known.used) < RESOLVED_LIFE);
     }
 
-    pub fn doubt_all(&mut self) {
-        self.0.values_mut().for_each(|known| known.outdated = true);
+    pub fn doubt_all(&mut self, now: Time) {
+        self.0.values_mut().for_each(|known| known.outdated = Some(now + RECLAIM_PATIENCE));
     }
 
     fn get(&mut self, now: Time, name: &str, even_outdated: bool) -> Option<Listener> {
         let known = self.0.get_mut(name)?;
         known.used = now;
-        (even_outdated || !known.outdated).then(|| known.listener.clone())
+        (even_outdated || known.outdated.is_none_or(|from| now < from))
+            .then(|| known.listener.clone())
     }
 }
 
@@ -142,7 +145,7 @@ pub(super) fn on_answer(
         }
         (Request::Connect { .. }, _, Some(listener)) => {
             let known =
-                Remembered { listener: listener.clone(), used: calls.cx.now, outdated: false };
+                Remembered { listener: listener.clone(), used: calls.cx.now, outdated: None };
             calls.shared.resolved.0.insert(name.text, known);
             connect(calls, call, listener, false);
         }
