@@ -7,7 +7,7 @@ use super::{PROMISED, Verdict, breach};
 use crate::call::{Direction, Failure};
 use crate::event::{Fault, Nodes, Seconds};
 use crate::id::Nanos;
-use crate::model::{Asks, Got, Hold, Kind, Model, Process, Saw, Stay, Stream, Strike};
+use crate::model::{Asks, Got, Hold, Kind, Model, Process, Read, Saw, Stay, Stream, Strike};
 use crate::report::{Broken, ErrorFact};
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 
@@ -47,13 +47,18 @@ pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Ver
     {
         let others =
             writers.clone().chain(readers.clone()).filter(|&other| !std::ptr::eq(other, reader));
-        // A FIFO that is between two writers has not lost any.
-        let ends_with_opening = |alone: &Span| {
+        // A FIFO ends only for a reader that looks between two writers. One that waits is owed the end.
+        let passes_unseen = |alone: &Span| {
+            let waits = |read: &Read| {
+                let waited = read.during.within(*alone);
+                read.hold == row && quiet(model, waited, |_| true).is_some()
+            };
             writers.clone().any(|writer| writer.asked == alone.to && writer.original.is_none())
+                && !stream.reads.iter().any(waits)
         };
         let alone = out_of_reach(model, reader, others)
             .iter()
-            .filter(|alone| !ends_with_opening(alone))
+            .filter(|alone| !passes_unseen(alone))
             .collect();
         let isolated = first_long(
             &beyond_routing(model, stream, Spans::iter(&alone)),
