@@ -75,6 +75,25 @@ subjects start with `checker:` and `test:`.
 | 24 | Readers that lay in each other's queues were never freed. | `a_pipe_whose_only_reader_…` |
 | 1338 | A mirror stayed for ever if its holder never learnt of its demotion. | `a_mirror_whose_holder_…` |
 
+## Names, connections and bids, in the tail of a million
+
+| seed | what happened | scenario |
+| --- | --- | --- |
+| 971930 | A claim that sat out a cut was granted after its station had given it up. It now quotes the connector's own clock: its maker's would need a skew, which a greeting held up by the same cut spoils. | `a_claim_that_its_station_…` |
+| 330554 | Every desk's *latest* word was "nobody", though never at one time, because the sharer was changing desks. | `a_sharer_that_keeps_changing_desks_…` |
+| 104218 | A sharer came to a station that was fading, whose desks forgot it before its next sign-in. | `a_station_that_was_fading_…` |
+| 454460 | A sharer that had just moved signed in at two dead desks. Its own node now comes first. | `a_sharer_that_arrives_beside_…` |
+| 64906 | A join revived a listener that had closed since its name was resolved, beside a new one of that name. No fault was needed. | `a_listener_that_closes_while_…` |
+| 433133 | A connection that waited in its backlog kept a move from ever finding quiet. | `a_waiting_connection_does_not_…` |
+| 390978 | A parked opening's countdown stood still while its process was sealed. | `the_countdown_of_a_parked_…` |
+| 351441 | Each move gave an overdue connection a whole new try. | `a_process_that_keeps_moving_…` |
+| 431546 | A holder that heard nobody outbid its standby. | `a_holder_that_hears_nobody_…` |
+| 507607 | A standby outbid the holder that had the readers. | `a_holder_outbids_…` |
+| 2146 | Two attaches that had both sat out a cut restarted their seat's countdown. | – |
+
+The two bids remain races, made lopsided: an arbiter that is slow to one rival can still turn them. And an accept
+whose claim went to a dead node still waits out the deadline before it takes another connection.
+
 ## Fixes that made bugs
 
 Three did. Keeping a deposed holder from reporting losses left it
