@@ -90,6 +90,10 @@ impl Holder {
                 self.turned_down.remove(id);
             }
             ToInbox::Abandon => self.lose(cx, id),
+            // It need not attach again to say so. A deposed holder may lack the close, and stays silent.
+            ToInbox::Leave { .. } if seat.writing().is_some_and(|writing| writing.closed) => {
+                self.remove(cx, id, false)
+            }
             _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
             ToInbox::Nested { depth } => self.on_nested(cx, id, depth),
             ToInbox::Register { number, child } => self.on_register(cx, id, number, child),

@@ -24,8 +24,14 @@ pub(crate) struct Reference {
     side: Side,
     /// The interests for which the owner waits, as bits.
     watched: u8,
-    /// It gave up its seat, and the inbox may not have heard.
-    abandoned: bool,
+    /// How it gave up its seat, if the inbox may not have heard.
+    farewell: Option<Farewell>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Farewell {
+    Left,
+    Abandoned,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +53,7 @@ impl Reference {
             Direction::Read => Side::Reader(Intake::default()),
             Direction::Write => Side::Writer(Outbox::default()),
         };
-        Self { tether, owner, escorts: None, side, watched: 0, abandoned: false }
+        Self { tether, owner, escorts: None, side, watched: 0, farewell: None }
     }
 
     pub fn direction(&self) -> Direction {
@@ -84,8 +90,8 @@ impl Reference {
             }
     }
 
-    pub fn has_given_up(&self) -> bool {
-        self.abandoned
+    pub(super) fn farewell(&self) -> Option<Farewell> {
+        self.farewell
     }
 
     /// Nothing is left for it to do.
@@ -208,7 +214,7 @@ impl Reference {
 
     /// Gives the reference up as lost, and tells the inbox if it can.
     pub fn abandon(&mut self, cx: &mut Context) {
-        self.abandoned = true;
+        self.farewell = Some(Farewell::Abandoned);
         self.tether.send(cx, ToInbox::Abandon);
         self.end(cx, Ending::Lost);
     }
@@ -231,7 +237,9 @@ impl Reference {
     ) {
         self.tether.on_born(hint, in_touch);
         // The request for its seat may yet be granted.
-        self.abandoned |= ending == Some(Ending::Lost);
+        if ending == Some(Ending::Lost) {
+            self.farewell = Some(Farewell::Abandoned);
+        }
         match ending {
             Some(ending) => self.end(cx, ending),
             None => self.attach(cx),
@@ -311,7 +319,7 @@ impl Reference {
                 self.owner = None;
                 if all_read && self.tether.can_send() {
                     // An inbox that has just been sealed misses this, and its move waits for the seat.
-                    self.abandoned = true;
+                    self.farewell = Some(Farewell::Left);
                     self.leave(cx, Ending::Broken);
                 }
             }

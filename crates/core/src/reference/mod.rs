@@ -10,6 +10,7 @@ mod tether;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::hold::Farewell;
 pub(crate) use self::{hold::Reference, tether::Tether};
 use crate::context::{Context, Custody};
 use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId};
@@ -25,7 +26,7 @@ pub(crate) struct References {
     /// Those that need looking at on every tick. The rest wait for a census.
     restless: BTreeSet<ReferenceId>,
     /// Those that gave up or left lately. If a cut healed or an inbox moved just then, it may not know.
-    lost: BTreeMap<ReferenceId, (Epoch, Time)>,
+    gone: BTreeMap<ReferenceId, (Epoch, Farewell, Time)>,
 }
 
 impl References {
@@ -101,8 +102,8 @@ impl References {
         {
             cx.stir(owner);
         }
-        if was_live && reference.has_given_up() {
-            self.lost.insert(id, (reference.tether.epoch(), cx.now));
+        if was_live && let Some(farewell) = reference.farewell() {
+            self.gone.insert(id, (reference.tether.epoch(), farewell, cx.now));
         }
         if reference.is_spent() {
             self.remove(cx, id);
@@ -123,10 +124,14 @@ impl References {
         body: ToReference,
     ) {
         if let ToReference::Moved { address, .. } = body
-            && let Some(&(epoch, _)) = self.lost.get(&to.reference)
+            && let Some(&(epoch, farewell, _)) = self.gone.get(&to.reference)
         {
             let from = Party { epoch, ..to };
-            cx.send(address.node, Message::ToInbox { inbox, from, body: ToInbox::Abandon });
+            let body = match farewell {
+                Farewell::Left => ToInbox::Leave { seen: 0 },
+                Farewell::Abandoned => ToInbox::Abandon,
+            };
+            cx.send(address.node, Message::ToInbox { inbox, from, body });
         }
         // A late attach has seated one that is gone, or seeks elsewhere. Signs of life would vouch for it for ever.
         let here = self.get(to.reference).is_some_and(|known| known.tether.holder() == Some(from));
@@ -233,7 +238,7 @@ impl References {
 
     pub fn census(&mut self, cx: &mut Context) {
         // For as long as what they last sent may lie parked.
-        self.lost.retain(|_, (_, since)| cx.now.since(*since) < 3 * DEADLINE);
+        self.gone.retain(|_, (.., since)| cx.now.since(*since) < 3 * DEADLINE);
         for (&id, reference) in &self.references {
             if let Some(holder) = reference.tether.holder() {
                 cx.watch(holder, false);
