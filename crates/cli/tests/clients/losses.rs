@@ -3,8 +3,11 @@
 use std::io::{ErrorKind, Read};
 use std::process::{Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use driftline_client::{Cause, Direction, Framing, Interest, Stream};
+use driftline_cluster::{Cluster, Plan};
+use driftline_local::DATA_BYTES_MAX;
 use driftline_node::control::Request;
 
 use crate::rig::{Rig, cause, pattern, role};
@@ -17,6 +20,7 @@ crate::tests! {
     a_killed_process_gets_an_error,
     a_dead_peer_makes_writes_unknown_and_then_refused,
     a_step_that_fails_loses_what_it_held,
+    paused_senders_cost_a_healthy_one_nothing_but_time,
 }
 
 #[track_caller]
@@ -113,4 +117,32 @@ fn a_step_that_fails_loses_what_it_held() {
     let connection = node.connect_to("service", None).unwrap();
     connection.half_close(Direction::Write).unwrap();
     is_cut_short_after(&connection, b">");
+}
+
+/// They stop halfway through huge frames, with all of the receiver's room. The healthy node's second
+/// attach waits behind its own huge write, and has a deadline.
+fn paused_senders_cost_a_healthy_one_nothing_but_time() {
+    let rig = Rig(Cluster::start(Plan::new(5, env!("CARGO_BIN_EXE_driftline").into())).unwrap());
+    let huge = &pattern(DATA_BYTES_MAX);
+    let (receiver, healthy) = (rig.node(0), rig.node(4));
+    let inbox = receiver.bind_datagram("inbox").unwrap();
+    let first = healthy.connect_to("inbox", None).unwrap();
+    let floods = [1, 2, 3].repeat(10).into_iter();
+    let floods: Vec<_> = floods.map(|from| rig.connected(from, 0, Framing::Messages)).collect();
+    let second = thread::scope(|scope| {
+        for [(_, near), (_, far)] in &floods {
+            scope.spawn(|| while near.send(huge).is_ok() {});
+            scope.spawn(|| while far.receive(1).is_ok_and(|message| message.is_some()) {});
+        }
+        thread::sleep(Duration::from_secs(1));
+        (1..=3).for_each(|node| rig.0.pause(node));
+        thread::sleep(Duration::from_millis(100));
+        first.write_ahead(huge.clone()).unwrap();
+        let second = healthy.connect_to("inbox", None);
+        (1..=3).for_each(|node| rig.0.kill(node));
+        second
+    });
+    assert!(inbox.receive(1).unwrap().unwrap().data == *huge);
+    second.unwrap().send(b"me too").unwrap();
+    assert_eq!(inbox.receive(1).unwrap().unwrap().data, &b"me too"[..]);
 }

@@ -26,6 +26,8 @@ pub(crate) enum Fault {
     Slow,
     #[error("it is waiting to retransmit, and a new one will be quicker")]
     BackingOff,
+    #[error("it has stopped halfway through a huge frame, and others wait for the room")]
+    InTheWay,
 }
 
 impl Fault {

@@ -42,6 +42,9 @@ use crate::tcp;
 
 /// How often to look for links that TCP is slow to mend. It rides on the core's ticks.
 const INSPECTION_GAP: Duration = Duration::from_millis(400);
+/// A paused peer's kernel keeps its link open, and the room that it has would hold up everyone's huge
+/// frames, and the attaches behind those. It may sit on that room for this many inspections.
+const IDLE_INSPECTIONS_MAX: u8 = 3;
 
 pub(crate) struct Links {
     porch: Porch,
@@ -74,6 +77,8 @@ struct Open {
     connection: Box<Connection>,
     /// Of the peer's greeting.
     serial: u64,
+    /// How many inspections in a row have found it in the way, and sending nothing.
+    idle_inspections: u8,
 }
 
 impl Links {
@@ -165,6 +170,7 @@ impl Links {
             for peer in stuck.collect::<Vec<_>>() {
                 self.reset(peer, &Fault::BackingOff);
             }
+            self.clear_the_way();
         }
     }
 
@@ -232,6 +238,19 @@ impl Links {
         self.writable.push(to);
     }
 
+    fn clear_the_way(&mut self) {
+        for peer in self.room.in_the_way() {
+            let Some(Link { open: Some(open), .. }) = self.links.get_mut(&peer) else { continue };
+            // If the link waits for its turn here, that it is slow is our own fault.
+            if !self.readable.contains(open.number) && !self.writable.contains(peer) {
+                open.idle_inspections += 1;
+            }
+            if open.idle_inspections >= IDLE_INSPECTIONS_MAX {
+                self.reset(peer, &Fault::InTheWay);
+            }
+        }
+    }
+
     fn give_room(&mut self) {
         while let Some((peer, lane)) = self.room.give() {
             self.enqueue(peer, |queue| queue.push_go(lane));
@@ -242,6 +261,7 @@ impl Links {
         let Some(Link { open: Some(open), .. }) = self.links.get_mut(&from) else {
             return Ok(Received::Nothing);
         };
+        open.idle_inspections = 0;
         let received = open.connection.receive(&mut self.scratch, &mut |bytes| {
             self.inputs.push_back(decode(from, bytes)?);
             Ok(())
@@ -289,7 +309,8 @@ impl Links {
             self.reset(peer, &Fault::Crossed);
         }
         self.porch.stop_dialling(peer);
-        self.links.entry(peer).or_default().open = Some(Open { number, connection, serial });
+        self.links.entry(peer).or_default().open =
+            Some(Open { number, connection, serial, idle_inspections: 0 });
         self.owners.insert(number, peer);
         self.writable.push(peer);
         match frames.iter().map(|bytes| decode(peer, bytes)).collect::<Result<Vec<_>, _>>() {

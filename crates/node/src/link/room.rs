@@ -4,7 +4,7 @@
 //! write from every peer at once. Room is given in the order asked for. While one lane waits for it,
 //! the link is still read and its other lanes flow.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use driftline_core::{NodeId, WRITE_BYTES_MAX};
 
@@ -31,6 +31,12 @@ impl Room {
         self.free_bytes -= bytes;
         self.free_bytes += self.given.insert(lane, bytes).unwrap_or(0);
         Some(lane)
+    }
+
+    /// The peers that have room while another waits for it.
+    pub fn in_the_way(&self) -> HashSet<NodeId> {
+        let peers = self.given.keys().map(|&(peer, _)| peer);
+        peers.filter(|&peer| self.waiting.iter().any(|((other, _), _)| *other != peer)).collect()
     }
 
     pub fn release(&mut self, peer: NodeId, lane: u64) {
