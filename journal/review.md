@@ -30,7 +30,7 @@ All by reading, except for the refusals in 3.
 
 1. **CRIU reopens a moved program's files by path, as root.** A user who swaps a path for a link to one of root's files, of the same size and mode, would be
    handed that file. Not tried: the machine could not move another user's program. A check after the restore would race with the user's other processes, so
-   the cure is to move only trusted users' programs. [docs/run.md](../docs/run.md) says so.
+   only root's programs move unless the operator lists other users as trusted; see [docs/run.md](../docs/run.md). Restoring with the user's own rights would be the real cure.
 2. **Every node is trusted fully.** A move names the user to run as, so any node's certificate is root on every node that runs as root.
 3. **A seal must arrive within a second**, whatever its size. A process with 8,000 sockets was twice refused its placement on a busy machine, probably for that.
    It loses nothing, but a large enough one could never move.

@@ -17,10 +17,24 @@ use crate::leash::Tree;
 
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
+/// In the node's environment, the uids besides root's whose programs may move, with commas between.
+const TRUSTED: &str = "DRIFTLINE_TRUSTED_USERS";
 const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
 /// A node serves nothing else while it copies an image, and must not be taken for dead.
 const IMAGE_MIB_MAX: u32 = 192;
 const MAGIC_BYTES: usize = 8;
+
+/// CRIU reopens a program's files by their paths, as root, and the program's user can change where
+/// a path leads. So to move a user's programs is to trust that user with root's files.
+fn check_trusted(uid: u32) -> io::Result<()> {
+    let trusted = std::env::var(TRUSTED).unwrap_or_default();
+    if uid == 0 || trusted.split(',').any(|listed| listed.trim().parse() == Ok(uid)) {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "CRIU would reopen its files as root, and user {uid} is not in the node's {TRUSTED}"
+    )))
+}
 
 pub(super) struct Criu {
     program: PathBuf,
@@ -29,7 +43,8 @@ pub(super) struct Criu {
 }
 
 impl Criu {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(uid: u32) -> io::Result<Self> {
+        check_trusted(uid)?;
         let places: Vec<PathBuf> = match std::env::var_os(VARIABLE) {
             Some(path) => vec![path.into()],
             None => PLACES.map(PathBuf::from).into(),

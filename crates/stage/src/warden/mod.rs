@@ -42,7 +42,8 @@ pub fn attend() -> io::Result<()> {
     alarm.set_nonblocking(true)?;
     signal_hook::low_level::pipe::register(libc::SIGCHLD, bell)?;
     let (threads, orders, plumbing) = Default::default();
-    let mut warden = Warden { leash, cell, alarm, threads, orders, plumbing, root: None };
+    let mut warden =
+        Warden { leash, cell, alarm, threads, orders, plumbing, uid: None, root: None };
     let ended = warden.serve();
     // Before the plumbing closes, which the program would take for the end of its input.
     warden.cell.kill_all();
@@ -62,6 +63,8 @@ struct Warden {
     threads: Threads,
     orders: VecDeque<(ToWarden, Option<File>)>,
     plumbing: Plumbing,
+    /// The user that the program runs for.
+    uid: Option<u32>,
     root: Option<Root>,
 }
 
@@ -147,6 +150,7 @@ impl Warden {
     }
 
     fn begin(&mut self, plan: &Plan, owner: &Owner, image: Option<File>) -> io::Result<()> {
+        self.uid = Some(owner.uid);
         let Image { tree, piped } = match image {
             Some(mut file) => {
                 let mut bytes = Vec::new();
@@ -163,7 +167,7 @@ impl Warden {
         let streams = self.plumb(plan, owner, piped)?;
         let Some(tree) = tree else { return Ok(()) };
         self.cell.check_movable()?;
-        let criu = Criu::new()?;
+        let criu = Criu::new(owner.uid)?;
         let status = self.run(criu.restore(&tree, &streams)?)?;
         criu.check(status)?;
         self.cell.set_last_pid(tree.last_pid);
@@ -184,7 +188,7 @@ impl Warden {
 
     fn dump(&mut self) -> io::Result<File> {
         self.cell.check_movable()?;
-        let criu = Criu::new()?;
+        let criu = Criu::new(self.uid.ok_or_else(|| io::Error::other("it has not begun"))?)?;
         self.threads.stopping = true;
         let stopped = self.stop_all();
         self.threads.stopping = false;

@@ -31,11 +31,28 @@ fn each_stage_has_a_node_of_its_own() {
 }
 
 #[test]
-fn stages_run_as_the_caller() {
-    let rig = Rig::new();
+fn the_stages_of_a_user_who_is_not_trusted_stay_where_they_are() {
+    let rig = open_to_all(&format!("1,{NOBODY}0"));
+    let job = Job::start(as_nobody(&rig, "run --churn 20").arg("cat"));
+    job.await_said(&["stays on", &format!("user {NOBODY}"), "DRIFTLINE_TRUSTED_USERS"], 1);
+    job.finish().expect(0, &[]);
+}
+
+fn open_to_all(trusted: &str) -> Rig {
+    let rig = Rig::with(|sandbox| {
+        let mut up = sandbox.command("up --detach --nodes 3");
+        up.env("DRIFTLINE_TRUSTED_USERS", trusted);
+        up
+    });
     for directory in ["cluster", "cluster/sockets"] {
         fs::set_permissions(rig.path().join(directory), fs::Permissions::from_mode(0o755)).unwrap();
     }
+    rig
+}
+
+#[test]
+fn stages_run_as_the_caller() {
+    let rig = open_to_all(&format!("1,{NOBODY}"));
     let mut command = as_nobody(&rig, "run --verbose --churn 20");
     let job = Job::start(command.arg("id -u; cat /dev/stdin; id -G >/dev/stdout; cat /etc/shadow"));
     // CRIU reads the program's limits, which takes a capability that some containers withhold.
