@@ -14,6 +14,8 @@ seeds cover it.
 | 60,000 | 12 | |
 | 1,000,000 | 301 | after faults were aimed at more kinds of frame |
 | 1,000,000 | 118 | |
+| 1,000,000 | 45 | |
+| 1,000,000 | 36 | |
 
 The counts include the checker's false alarms and the world's own mistakes. Those are in the commits whose
 subjects start with `checker:` and `test:`.
@@ -32,6 +34,7 @@ subjects start with `checker:` and `test:`.
 | 102 | A writer in a message got `Lost` when its reader had closed in order. | `a_writer_that_was_in_a_message_…` |
 | 3359 | A deposed holder reported a living writer lost. | `a_deposed_holder_does_not_…` |
 | 819507 | A deposed holder told a FIFO's writer that it was broken. The writer left, and the successor reported it lost. | `a_writer_that_closes_beside_…` |
+| 278486 | A writer that had left answered a deposed holder as if it were lost. | `a_writer_that_has_left_…` |
 | 10497 | A name was in use by the caller's own earlier try. | – |
 | 7974 | A name was released while one of several sharers was still on its way. | `a_name_is_kept_until_…` |
 | 6719 | An opening made after an outage of the arbiter blamed the arbiter. | – |
@@ -94,9 +97,28 @@ subjects start with `checker:` and `test:`.
 The two bids remain races, made lopsided: an arbiter that is slow to one rival can still turn them. And an accept
 whose claim went to a dead node still waits out the deadline before it takes another connection.
 
+## What is left
+
+Of the 36 failures in the last million above, none was a wrong or missing byte. Four were 278486's kind. Four were
+two inboxes that carry each other's readers and change places for ever (646988). Of the rest, these were traced.
+They are explicit errors that the checker finds no cause for. It has not been taught to excuse them, since a better
+protocol could avoid each.
+
+| seeds | cause |
+| --- | --- |
+| 111434, 868885 | A new FIFO's node failed before the FIFO had a standby. |
+| 539096, 721453 | The holder failed as the last reader left, and the writer got an error in place of a broken pipe. |
+| 619658, 153714 | A cut held up a connection's grant for over 4.4 s, and the connector moved away meanwhile. |
+| 654783 | Both ends had moved, and their old node and the stream's directory shards were all paused. |
+| 281292 | A move was reported unconfirmed with no fault, since one reference still sought an inbox that had ended. |
+
+The others were not traced: 16 more errors without a cause, two late errors, one move that stood sealed and one
+refused connection, since fixed.
+
 ## Fixes that made bugs
 
-Three did. Keeping a deposed holder from reporting losses left it
+Four did. Making a writer that has left answer pushes made it report itself lost (278486).
+Keeping a deposed holder from reporting losses left it
 unsettled for ever (18595). Telling a moving reader at once that it had left could be undone by a failover
 (124358). Closing what arrives during an exit hung the exit when that was a listener (250742).
 

@@ -143,3 +143,25 @@ fn a_holder_outbids_the_standby_that_it_is_cut_from() {
         assert_eq!(s.read(reader, 64), Ok(8), "seed {seed}");
     }
 }
+
+#[test]
+fn a_writer_that_has_left_is_not_reported_lost_by_a_deposed_holder() {
+    let mut s = lossless(5);
+    let pipe = s.shared_pipe();
+    let outage = s.strike(Fault::ArbiterCut(0));
+    let cut = s.strike(Fault::cut(0, pipe.standby));
+    s.lose(frames("found").to(0));
+    s.stop_on(Mark::StandbyWon);
+    s.run(PROMPT);
+    s.close(pipe.writer).unwrap();
+    s.run(PROMPT);
+    s.strike(Fault::BreakLink(0, 1));
+    s.run(SECOND / 2);
+    s.release_all();
+    s.heal(cut);
+    s.heal(outage);
+    let End { process, descriptor } = pipe.at_holder;
+let status = s.call(process, Request::Status(descriptor));
+assert_eq!(status, Ok(Reply::Status(Status::default())));
+    s.finish();
+}
