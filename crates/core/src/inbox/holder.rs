@@ -34,6 +34,7 @@ pub(crate) struct Holder {
     pub(super) receipts: Vec<ReferenceId>,
     /// When the detached seats were last told, through the directory too, where the inbox is.
     announced: Time,
+    pub(super) arrived: Time,
     /// When the last reader went.
     pub(super) deserted: Option<Time>,
 }
@@ -57,6 +58,7 @@ impl Holder {
             turned_down: Turns::default(),
             receipts: Vec::new(),
             announced: cx.now,
+            arrived: cx.now,
             deserted: None,
         };
         holder.shared |= holder.must_be_shared(cx);

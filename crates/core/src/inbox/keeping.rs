@@ -81,7 +81,7 @@ impl Holder {
             return Fate::Finished;
         }
         swap_with
-            .filter(|_| cx.has_caught_up() && self.may_swap())
+            .filter(|_| cx.has_caught_up() && self.may_swap() && !self.lingers(cx))
             .map_or(Fate::Stays, Fate::SwapsWith)
     }
 

@@ -4,13 +4,18 @@
 //! the inbox that carries it. Where some process can reach them, depths stay small. In a cycle they
 //! count up without end, and at the limit the readers are closed.
 
+use std::time::Duration;
+
 use super::holder::Holder;
 use crate::call::Direction;
 use crate::context::{Context, Event};
 use crate::id::ReferenceId;
-use crate::limits::NESTING_MAX;
+use crate::limits::{NESTING_MAX, ms};
 use crate::marks::Mark;
-use crate::wire::{Parcel, ToReference};
+use crate::roster::affinity;
+use crate::wire::{Keeper, Parcel, ToReference};
+
+const LINGER: Duration = ms(100);
 
 impl Holder {
     pub(super) fn report_nesting(&self, cx: &mut Context) {
@@ -18,6 +23,15 @@ impl Holder {
         for reader in carried.filter(|half| half.direction == Direction::Read) {
             cx.raise(Event::Nested(reader.reference, self.depth().saturating_add(1)));
         }
+    }
+
+    /// Two inboxes that carry each other's readers would change places for ever. So one that follows
+    /// only such readers tosses a coin at each stop, and on heads waits a little for the other to come.
+    pub(super) fn lingers(&self, cx: &Context) -> bool {
+        let heads = affinity(self.id.0, cx.id).rotate_right(self.address.epoch) & 1 == 1;
+        heads
+            && cx.now.since(self.arrived) < LINGER
+            && self.ledger.readers().all(|seat| matches!(seat.epoch.keeper, Keeper::Carrier(_)))
     }
 
     pub(super) fn on_nested(&mut self, cx: &mut Context, reader: ReferenceId, depth: u8) {

@@ -1,5 +1,7 @@
 //! References inside messages that were lost, leaked or told the wrong ending.
 
+use driftline_sim::Conditions;
+
 use super::pipe_beside;
 use crate::support::*;
 
@@ -113,5 +115,23 @@ fn a_listener_that_arrives_during_an_exit_does_not_hold_it_up() {
     let exit = s.start(pipe.elsewhere.process, Request::Exit);
     s.release_all();
     s.within(PROMPT, exit).unwrap();
+    s.finish();
+}
+
+#[test]
+fn two_inboxes_that_carry_each_others_readers_stop_changing_places_and_are_freed() {
+    let conditions = Conditions { latency: 5 * MS..=5 * MS, ..Conditions::default() };
+    let mut s = Scenario::with(Setup { conditions, ..Setup::plain(2) });
+    let (to_far, far) = s.pipe(0, 1);
+    let (to_near, near) = pipe_beside(&mut s, to_far);
+    send(&mut s, to_far, to_near);
+    let to_near = receive(&mut s, far);
+    s.start_pass(to_far, 8, vec![near.descriptor]);
+    s.start_pass(to_near, 8, vec![far.descriptor]);
+    s.run(SECOND);
+    s.start_close(near);
+    s.start_close(far);
+    s.run(2 * PROMISED);
+    assert_eq!(s.write(to_far, 8), Err(CallError::BrokenPipe));
     s.finish();
 }
