@@ -60,6 +60,7 @@ subjects start with `checker:` and `test:`.
 | seed | what happened | scenario |
 | --- | --- | --- |
 | 625117 | A write that had been sent was not sent again for lack of credit, so it could be neither timed out nor cancelled. | `a_write_that_was_sent_before_…` |
+| 646988 | Two inboxes that carried each other's readers changed places for ever, and their writers hung. | `two_inboxes_that_carry_…` |
 | 9683 | A write waited for a mirror after its reader was gone. | `a_write_stops_waiting_…` |
 | 29932 | A move put off the error of a holder that could not go on. | `a_move_does_not_put_off_…` |
 | 11975 | A reader that moved while it left was never told that it had. | `a_reader_that_moves_while_…` |
@@ -99,8 +100,8 @@ whose claim went to a dead node still waits out the deadline before it takes ano
 
 ## What is left
 
-Of the 36 failures in the last million above, none was a wrong or missing byte. Four were 278486's kind. Four were
-two inboxes that carry each other's readers and change places for ever (646988). Of the rest, these were traced.
+Of the 36 failures in the last million above, none was a wrong or missing byte. Four were 278486's kind and four
+646988's, both fixed since. Of the rest, these were traced.
 They are explicit errors that the checker finds no cause for. It has not been taught to excuse them, since a better
 protocol could avoid each.
 

@@ -161,7 +161,7 @@ fn a_writer_that_has_left_is_not_reported_lost_by_a_deposed_holder() {
     s.heal(cut);
     s.heal(outage);
     let End { process, descriptor } = pipe.at_holder;
-let status = s.call(process, Request::Status(descriptor));
-assert_eq!(status, Ok(Reply::Status(Status::default())));
+    let status = s.call(process, Request::Status(descriptor));
+    assert_eq!(status, Ok(Reply::Status(Status::default())));
     s.finish();
 }
