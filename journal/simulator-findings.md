@@ -109,11 +109,13 @@ protocol could avoid each.
 | --- | --- |
 | 111434, 868885 | A new FIFO's node failed before the FIFO had a standby. |
 | 539096, 721453 | The holder failed as the last reader left, and the writer got an error in place of a broken pipe. |
-| 619658, 153714 | A cut held up a connection's grant for over 4.4 s, and the connector moved away meanwhile. |
+| 619658, 153714, 766047 | A cut held up a connection's grant for over 4.4 s, and the connector moved away meanwhile. |
 | 654783 | Both ends had moved, and their old node and the stream's directory shards were all paused. |
+| 991389, 908062, 818887 | Both ends were on one node. The others had restarted or were cut off, and it had no arbiter to learn of new ones from. |
+| 918664 | A writer moved to a node that was cut from the inbox, which then moved too. |
 | 281292 | A move was reported unconfirmed with no fault, since one reference still sought an inbox that had ended. |
 
-The others were not traced: 16 more errors without a cause, two late errors, one move that stood sealed and one
+The others were not traced: 11 more errors without a cause, two late errors, one move that stood sealed and one
 refused connection, since fixed.
 
 ## Fixes that made bugs
