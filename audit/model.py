@@ -11,6 +11,8 @@ from .machines import EVERYONE, MEMBERS, NODES
 HARMLESS = 1.5
 #: The promised bound on every error, and on the return of service.
 DEADLINE = 5.0
+#: A node that waits this long for a processor within one deadline is as good as paused.
+STANDSTILL = 3.0
 
 #: `stall` is how long a node would have to be kept from running, to cause it without being wrong.
 Finding = collections.namedtuple("Finding", "rule t text stall", defaults=[math.inf])

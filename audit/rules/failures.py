@@ -1,6 +1,6 @@
 """The rules about errors: those that must come, and in time, and those that must not."""
 
-from ..model import DEADLINE, HARMLESS, Finding
+from ..model import DEADLINE, STANDSTILL, Finding
 
 _BENIGN = (None, "OK", "END", "NONE", "TIMED_OUT")
 #: What the protocol leaves of its five seconds for a busy node.
@@ -44,7 +44,7 @@ def _needless_errors(played, harm, hold):
             twins = [played.holds[hold.hold[:-1] + side] for side in "rw"]
         excuse = harm.may_lose_a_writer if call.outcome == "WRITER_LOST" else harm.may_fail
         if call.ended < first_fault or not any(map(excuse, twins)):
-            yield Finding("needless-error", call.ended, f"{hold.stream}: {call}", HARMLESS)
+            yield Finding("needless-error", call.ended, f"{hold.stream}: {call}", STANDSTILL)
         return
 
 
@@ -139,7 +139,7 @@ def _openings(played, harm):
             if not slow and (cut_off or all(gone) or (any(gone) and call.began < fault.struck + DEADLINE)):
                 continue
         yield Finding(
-            "slow-opening" if slow else "needless-error", call.ended, f"{call.name}: {call}", HARMLESS
+            "slow-opening" if slow else "needless-error", call.ended, f"{call.name}: {call}", STANDSTILL
         )
 
 

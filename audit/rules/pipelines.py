@@ -3,7 +3,7 @@
 import math
 import re
 
-from ..model import DEADLINE, HARMLESS, Finding
+from ..model import DEADLINE, STANDSTILL, Finding
 
 _PLACED = re.compile(r"stage (\d) .* (?:started on|moved from \w+ to) (\w+)")
 
@@ -43,7 +43,9 @@ def _failure(played, harm, run):
         places = fault and _places(run, "1", fault) | _places(run, "2", fault) | {run.home}
         # Where a stage was going when it was lost is not known.
         if not fault or not (_is_touched(fault, places) or _complaints(run, "while it moved")):
-            yield Finding("needless-error", run.t, f"{run.name} exited {run.status}: {complaints}", HARMLESS)
+            yield Finding(
+                "needless-error", run.t, f"{run.name} exited {run.status}: {complaints}", STANDSTILL
+            )
     if fault and any(_places(run, stage, fault) <= set(fault.dead) for stage in "12"):
         told = min((t for t, _ in complaints), default=math.inf) - fault.struck
         if told > DEADLINE:
