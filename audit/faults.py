@@ -16,6 +16,8 @@ LONG = 6.5
 BRIEF = 1.2
 #: Where a move stands after each turn that its source and its target are given.
 PHASES = ("restored", "sealed", "prepared", "committed", "running")
+#: A source that has sent less than this to a stopped target is waiting neither for room nor for a word.
+_BYTES_A_TURN = 60_000
 
 
 class Nemesis:
@@ -146,14 +148,14 @@ def _mid_move(*ways):
     def plot(it):
         source, target = it.dice.sample(NODES, 2)
         phase, how = it.dice.choice(PHASES), it.dice.choice(ways)
-        actors, stopped = _advance_moves(it, source, target, phase)
         if how == "cut":
             harm = {
                 "drops": it.dice.sample([([source], [target]), ([target], [source])], it.dice.randint(1, 2))
             }
         else:
             harm = it.harm(how, it.dice.choice([source, target]))
-        with it.fault(**harm, move={"actors": actors, "source": source, "target": target, "phase": phase}):
+        move, stopped = _advance_moves(it, source, target, phase)
+        with it.fault(**harm, move=move):
             if stopped not in harm.get("paused", ()):
                 it.machines.resume([stopped])
             time.sleep(LONG)
@@ -164,7 +166,7 @@ def _mid_move(*ways):
 def _advance_moves(it, source, target, phase):
     """Brings several moves to `phase` by letting the two nodes run in turns, some 30 ms each.
 
-    Returns the actors, and which of the two is left stopped.
+    Returns the moves as the record has them, and which of the two is left stopped.
     """
     elsewhere = [(actor, node) for node in NODES for actor in it.mover.actors_on(node)]
     chosen = [pair for pair in dict(it.dice.sample(elsewhere, 5)).items() if it.mover.reserve(pair[0])]
@@ -178,17 +180,34 @@ def _advance_moves(it, source, target, phase):
         threading.Thread(target=it.mover.move, args=(actor, source, target), daemon=True).start()
     waiting = lambda: [actor for actor in actors if it.record.flag(f"waiting-{actor}")]
     wait_until(lambda: waiting() == actors, 2, 0.002)
-    actors, running, stopped = waiting(), target, source
-    it.machines.pause([stopped])
+    move = {"actors": waiting(), "source": source, "target": target, "phase": phase, "lags": False}
+    it.machines.pause([source])
     it.record.lower_flag("gate")
     time.sleep(0.15)
-    for _ in range(PHASES.index(phase)):
-        it.machines.pause([running])
+    running, stopped = target, source
+    for turn in PHASES[1 : PHASES.index(phase) + 1]:
+        if turn == "prepared":
+            move["lags"] = not _finish_sealing(it.machines, source, target)
         running, stopped = stopped, running
-        it.machines.resume([running])
-        time.sleep(0.03)
-        it.machines.await_idle(running)
-    return actors, stopped
+        _give_turn(it.machines, running, stopped)
+    return move, stopped
+
+
+def _finish_sealing(machines, source, target):
+    """A large seal crosses in several turns. Returns whether all of it has left the source."""
+    for _ in range(5):
+        if machines.bytes_unread(source, target) < _BYTES_A_TURN:
+            return True
+        _give_turn(machines, target, source)
+        _give_turn(machines, source, target)
+    return False
+
+
+def _give_turn(machines, node, other):
+    machines.pause([other])
+    machines.resume([node])
+    time.sleep(0.03)
+    machines.await_idle(node)
 
 
 PLOTS = {

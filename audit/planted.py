@@ -40,7 +40,7 @@ class _Site:
 
     def early_reads(self, stream):
         """Reads of the warm-up, so that more follow."""
-        return self.calls("read", "OK", stream)[2:]
+        return sorted(self.calls("read", "OK", stream), key=lambda call: call.ended)[2:]
 
     def change(self, call, event="end", events=None, **fields):
         is_it = lambda it: (it["event"], it.get("actor"), it.get("step")) == (event, call.actor, call.step)

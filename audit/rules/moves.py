@@ -6,8 +6,8 @@ from ..model import DEADLINE, Finding
 _RACES = ("NoSuchProcess", "AlreadyMoving", "AlreadyThere", "SaveFailed: it is exiting")
 #: How long a source waits for a target that is only slow.
 _PATIENCE = 1.0
-#: In which phases of a move the process must outlive a crash of that side.
-_SURVIVES = {"target": ("restored", "sealed"), "source": ("prepared", "committed", "running")}
+#: In these phases a process must outlive its target's crash, and in the later ones its source's.
+_SOURCE_HAS_IT = ("restored", "sealed")
 
 
 def check(played, harm):
@@ -47,7 +47,10 @@ def _deaths(played, harm):
 def _may_kill(fault, actor, harm):
     places = actor.places(fault.began, fault.struck)
     if fault.move and actor.name in fault.move["actors"]:
-        places -= {fault.move[side] for side, phases in _SURVIVES.items() if fault.move["phase"] in phases}
+        if fault.move["phase"] in _SOURCE_HAS_IT:
+            places.discard(fault.move["target"])
+        elif not fault.move["lags"]:
+            places.discard(fault.move["source"])
     if harm.storm:
         # A move that neither its other side nor the arbiter can account for loses its process.
         places |= {it.target for it in actor.moves if it.began < fault.struck < it.ended}
