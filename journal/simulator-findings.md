@@ -16,6 +16,7 @@ seeds cover it.
 | 1,000,000 | 118 | |
 | 1,000,000 | 45 | |
 | 1,000,000 | 36 | |
+| 1,000,000 | 32 | |
 
 The counts include the checker's false alarms and the world's own mistakes. Those are in the commits whose
 subjects start with `checker:` and `test:`.
@@ -100,23 +101,23 @@ whose claim went to a dead node still waits out the deadline before it takes ano
 
 ## What is left
 
-Of the 36 failures in the last million above, none was a wrong or missing byte. Four were 278486's kind and four
-646988's, both fixed since. Of the rest, these were traced.
-They are explicit errors that the checker finds no cause for. It has not been taught to excuse them, since a better
-protocol could avoid each.
+The last million above was run on `26a275c`. Of its 32 failures, 28 still fail on `c64fbe2`, and these are their
+seeds there. None is a wrong, repeated or missing byte. The checker has not been taught to excuse any.
 
-| seeds | cause |
-| --- | --- |
-| 111434, 868885 | A new FIFO's node failed before the FIFO had a standby. |
-| 539096, 721453 | The holder failed as the last reader left, and the writer got an error in place of a broken pipe. |
-| 619658, 153714, 766047 | A cut held up a connection's grant for over 4.4 s, and the connector moved away meanwhile. |
-| 654783 | Both ends had moved, and their old node and the stream's directory shards were all paused. |
-| 991389, 908062, 818887 | Both ends were on one node. The others had restarted or were cut off, and it had no arbiter to learn of new ones from. |
-| 918664 | A writer moved to a node that was cut from the inbox, which then moved too. |
-| 281292 | A move was reported unconfirmed with no fault, since one reference still sought an inbox that had ended. |
-
-The others were not traced: 11 more errors without a cause, two late errors, one move that stood sealed and one
-refused connection, since fixed.
+| seeds | reported as | cause |
+| --- | --- | --- |
+| 293362, 327581, 350981, 592892, 619658, 721659, 766047 | error without a cause | A cut held up a connection's grant until the deadline, and the connector moved away meanwhile. |
+| 818887, 908062, 991389 | the same | Both ends were on one node. The others had restarted or were cut off, and it had no arbiter to learn of new ones from. |
+| 111434, 868885 | the same | A new FIFO's node failed before the FIFO had a standby. |
+| 539096, 721453 | the same | The holder failed as the last reader left, and the writer got an error in place of a broken pipe. |
+| 654783 | the same | Both ends had moved, and their old node and the stream's directory shards were all paused. |
+| 918664 | the same | A writer moved to a node that was cut from the inbox, which then moved too. |
+| 281292 | the same | A move was reported unconfirmed with no fault, while one reference sought an inbox that had ended. |
+| 691879 | bytes that nobody wrote | A false alarm: a message rightly arrived whole, and the checker took its socket for a byte stream. A `Listen` had lost the arbiter's answer, others had joined that listener, and the call then returned a new one. |
+| 121932, 125790, 765736, 942444, 975379 | error without a cause | Not traced. |
+| 232750, 487683, 808393 | late error | Not traced. |
+| 209392 | connection refused without a cause | Not traced. |
+| 916036 | a reference past its deadline | Not traced. Its process was sealed in a move that was in doubt. |
 
 ## Fixes that made bugs
 
