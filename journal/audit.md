@@ -1,0 +1,91 @@
+# An audit from the outside
+
+**Problem.** The simulator and `bench` share one checker, and some forty commits changed it or a test after a failure. A rule that was
+bent to fit the code would be invisible to both. So `audit/` was written from the promises and the guides, before reading that checker,
+and shares no code or format with it.
+
+## What is promised
+
+| promise | the audit's rule |
+| --- | --- |
+| A write returns only when two nodes have it, one the reader's; so none does on a lone node, or with no reader in reach | `saved-on-one` |
+| Saved bytes reach a surviving reader, whoever else dies; a dead sharer takes one read's worth at most | `lost` |
+| Once, in order, unchanged, to the right stream; a write that returned comes before one that began later | `twice`, `reordered`, `corrupt`, `misrouted` |
+| A write is whole or nothing, with its descriptors; a refused one delivers nothing | `torn`, `lost`, `parcel`, `refused-but-delivered` |
+| A connection goes to one sharer | `accepted-twice` |
+| A clean end, or exit status 0, only after every writer closed; errors and ends are final | `false-end`, `resumed` |
+| An error within 5 s of the peer's loss, for idle and blocked calls, on both sides | `late-error` |
+| No error from a move, a fault under 1.5 s, a bystander's or one sharer's death, a lost zone or a missing arbiter | `needless-error` |
+| Nothing hangs; service and the roster are back 5 s after healing | `stall`, `slow-opening`, `hang` |
+| A process acts in one place, and dies only with the one node that has it | `two-places`, `process-lost` |
+| A move's outcome is true, and none is refused without a fault | `false-outcome`, `needless-refusal` |
+| No daemon ends by itself | `crash` |
+
+## Method
+
+`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 18
+rounds has a fresh cast: 44 movable Python programs, 2 plain TCP clients at doors, and 3 shell pipelines under `driftline run`. They use
+pipes (idle, stalled, local, with many writers, with many readers), half-closed sockets, descriptors in messages, a FIFO and a shared
+listener, under about 12 moves a second. Each call is appended to a file before and after it is made. A run takes five to six minutes;
+`scripts/test` plays two rounds. The seed fixes the faults and the placement, but not the timing.
+
+**One fault a round** is what makes the rules strict: it is known exactly who may suffer. The faults are in `audit/faults.py`. One round
+has a storm, in which any error is excused, and only wrong answers and hangs count.
+
+**Faults in the middle of a move.** The steps after the seal take under a millisecond, so a random strike misses them. The audit holds five
+programs in their restore, then lets source and target run in turns with `SIGSTOP`, and strikes at one of five phases.
+
+**That the rules can fail.** Each run spoils its own records in 29 ways, and fails if a rule misses one.
+
+**A busy machine.** The record has each node's wait for a processor. A late answer is put down to that only if a node waited half a second
+longer than the answer was late, and a needless error only if one waited 3 s in 5. Those are printed too, but do not fail the run.
+
+**Not covered:** memory overload, datagram sockets, outbound doors, `serve`, the Rust library, clocks that differ, and more than 12 nodes.
+
+## Findings
+
+No byte was lost, repeated, reordered or misrouted in any round.
+
+| | what was seen | outcome |
+| --- | --- | --- |
+| 1 | If a source's daemon died after a program's state had left, the old OS process woke with an error and ran its handlers, while the copy ran on the target. 9 times in the first four such rounds. | Fixed in both libraries: it exits. |
+| 2 | With the arbiter down, a harmless 1.2 s cut left a bid open, which barred swaps. Once the readers had moved, a shared pipe's writes hung until the arbiter was back: up to 13.6 s. | Fixed: a needless bid is taken back by agreement. |
+| 3 | TCP clients were served all through the arbiter's death, and were then reset for seconds when it came back. Nodes forgot the listener, and its name was held back because its workers had moved. | Fixed: nodes go on using what they remember. |
+| 4 | A process that is sealed on a node which hears neither target nor arbiter gets no error until the cut ends (6.5 s). It must not run. | A stated limit. |
+| 5 | A cut of only TCP, or of only large packets, is noticed from the first message that cannot cross: up to 5.53 s after it, in 144 calls, and 8.5 s after the cut. One write on a shared stream got through after 6.1 s. | A stated limit. |
+
+**The audit's own mistakes.** A passing writer could open the FIFO first and so rightly end it. A write to a killed *process* may be saved,
+as its node lives. And a seal over 144 KiB does not cross in one turn, so a process that the audit took for prepared was rightly lost; it now
+gives such seals more turns, after which all 15 forced rounds kept every process. The rules excuse findings 4 and 5, the latter up to 6 s.
+Nobody but their author has checked these changes to the audit, nor 0c9a74d and c64fbe2, which made it stricter.
+
+## The changes to tests and to the checker
+
+Each was read against the promises: the changed tests and the later rules as diffs, the earlier rules as they then stood. The seeds that had
+failed were not replayed.
+
+| verdict | commits |
+| --- | --- |
+| **Too lax, now tightened.** It passed a FIFO's reader that hung for a minute after its writer's crash, if another writer came later. A planted history showed that; 614521d catches it. | 4ed8008 |
+| Stricter | 0e6140a a5da891 cf5ccfe 7fc047f |
+| The test, or its model of the daemon, was wrong; as strict as before | 4d4a7a6 67dab6b 33b532d b8a6fb7 deb41b5 95a1bd2 e06f29a |
+| The rule accused what the promises allow | fdada56 6c7bf75 bce2c8d 09c40d2 bc246f5 f9bf702 72bdf5c 4a67a4b 6f0379d 528d115 86294d7 1f8abf7 20f135e |
+| Right about the code, but weaker than the promise; now a limit in [guarantees.md](../docs/guarantees.md) | 6e7bd32 4ae2a3e ab679da 862a2b0 5dbab74 4edf631 e9fbb9a 9a6d88a aa38b07 0a48143 0c68b47 18f242e 3008366 bdfe109 af23037 f6cd27f 3e4220c |
+
+The widest allowances:
+
+- **Opening a name may fail for 15 s after any crash.** The real limit needs the crash of a node that keeps the name. In a workload with a
+  crash every few seconds the checker so judges no FIFO's opening at all. A history does not show the keepers, so the rule stays; the audit excuses
+  only the loss of one of the name's own sharers, and found nothing.
+- **Any crash excuses a descriptor in a message.** The same. The audit leaves descriptors in messages all through a fault, and excuses only
+  the death or separation of their sender and receiver. It found nothing.
+- **Bytes written up to 100 ms after a sharer died may be set aside.** Sound: the amount is still bounded by that sharer's open read.
+- **A shared stream's 5 s start again at a further fault,** and a cut between two of its nodes demands nothing for 10 s (3e4220c), neither an
+  error nor progress. These are real misses of the five seconds. The audit allows neither, and saw neither; but it times only
+  single faults, and its cuts part three nodes from four.
+- **An undecidable move may lose its process.** No design can both avoid that and never run it twice, once the verdict is forgotten. A target that
+  has given way (18f242e) loses it with the arbiter in good health, though. That is the price of not needing the arbiter for short cuts.
+- The checker excuses any wait on a shared stream while any fault is in force, the arbiter's absence too. That is what hid finding 2.
+
+Two of the simulator's own rules became too broad: any earlier exit excuses set-aside bytes (4ae2a3e), and any earlier yield on that node a discard
+(18f242e). The checker judges both again, stream by stream and move by move.
