@@ -173,7 +173,7 @@ def _stall(site):
     hold = site.played.streams["plain"][0]
     calm = not any(site.harm.may_fail(it) for it in site.played.streams[hold.stream])
     call = site.calls("write", "OK", "plain")[0]
-    return calm and site.change(call, "begin", t=call.began - DEADLINE)
+    return calm and site.change(call, "begin", t=call.began - 2 * DEADLINE)
 
 
 def _run_twice(site):
