@@ -66,6 +66,7 @@ pub(super) fn start(now: Time, request: Request) -> Result<Started, CallError> {
         started: now,
         grace: TRY_MIN,
         unanswered: false,
+        strays: Vec::new(),
     }))))
 }
 
@@ -93,6 +94,7 @@ pub(super) fn on_answer(
     proposed: Option<Name>,
     answer: Answer,
 ) {
+    let here = calls.cx.id;
     let Some(opening) =
         opening(calls, call).filter(|opening| opening.stage == Stage::Asking(query))
     else {
@@ -108,6 +110,7 @@ pub(super) fn on_answer(
         }
         _ => {
             opening.unanswered = true;
+            opening.strays.extend(proposed.map(|name| (name.binding, here)));
             if let Request::Connect { .. } = request
                 && let Some(listener) = calls.shared.resolved.get(calls.cx.now, &text, true)
             {
@@ -116,6 +119,7 @@ pub(super) fn on_answer(
             return retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
         }
     };
+    let stray = opening.strays.contains(&(binding, keeper));
     let name = Name { text, binding };
     let ours = proposed.is_some_and(|proposed| proposed == name);
     match (request, binding, Listener::named(&name)) {
@@ -130,11 +134,13 @@ pub(super) fn on_answer(
         }
         (Request::Listen { .. }, _, Some(listener)) if ours => share(calls, call, listener),
         // An earlier try of its own may have taken the name, which is about to be released.
-        (Request::BindDatagram { .. } | Request::Listen { .. }, ..) if unanswered => {
+        (Request::BindDatagram { .. } | Request::Listen { .. }, ..) if stray => {
             retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
         }
         (Request::BindDatagram { .. } | Request::Listen { .. }, ..) => {
-            retry(calls, call, IN_USE_PATIENCE, CallError::NameInUse(name.text));
+            // What kept an answer from this call may have held up the name's release too.
+            let patience = if unanswered { PATIENCE } else { IN_USE_PATIENCE };
+            retry(calls, call, patience, CallError::NameInUse(name.text));
         }
         (Request::JoinListener { .. }, _, Some(listener)) => {
             let descriptor = calls.process.add(calls.endpoints.share(calls.cx, listener));

@@ -84,6 +84,8 @@ pub(super) struct Opening {
     pub grace: Duration,
     /// The arbiter has failed to answer it, so the names there may be out of date.
     pub unanswered: bool,
+    /// What it proposed in the tries that went unanswered, and from where. Each may have taken effect.
+    pub strays: Vec<(crate::arbiter::Binding, crate::id::NodeId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -156,3 +156,25 @@ fn a_station_that_was_fading_signs_in_afresh_for_a_new_sharer() {
         s.finish();
     }
 }
+
+#[test]
+fn a_name_that_another_has_is_in_use_though_one_answer_was_lost() {
+    let listen = || Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
+    // Either the other had it first, or it joins what the unanswered try has left.
+    for joins in [false, true] {
+        let mut s = Scenario::new(3);
+        let (late, other) = (s.spawn(1), s.spawn(2));
+        if !joins {
+            s.listen(0, 8);
+        }
+        let mute = s.strike(Fault::ArbiterMute);
+        let call = s.start(late, listen());
+        s.run(PROMPT);
+        s.heal(mute);
+        if joins {
+            s.call(other, Request::JoinListener { name: "web".into() }).unwrap();
+        }
+        assert_eq!(s.result(call), Err(CallError::NameInUse("web".into())), "{joins}");
+        s.finish();
+    }
+}
