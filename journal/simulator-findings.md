@@ -99,6 +99,15 @@ subjects start with `checker:` and `test:`.
 The two bids remain races, made lopsided: an arbiter that is slow to one rival can still turn them. And an accept
 whose claim went to a dead node still waits out the deadline before it takes another connection.
 
+## One that the simulator could not see
+
+`crashes_during_handoffs_on_a_slow_network` failed once, on a busy machine and before its first fault: two of eight workers that
+raced to found a listener got `ArbiterUnavailable` after 3 s, while the other six went on. After one unanswered try, `Listen` took any
+binding for the remains of that try, and blamed an arbiter that was answering. The simulator loses answers only in a fault, and a fault
+excuses that error. An opening now remembers what it proposed (`a_name_that_another_has_is_in_use_…`).
+
+The run's history was not kept, so this cause is inferred from the code and the report. So is the first lost answer: probably etcd took over a second.
+
 ## What is left
 
 The last million above was run on `26a275c`. Of its 32 failures, 28 still fail on `c64fbe2`, and these are their
