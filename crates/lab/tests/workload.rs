@@ -64,3 +64,16 @@ fn firings_are_evenly_spaced_and_stop_before_the_limit() {
     assert_eq!(firings(0), [-1.0, -0.5, 0.0]);
     assert_eq!(firings(1), [0.0]);
 }
+
+#[test]
+fn rates_are_multiplied_and_a_control_has_no_moves() {
+    let text = format!("{START}kind = 'rpc'\nrate = 10\n[[move]]\nrate = 2\n[[move]]");
+    let workload: Workload = text.parse().unwrap();
+    let scaled = |writes, moves| workload.clone().scaled(driftline_lab::Scale { writes, moves });
+
+    let faster = scaled(0.5, 3.0).unwrap();
+    assert_eq!(faster.groups[0].rate, 5.0);
+    assert_eq!(faster.moves[0].schedule(5.0).rate, 6.0);
+    assert_eq!(scaled(1.0, 0.0).unwrap().moves, []);
+    assert!(scaled(-1.0, 1.0).is_err() && scaled(1.0, f64::NAN).is_err());
+}
