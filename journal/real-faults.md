@@ -85,8 +85,8 @@ workload made to provoke this, `arbiter-crashes.toml`, 8 of 10 seeds hung before
 dead node is not restarted, the process still stands frozen for the ten minutes, and the checker calls that a
 hang; its peers get their errors in time regardless.
 
-**Not fixed: a starved target is taken for a silent one.** `handoff-crashes.toml` passed on seed 1, and on a later
+**A starved target was taken for a silent one.** `handoff-crashes.toml` passed on seed 1, and on a later
 build, run beside `partitions.toml` and other heavy work, broke promise 20 five times in 13,477 moves. In the three
 that were traced, copying 1 MiB of state took 0.5 to 1.4 s, the seal went unanswered for 500 ms, and the source
-asked the arbiter and kept the process. No byte was harmed. To wait longer would, in a real cut, come out of the
-references' deadline.
+asked the arbiter and kept the process. No byte was harmed. It now waits a second, which in a real cut comes out of the
+references' deadline. [fault-campaigns.md](fault-campaigns.md) has the runs since.

@@ -1,0 +1,126 @@
+# Fault campaigns
+
+The simulator runs the core. These runs put the whole system under the same faults: daemons, TLS links, the kernel's
+TCP, etcd, real signals and real packet drops. Each is one `driftline bench` on an 8-core virtual machine of its own
+(AMD EPYC, Linux 7.3), since on a shared machine starved nodes had looked like dead ones. The machines differed in
+speed by up to half. The workloads are in `workloads/faults`, with short forms in `end_to_end/campaigns.rs`.
+
+## Results
+
+On fe537f5. The same campaigns had run on 522c00b, without seeds 11 and 12, with no violation in 60 runs and
+4.60 s as the latest error of the two standard workloads.
+
+| workload | seeds | faults | writes | violations | what it showed |
+| --- | --- | --- | --- | --- | --- |
+| `handoff-crashes` | 1-10 | 240 | 15.2 M | 0 | 26,777 errors, the latest after 4.46 s |
+| `partitions` | 1-10 | 100 | 14.2 M | 0 | 49,335 errors; the latest after **6.93 s** on seed 7, 4.94 s on seed 10, and 4.45 s on the rest |
+| `kills-in-moves`, delay 5 ms | 1-12 | 2,328 | 5.1 M | 0 | the latest error after 4.56 s; the kills are below |
+| `brief-faults` | 1-3 | 192 | 1.4 M | 0 | no write or connection failed; the longest wait was 1.85 s; 8 of 96,000 moves were refused |
+| `arbiter-down` | 4, 5 | 2 | 0.5 M | 0 | nothing failed, 34,000 moves completed, and the longest wait was 6.7 ms |
+| `zone-loss` | 8-10 | 30 zones | 1.7 M | 0 | full service 1.32 s after the restarts began, at worst |
+| `healing` | 6, 7 | 26 | 1.0 M | 0 | full service 0.21 s after the healing, at worst of 16 |
+| `overlapping`, delay 1 ms | 1-10 | 780 | 3.5 M | **1** | 57,006 errors; p99 at most 4.42 s, the latest that was excused 8.0 s |
+
+| kills in `kills-in-moves` | of the source | of the target | in all |
+| --- | --- | --- | --- |
+| with the move in flight | 1,155 | 1,163 | 2,318 |
+| between Seal and Settled | 610 | 622 | 1,232 |
+| and with bytes in the cargo | 591 | 600 | 1,191 |
+
+1,213 of that workload's 94,219 moves ended with the process dead, each by a kill that the checker accepts as its cause.
+
+### Not fixed
+
+**A read failed 11.2 s after its peer died** (`overlapping`, seed 6; promise 13). The writer's new node was killed just
+after its move committed. The reader then moved, was paused for 3 s, and moved again. Its watch showed the socket's
+loss on waking, at 5.0 s, but the blocked read went on waiting: its inbox's countdown for the writer must have begun
+afresh, and where is not known. No byte was harmed.
+
+**`partitions` seed 7 misses the 5 s.** At most four of its 4,856 errors came after 4.41 s, and the checker excused
+them, as it does for a frozen process or a shared stream (`docs/guarantees.md`). The history was not kept, so which
+case it was is not known. Six more runs of the seed, made only to catch it, had nothing later than 4.53 s.
+
+### The soak
+
+`soak.toml` ran on 522c00b, seven commits to the core and the daemon before fe537f5, on seeds 1 and 2. Each run had 32
+nodes, 144 faults, 357,000 moves and 5.4 M writes, with no violation, and its latest error after 4.45 s. These are
+seed 1's means over five minutes, summed over the nodes.
+
+| from minute | 0 | 5 | 10 | 15 | 20 | 25 | 25, seed 2 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| descriptors | 1,700 | 1,699 | 1,700 | 1,698 | 1,698 | 1,699 | 1,701 |
+| tombstones | 4,540 | 4,788 | 4,768 | 4,757 | 4,793 | 4,808 | 4,806 |
+| references | 2,311 | 2,302 | 2,310 | 2,296 | 2,294 | 2,286 | 2,303 |
+| verdicts | 24 | 71 | 104 | 99 | 95 | 91 | 93 |
+| the nodes' memory, MiB | 86.8 | 94.2 | 98.1 | 99.4 | 102.0 | 103.5 | 102.6 |
+| the largest node's | 3.1 | 3.3 | 3.5 | 3.7 | 4.0 | 4.0 | 3.9 |
+| the arbiter's | 109 | 142 | 151 | 158 | 162 | 163 | 166 |
+
+Every count is flat, verdicts once their 12 minutes are full. **Memory is not quite.** Over the last 15 minutes the
+nodes gained 5%, about 11 KiB a minute each. With the tables flat that may be buffers and the allocator reaching
+their high-water marks, but half an hour cannot tell it from a slow leak.
+
+### A million seeds
+
+On fe537f5, seeds 0 to 999,999 took 6.4 billion steps, and **28 failed**: 22 under promise 15, 3 under 13, one each
+under 5 and 20, and one on the simulator's own rule about countdowns. Earlier millions had 301, 118, 45, 36 and 32.
+[simulator-findings.md](simulator-findings.md) goes through them; the one under 5 is the checker taking a message
+socket for a byte stream. Every mark was reached. The rarest:
+
+| mark | count | mark | count |
+| --- | --- | --- | --- |
+| `QuestionRefused` | 28,294 | `HolderGaveUp` | 56,925 |
+| `HolderDeposed` | 28,851 | `StandbyLost` | 69,885 |
+| `GrantSetAside` | 32,137 | `SourceWon` | 82,003 |
+| `GrantRejoined` | 38,242 | `TargetWon` | 88,380 |
+| `CycleCollected` | 43,775 | `ConnectionRefused` | 117,237 |
+
+## Making the claims checkable
+
+**Where a kill landed.** A kill takes a millisecond or two to be sure of, and an undelayed move is shorter. So
+`faults.kills` counts only what is certain. A source's own record ends where it died. A target's kill counts if it
+began after the seal and the process was reaped before the source was done. Only the seal says how many bytes a move
+carries, so only kills after it count as having buffered bytes. With `--delay 5ms` half of the kills land there;
+`handoff-crashes.toml`, undelayed, landed 33 of 240 there.
+
+**A lost zone proved nothing at first.** The checker excused the loss of a shared pipe by any two faults close
+together, and a zone is six. The history now names zones, and the crashes of one count as one fault.
+
+**Service is back** when nothing fails or takes over 500 ms any more. `faults.recovery` times that from the start of
+the healing, for writes, moves and connections, and only where the calm is long enough for it to exceed 5 s.
+
+## What the first pass found
+
+**A write hung on an isolated node** (33b532d; `partitions.toml` seeds 5 and 10, 3 violations; the other 18 standard
+runs were clean). Its reader, on the same node, had exited, and it went on waiting for a mirror until the cut healed.
+The simulator had found the same minutes earlier, and e544982 cured it.
+
+**A move took 4.4 s to settle, with no fault.** No promise was broken, but with `--delay 5ms` `faults.recovery` read
+11.7 and 10.0 s. A writer's `Leave` had crossed the seal of its inbox and was dropped, so the target waited out that
+seat's deadline, and the process's next move waited for the target. It struck listeners' workers, whose connections
+close all the time. A writer that has left now answers pushes (a0b5203), and the same seeds read 0.55 and 0.62 s.
+
+That fix was wrong as first written. It answered with `Abandon`, which seemed harmless since a closed writer is never
+counted as lost. But a deposed holder may not have the close, and its readers were then told of a loss after a
+harmless cut. Real nodes never showed this; 3 seeds in the next million did. It answers `Leave` since 03ffaba.
+
+**The checker was wrong twice.** `overlapping.toml` strikes about every 1.5 s, and 9 of its first 10 runs failed.
+
+- Most were a 3 s pause of a reader, outlasted by a one-way cut from its writer. The checker saw one long separation.
+  But a paused node's kernel takes in what is sent, and the node answers on waking, so the write was truly on both
+  nodes. The cut now starts the time afresh (528d115).
+- Once, a target refused a process 0.26 s after a partition, since it still held the copy from a move that had been
+  called off. Making the new move wait would keep the process frozen, so the refusal stays, and is excused (86294d7).
+
+Both relax the checker. One more failure was not traced to its end: a process that moved just after a partition was
+told of its peer's crash 5.4 s after it. Fixes to how countdowns cross a move landed meanwhile, but the failure above may be its kin.
+
+**Errors up to 6.6 s late, rightly allowed.** In the two that were traced, a process's peer died, and then the target
+of its own move. It stood frozen for 2.5 s, and was told as it thawed. Since 240e67b a process thaws as soon as its
+target hangs up. A cut or a pause gives no such signal, so `overlapping.toml` still shows late errors.
+
+**The first soak collapsed after 650 s,** with 53,717 violations, and every node that was restarted from then on
+spinning. Ten minutes suggested the expiry of remembered moves, or of verdicts. It was neither: the binary had been
+replaced on disk at that moment, so restarted nodes ran a newer build, whose chunks were a few bytes shorter
+(95d07da), and moves to them stalled at the first large frame. That run proves nothing about leaks. It does show
+that a change to the links' format must raise `PROTOCOL_VERSION`, and that nothing yet makes it do so.
