@@ -7,7 +7,7 @@ speed by up to half. The workloads are in `workloads/faults`, with short forms i
 
 ## Results
 
-On fe537f5. The same campaigns had run on 522c00b, without seeds 11 and 12, with no violation in 60 runs and
+On fe537f5. The same campaigns had run on 522c00b, without seeds 11 and 12, with no violation in 50 runs and
 4.60 s as the latest error of the two standard workloads.
 
 | workload | seeds | faults | writes | violations | what it showed |
