@@ -89,3 +89,24 @@ The widest allowances:
 
 Two of the simulator's own rules became too broad: any earlier exit excuses set-aside bytes (4ae2a3e), and any earlier yield on that node a discard
 (18f242e). The checker judges both again, stream by stream and move by move.
+
+## The last run
+
+On 976ab3a, which has the last change to the core (9bf835c), with three new seeds at once, at a load of 27 to 247 on 32 cores.
+
+| seed | rounds | writes | accepts | moves | moves of stages | deaths | latest owed error | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 201 | 18 | 104,519 | 5,338 | 1,724 | 468 | 43 | 4.43 s | 0 |
+| 202 | 18 | 107,999 | 5,847 | 1,761 | 448 | 52 | 4.45 s | 0 |
+| 203 | 18 | 111,203 | 5,390 | 1,784 | 468 | 39 | 4.44 s | 0 |
+
+Seeds 21 to 23 and 101 to 103 ran just before that change, with one finding in 108 rounds. Apart from the audit's own, no test or rule was
+changed after the table of verdicts was drawn up; tests were only added.
+
+**Open.**
+
+- Seed 101: in a partition, a `connect` on the small side was neither accepted nor refused for 6.7 s, until the healing. The one sharer in
+  reach was busy for 4.4 s of that, and then took other connections. The caller moved three times meanwhile. No node was starved. The cause is
+  not known, and the rule is unchanged.
+- Seeds 201 and 202 exit 1, as one plant was tried in the round that kills processes. A write may rightly be saved there, so its rule is silent.
+  Each caught that plant in a later round. `_save_without_a_reader` should skip such rounds.
