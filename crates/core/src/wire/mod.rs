@@ -17,8 +17,9 @@ use crate::limits::FRAME_BYTES_MAX;
 use crate::names::Name;
 use crate::time::Time;
 
-/// The encoding is positional, so any change to a type in this module needs a new version.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// The encoding is positional, so any change to a type in this module, to one that a move carries,
+/// or to the links' framing needs a new version.
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// What travels on a link.
 #[derive(Clone, Debug)]
