@@ -139,6 +139,9 @@ def _owed_error(site, op):
 
 
 def _save_without_a_reader(site):
+    # A killed reader's node lives, and may rightly save a write.
+    if any(fault.killed for fault in site.played.faults):
+        return None
     calls = (it for it in _owed_error(site, "write") if site.harm.fault.struck < it.began)
     return next((site.change(it, outcome="OK") for it in calls if it.ended < site.harm.fault.healing), None)
 
@@ -222,6 +225,10 @@ def _spoil_a_pipeline(field, spoil):
     return plant
 
 
+def _a_survivors_opening(site):
+    return next(it for it in site.calls("open", "OK") if site.played.actors[it.actor].fate == "done")
+
+
 def _first(op, stream):
     return lambda site: site.calls(op, "OK", stream)[0]
 
@@ -257,7 +264,7 @@ _PLANTS = {
     "an error without a fault": ("needless-error", _spoil(_first("write", "plain"), outcome="UNKNOWN")),
     "a connection refused without a fault": (
         "needless-error",
-        _spoil(_first("open", None), outcome="CONNECTION_REFUSED"),
+        _spoil(_a_survivors_opening, outcome="CONNECTION_REFUSED"),
     ),
     "a hang": ("hang", _hang),
     "a stall": ("stall", _stall),

@@ -108,7 +108,5 @@ changed after the table of verdicts was drawn up; tests were only added.
 - Seed 101: in a partition, a `connect` on the small side was neither accepted nor refused for 6.7 s, until the healing. The one sharer in
   reach was busy for 4.4 s of that, and then took other connections. The caller moved three times meanwhile. No node was starved. The cause is
   not known, and the rule is unchanged.
-- Seeds 201 and 202 exit 1, as one plant was tried in the round that kills processes. A write may rightly be saved there, so its rule is silent.
-  Each caught that plant in a later round. `_save_without_a_reader` should skip such rounds.
-- The planted refusal of an opening is missed if it falls on an actor that dies in that round, as it did when one round was checked by itself.
-  That could fail the short form in `scripts/test` by chance. It should pick a survivor.
+
+Seeds 201 and 202 exited 1 only because a planted violation landed where it is rightly excused. Plants now avoid such places.

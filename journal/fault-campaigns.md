@@ -124,3 +124,14 @@ spinning. Ten minutes suggested the expiry of remembered moves, or of verdicts. 
 replaced on disk at that moment, so restarted nodes ran a newer build, whose chunks were a few bytes shorter
 (95d07da), and moves to them stalled at the first large frame. That run proves nothing about leaks. It does show
 that a change to the links' format must raise `PROTOCOL_VERSION`, and that nothing yet makes it do so.
+
+## A short form that failed once
+
+`service_is_back_within_five_seconds_of_healing` read 5.22 s in one run of the whole suite, at 976ab3a, on a machine that
+was shared with other work. Its history was not kept, the cause is **not known**, and the test is unchanged.
+
+In 68 further runs, 8 to 20 at a time, the figure was at most 0.96 s. With 32 at a time, which overloaded the machine and filled its disk,
+it was mostly 3 to 12 s, and many runs broke a promise. Any one wait of 500 ms in the calm sets this figure, so a stall of the machine
+would explain it. So would a claim or a seat that waited out its 4.4 s just after the healing. The tests should keep the history of a run that fails.
+
+In the runs with a full disk some nodes panicked (status 101). Their logs were empty, so where is not known; the history's recorder is the likely place.
