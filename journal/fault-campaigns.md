@@ -125,7 +125,7 @@ replaced on disk at that moment, so restarted nodes ran a newer build, whose chu
 (95d07da), and moves to them stalled at the first large frame. That run proves nothing about leaks. It does show
 that a change to the links' format must raise `PROTOCOL_VERSION`, and that nothing yet makes it do so.
 
-## A short form that failed once
+## Two short forms that each failed once
 
 `service_is_back_within_five_seconds_of_healing` read 5.22 s in one run of the whole suite, at 976ab3a, on a machine that
 was shared with other work. Its history was not kept, the cause is **not known**, and the test is unchanged.
@@ -135,3 +135,7 @@ it was mostly 3 to 12 s, and many runs broke a promise. Any one wait of 500 ms i
 would explain it. So would a claim or a seat that waited out its 4.4 s just after the healing. The tests should keep the history of a run that fails.
 
 In the runs with a full disk some nodes panicked (status 101). Their logs were empty, so where is not known; the history's recorder is the likely place.
+
+`crashes_during_handoffs` failed in the next run of the whole suite, at 855172b, with little else on the machine. At least four errors came
+5.11 s after their fault. The checker excused them, which it does for a frozen process and for a shared stream that meets a further
+fault; the test allows neither. Which it was is **not known**, and the test is unchanged. In 32 further runs the latest error came after 4.61 s.
