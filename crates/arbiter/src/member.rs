@@ -61,15 +61,30 @@ pub struct MemberConfig {
     pub credentials: Credentials,
 }
 
+impl MemberConfig {
+    /// Finds what is wrong with the list of members.
+    pub fn check(&self) -> Result<(), Error> {
+        self.seating().map(drop)
+    }
+
+    /// The members in the order that all of them agree on, and this one's place among them.
+    fn seating(&self) -> Result<(Vec<SocketAddr>, usize), Error> {
+        let mut members = self.members.clone();
+        members.sort();
+        members.dedup();
+        if ![1, 3, 5].contains(&members.len()) {
+            return Err(Error::MemberCount(members.len()));
+        }
+        let seat =
+            members.binary_search(&self.listen).map_err(|_| Error::NotAMember(self.listen))?;
+        Ok((members, seat))
+    }
+}
+
 /// Runs one member until SIGTERM or SIGINT. Its etcd dies with the calling thread, however that ends.
 pub fn run_member(config: MemberConfig) -> Result<(), Error> {
-    let MemberConfig { listen, mut members, data_dir, etcd, credentials } = config;
-    members.sort();
-    members.dedup();
-    if ![1, 3, 5].contains(&members.len()) {
-        return Err(Error::MemberCount(members.len()));
-    }
-    let seat = members.binary_search(&listen).map_err(|_| Error::NotAMember(listen))?;
+    let (members, seat) = config.seating()?;
+    let MemberConfig { listen, data_dir, etcd, credentials, .. } = config;
     let dialer = Dialer::new(&credentials, Some(listen.ip()))?;
     server_runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(Error::Thread)?;

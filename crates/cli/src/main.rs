@@ -7,6 +7,7 @@ mod commands;
 mod crew;
 mod options;
 mod output;
+mod settings;
 mod shown_id;
 mod survey;
 
@@ -34,7 +35,13 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let Cli { cluster, supervisor, command } = Cli::parse();
+    let Cli { cluster, supervisor, command } = match settings::arguments() {
+        Ok(arguments) => Cli::parse_from(arguments),
+        Err(error) => {
+            output::error(&error);
+            return ExitCode::from(2);
+        }
+    };
     // Not left to clap, which takes a set DRIFTLINE_DIR for an argument and then shows no help.
     let Some(command) = command else {
         output::note(Cli::command().render_help());

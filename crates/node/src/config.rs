@@ -7,6 +7,8 @@ use driftline_core::{NodeId, WRITE_BYTES_MAX};
 use driftline_pki::Credentials;
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+
 #[derive(Clone)]
 pub struct Config {
     /// The name in the node's certificate.
@@ -29,6 +31,32 @@ impl Config {
     pub const BUDGET_BYTES_DEFAULT: u64 = 256 << 20;
     /// The largest write must fit several times over.
     pub const BUDGET_BYTES_MIN: u64 = 4 * WRITE_BYTES_MAX as u64;
+
+    /// Finds what would stop the node from starting, short of trying its sockets.
+    pub fn check(&self) -> Result<(), Error> {
+        if self.listen.ip().is_unspecified() {
+            Err(Error::Unspecified(self.listen))
+        } else if self.budget_bytes < Self::BUDGET_BYTES_MIN {
+            Err(Error::Budget(self.budget_bytes))
+        } else if !self.credentials.is_for(&self.name)? {
+            Err(Error::WrongName(self.name.clone()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The settings in which `new` differs, and that a running node cannot change.
+    pub(crate) fn needs_restart_for(&self, new: &Self) -> Vec<&'static str> {
+        let settings = [
+            ("name", self.name != new.name),
+            ("zone", self.zone != new.zone),
+            ("listen", self.listen != new.listen),
+            ("dir", self.control != new.control),
+            ("arbiter", self.arbiter != new.arbiter),
+            ("budget", self.budget_bytes != new.budget_bytes),
+        ];
+        settings.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect()
+    }
 
     pub(crate) fn bounds(&self) -> Bounds {
         let budget = usize::try_from(self.budget_bytes).unwrap_or(usize::MAX / 2);

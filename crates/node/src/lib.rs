@@ -37,7 +37,15 @@ pub mod fuzzing {
 
 /// Runs a node on this thread, until a control client stops it.
 pub fn run(config: Config, programs: program::Programs) -> Result<(), Error> {
-    Ok(daemon::Daemon::start(config, programs)?.run()?)
+    Ok(daemon::Daemon::start(config, programs, None)?.run()?)
+}
+
+/// Reads a node's settings afresh.
+pub type Reread = Box<dyn FnMut() -> Result<Config, String>>;
+
+/// Runs a node that has this process to itself, and so obeys its signals. SIGHUP calls `reread`.
+pub fn serve(config: Config, programs: program::Programs, reread: Reread) -> Result<(), Error> {
+    Ok(daemon::Daemon::start(config, programs, Some(reread))?.run()?)
 }
 
 #[derive(Debug, thiserror::Error)]

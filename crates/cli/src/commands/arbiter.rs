@@ -8,6 +8,7 @@ use driftline_arbiter::{MemberConfig, run_member};
 
 use crate::options::Certificates;
 use crate::output;
+use crate::settings::FromFile;
 
 /// Run one member of the arbiter in the foreground, for a cluster of real machines
 ///
@@ -18,6 +19,8 @@ use crate::output;
   driftline arbiter --listen 10.0.0.1:7401 --members 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401 \\
       --data-dir /var/lib/driftline --cacert ca.pem --cert arbiter.pem --key arbiter.key")]
 pub struct Args {
+    #[command(flatten)]
+    file: FromFile,
     /// This member's address, as it stands in --members
     #[arg(long, env = "DRIFTLINE_ARBITER_LISTEN", value_name = "IP:PORT")]
     listen: SocketAddr,
@@ -42,14 +45,12 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { listen, members, data_dir, etcd, certificates } = self;
         output::start_logging();
-        Ok(run_member(MemberConfig {
-            listen,
-            members,
-            data_dir,
-            etcd,
-            credentials: certificates.load()?,
-        })?)
+        Ok(run_member(self.config()?)?)
+    }
+
+    pub fn config(self) -> Result<MemberConfig> {
+        let Self { listen, members, data_dir, etcd, certificates, .. } = self;
+        Ok(MemberConfig { listen, members, data_dir, etcd, credentials: certificates.load()? })
     }
 }

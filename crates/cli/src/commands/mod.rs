@@ -4,6 +4,7 @@ mod arbiter;
 mod bench;
 mod certs;
 mod check;
+mod config;
 mod demo;
 mod door;
 mod down;
@@ -39,6 +40,7 @@ pub enum Command {
     Node(node::Args),
     Arbiter(arbiter::Args),
     Certs(certs::Args),
+    Config(config::Args),
     /// What a node starts as the parent of each unmodified program
     #[command(name = driftline_stage::WARDEN_ARGUMENT, hide = true)]
     Warden,
@@ -63,6 +65,7 @@ impl Command {
             Self::Node(args) => args.run(dir),
             Self::Arbiter(args) => args.run(),
             Self::Certs(args) => args.run(),
+            Self::Config(args) => args.run(),
             Self::Warden => Ok(driftline_stage::attend()?),
         }
     }

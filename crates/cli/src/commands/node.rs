@@ -2,24 +2,30 @@
 
 use std::net::SocketAddr;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytesize::ByteSize;
+use clap::Parser;
 use driftline_cluster::ClusterDir;
 use driftline_node::Config;
 use driftline_node::program::Programs;
 
+use super::Command;
 use crate::options::Certificates;
-use crate::output;
+use crate::settings::{self, FromFile};
+use crate::{Cli, output};
 
 /// Run one node in the foreground, for a cluster of real machines
 ///
 /// Commands on this machine find it through --dir. It logs to stderr, filtered by RUST_LOG.
+/// SIGHUP makes it read its file and its certificates again.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   driftline node --name alpha --zone rack1 --listen 10.0.0.1:7400 \\
       --arbiter 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401 \\
       --cacert ca.pem --cert alpha.pem --key alpha.key")]
 pub struct Args {
+    #[command(flatten)]
+    file: FromFile,
     /// The name for which its certificate was issued
     #[arg(long, env = "DRIFTLINE_NAME")]
     name: String,
@@ -47,21 +53,31 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let Self { name, zone, listen, arbiter, budget, certificates } = self;
         output::start_logging();
         dir.create()?;
-        let config = Config {
-            zone: zone.unwrap_or_else(|| name.clone()),
-            control: dir.socket(&name),
-            name,
-            listen,
-            arbiter,
-            credentials: certificates.load()?,
-            budget_bytes: budget.as_u64(),
-        };
         let mut programs = Programs::default();
         driftline_lab::register(&mut programs);
         driftline_stage::register(&mut programs);
-        Ok(driftline_node::run(config, programs)?)
+        let reread = Box::new(|| reread().map_err(|error| format!("{error:#}")));
+        Ok(driftline_node::serve(self.config(dir)?, programs, reread)?)
     }
+
+    pub fn config(self, dir: &ClusterDir) -> Result<Config> {
+        Ok(Config {
+            zone: self.zone.unwrap_or_else(|| self.name.clone()),
+            control: dir.socket(&self.name),
+            name: self.name,
+            listen: self.listen,
+            arbiter: self.arbiter,
+            credentials: self.certificates.load()?,
+            budget_bytes: self.budget.as_u64(),
+        })
+    }
+}
+
+fn reread() -> Result<Config> {
+    let parsed = Cli::try_parse_from(settings::arguments()?);
+    let Cli { cluster, command, .. } = parsed.map_err(|error| anyhow!(settings::gist(&error)))?;
+    let Some(Command::Node(args)) = command else { unreachable!("our arguments have not changed") };
+    args.config(&cluster.dir())
 }

@@ -4,6 +4,7 @@
 //! So no flood of one kind can delay ticks and signs of life, and a busy node stays visibly alive.
 
 mod requests;
+mod service;
 mod start;
 mod turnstile;
 
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use driftline_core::{Effect, Input, Node, Sign};
 use mio::{Events, Poll};
 
+use self::service::Service;
 use self::turnstile::Turnstile;
 use crate::clients::Clients;
 use crate::clock::Clock;
@@ -59,6 +61,8 @@ pub(crate) struct Daemon {
     slice: Duration,
     chores_at: Instant,
     stopping: bool,
+    /// `None` when the node is only a thread of some other program.
+    service: Option<Service>,
 }
 
 impl Daemon {
@@ -66,6 +70,7 @@ impl Daemon {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         while !self.stopping {
             self.wait(&mut events)?;
+            self.attend_service();
             self.hear_arbiter();
             self.read_links();
             self.serve_clients();

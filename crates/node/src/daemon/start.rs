@@ -14,6 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing::{debug, info, warn};
 
 use super::Daemon;
+use super::service::Service;
 use super::turnstile::Turnstile;
 use crate::clients::Clients;
 use crate::clock::Clock;
@@ -25,7 +26,7 @@ use crate::peers::Peers;
 use crate::program::Programs;
 use crate::signs::Signs;
 use crate::token::Source;
-use crate::{Config, Error, Identity, sys, tcp};
+use crate::{Config, Error, Identity, Reread, sys, tcp};
 
 /// A few of the largest writes.
 const FREED_BYTES_KEPT: i32 = 16 << 20;
@@ -34,8 +35,12 @@ const SCHEDULER_SLICE: Duration = Duration::from_micros(300);
 const JOIN_COMPLAINT_GAP: Duration = Duration::from_secs(10);
 
 impl Daemon {
-    pub fn start(config: Config, mut programs: Programs) -> Result<Self, Error> {
-        check(&config)?;
+    pub fn start(
+        config: Config,
+        mut programs: Programs,
+        reread: Option<Reread>,
+    ) -> Result<Self, Error> {
+        config.check()?;
         let bounds = config.bounds();
         let descriptors = raise_descriptor_limit();
         sys::keep_freed_memory(FREED_BYTES_KEPT);
@@ -44,6 +49,8 @@ impl Daemon {
         }
         let poll = Poll::new()?;
         let registry = || poll.registry().try_clone();
+        let service =
+            reread.map(|it| Service::new(config.clone(), it, poll.registry())).transpose()?;
 
         let id = NodeId(u64::from_le_bytes(random()?));
         let (listener, signs) = listen(id, config.listen)
@@ -85,6 +92,7 @@ impl Daemon {
             slice: super::SLICE,
             chores_at: Instant::now(),
             stopping: false,
+            service,
             poll,
             clock,
             peers,
@@ -94,18 +102,6 @@ impl Daemon {
             arbiter,
             arbiter_events,
         })
-    }
-}
-
-fn check(config: &Config) -> Result<(), Error> {
-    if config.listen.ip().is_unspecified() {
-        Err(Error::Unspecified(config.listen))
-    } else if config.budget_bytes < Config::BUDGET_BYTES_MIN {
-        Err(Error::Budget(config.budget_bytes))
-    } else if !config.credentials.is_for(&config.name)? {
-        Err(Error::WrongName(config.name.clone()))
-    } else {
-        Ok(())
     }
 }
 

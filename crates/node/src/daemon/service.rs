@@ -1,0 +1,79 @@
+//! The daemon as a service of its machine: the signals that it obeys, and reloading its settings.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use mio::net::UnixStream;
+use mio::{Interest, Registry};
+use signal_hook::consts::SIGHUP;
+use tracing::{error, info, warn};
+
+use super::Daemon;
+use crate::token::Source;
+use crate::{Config, Reread};
+
+pub(crate) struct Service {
+    /// What the node runs with now.
+    config: Config,
+    reread: Reread,
+    hangup: Signal,
+}
+
+/// A signal that wakes the loop, and is then remembered until it is taken.
+pub(crate) struct Signal {
+    raised: Arc<AtomicBool>,
+    bell: UnixStream,
+}
+
+impl Service {
+    pub fn new(config: Config, reread: Reread, registry: &Registry) -> io::Result<Self> {
+        Ok(Self { config, reread, hangup: Signal::catch(SIGHUP, registry)? })
+    }
+}
+
+impl Daemon {
+    pub(super) fn attend_service(&mut self) {
+        let Some(mut service) = self.service.take() else { return };
+        if service.hangup.take() {
+            match self.reload(&mut service) {
+                Ok(()) => info!("reloaded the settings"),
+                Err(error) => error!("the settings stay as they were: {error}"),
+            }
+        }
+        self.service = Some(service);
+    }
+
+    fn reload(&mut self, service: &mut Service) -> Result<(), Box<dyn std::error::Error>> {
+        let config = (service.reread)()?;
+        config.check()?;
+        self.reconfigure(&config)?;
+        for setting in service.config.needs_restart_for(&config) {
+            warn!("`{setting}` has changed, and takes effect only when the node restarts");
+        }
+        Ok(())
+    }
+
+    /// Applies the settings that can change while the node runs. On an error, applies none.
+    fn reconfigure(&mut self, _config: &Config) -> Result<(), crate::Error> {
+        Ok(())
+    }
+}
+
+impl Signal {
+    pub fn catch(signal: i32, registry: &Registry) -> io::Result<Self> {
+        let (mut bell, clapper) = UnixStream::pair()?;
+        registry.register(&mut bell, Source::Wake.into(), Interest::READABLE)?;
+        let raised = Arc::default();
+        // Handlers run in this order, so the flag is up by the time that the loop wakes.
+        signal_hook::flag::register(signal, Arc::clone(&raised))?;
+        signal_hook::low_level::pipe::register(signal, std::os::fd::OwnedFd::from(clapper))?;
+        Ok(Self { raised, bell })
+    }
+
+    pub fn take(&mut self) -> bool {
+        let raised = self.raised.swap(false, Ordering::SeqCst);
+        while raised && self.bell.read(&mut [0; 64]).is_ok_and(|count| count > 0) {}
+        raised
+    }
+}
