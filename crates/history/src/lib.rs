@@ -23,4 +23,6 @@ pub use file::{FileError, dump, read_files, write_file};
 pub use id::{Descriptor, ListenerId, MoveId, Nanos, Node, ProcessId, StreamId};
 pub use record::{Parser, Piece, Record, RecordId, Records};
 pub use recorder::{Recorder, now};
-pub use report::{Broken, CrashInMove, ErrorFact, MoveFact, Report, Violation, WriteFact};
+pub use report::{
+    Broken, CrashInMove, ErrorFact, MoveFact, Report, Touch, TouchFact, Violation, WriteFact,
+};

@@ -16,6 +16,7 @@ pub struct Report {
     pub writes: Vec<WriteFact>,
     pub moves: Vec<MoveFact>,
     pub errors: Vec<ErrorFact>,
+    pub touches: Vec<TouchFact>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,6 +116,32 @@ pub struct WriteFact {
     /// after that move ended. One that was never read waits for ever, on any of the readers.
     pub meets_move: bool,
     pub redirects: u32,
+    /// Its wait overlaps a fault on the node of one of its stream's ends, or the 6 s after it.
+    pub touch: Option<Touch>,
+}
+
+impl WriteFact {
+    /// When its wait ended, if it was both saved and read.
+    pub fn delivered(&self) -> Option<Nanos> {
+        self.read.filter(|_| self.saved.is_some())
+    }
+}
+
+/// What a fault struck of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Touch {
+    /// A writer, or the only reader.
+    End,
+    /// One of several readers, so that the inbox may have had to fail over.
+    Sharer,
+}
+
+/// A fault struck a process with this label at `from`, and what came of it was over by `to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TouchFact {
+    pub label: u32,
+    pub from: Nanos,
+    pub to: Nanos,
 }
 
 /// One request to move a process.

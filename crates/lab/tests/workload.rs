@@ -18,7 +18,7 @@ fn every_standard_workload_parses() {
         standard(&format!("{name}.toml"));
     }
     let campaigns = ["arbiter-down", "brief-faults", "healing", "kills-in-moves", "overlapping"];
-    for name in campaigns.into_iter().chain(["soak", "zone-loss"]) {
+    for name in campaigns.into_iter().chain(["soak", "zone-loss", "peak-kills"]) {
         standard(&format!("faults/{name}.toml"));
     }
     let moves = standard("rebalance.toml").moves;
@@ -26,6 +26,7 @@ fn every_standard_workload_parses() {
     let peak = standard("tessel-peak.toml");
     let streams: u32 = peak.groups.iter().map(|group| group.count * group.shape().streams()).sum();
     assert_eq!(streams, 400_001);
+    assert_eq!(Workload { faults: Vec::new(), ..standard("faults/peak-kills.toml") }, peak);
 }
 
 #[test]

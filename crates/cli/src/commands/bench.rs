@@ -1,8 +1,9 @@
 //! `driftline bench`.
 
+use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use driftline_lab::{BenchOptions, Scale, bench};
 
 use crate::options::{Arbiter, Format, this_binary};
@@ -14,7 +15,7 @@ use crate::options::{Arbiter, Format, this_binary};
 #[command(after_help = "Examples:
   driftline bench workloads/smoke.toml
   driftline bench workloads/pipelines.toml --seed 7 --json | jq .writes.wait_meeting_move
-  driftline bench workloads/partitions.toml --history run.history")]
+  driftline bench workloads/partitions.toml --history run.history --html run.html")]
 pub struct Args {
     workload: PathBuf,
     /// Drives every random choice, and the data
@@ -23,6 +24,9 @@ pub struct Args {
     /// Keep the record of every call, move and fault, for `driftline check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Also write the report as one web page, with plots
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
     /// Hold each packet between nodes for this long, such as 2ms; needs what network faults need
     #[arg(long, default_value = "0s", value_name = "TIME")]
     delay: humantime::Duration,
@@ -44,8 +48,14 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { workload, seed, history, delay, arbiter, write_rate, move_rate, quiet, format } =
-            self;
+        let Self { workload, seed, history, delay, arbiter, write_rate, move_rate, .. } = self;
+        let title = workload.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        let write_page = |page: &str| {
+            let Some(path) = &self.html else { return Ok(()) };
+            fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))
+        };
+        // A bad path should show now, and not after the run.
+        write_page("")?;
         let binary = this_binary()?;
         let report = bench(BenchOptions {
             workload,
@@ -55,9 +65,10 @@ impl Args {
             delay: delay.into(),
             arbiter: arbiter.map(Into::into),
             scale: Scale { writes: write_rate, moves: move_rate },
-            progress: !quiet,
+            progress: !self.quiet,
         })?;
-        format.print(&report)?;
+        self.format.print(&report)?;
+        write_page(&report.html(&title))?;
         ensure!(report.violations == 0, "the run broke a promise, so its figures do not count");
         Ok(())
     }

@@ -11,6 +11,7 @@ mod down;
 mod r#move;
 mod node;
 mod nodes;
+mod plot;
 mod ps;
 mod run;
 mod serve;
@@ -36,6 +37,7 @@ pub enum Command {
     Move(r#move::Args),
     Door(door::Args),
     Bench(bench::Args),
+    Plot(plot::Args),
     Check(check::Args),
     Node(node::Args),
     Arbiter(arbiter::Args),
@@ -61,6 +63,7 @@ impl Command {
             Self::Move(args) => args.run(dir),
             Self::Door(args) => args.run(dir),
             Self::Bench(args) => args.run(),
+            Self::Plot(args) => args.run(),
             Self::Check(args) => args.run(),
             Self::Node(args) => args.run(dir),
             Self::Arbiter(args) => args.run(),

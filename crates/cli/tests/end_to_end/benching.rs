@@ -214,3 +214,41 @@ fn bulk_is_reported_in_halves() {
         assert!(text.contains(phrase), "{text}");
     }
 }
+
+/// The groups keep to their own nodes, so it is known which of them the kill can touch.
+#[test]
+fn waits_are_split_by_what_a_fault_touched_and_plotted() {
+    let workload = r#"
+        nodes = 9
+        warmup_s = 0.5
+        duration_s = 8
+        group = [
+            { name = "far", kind = "pipeline", stages = 3, on = [0, 2], rate = 100 },
+            { name = "queue", kind = "shared", sinks = 4, on = [4, 8], rate = 100, count = 5 },
+            { name = "chain", kind = "pipeline", stages = 5, on = [4, 8], rate = 100, count = 5 },
+        ]
+        move = [{ groups = ["far"], rate = 10 }]
+        fault = [{ kind = "kill", on = [8, 8], at_s = 1 }]
+    "#;
+    let sandbox = Sandbox::new();
+    let report = sandbox.bench(workload, "--html run.html");
+    let of_faults = |path: &str| count(&report, &format!("/faults/{path}"));
+    let touched = ["failover", "touched"]
+        .map(|it| of_faults(&format!("{it}/wait/count")) + of_faults(&format!("{it}/undelivered")));
+    let untouched = of_faults("untouched/wait/count");
+    assert_eq!(untouched + touched[0] + touched[1], count(&report, "/writes/wait/count"));
+    assert!(untouched > count(&report, "/groups/far/writes/offered"));
+    assert!(touched[0] > 0 && of_faults("touched/undelivered") > 0, "{}", report["faults"]);
+    assert!(report["writes"]["wait"]["max"].is_null() && of_faults("untouched/wait/max") > 0);
+
+    let page = std::fs::read_to_string(sandbox.path().join("run.html")).unwrap();
+    assert_eq!(page.matches("<svg").count(), 2);
+    for phrase in ["no promise was broken", "a fault is in force", "kill n8", "moves/s"] {
+        assert!(page.contains(phrase), "{phrase}");
+    }
+    sandbox.write("first.json", &report.to_string());
+    sandbox.write("second.json", &report.to_string());
+    assert!(sandbox.ok("plot first.json second.json").contains("second"));
+    assert!(page.contains(&sandbox.ok("plot first.json --timeline")[..200]));
+    sandbox.fails("plot workload.toml", 1, &["is not what `driftline bench --json` prints"]);
+}

@@ -1,6 +1,7 @@
 //! What benchmarks report, taken from the same matching that the checks rely on.
 
 use super::delivery::Delivery;
+use super::touches::Touches;
 use crate::id::Nanos;
 use crate::model::{Ask, Attempt, Model, Process};
 use crate::report::{CrashInMove, MoveFact, WriteFact};
@@ -11,6 +12,7 @@ const AFTERMATH: Nanos = 100 * MILLISECOND;
 
 pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> + 'a {
     let Delivery { model, stream, .. } = delivery;
+    let touches = Touches::of(model, stream);
     stream.writes.iter().zip(&delivery.fates).map(move |(write, fate)| {
         let writer = &model.processes.all[write.process];
         let wait = span(write.due, fate.read.map_or(NEVER, |(at, _)| at));
@@ -29,6 +31,7 @@ pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> 
             last_hop: false,
             meets_move: ends.any(|end| meets_move(model, end, wait)),
             redirects: write.result.and_then(Result::ok).unwrap_or(0),
+            touch: touches.during(wait),
         }
     })
 }

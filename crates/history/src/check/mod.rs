@@ -11,6 +11,7 @@ mod moves;
 mod order;
 mod reach;
 mod refusals;
+mod touches;
 
 use std::path::PathBuf;
 use std::sync::mpsc;
@@ -103,7 +104,8 @@ fn judge(builder: Builder, streams: impl FnOnce(&Model, &[Stream]) -> Vec<Part>)
         errors.extend(part.errors);
     }
     facts::join_hops(&mut writes);
-    Report { events, writes, errors, moves: facts::of_moves(&model), ..found.into_report() }
+    let (moves, touches) = (facts::of_moves(&model), touches::of_processes(&model));
+    Report { events, writes, errors, moves, touches, ..found.into_report() }
 }
 
 fn check_streams(model: &Model, streams: &[Stream]) -> Part {

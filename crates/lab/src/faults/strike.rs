@@ -24,8 +24,9 @@ pub(super) enum Blow {
 }
 
 /// From just before a fault struck until just before it was undone.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Outage {
+    pub what: String,
     pub from: Nanos,
     pub to: Nanos,
 }
@@ -65,7 +66,7 @@ impl Strike {
             let to = now();
             struck.undo(&stage.cluster)?;
             stage.record(&What::Healed { id, began: to });
-            Ok(Outage { from, to })
+            Ok(Outage { what: struck.describe(), from, to })
         };
         Self { blow, hold: Some(hold), thread: Some(thread::spawn(live)) }
     }
@@ -115,6 +116,22 @@ impl Blow {
             Self::Arbiter(_) => cluster.restart_arbiter()?,
         }
         Ok(())
+    }
+
+    fn describe(&self) -> String {
+        let kind = match self {
+            Self::Kill(_) => "kill",
+            Self::Pause(_) => "pause",
+            Self::Arbiter(_) => return "kill the arbiter".to_owned(),
+            Self::Cut(Cut::Apart { .. }) => "cut off",
+            Self::Cut(Cut::Between { victim, other, .. }) => {
+                return format!("cut n{victim} from n{other}");
+            }
+        };
+        match self.victims() {
+            [victim] => format!("{kind} n{victim}"),
+            victims => format!("{kind} {} nodes", victims.len()),
+        }
     }
 
     fn as_fault(&self) -> Fault {

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::Run;
 use super::spread::{Samples, Spread};
+use super::touched::{self, ByTouch};
 use crate::clock::{MILLISECOND, Nanos, SECOND};
 use crate::harness::Slot;
 
@@ -27,6 +28,9 @@ pub struct Faults {
     pub error_delay: Spread,
     /// For each calm: from the start of the healing until the last trouble.
     pub recovery: Spread,
+    /// `None` if there was no fault.
+    #[serde(flatten)]
+    pub by_touch: Option<ByTouch>,
 }
 
 /// A kill counts once in each, however many moves it struck.
@@ -63,6 +67,7 @@ pub(super) fn figures(run: &Run) -> Faults {
         kills: kills(run),
         error_delay: delays.spread(),
         recovery: recovery(run),
+        by_touch: (run.ledger.faults_injected > 0).then(|| touched::figures(run)),
     }
 }
 

@@ -164,10 +164,9 @@ impl Tally {
 impl Waits {
     fn add(&mut self, write: &WriteFact) {
         let due = Due { at: write.due, probe: Numbering::is_probe(write.record.id) };
-        let until = write.read.filter(|_| write.saved.is_some());
         self.saved += u64::from(write.saved.is_some());
         self.failed += u64::from(write.saved.is_none());
-        self.add_wait(due, until, write.meets_move);
+        self.add_wait(due, write.delivered(), write.meets_move);
     }
 
     fn add_abandoned(&mut self, due: Due) {

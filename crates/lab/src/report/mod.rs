@@ -1,26 +1,32 @@
 //! What a run showed. The names here are the JSON's, which scripts depend on; `docs/bench.md` says
 //! what each means. Only what was due in the measured time counts.
 
+mod curves;
 mod faults;
 mod groups;
+mod html;
+pub mod plot;
 mod spread;
 mod text;
+mod touched;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use driftline_history::{MoveOutcome, MoveRefusal};
+use driftline_history::{MoveOutcome, MoveRefusal, Nanos, WriteFact};
 use serde::Serialize;
 
 pub use crate::trend::Sample;
+pub use curves::{Curves, FaultSpan, Moment, Tail};
 pub use faults::{Faults, KillsInMoves, Sides};
 pub use groups::{GroupFigures, Half, Halves, Writes};
 use spread::Samples;
 pub use spread::Spread;
+pub use touched::{ByTouch, Survivors, Untouched};
 
 use crate::clock::seconds;
-use crate::harness::{Ledger, Timeline};
+use crate::harness::{Ledger, Slot, Timeline};
 use crate::meter::{Readings, Usage};
 use crate::workload::Workload;
 
@@ -45,6 +51,7 @@ pub struct Report {
     pub groups: BTreeMap<String, GroupFigures>,
     /// Empty unless the workload has faults.
     pub trend: Vec<Sample>,
+    pub curves: Curves,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -100,6 +107,25 @@ pub(crate) struct Run<'w> {
     pub checked: driftline_history::Report,
 }
 
+impl Run<'_> {
+    /// The writes that were due in the measured time, in groups that nothing holds back on purpose.
+    fn top_level_writes(&self) -> impl Iterator<Item = (Slot, &WriteFact)> {
+        let writes = self.checked.writes.iter();
+        let slotted = writes.filter_map(|it| Some((Slot::of_label(it.label, self.workload)?, it)));
+        slotted.filter(|&(slot, write)| self.is_top_level(slot, write.due))
+    }
+
+    /// When each such write was due that was never made.
+    fn top_level_abandoned(&self) -> impl Iterator<Item = (Slot, Nanos)> {
+        let abandoned = self.ledger.abandoned.iter().map(|&(slot, due)| (slot, due.at));
+        abandoned.filter(|&(slot, due)| self.is_top_level(slot, due))
+    }
+
+    fn is_top_level(&self, slot: Slot, due: Nanos) -> bool {
+        self.timeline.measures(due) && !self.workload.groups[slot.group].is_back_pressured()
+    }
+}
+
 impl Report {
     pub(crate) fn of(run: &Run) -> io::Result<Self> {
         let Run { workload, ledger, checked, .. } = run;
@@ -125,6 +151,7 @@ impl Report {
             },
             groups,
             trend: run.readings.trend.clone(),
+            curves: curves::of(run),
         })
     }
 }

@@ -3,8 +3,8 @@
 use std::fmt::{self, Formatter};
 
 use super::{
-    Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Report, Sides, Spread,
-    Writes,
+    ByTouch, Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Report, Sides,
+    Spread, Writes,
 };
 
 impl fmt::Display for Report {
@@ -21,6 +21,18 @@ impl fmt::Display for Report {
         row(f, "connection: first reply", self.connections.first_reply)?;
         row(f, "fault to error", self.faults.error_delay)?;
         row(f, "healing to full service", self.faults.recovery)?;
+        if let Some(ByTouch { untouched, failover, touched }) = &self.faults.by_touch {
+            let (shared, other) = (failover.undelivered, touched.undelivered);
+            writeln!(f, "\nby what the faults touched:")?;
+            row(f, "  untouched, meeting a move", untouched.wait_meeting_move)?;
+            row(f, "  untouched, all writes", untouched.wait)?;
+            row(f, "  failover, delivered", failover.wait)?;
+            row(f, "  other touched, delivered", touched.wait)?;
+            writeln!(
+                f,
+                "  not delivered: {shared} at a failover, {other} on other touched streams"
+            )?;
+        }
         for (name, figures) in &self.groups {
             group(f, name, figures)?;
         }
