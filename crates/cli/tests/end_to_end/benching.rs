@@ -15,7 +15,7 @@ fn count(report: &Value, path: &str) -> u64 {
 fn itineraries(groups_and_moves: &str) -> Vec<Vec<u32>> {
     let sandbox = Sandbox::new();
     let workload = format!("nodes = 6\nwarmup_s = 0.5\nduration_s = 4\n{groups_and_moves}");
-    sandbox.bench(&workload, "--history history");
+    let _run = sandbox.bench(&workload, "");
     let mut places: BTreeMap<ProcessId, usize> = BTreeMap::new();
     let mut itineraries: Vec<Vec<u32>> = Vec::new();
     let follow = |event: driftline_history::Event| {

@@ -2,9 +2,10 @@
 
 use serde_json::Value;
 
+use crate::benched::Benched;
 use crate::sandbox::Sandbox;
 
-fn mixed(duration_s: u32, faults: &[&str]) -> Value {
+fn mixed(duration_s: u32, faults: &[&str]) -> Benched {
     let (load, faults) = (include_str!("workloads/mixed.toml"), faults.join(", "));
     Sandbox::new().bench(&format!("{load}duration_s = {duration_s}\nfault = [{faults}]"), "")
 }

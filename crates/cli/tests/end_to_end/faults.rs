@@ -21,7 +21,7 @@ fn a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end() {
         group = [{ name = "slow", kind = "pipeline", on = [4, 5], bulk = true, read_bytes_s = 150000 }]
         fault = [{ kind = "kill", victim = "host", role = "source", at_s = 1 }]
     "#;
-    sandbox.bench(workload, "--history history");
+    let _run = sandbox.bench(workload, "");
     sandbox.ok("check history");
     let mut events = Vec::new();
     read_files(&[sandbox.path().join("history")], |event| events.push(event)).unwrap();

@@ -1,6 +1,7 @@
 //! Tests of the real binary, with real node processes.
 
 mod bad_input;
+mod benched;
 mod benching;
 mod campaigns;
 mod cleanup;

@@ -11,6 +11,8 @@ use rustix::process::{Pid, Signal};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::benched::Benched;
+
 /// For what takes moments, on a machine that may be very busy.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -76,13 +78,15 @@ impl Sandbox {
         serde_json::from_value(self.json(arguments)).unwrap()
     }
 
-    /// Returns the report of a run in which no promise broke.
+    /// Makes a run in which no promise broke. While that is kept, `history` here leads to its history.
     #[track_caller]
-    pub fn bench(&self, workload: &str, flags: &str) -> Value {
+    pub fn bench(&self, workload: &str, flags: &str) -> Benched {
         self.write("workload.toml", workload);
-        let report = self.json(&format!("bench workload.toml --quiet {flags}"));
-        assert_eq!(report["violations"], 0);
-        report
+        let mut run = Benched::new();
+        std::os::unix::fs::symlink(&run.history, self.path().join("history")).unwrap();
+        run.report = self.json(&format!("bench workload.toml --quiet --history history {flags}"));
+        assert_eq!(run["violations"], 0);
+        run
     }
 
     /// Expects this exit code, nothing on stdout, and each of `phrases` on stderr.
