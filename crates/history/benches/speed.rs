@@ -48,8 +48,8 @@ fn record_load(paths: &[PathBuf]) {
     let mut call = |pipe: u64, request, reply| {
         let recorder = &mut recorders[(pipe % NODES) as usize];
         let process = ProcessId::of(u64::MAX - pipe % NODES, pipe);
-        recorder.record(&What::Call { process, call: 1_000, request, timeout: None }).unwrap();
-        recorder.record(&What::Return { process, call: 1_000, result: Ok(reply) }).unwrap();
+        recorder.record(&What::Call { process, call: 1_000, request, timeout: None });
+        recorder.record(&What::Return { process, call: 1_000, result: Ok(reply) });
     };
     let (from, to) = (Descriptor(0), Descriptor(1));
     for pipe in 0..PIPES {

@@ -13,6 +13,8 @@ use crate::event::{Event, What};
 use crate::id::{Nanos, Node};
 
 pub(crate) const MAGIC: &[u8] = b"driftline history 1\n";
+/// All that is left of a file whose recorder ran out of room.
+pub(crate) const ABANDONED: &[u8] = MAGIC.split_at(1).0;
 /// As a frame's first byte: its length follows in four bytes.
 const LONG: u8 = u8::MAX;
 const LONG_HEADER_BYTES: usize = 5;
@@ -25,6 +27,8 @@ pub enum FileError {
     NotHistory(PathBuf),
     #[error("{} is damaged or cut short at byte {offset}; copy or record it again", path.display())]
     Damaged { path: PathBuf, offset: usize },
+    #[error("the disk filled up while {} was recorded, so the run cannot be judged; make room, or set TMPDIR to a larger disk", .0.display())]
+    Abandoned(PathBuf),
 }
 
 /// Gives `each` the events of all the files, in order of time.
@@ -116,6 +120,9 @@ struct Decoder<'a> {
 impl<'a> Decoder<'a> {
     fn new(path: &'a Path, bytes: &'a [u8]) -> Result<Self, FileError> {
         // A node that was killed as it started leaves an empty file.
+        if bytes == ABANDONED {
+            return Err(FileError::Abandoned(path.to_owned()));
+        }
         let rest = bytes.strip_prefix(MAGIC).or(bytes.is_empty().then_some(bytes));
         let rest = rest.ok_or_else(|| FileError::NotHistory(path.to_owned()))?;
         Ok(Self { path, len: bytes.len(), rest, last: 0 })

@@ -10,7 +10,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::event::What;
-use crate::file::{Encoder, MAGIC};
+use crate::file::{ABANDONED, Encoder, MAGIC};
 use crate::id::{Nanos, Node};
 
 /// Only this much is mapped at a time, so that the history does not count as the node's memory.
@@ -27,7 +27,8 @@ pub struct Recorder {
     node: Node,
     file: File,
     encoder: Encoder,
-    window: MmapMut,
+    /// None once the disk has been full.
+    window: Option<MmapMut>,
     window_start: u64,
     used: usize,
 }
@@ -38,26 +39,33 @@ impl Recorder {
         let mut file = File::create_new(path)?;
         file.write_all(MAGIC)?;
         let window_start = MAGIC.len() as u64;
-        let window = map(&file, window_start, WINDOW_BYTES)?;
+        let window = Some(map(&file, window_start, WINDOW_BYTES)?);
         Ok(Self { node, file, encoder: Encoder::default(), window, window_start, used: 0 })
     }
 
-    /// Records that `what` happens now, and returns the time. Fails only if the disk is full.
-    pub fn record(&mut self, what: &What) -> io::Result<Nanos> {
+    /// Records that `what` happens now, and returns the time.
+    ///
+    /// On a full disk it gives the whole file up, and reading that says why. A history with a gap
+    /// would make the checker's verdict worthless.
+    pub fn record(&mut self, what: &What) -> Nanos {
         let at = now();
         let frame = self.encoder.frame(at, self.node, what);
-        if self.used + frame.len() > self.window.len() {
+        if self.window.as_ref().is_some_and(|window| self.used + frame.len() > window.len()) {
             let start = self.window_start + self.used as u64;
-            self.window = map(&self.file, start, WINDOW_BYTES.max(frame.len()))?;
+            self.window = map(&self.file, start, WINDOW_BYTES.max(frame.len())).ok();
             (self.window_start, self.used) = (start, 0);
+            if self.window.is_none() {
+                self.file.set_len(ABANDONED.len() as u64).expect("shrinking takes no room");
+            }
         }
-        let slot = &mut self.window[self.used..self.used + frame.len()];
+        let Some(window) = &mut self.window else { return at };
+        let slot = &mut window[self.used..self.used + frame.len()];
         slot[1..].copy_from_slice(&frame[1..]);
         // Until its first byte is set, a frame reads as the end of the file.
         compiler_fence(Ordering::SeqCst);
         slot[0] = frame[0];
         self.used += frame.len();
-        Ok(at)
+        at
     }
 }
 

@@ -26,7 +26,7 @@ fn logs_merge_in_order_of_time() {
     let mut recorders = [0, 1, 2].map(|n| Recorder::create(&paths[n], Node(n as u32)).unwrap());
     let record = |call: u64| {
         let (node, what) = (call.count_ones() % 3, numbered(call));
-        Event { at: recorders[node as usize].record(&what).unwrap(), node: Node(node), what }
+        Event { at: recorders[node as usize].record(&what), node: Node(node), what }
     };
     let recorded: Vec<Event> = (0..10_000).map(record).collect();
     let merged = [dir.path().join("merged")];
@@ -41,7 +41,7 @@ fn events_survive_kill_9() {
     if let Some(path) = env::var_os(CHILD) {
         let mut recorder = Recorder::create(Path::new(&path), Node(0)).unwrap();
         for call in 0..1_000_000 {
-            recorder.record(&numbered(call)).unwrap();
+            recorder.record(&numbered(call));
             if call == 3_000 {
                 eprintln!("recorded");
             }
@@ -67,7 +67,7 @@ fn events_survive_kill_9() {
 fn a_torn_frame_ends_a_log_and_a_cut_file_is_an_error() {
     let dir = tempfile::tempdir().unwrap();
     let ([log], merged) = ([dir.path().join("log")], [dir.path().join("merged")]);
-    Recorder::create(&log, Node(0)).unwrap().record(&numbered(1)).unwrap();
+    Recorder::create(&log, Node(0)).unwrap().record(&numbered(1));
     write_file(&[log], &merged[0]).unwrap();
     let whole = fs::read(&merged[0]).unwrap();
     fs::write(&merged[0], [&whole[..], &[0, 1, 2, 3]].concat()).unwrap();
@@ -76,4 +76,19 @@ fn a_torn_frame_ends_a_log_and_a_cut_file_is_an_error() {
     assert!(matches!(check_files(&merged), Err(FileError::Damaged { .. })));
     fs::write(&merged[0], "nodes = 3").unwrap();
     assert!(matches!(check_files(&merged), Err(FileError::NotHistory(_))));
+}
+
+#[test]
+fn a_log_that_ran_out_of_room_says_so() {
+    const CHILD: &str = "DRIFTLINE_TEST_FILL";
+    if let Some(path) = env::var_os(CHILD) {
+        let mut recorder = Recorder::create(Path::new(&path), Node(0)).unwrap();
+        return (0..20_000).for_each(|call| _ = recorder.record(&numbered(call)));
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let (log, mut command) = ([dir.path().join("log")], Command::new("sh"));
+    let cramped = "trap '' XFSZ; ulimit -f 1024; exec \"$0\" a_log_that_ran_out_of_room_says_so";
+    command.args(["-c", cramped]).arg(env::current_exe().unwrap()).env(CHILD, &log[0]);
+    assert!(command.output().unwrap().status.success());
+    assert!(matches!(check_files(&log), Err(FileError::Abandoned(_))));
 }

@@ -84,7 +84,7 @@ impl Strike {
 
 impl Stage {
     pub fn record(&self, what: &What) {
-        self.history.lock().expect("the history has room").record(what);
+        self.history.lock().expect("recording does not panic").record(what);
     }
 }
 

@@ -54,10 +54,8 @@ impl Assignment {
 }
 
 impl Recording {
-    /// # Panics
-    /// If the disk is full. To go on unrecorded would make the checker's verdict worthless.
     pub fn record(&mut self, what: &What) -> Nanos {
-        self.recorder.record(what).expect("the history needs more room on the disk")
+        self.recorder.record(what)
     }
 }
 
