@@ -138,7 +138,7 @@ class Machines:
             role += ["--data-dir", f"{self._directory}/{name}"]
         else:
             role = ["node", "--name", name, "--zone", zone(name), "--listen", f"{ip(name)}:7400"]
-            role += ["--arbiter", members, "--dir", self._directory]
+            role += ["--arbiter", members, "--dir", self._directory, "--allow-root"]
         own = f"{pki}/{name if name in NODES else 'arbiter'}"
         keys = ["--cacert", f"{pki}/ca.pem", "--cert", f"{own}.pem", "--key", f"{own}.key"]
         return [self.binary, *role, *keys]

@@ -34,6 +34,8 @@ class Cause(enum.IntEnum):
     ARBITER_UNAVAILABLE = 20, errno.ENETDOWN
     NO_SUCH_NODE = 21, errno.EHOSTUNREACH
     DISCONNECTED = 22, errno.ECONNABORTED
+    DENIED = 23, errno.EACCES
+    OVER_QUOTA = 24, errno.EDQUOT
 
 
 class WriteUnknown(ConnectionResetError):

@@ -10,6 +10,7 @@ mod output;
 mod settings;
 mod shown_id;
 mod survey;
+mod users;
 
 use std::process::ExitCode;
 

@@ -10,7 +10,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -82,6 +82,14 @@ impl ClusterDir {
         make_private(&self.0.join(SOCKETS))
     }
 
+    /// Lets every user reach the sockets, where the nodes decide whom to admit.
+    pub fn open_to_all(&self) -> Result<(), ClusterError> {
+        let open = |path| fs::set_permissions(path, fs::Permissions::from_mode(0o755));
+        open(self.0.clone())
+            .and_then(|()| open(self.0.join(SOCKETS)))
+            .doing(format!("open {} to other users", self.0.display()))
+    }
+
     /// The nodes that have a socket here, living or not, with `n2` before `n10`.
     pub fn names(&self) -> Vec<String> {
         let entries = fs::read_dir(self.0.join(SOCKETS)).into_iter().flatten().flatten();
@@ -101,7 +109,8 @@ impl ClusterDir {
         let ask = |name: &String| -> Result<_, ClientError> {
             let mut client = self.client(name)?;
             client.send(request.clone());
-            client.flush()?;
+            // If this fails, so does the wait, unless the node has left a refusal.
+            client.flush().ok();
             Ok(client)
         };
         let clients: Vec<_> = names.iter().map(ask).collect();
@@ -141,7 +150,7 @@ impl ClusterDir {
     }
 
     /// Under a shared `/tmp`, someone else may have made the directory first.
-    fn check_owner(&self) -> Result<(), ClusterError> {
+    pub fn check_owner(&self) -> Result<(), ClusterError> {
         let owner = fs::metadata(&self.0).doing(format!("look at {}", self.0.display()))?.uid();
         let us = rustix::process::geteuid().as_raw();
         if owner == us { Ok(()) } else { Err(self.bad("it belongs to another user")) }
@@ -174,8 +183,12 @@ impl Tenancy {
             return Err(dir.bad("it holds other files"));
         }
         dir.create()?;
-        let mut lock =
-            File::options().create(true).append(true).open(&lock_path).doing("make the lock")?;
+        let mut lock = File::options()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .open(&lock_path)
+            .doing("make the lock")?;
         // A supervisor that was just killed may hold it for a moment more.
         let deadline = Instant::now() + Duration::from_millis(500);
         while let Err(error) = lock.try_lock() {

@@ -30,6 +30,8 @@ pub struct Plan {
     pub network: Option<Network>,
     /// Below `u16::MAX`.
     pub port: u16,
+    /// More flags for every node.
+    pub node_flags: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,7 @@ impl Plan {
             arbiter: ArbiterKind::Embedded,
             network: None,
             port: PORT_DEFAULT,
+            node_flags: Vec::new(),
         }
     }
 }
@@ -112,6 +115,9 @@ impl Layout {
         command.args(["node", "--name", &name, "--zone", &Self::zone(node)]);
         command.args(["--listen", &format!("{}:{}", self.block.node(node), self.plan.port)]);
         command.args(["--arbiter", &self.arbiter_list(), "--dir"]).arg(self.dir.path());
+        // Whoever starts a local cluster may use it.
+        command.args(rustix::process::geteuid().is_root().then_some("--allow-root"));
+        command.args(&self.plan.node_flags);
         self.with_credentials(command, &name)
     }
 

@@ -69,6 +69,8 @@ pub enum Request {
     /// Opens one end of a named pipe, making it if need be. Replies `Opened` without waiting for the
     /// other end; reads and writes do that.
     OpenFifo { name: String, end: Direction },
+    /// As `OpenFifo`, but fails with `NoSuchName` where that would make it.
+    JoinFifo { name: String, end: Direction },
     /// Makes a named socket that many may send to and that never ends. Replies `Opened`.
     BindDatagram { name: String },
     /// Makes a listener. Share it by duplicating or passing it, or with `JoinListener`. `backlog`

@@ -41,6 +41,10 @@ numbered! {
         NoSuchNode = 21,
         /// The process has no node any more. Final for all its descriptors.
         Disconnected = 22,
+        /// The name is another user's, and not shared so.
+        Denied = 23,
+        /// The user holds all the streams or processes that this node allows.
+        OverQuota = 24,
     }
 }
 
@@ -65,6 +69,8 @@ impl Cause {
             Self::ArbiterUnavailable => Errno::NETDOWN,
             Self::NoSuchNode => Errno::HOSTUNREACH,
             Self::Disconnected => Errno::CONNABORTED,
+            Self::Denied => Errno::ACCESS,
+            Self::OverQuota => Errno::DQUOT,
         };
         errno.raw_os_error()
     }

@@ -7,6 +7,8 @@ use driftline_core::{NodeId, WRITE_BYTES_MAX};
 use driftline_pki::Credentials;
 use serde::{Deserialize, Serialize};
 
+use crate::users::Users;
+
 use crate::Error;
 
 #[derive(Clone)]
@@ -25,6 +27,7 @@ pub struct Config {
     pub credentials: Credentials,
     /// Bounds the bytes held for streams. The bounds on links and control clients follow from it.
     pub budget_bytes: u64,
+    pub users: Users,
 }
 
 impl Config {

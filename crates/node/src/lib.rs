@@ -20,6 +20,7 @@ mod sys;
 mod tcp;
 mod token;
 mod unix;
+pub mod users;
 
 use std::io;
 use std::net::SocketAddr;

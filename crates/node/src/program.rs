@@ -18,7 +18,9 @@ use mio::{Interest, Registry};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
+use crate::host::Tenants;
 use crate::token::Source;
+use crate::users::{Owner, Warrant};
 
 pub trait Program {
     /// The process runs for the first time. What its parent gave it are descriptors 0, 1, 2...
@@ -41,11 +43,6 @@ pub trait Program {
 
     /// See [`Context::flush_later`]. It comes even to a frozen process, which must make no call.
     fn flush(&mut self, _cx: &mut Context) {}
-
-    /// The user that it runs for, if it is not the node's own.
-    fn owner(&self) -> Option<u32> {
-        None
-    }
 
     /// It is to move, and gets no more completions here unless it is thawed. `save` follows: at
     /// once, or after [`Context::saved`].
@@ -83,14 +80,6 @@ pub enum Pace {
     Later,
 }
 
-/// The user of a client, as the kernel told its node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Owner {
-    pub uid: u32,
-    pub gid: u32,
-    pub groups: Vec<u32>,
-}
-
 /// A program that has not started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {
@@ -104,15 +93,13 @@ pub struct Launch {
 
 impl Launch {
     /// Of a kind that was given to [`Programs::offer`], and of no other.
-    pub(crate) fn offered(kind: &str, command: String, owner: &Owner, arguments: &[u8]) -> Self {
-        let owner = postcard::to_stdvec(owner).expect("an owner can be encoded");
-        Self { kind: offered(kind), command, arguments: [&owner, arguments].concat().into() }
+    pub(crate) fn offered(kind: &str, command: String, arguments: Bytes) -> Self {
+        Self { kind: format!("{OFFERED}{kind}"), command, arguments }
     }
 }
 
-fn offered(kind: &str) -> String {
-    format!("offered {kind}")
-}
+/// Starts the name of each kind that clients may launch.
+pub(crate) const OFFERED: &str = "offered ";
 
 /// What the node did to a process, for histories. Each is reported before it takes effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -162,19 +149,14 @@ impl Programs {
         self.kinds.insert(kind.to_owned(), made);
     }
 
-    /// As `register`, for a kind that any client may launch. `launch` is told for whom.
+    /// As `register`, for a kind that any client may launch. See [`Context::warrant`].
     pub fn offer(
         &mut self,
         kind: &str,
-        launch: impl Fn(Owner, Bytes) -> Result<Box<dyn Program>, String> + 'static,
+        launch: impl Fn(Bytes) -> Result<Box<dyn Program>, String> + 'static,
         restore: impl Fn(Bytes) -> Result<Box<dyn Program>, String> + 'static,
     ) {
-        let launch = move |arguments: Bytes| {
-            let (owner, rest) =
-                postcard::take_from_bytes(&arguments).map_err(|it| it.to_string())?;
-            launch(owner, arguments.slice_ref(rest))
-        };
-        self.register(&offered(kind), launch, restore);
+        self.register(&format!("{OFFERED}{kind}"), launch, restore);
     }
 
     pub fn observe(&mut self, observer: impl FnMut(&Identity, ProcessId, Step) + 'static) {
@@ -207,6 +189,10 @@ impl Programs {
 pub struct Context<'a> {
     pub(crate) node: &'a Identity,
     pub(crate) process: ProcessId,
+    pub(crate) owner: &'a Owner,
+    pub(crate) tenants: &'a Tenants,
+    /// Its spawns in progress.
+    pub(crate) spawns: usize,
     pub(crate) calls_made: &'a mut u64,
     pub(crate) orders: Vec<Order>,
     pub(crate) registry: &'a Registry,
@@ -240,6 +226,11 @@ impl Context<'_> {
         self.process
     }
 
+    /// For starting a program of the operating system as this process's user.
+    pub fn warrant(&self) -> Warrant {
+        Warrant { owner: self.owner.clone(), quota: self.tenants.users.quota_of(self.owner) }
+    }
+
     /// A process's calls are numbered 0, 1, 2... through all its moves.
     pub fn call(&mut self, request: Request) -> CallId {
         self.call_within(request, None)
@@ -256,6 +247,7 @@ impl Context<'_> {
     /// Makes `Request::Spawn`, and starts `launch` as the child: here, or on the node `on`. If that
     /// move is refused, the child starts here. Subscribers hear of both.
     pub fn spawn(&mut self, give: Vec<Descriptor>, launch: Launch, on: Option<NodeId>) -> CallId {
+        self.spawns += 1;
         self.order(Request::Spawn { give }, None, |call| Order::Spawn { call, launch, on })
     }
 

@@ -1,5 +1,6 @@
 //! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
 
+use std::ffi::{CString, OsStr};
 use std::io;
 use std::mem::zeroed;
 use std::os::fd::AsRawFd;
@@ -8,6 +9,8 @@ use std::ptr;
 use std::time::Duration;
 
 use socket2::SockAddr;
+
+use crate::users::Warrant;
 
 /// By default glibc gives every large buffer back to the kernel, and faults the next one in again.
 pub(crate) fn keep_freed_memory(bytes: i32) {
@@ -37,10 +40,25 @@ pub(crate) fn prefer_short_slices(slice: Duration) -> io::Result<()> {
     Ok(())
 }
 
-/// So that the child has no hold on the node's terminal. It leads a process group too.
-pub(crate) fn start_in_new_session(command: &mut std::process::Command) {
-    // SAFETY: the child makes one system call, and takes no lock.
-    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+/// Makes the child another user's, with no hold on the node's terminal or on descriptors that the
+/// node inherited. It leads a process group too.
+pub(crate) fn start_apart(
+    command: &mut std::process::Command,
+    warrant: &Warrant,
+    directory: &OsStr,
+) -> io::Result<()> {
+    let (assume, directory) = (warrant.assumption()?, CString::new(directory.as_encoded_bytes())?);
+    let settle = move || {
+        // SAFETY: the call takes only numbers, and closes nothing before the exec.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+        rustix::process::setsid()?;
+        assume()?;
+        // Last, so that it takes the owner's rights to get there.
+        Ok(rustix::process::chdir(&*directory)?)
+    };
+    // SAFETY: the child only makes system calls, and takes no lock.
+    unsafe { command.pre_exec(settle) };
+    Ok(())
 }
 
 /// Lets `connect` choose the port, so that binding to an address does not use up a port for every

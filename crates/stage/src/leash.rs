@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use std::thread;
 
 use bytes::Bytes;
-use driftline_node::program::Owner;
+use driftline_node::users::Warrant;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 use rustix::net::{
@@ -31,7 +31,7 @@ pub(crate) enum ToWarden {
     /// Comes first. If it brings a file, that is an [`Image`], whose program is left stopped.
     Begin {
         plan: Plan,
-        owner: Owner,
+        warrant: Warrant,
     },
     Signal(i32),
     /// The node has closed its end of the input pipe, and means it.

@@ -57,7 +57,9 @@ pub fn request(request: &core::Request, written: Option<Written>) -> history::Re
         From::Close(of) => To::Close(descriptor(*of)),
         From::Status(of) => To::Status(descriptor(*of)),
         From::Wait(list) => To::Wait(interests(list)),
-        From::OpenFifo { name, end } => To::OpenFifo { name: name.clone(), end: direction(*end) },
+        From::OpenFifo { name, end } | From::JoinFifo { name, end } => {
+            To::OpenFifo { name: name.clone(), end: direction(*end) }
+        }
         From::BindDatagram { name } => To::BindDatagram { name: name.clone() },
         From::Listen { name, framing, .. } => {
             To::Listen { name: name.clone(), messages: keeps_messages(*framing) }

@@ -8,6 +8,7 @@ mod config;
 mod demo;
 mod door;
 mod down;
+mod kill;
 mod r#move;
 mod node;
 mod nodes;
@@ -15,6 +16,7 @@ mod plot;
 mod ps;
 mod run;
 mod serve;
+mod share;
 mod spawn;
 mod streams;
 mod up;
@@ -35,6 +37,8 @@ pub enum Command {
     Serve(serve::Args),
     Spawn(spawn::Args),
     Move(r#move::Args),
+    Kill(kill::Args),
+    Share(share::Args),
     Door(door::Args),
     Bench(bench::Args),
     Plot(plot::Args),
@@ -61,6 +65,8 @@ impl Command {
             Self::Serve(args) => args.run(dir),
             Self::Spawn(args) => args.run(dir),
             Self::Move(args) => args.run(dir),
+            Self::Kill(args) => args.run(dir),
+            Self::Share(args) => args.run(dir),
             Self::Door(args) => args.run(dir),
             Self::Bench(args) => args.run(),
             Self::Plot(args) => args.run(),

@@ -15,7 +15,7 @@ use crate::shown_id::ShownId;
 use crate::survey::{self, Located};
 
 /// A move that meets a fault is settled by the arbiter, which may itself be recovering.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Move a process to another node, with all its streams
 #[derive(clap::Args)]
@@ -42,19 +42,21 @@ pub struct Moved {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let mut found = survey::processes(dir)?;
-        found.retain(|located| ShownId(located.process.id.0).answers_to(&self.id));
-        found.dedup_by_key(|located| located.process.id);
-        match &found[..] {
-            [Located { node, process }] => {
-                self.format.print(&relocate(dir, process.id, node, self.to.as_deref())?)
-            }
-            [] => bail!("there is no process `{}`; `driftline ps` lists them", self.id),
-            many => bail!(
-                "`{}` could be any of {} processes; give the id as `driftline ps` shows it",
-                self.id,
-                many.len()
-            ),
+        let Located { node, process } = find(dir, &self.id)?;
+        self.format.print(&relocate(dir, process.id, &node, self.to.as_deref())?)
+    }
+}
+
+/// The one process that answers to `id`.
+pub fn find(dir: &ClusterDir, id: &str) -> Result<Located> {
+    let mut found = survey::processes(dir)?;
+    found.retain(|located| ShownId(located.process.id.0).answers_to(id));
+    found.dedup_by_key(|located| located.process.id);
+    match found.len() {
+        1 => Ok(found.remove(0)),
+        0 => bail!("there is no process `{id}`; `driftline ps` lists those that you may manage"),
+        many => {
+            bail!("`{id}` could be any of {many} processes; give the id as `driftline ps` shows it")
         }
     }
 }

@@ -12,7 +12,7 @@ use driftline_node::program::Programs;
 use super::Command;
 use crate::options::Certificates;
 use crate::settings::{self, FromFile};
-use crate::{Cli, output};
+use crate::{Cli, output, users};
 
 /// Run one node in the foreground, for a cluster of real machines
 ///
@@ -47,6 +47,11 @@ pub struct Args {
     /// The most memory that it spends on bytes in streams
     #[arg(long, env = "DRIFTLINE_BUDGET", default_value_t = ByteSize(Config::BUDGET_BYTES_DEFAULT), value_name = "SIZE")]
     budget: ByteSize,
+    /// Let programs run as root. Any node of the cluster can then run anything here
+    #[arg(long, env = "DRIFTLINE_ALLOW_ROOT")]
+    allow_root: bool,
+    #[command(flatten)]
+    users: users::Options,
     #[command(flatten)]
     certificates: Certificates,
 }
@@ -55,6 +60,9 @@ impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         output::start_logging();
         dir.create()?;
+        if self.users.names_others() {
+            dir.open_to_all()?;
+        }
         let mut programs = Programs::default();
         driftline_lab::register(&mut programs);
         driftline_stage::register(&mut programs);
@@ -71,6 +79,7 @@ impl Args {
             arbiter: self.arbiter,
             credentials: self.certificates.load()?,
             budget_bytes: self.budget.as_u64(),
+            users: self.users.users(self.allow_root),
         })
     }
 }

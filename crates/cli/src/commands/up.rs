@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::options::{Arbiter, this_binary};
-use crate::output;
+use crate::{output, users};
 
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
 
@@ -39,6 +39,8 @@ pub struct Args {
     /// The port on each node's own loopback address; the arbiter takes the next
     #[arg(long, default_value_t = PORT_DEFAULT, value_parser = value_parser!(u16).range(1..65535))]
     port: u16,
+    #[command(flatten)]
+    users: users::Options,
     /// Set by `--detach` on the copy of this command that stays.
     #[arg(long, hide = true)]
     detached: bool,
@@ -56,6 +58,7 @@ impl Args {
             dir: Some(dir.path().into()),
             arbiter: self.arbiter.into(),
             port: self.port,
+            node_flags: self.users.flags(),
             ..plan
         })?;
         // Until here a signal simply kills us, and the nodes die with us.

@@ -120,14 +120,12 @@ fn another_user() -> (u32, u32) {
 }
 
 fn it_moves_while_blocked_in_an_accept_and_runs_as_its_owner() {
-    let (rig, (uid, gid)) = (Rig::start(), another_user());
+    let (rig, (uid, gid)) = (Rig::with("--users everyone"), another_user());
     let program = rig.0.dir().join("server");
     fs::copy(std::env::current_exe().unwrap(), &program).unwrap();
-    for path in [rig.0.dir(), &rig.0.dir().join("sockets"), &program] {
-        fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
-    }
-    let node = rig.node(0);
-    let _listener = node.listen("service", Framing::Bytes, 8).unwrap();
+    fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+    let (node, service) = (rig.node(0), &format!("~{uid}/service"));
+    let _listener = node.listen(service, Framing::Bytes, 8).unwrap();
     // Another test's child may have the copy open for a moment, between its fork and its exec.
     let mut command = Command::new(program);
     command.env(ROLE, "server").env("DRIFTLINE_SOCKET", rig.socket(1));
@@ -137,11 +135,11 @@ fn it_moves_while_blocked_in_an_accept_and_runs_as_its_owner() {
     assert_eq!(server.owner, Some(uid));
     rig.move_around(server.id, 2);
     assert!(first.wait().unwrap().success());
-    node.open_fifo("go", Direction::Write).unwrap().send(b"!").unwrap();
+    node.open_fifo(&format!("~{uid}/go"), Direction::Write).unwrap().send(b"!").unwrap();
     let is_kept_apart = uid != rustix::process::getuid().as_raw();
     for serial in 0..5 {
         rig.move_around(server.id, 1);
-        let mut connection = node.connect_to("service", None).unwrap();
+        let mut connection = node.connect_to(service, None).unwrap();
         connection.read_exact(&mut [0]).unwrap();
         rig.move_around(server.id, 1);
         connection.send(&[42]).unwrap();

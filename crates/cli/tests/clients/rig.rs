@@ -25,7 +25,13 @@ pub struct Running(pub Child);
 
 impl Rig {
     pub fn start() -> Self {
-        Self(Cluster::start(Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into())).unwrap())
+        Self::with("")
+    }
+
+    pub fn with(node_flags: &str) -> Self {
+        let node_flags = node_flags.split_whitespace().map(String::from).collect();
+        let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
+        Self(Cluster::start(Plan { node_flags, ..plan }).unwrap())
     }
 
     pub fn socket(&self, node: usize) -> PathBuf {

@@ -294,6 +294,7 @@ impl Calls<'_> {
             }
             Request::Exit => Ok(self.exit(call)),
             Request::OpenFifo { .. }
+            | Request::JoinFifo { .. }
             | Request::BindDatagram { .. }
             | Request::Listen { .. }
             | Request::JoinListener { .. }
@@ -460,6 +461,7 @@ fn makes_references(request: &Request) -> bool {
         | Accept(_)
         | Connect { .. }
         | OpenFifo { .. }
+        | JoinFifo { .. }
         | BindDatagram { .. } => true,
         _ => false,
     }

@@ -126,9 +126,11 @@ pub(super) fn on_answer(
         (Request::OpenFifo { end, .. }, Binding::Fifo(inbox), _) if ours => {
             create(calls, call, inbox, Framing::Bytes, name, end)
         }
-        (Request::OpenFifo { end, .. }, Binding::Fifo(inbox), _) => {
-            join(calls, call, inbox, keeper, end)
-        }
+        (
+            Request::OpenFifo { end, .. } | Request::JoinFifo { end, .. },
+            Binding::Fifo(inbox),
+            _,
+        ) => join(calls, call, inbox, keeper, end),
         (Request::BindDatagram { .. }, Binding::Datagram(inbox), _) if ours => {
             create(calls, call, inbox, Framing::Messages, name, Direction::Read);
         }
@@ -363,6 +365,7 @@ fn opening<'a>(calls: &'a mut Calls, call: CallId) -> Option<&'a mut Opening> {
 fn name_of(request: &Request) -> &str {
     match request {
         Request::OpenFifo { name, .. }
+        | Request::JoinFifo { name, .. }
         | Request::BindDatagram { name }
         | Request::Listen { name, .. }
         | Request::JoinListener { name }

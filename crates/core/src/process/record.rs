@@ -138,6 +138,7 @@ fn is_sealable(request: &Request) -> bool {
         Request::Write { pass, .. } => pass.is_empty(),
         Request::Duplicate(_)
         | Request::OpenFifo { .. }
+        | Request::JoinFifo { .. }
         | Request::BindDatagram { .. }
         | Request::Listen { .. }
         | Request::JoinListener { .. } => false,

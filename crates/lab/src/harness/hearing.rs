@@ -126,7 +126,7 @@ impl Harness<'_> {
     fn on_returned_mail(&mut self, by: u32, to: MemberId, mail: Mail, refusal: Refusal) {
         let went_to = match refusal {
             Refusal::NoSuchProcess { went_to, .. } => went_to,
-            Refusal::Overloaded | Refusal::Failed(_) => None,
+            Refusal::Overloaded | Refusal::Failed(_) | Refusal::Denied(_) => None,
         };
         let rig = &mut self.rig;
         rig.post.returned(&rig.world, &mut rig.control, Returned { to, mail, by, went_to });

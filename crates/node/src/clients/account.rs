@@ -179,6 +179,7 @@ impl Calls {
             Request::Pipe | Request::SocketPair(_) => (0, 2, 0),
             Request::Duplicate(_) | Request::Accept(_) => (0, 1, 0),
             Request::OpenFifo { name, .. }
+            | Request::JoinFifo { name, .. }
             | Request::BindDatagram { name }
             | Request::Listen { name, .. }
             | Request::JoinListener { name }

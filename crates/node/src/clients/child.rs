@@ -3,7 +3,7 @@
 //! A thread starts it and waits for it, since `exec` can stall on a slow disk and the node must not.
 
 use std::ffi::OsStr;
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
@@ -17,13 +17,18 @@ use std::time::Duration;
 use driftline_local::{Command, SOCKET_VARIABLE, STARTED_VARIABLE};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process_group, waitid};
+use tracing::info;
 
-use crate::program::Owner;
 use crate::sys;
+use crate::users::Warrant;
 
 /// How long a program has to end by itself, once its node has hung up on it.
 const GRACE: Duration = Duration::from_secs(2);
 const STACK_BYTES: usize = 128 << 10;
+/// Of the output of another user's program, during one stay on this node.
+const LOGGED_BYTES_MAX: usize = 256 << 10;
+const LINE_BYTES_MAX: u64 = 4 << 10;
+const LINE_OVERHEAD_BYTES: usize = 100;
 
 /// Kills the program when dropped, unless it has been released.
 pub(super) struct Child {
@@ -42,15 +47,17 @@ impl Child {
     /// Returns the node's end of the connection as well.
     pub fn start(
         command: &Command,
-        owner: &Owner,
+        warrant: &Warrant,
         socket: &Path,
     ) -> io::Result<(Self, UnixStream)> {
         let (ours, theirs) = UnixStream::pair()?;
-        let mut command = prepare(command, owner, socket)?;
+        let directory = command.directory.clone();
+        let mut command = prepare(command, warrant, socket)?;
         command.stdin(OwnedFd::from(theirs));
         let child = Self { fate: Arc::new(Mutex::new(Fate::Starting)), released: false };
         let fate = child.fate.clone();
-        thread::Builder::new().stack_size(STACK_BYTES).spawn(move || attend(command, &fate))?;
+        let attend = move || attend(command, directory.as_ref(), &fate);
+        thread::Builder::new().stack_size(STACK_BYTES).spawn(attend)?;
         Ok((child, ours))
     }
 
@@ -84,48 +91,45 @@ impl Drop for Child {
     }
 }
 
-fn prepare(command: &Command, owner: &Owner, socket: &Path) -> io::Result<process::Command> {
+fn prepare(command: &Command, warrant: &Warrant, socket: &Path) -> io::Result<process::Command> {
     let mut prepared = process::Command::new(&command.program);
-    prepared.args(&command.arguments).current_dir(&command.directory).env_clear();
+    prepared.args(&command.arguments).env_clear();
     for pair in command.environment.iter().map(|pair| pair.as_bytes()) {
         if let Some(at) = pair.iter().position(|&byte| byte == b'=') {
             prepared.env(OsStr::from_bytes(&pair[..at]), OsStr::from_bytes(&pair[at + 1..]));
         }
     }
     prepared.env(SOCKET_VARIABLE, socket).env(STARTED_VARIABLE, process::id().to_string());
-    match geteuid().as_raw() {
-        ours if ours == owner.uid => drop(prepared.stdout(io::stderr()).process_group(0)),
-        0 => {
-            // This drops the node's supplementary groups too.
-            prepared.gid(owner.gid).uid(owner.uid);
-            // The node's own output may be root's terminal, or a file that could be truncated.
-            let (output, log) = io::pipe()?;
-            prepared.stdout(log.try_clone()?).stderr(log);
-            sys::start_in_new_session(&mut prepared);
-            thread::Builder::new().stack_size(STACK_BYTES).spawn(move || relay(output))?;
-        }
-        ours => {
-            let problem = format!("it is user {}'s, and this node runs as user {ours}", owner.uid);
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
-        }
+    let uid = warrant.owner.uid;
+    if uid == geteuid().as_raw() {
+        prepared.current_dir(&command.directory).stdout(io::stderr()).process_group(0);
+        return Ok(prepared);
     }
+    sys::start_apart(&mut prepared, warrant, &command.directory)?;
+    // The node's own output may be root's terminal, or a file that could be truncated.
+    let (output, log) = io::pipe()?;
+    prepared.stdout(log.try_clone()?).stderr(log);
+    thread::Builder::new().stack_size(STACK_BYTES).spawn(move || relay(uid, output))?;
     Ok(prepared)
 }
 
-/// Not `io::copy`, which would hold the lock on the node's log while it waits.
-fn relay(mut output: io::PipeReader) {
-    let mut buffer = [0; 4096];
-    while let Ok(count @ 1..) = output.read(&mut buffer) {
-        io::stderr().write_all(&buffer[..count]).ok();
+/// Another user's program can neither forge the node's own lines nor fill its log.
+fn relay(uid: u32, output: io::PipeReader) {
+    let (mut output, mut line, mut bytes) = (BufReader::new(output), Vec::new(), 0);
+    while let Ok(count @ 1..) = (&mut output).take(LINE_BYTES_MAX).read_until(b'\n', &mut line) {
+        bytes += count + LINE_OVERHEAD_BYTES;
+        if bytes <= LOGGED_BYTES_MAX {
+            info!(user = uid, "{:?}", String::from_utf8_lossy(line.trim_ascii_end()));
+        }
+        line.clear();
     }
 }
 
-fn attend(mut command: process::Command, fate: &Mutex<Fate>) {
+fn attend(mut command: process::Command, directory: &Path, fate: &Mutex<Fate>) {
     let mut child = match command.spawn() {
         Ok(child) => child,
         Err(error) => {
-            let (program, directory) = (command.get_program(), command.get_current_dir());
-            let directory = directory.unwrap_or(Path::new("")).display();
+            let (program, directory) = (command.get_program(), directory.display());
             // Before `command` is dropped, for that closes the socket, and then the node asks why.
             let how = format!("cannot run {} in {directory}: {error}", program.display());
             return *lock(fate) = Fate::Over(how);

@@ -19,8 +19,8 @@ use super::account::{Calls, Charge};
 use super::child::Child;
 use super::reply::{self, Failure};
 use super::wire::{Received, Trouble, Wire};
-use super::{Commons, KIND, Message};
-use crate::program::{Context, Launch, Owner, Pace, Program};
+use super::{Commons, KIND, Message, naming};
+use crate::program::{Context, Launch, Pace, Program};
 
 /// A frozen process gets no replies, so one that does not save itself is let go.
 const SAVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -51,7 +51,6 @@ pub(super) struct Guest {
 /// What travels, besides the client's own state.
 #[derive(Serialize, Deserialize)]
 struct Papers {
-    owner: Owner,
     /// How to start it. None if it has said that it cannot move.
     command: Option<Command>,
     inherited: u64,
@@ -69,9 +68,9 @@ enum Phase {
 }
 
 impl Guest {
-    pub fn connected(commons: Rc<Commons>, owner: Owner, socket: UnixStream) -> Self {
-        let wire = Wire::new(commons.clone(), socket, owner.uid);
-        let papers = Papers { owner, command: None, inherited: 0, calls: Calls::default() };
+    pub fn connected(commons: Rc<Commons>, uid: u32, socket: UnixStream) -> Self {
+        let wire = Wire::new(commons.clone(), socket, uid);
+        let papers = Papers { command: None, inherited: 0, calls: Calls::default() };
         let mut guest = Self::new(commons, papers);
         guest.wire = Some(wire);
         guest
@@ -112,9 +111,9 @@ impl Guest {
     /// Starts the client, unless it came by itself, and greets it.
     fn welcome(&mut self, cx: &mut Context) -> std::io::Result<()> {
         if let Some(command) = &self.papers.command {
-            let uid = self.papers.owner.uid;
+            let uid = cx.owner.uid;
             self.commons.accounts.borrow().check_place(uid).map_err(std::io::Error::other)?;
-            let (child, socket) = Child::start(command, &self.papers.owner, &self.commons.socket)?;
+            let (child, socket) = Child::start(command, &cx.warrant(), &self.commons.socket)?;
             (self.child, self.wire) =
                 (Some(child), Some(Wire::new(self.commons.clone(), socket, uid)));
         }
@@ -181,7 +180,7 @@ impl Guest {
             Message::Abandon(it) => self.call(cx, Request::Spawn { give: vec![it] }, None),
             Message::Spawn { give, on, command } => self.spawn(cx, give, on, command),
             Message::Launch { give, on, kind, title, arguments } => {
-                let child = Launch::offered(&kind, visible(&title), &self.papers.owner, &arguments);
+                let child = Launch::offered(&kind, visible(&title), arguments);
                 self.bear(cx, give, child, Ok(Some(on)));
             }
             Message::Nodes => self.list_nodes(cx),
@@ -202,8 +201,11 @@ impl Guest {
         }
     }
 
-    fn call(&mut self, cx: &mut Context, request: Request, timeout: Option<Duration>) {
-        let charge = self.papers.calls.quote(&self.commons.accounts.borrow(), &request, 0);
+    fn call(&mut self, cx: &mut Context, mut request: Request, timeout: Option<Duration>) {
+        let charge = match naming::resolve(&cx.tenants.users, cx.owner, &mut request) {
+            Ok(()) => self.papers.calls.quote(&self.commons.accounts.borrow(), &request, 0),
+            Err(reason) => Charge::refused(Failure(Cause::Denied, reason)),
+        };
         let exits = request == Request::Exit;
         let call = match (&charge.refusal, request) {
             (None, request) => cx.call_within(request, timeout),
@@ -223,8 +225,7 @@ impl Guest {
 
     fn spawn(&mut self, cx: &mut Context, give: Vec<Descriptor>, on: Option<String>, it: Command) {
         let (command, calls) = (title(&it), Calls::inheriting(give.len()));
-        let (owner, inherited) = (self.papers.owner.clone(), give.len() as u64);
-        let papers = Papers { owner, command: Some(it), inherited, calls };
+        let papers = Papers { command: Some(it), inherited: give.len() as u64, calls };
         let arguments: Bytes = postcard::to_stdvec(&papers).expect("papers can be encoded").into();
         let find = |name: String| {
             let message = format!("no node is named `{name}`; `driftline nodes` lists them");
@@ -243,7 +244,8 @@ impl Guest {
     ) {
         let mut accounts = self.commons.accounts.borrow_mut();
         let request = Request::Spawn { give: give.clone() };
-        let (charge, target) = match on {
+        let place = cx.tenants.check_place(cx.owner, cx.spawns);
+        let (charge, target) = match place.map_err(|why| Failure(Cause::OverQuota, why)).and(on) {
             Ok(target) => {
                 (self.papers.calls.quote(&accounts, &request, child.arguments.len()), target)
             }
@@ -358,10 +360,6 @@ impl Program for Guest {
         if was_behind && !wire.is_behind() {
             cx.set_timer(RESUME, Instant::now());
         }
-    }
-
-    fn owner(&self) -> Option<u32> {
-        Some(self.papers.owner.uid)
     }
 
     fn freeze(&mut self, cx: &mut Context) -> Pace {

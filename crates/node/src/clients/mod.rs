@@ -7,6 +7,7 @@ mod account;
 mod child;
 mod guest;
 mod message;
+mod naming;
 mod reply;
 mod wire;
 
@@ -16,20 +17,19 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use mio::Registry;
-use rustix::net::sockopt::socket_peercred;
 
 use self::account::Accounts;
 use self::guest::Guest;
 pub use self::message::Message;
-use crate::host::Newborn;
+use crate::host::{Newborn, Tenants};
 use crate::peers::Names;
-use crate::program::{Owner, Programs};
-use crate::sys;
+use crate::program::Programs;
 use crate::token::Source;
 use crate::unix::Listener;
+use crate::users::Owner;
 
 /// As the host knows these programs.
-const KIND: &str = "client";
+pub(crate) const KIND: &str = "client";
 const CLIENTS_MAX: usize = 1024;
 
 pub(crate) struct Clients {
@@ -47,7 +47,6 @@ struct Commons {
 }
 
 impl Clients {
-    /// Any user who can reach the socket may connect, so its directory decides who can.
     pub fn bind(
         path: &Path,
         registry: &Registry,
@@ -69,21 +68,19 @@ impl Clients {
         programs.register(KIND, launch, restore);
     }
 
-    /// The next client, if one is waiting. One too many is told so.
-    pub fn accept(&mut self) -> Option<Newborn> {
+    /// The next client, if one is waiting. One that may not come in is told why.
+    pub fn accept(&mut self, tenants: &Tenants) -> Option<Newborn> {
         let socket = std::mem::take(&mut self.knocked).then(|| self.listener.accept())??.into();
         self.knocked = true;
-        let peer = socket_peercred(&socket).ok()?;
-        if let Err(reason) = self.commons.accounts.borrow().check_place(peer.uid.as_raw()) {
+        let owner = Owner::of_peer(&socket).ok()?;
+        let welcome = (tenants.users.check_runs(&owner))
+            .and_then(|()| tenants.check_place(&owner, 0))
+            .and_then(|()| self.commons.accounts.borrow().check_place(owner.uid));
+        if let Err(reason) = welcome {
             wire::turn_away(&socket, &reason);
             return None;
         }
-        let owner = Owner {
-            uid: peer.uid.as_raw(),
-            gid: peer.gid.as_raw(),
-            groups: sys::peer_groups(&socket).ok()?,
-        };
-        let guest = Guest::connected(self.commons.clone(), owner, socket);
-        Some(Newborn::running(KIND, "a new client".to_owned(), Box::new(guest)))
+        let guest = Guest::connected(self.commons.clone(), owner.uid, socket);
+        Some(Newborn::running(owner.into(), KIND, "a new client".to_owned(), Box::new(guest)))
     }
 }

@@ -97,10 +97,12 @@ impl Client {
 
     fn read_until(&mut self, deadline: Instant) -> Result<Option<Incoming>, ClientError> {
         loop {
-            self.flush()?;
+            // A node that has hung up may have left its reason to be read.
+            let flushed = self.flush();
             if let Some(incoming) = self.pipe.receive().map_err(|source| self.lost(source))? {
                 return Ok(Some(incoming));
             }
+            flushed?;
             let Some(left) = deadline.checked_duration_since(Instant::now()) else {
                 return Ok(None);
             };

@@ -1,11 +1,13 @@
 //! The control API, on a Unix socket: what operators and harnesses ask of a node.
 //!
 //! Every request gets exactly one reply, which bears its number. Replies come in order, except those
-//! that wait for something: a move, a door, or a message to a process that is moving.
+//! that wait for something: a move, a door, or a message to a process that is moving. The kernel
+//! says who asks, and `rights` who may.
 
 mod client;
 pub(crate) mod fuzzing;
 mod pipe;
+mod rights;
 mod server;
 
 use std::net::SocketAddr;
@@ -15,10 +17,12 @@ use driftline_core::{InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, U
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientError};
+pub(crate) use rights::Right;
 pub(crate) use server::{Asker, Notice, Server};
 
 use crate::Identity;
 use crate::program::Launch;
+use crate::users::Who;
 
 /// A client numbers its requests 0, 1, 2...
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,6 +51,8 @@ pub enum Request {
     Kill(ProcessId),
     /// Replies `Done`, and kills the process when this client goes, however that happens.
     Tie(ProcessId),
+    /// Replies `Done`. From now on these users, and no others, may see, move and kill it too.
+    Share { process: ProcessId, with: Vec<Who> },
     /// Joins each TCP connection to `listen` to the listener `name`. Replies `Door`.
     OpenInboundDoor { listen: SocketAddr, name: String },
     /// Makes a listener `name`, through which processes reach TCP servers. Replies `Launched`.
@@ -78,6 +84,8 @@ pub enum Refusal {
     NoSuchProcess { process: ProcessId, went_to: Option<NodeId> },
     #[error("the node is at its limit; try again")]
     Overloaded,
+    #[error("permission denied: {0}")]
+    Denied(String),
     #[error("{0}")]
     Failed(String),
 }
@@ -125,8 +133,9 @@ pub struct ProcessInfo {
     pub command: String,
     pub moves: u32,
     pub frozen: bool,
-    /// The uid of the user that it runs for, unless it runs inside the node.
+    /// The uid of the user that it runs for.
     pub owner: Option<u32>,
+    pub shared_with: Vec<Who>,
 }
 
 /// The reason for the one failed restore that a fault can cause, and that passes by itself.

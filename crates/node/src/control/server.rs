@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::rc::Rc;
 
 use driftline_core::ProcessId;
+use mio::net::UnixStream;
 use mio::{Interest, Registry};
 use tracing::{debug, warn};
 
@@ -16,9 +18,16 @@ use super::{Event, Incoming, Refusal, Request, RequestId, Response};
 use crate::rota::Rota;
 use crate::token::Source;
 use crate::unix::Listener;
+use crate::users::{Owner, Users};
 
 const CLIENTS_MAX: usize = 1024;
 const REQUEST_BYTES_MAX: usize = 6 << 20;
+/// For users who are not administrators: the clients of one and of all, and a request.
+const USER_CLIENTS_MAX: usize = 64;
+const USERS_CLIENTS_MAX: usize = CLIENTS_MAX - CLIENTS_MAX / 4;
+const USER_REQUEST_BYTES_MAX: usize = 4 << 10;
+/// So that a flood of connections cannot hold up the loop.
+const ACCEPTS_PER_TURN: usize = 64;
 const UNSENT_BYTES_PAUSE: usize = 256 << 10;
 
 /// Where a reply is to go.
@@ -36,12 +45,15 @@ pub(crate) enum Notice {
 pub(crate) struct Server {
     listener: Listener,
     registry: Registry,
+    /// A client may be waiting to be accepted.
+    pub knocked: bool,
     clients: HashMap<usize, Pipe>,
+    callers: HashMap<usize, Caller>,
     numbers_used: usize,
     subscribers: BTreeSet<usize>,
-    ties: BTreeMap<ProcessId, Asker>,
+    ties: BTreeMap<ProcessId, (Asker, Rc<Owner>)>,
     /// The ties of clients that have gone, each of which is taken for a request to kill.
-    cut_ties: Vec<(ProcessId, Asker)>,
+    cut_ties: Vec<(ProcessId, (Asker, Rc<Owner>))>,
     readable: Rota<usize>,
     writable: Rota<usize>,
     /// Those that are not read from until they have taken their replies.
@@ -50,13 +62,20 @@ pub(crate) struct Server {
     held_bytes_max: usize,
 }
 
+struct Caller {
+    user: Rc<Owner>,
+    is_admin: bool,
+}
+
 impl Server {
     pub fn bind(path: &Path, registry: Registry, held_bytes_max: usize) -> io::Result<Self> {
-        let listener = Listener::bind(path, 0o600, &registry, Source::ControlListener)?;
+        let listener = Listener::bind(path, 0o666, &registry, Source::ControlListener)?;
         Ok(Self {
             listener,
             registry,
+            knocked: false,
             clients: HashMap::new(),
+            callers: HashMap::new(),
             numbers_used: 0,
             subscribers: BTreeSet::new(),
             ties: BTreeMap::new(),
@@ -69,20 +88,44 @@ impl Server {
         })
     }
 
-    /// Those that cannot be taken now wait in the backlog, so call this now and then as well.
-    pub fn accept(&mut self) {
-        while self.clients.len() < CLIENTS_MAX {
-            let Some(mut socket) = self.listener.accept() else { return };
-            self.numbers_used += 1;
-            let token = Source::Client(self.numbers_used).into();
-            if self
-                .registry
-                .register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)
-                .is_ok()
-            {
-                self.clients.insert(self.numbers_used, Pipe::new(socket, REQUEST_BYTES_MAX));
+    /// Those that cannot be taken now wait in the backlog, so set `knocked` now and then as well.
+    pub fn accept(&mut self, users: &Users) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let has_room = std::mem::take(&mut self.knocked) && self.clients.len() < CLIENTS_MAX;
+            let Some(socket) = has_room.then(|| self.listener.accept()).flatten() else { return };
+            self.knocked = true;
+            if let Ok(user) = Owner::of_peer(&socket) {
+                self.admit(socket, user, users);
             }
         }
+    }
+
+    /// One that may not come in is told why, as the answer to its first request.
+    pub fn admit(&mut self, mut socket: UnixStream, user: Owner, users: &Users) {
+        let is_admin = users.is_admin(&user);
+        let refusal = match users.check_admits(&user) {
+            Err(reason) => Some(Refusal::Denied(reason)),
+            Ok(()) => (!is_admin && !self.has_place_for(&user)).then_some(Refusal::Overloaded),
+        };
+        if let Some(refusal) = refusal {
+            let mut pipe = Pipe::new(socket, 0);
+            pipe.queue(&Incoming::Reply(RequestId(0), Err(refusal)));
+            return drop(pipe.flush());
+        }
+        self.numbers_used += 1;
+        let token = Source::Client(self.numbers_used).into();
+        let both = Interest::READABLE | Interest::WRITABLE;
+        if self.registry.register(&mut socket, token, both).is_ok() {
+            let max = if is_admin { REQUEST_BYTES_MAX } else { USER_REQUEST_BYTES_MAX };
+            self.clients.insert(self.numbers_used, Pipe::new(socket, max));
+            self.callers.insert(self.numbers_used, Caller { user: user.into(), is_admin });
+        }
+    }
+
+    fn has_place_for(&self, user: &Owner) -> bool {
+        let all = self.callers.values().filter(|caller| !caller.is_admin);
+        let theirs = all.clone().filter(|caller| caller.user.uid == user.uid);
+        theirs.count() < USER_CLIENTS_MAX && all.count() < USERS_CLIENTS_MAX
     }
 
     pub fn on_event(&mut self, client: usize, event: &mio::event::Event) {
@@ -93,27 +136,29 @@ impl Server {
     }
 
     pub fn has_requests(&self) -> bool {
-        !self.readable.is_empty() || !self.cut_ties.is_empty()
+        self.knocked || !self.readable.is_empty() || !self.cut_ties.is_empty()
     }
 
     /// Takes one from each client in turn.
-    pub fn next_request(&mut self) -> Option<(Asker, Request)> {
-        if let Some((process, asker)) = self.cut_ties.pop() {
-            return Some((asker, Request::Kill(process)));
+    pub fn next_request(&mut self) -> Option<(Asker, Rc<Owner>, Request)> {
+        if let Some((process, (asker, user))) = self.cut_ties.pop() {
+            return Some((asker, user, Request::Kill(process)));
         }
         while let Some(client) = self.readable.pop() {
             if self.clients.get(&client).is_some_and(|it| it.unsent_bytes() > UNSENT_BYTES_PAUSE) {
                 self.paused.insert(client);
-            } else if let Some(Some((request, body))) = self.with(client, Pipe::receive) {
+            } else if let Some(Some((request, body))) = self.with(client, Pipe::receive)
+                && let Some(caller) = self.callers.get(&client)
+            {
                 self.readable.push(client);
-                return Some((Asker { client, request }, body));
+                return Some((Asker { client, request }, caller.user.clone(), body));
             }
         }
         None
     }
 
-    pub fn tie(&mut self, asker: Asker, process: ProcessId) {
-        self.ties.insert(process, asker);
+    pub fn tie(&mut self, asker: Asker, user: Rc<Owner>, process: ProcessId) {
+        self.ties.insert(process, (asker, user));
     }
 
     pub fn subscribe(&mut self, asker: Asker) {
@@ -126,6 +171,9 @@ impl Server {
                 self.queue(asker.client, &Incoming::Reply(asker.request, result));
             }
             Notice::Event(event) => {
+                if let Event::Exited(process) | Event::Killed(process) = &event {
+                    self.ties.remove(process);
+                }
                 let event = Incoming::Event(event);
                 for client in self.subscribers.iter().copied().collect::<Vec<_>>() {
                     self.queue(client, &event);
@@ -168,8 +216,13 @@ impl Server {
             }
             self.remove(client);
         }
+        // So that no user can have an administrator dropped for asking much.
+        let blame = |&(client, pipe): &(&usize, &Pipe)| {
+            let bytes = pipe.held_bytes();
+            (bytes > UNSENT_BYTES_PAUSE && !self.callers[client].is_admin, bytes)
+        };
         if self.held_bytes > self.held_bytes_max
-            && let Some((&worst, pipe)) = self.clients.iter().max_by_key(|(_, it)| it.held_bytes())
+            && let Some((&worst, pipe)) = self.clients.iter().max_by_key(blame)
         {
             warn!("dropped a control client that was {} bytes behind", pipe.held_bytes());
             self.remove(worst);
@@ -179,7 +232,8 @@ impl Server {
 
     fn remove(&mut self, client: usize) {
         self.held_bytes -= self.clients.remove(&client).map_or(0, |pipe| pipe.held_bytes());
-        self.cut_ties.extend(self.ties.extract_if(.., |_, asker| asker.client == client));
+        self.cut_ties.extend(self.ties.extract_if(.., |_, (asker, _)| asker.client == client));
+        self.callers.remove(&client);
         self.subscribers.remove(&client);
         self.paused.remove(&client);
     }

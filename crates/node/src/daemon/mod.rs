@@ -108,7 +108,7 @@ impl Daemon {
             match event.token().into() {
                 Source::Wake => {}
                 Source::LinkListener => self.links.on_listener_event(),
-                Source::ControlListener => self.control.accept(),
+                Source::ControlListener => self.control.knocked = true,
                 Source::ClientListener => self.clients.knocked = true,
                 Source::Connection(number) => self.links.on_event(number, event),
                 Source::Client(number) => self.control.on_event(number, event),
@@ -146,16 +146,20 @@ impl Daemon {
     }
 
     fn serve_clients(&mut self) {
+        self.control.accept(self.host.users());
         self.for_a_slice(usize::MAX, |daemon| {
-            let Some((asker, request)) = daemon.control.next_request() else { return false };
-            daemon.on_request(asker, request);
+            let Some((asker, caller, request)) = daemon.control.next_request() else {
+                return false;
+            };
+            daemon.on_request(asker, caller, request);
             !daemon.host.is_backlogged()
         });
     }
 
     fn admit_clients(&mut self) {
         self.for_a_slice(usize::MAX, |daemon| {
-            daemon.clients.accept().map(|client| daemon.launch(client)).is_some()
+            let client = daemon.clients.accept(daemon.host.tenants());
+            client.map(|client| daemon.launch(client)).is_some()
         });
     }
 
@@ -217,8 +221,7 @@ impl Daemon {
         self.give_from_links();
         if self.chores_at <= now {
             self.chores_at = now + CHORES_GAP;
-            self.control.accept();
-            self.clients.knocked = true;
+            (self.control.knocked, self.clients.knocked) = (true, true);
         }
         if self.core.next_deadline() <= self.clock.now() {
             let mut signs = Vec::new();

@@ -1,25 +1,56 @@
 //! What the daemon does for each control request.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use driftline_core::{Mark, ProcessId};
 
 use super::Daemon;
-use crate::control::{Asker, Info, NodeUsage, Notice, Refusal, Request, Response};
+use crate::control::{Asker, Info, NodeUsage, Notice, Refusal, Request, Response, Right};
 use crate::door::{InboundDoor, OutboundDoor};
 use crate::host::Newborn;
+use crate::users::{Owner, Use};
 
 impl Daemon {
-    pub(super) fn on_request(&mut self, asker: Asker, request: Request) {
-        if let Some(result) = self.answer(asker, request).transpose() {
+    pub(super) fn on_request(&mut self, asker: Asker, caller: Rc<Owner>, request: Request) {
+        let allowed = self.authorise(&caller, request.right());
+        if let Some(result) = allowed.and_then(|()| self.answer(asker, caller, request)).transpose()
+        {
             self.host.notices.push(Notice::Reply(asker, result));
         }
         // At once, so that a client's backlog counts before its next request is read.
         self.post_notices();
     }
 
+    /// To a user, another's process is as good as missing.
+    fn authorise(&self, caller: &Owner, right: Right) -> Result<(), Refusal> {
+        let denied = |reason: &str| Err(Refusal::Denied(reason.to_owned()));
+        self.host.users().check_admits(caller).map_err(Refusal::Denied)?;
+        match right {
+            _ if self.host.users().is_admin(caller) => Ok(()),
+            Right::Admin => {
+                denied("that is for the node's administrators; its `--admins` lists them")
+            }
+            Right::Manager(process) | Right::Owner(process)
+                if !self.host.is_managed_by(process, caller) =>
+            {
+                Err(Refusal::NoSuchProcess { process, went_to: None })
+            }
+            Right::Owner(process) if !self.host.is_owned_by(process, caller) => {
+                denied("that is for the process's owner")
+            }
+            Right::User | Right::Manager(_) | Right::Owner(_) => Ok(()),
+        }
+    }
+
     /// `None` leaves the reply to the host.
-    fn answer(&mut self, asker: Asker, request: Request) -> Result<Option<Response>, Refusal> {
+    fn answer(
+        &mut self,
+        asker: Asker,
+        caller: Rc<Owner>,
+        request: Request,
+    ) -> Result<Option<Response>, Refusal> {
         Ok(Some(match request {
             Request::Info => Response::Info(Info {
                 identity: self.host.identity().clone(),
@@ -27,14 +58,11 @@ impl Daemon {
                 roster_size: self.peers.listed().len() as u32,
             }),
             Request::Roster => Response::Roster(self.peers.listed().collect()),
-            Request::Processes => Response::Processes(self.host.processes()),
-            Request::Streams => Response::Streams {
-                inboxes: self.core.inboxes(),
-                references: self.core.references(self.clock.now()),
-            },
+            Request::Processes => self.processes(&caller),
+            Request::Streams => self.streams(&caller),
             Request::Usage => Response::Usage(self.usage()),
             Request::Launch(launch) => {
-                let newborn = self.host.prepare(launch).map_err(Refusal::Failed)?;
+                let newborn = self.host.prepare(caller, launch).map_err(Refusal::Failed)?;
                 Response::Launched(self.launch(newborn)?)
             }
             Request::Message { process, message } => {
@@ -45,22 +73,29 @@ impl Daemon {
                 return Err(Refusal::Overloaded);
             }
             Request::Move { process, target } => {
-                self.host.ask_move(asker, process, target);
+                self.host.ask_move(asker, &caller, process, target);
                 return Ok(None);
             }
             Request::Kill(process) => {
                 self.host.kill(asker, process);
                 return Ok(None);
             }
-            Request::OpenInboundDoor { listen, name } => self.open_inbound_door(listen, name)?,
+            Request::OpenInboundDoor { listen, name } => {
+                self.open_inbound_door(caller, listen, &name)?
+            }
             Request::OpenOutboundDoor { name } => {
+                let name = self.resolve(&caller, &name, Use::Make)?;
                 let command = format!("door {name} to the network");
                 let door = Box::new(OutboundDoor::new(name, self.doors.clone()));
-                self.launch(Newborn::pinned(command, door, Some(asker)))?;
+                self.launch(Newborn::pinned(caller, command, door, Some(asker)))?;
                 return Ok(None);
             }
             Request::Tie(process) => {
-                self.control.tie(asker, process);
+                self.control.tie(asker, caller, process);
+                Response::Done
+            }
+            Request::Share { process, with } => {
+                self.host.share(process, with)?;
                 Response::Done
             }
             Request::Subscribe => {
@@ -74,18 +109,52 @@ impl Daemon {
         }))
     }
 
+    fn processes(&self, caller: &Owner) -> Response {
+        let mut processes = self.host.processes();
+        if !self.host.users().is_admin(caller) {
+            processes.retain(|process| self.host.is_managed_by(process.id, caller));
+        }
+        Response::Processes(processes)
+    }
+
+    /// A user sees the streams of which a process that they manage has an end here.
+    fn streams(&self, caller: &Owner) -> Response {
+        let mut inboxes = self.core.inboxes();
+        let mut references = self.core.references(self.clock.now());
+        if !self.host.users().is_admin(caller) {
+            references
+                .retain(|it| it.process.is_some_and(|it| self.host.is_managed_by(it, caller)));
+            let theirs: BTreeSet<_> = references.iter().map(|reference| reference.inbox).collect();
+            inboxes.retain(|inbox| theirs.contains(&inbox.id));
+        }
+        Response::Streams { inboxes, references }
+    }
+
+    fn resolve(&self, caller: &Owner, name: &str, wanted: Use) -> Result<String, Refusal> {
+        self.host.users().resolve(caller, name, wanted).map(|it| it.name).map_err(Refusal::Denied)
+    }
+
     fn usage(&self) -> NodeUsage {
         let count = |&mark: &Mark| (mark.name().to_owned(), self.core.marks().count(mark));
         let marks = Mark::ALL.iter().map(count).collect();
         NodeUsage { core: self.core.usage(), marks, links: self.links.usage() }
     }
 
-    fn open_inbound_door(&mut self, listen: SocketAddr, name: String) -> Result<Response, Refusal> {
-        let bound = InboundDoor::bind(listen, name.clone(), self.doors.clone());
+    fn open_inbound_door(
+        &mut self,
+        caller: Rc<Owner>,
+        listen: SocketAddr,
+        name: &str,
+    ) -> Result<Response, Refusal> {
+        // Only a name's owner may put it on the network.
+        let name = self.resolve(&caller, name, Use::Make)?;
+        let allowance = self.doors.of_user(caller.uid, self.host.users().quota_of(&caller));
+        let bound = InboundDoor::bind(listen, name.clone(), allowance);
         let (door, address) = bound.map_err(|source| {
             Refusal::Failed(crate::Error::Listen { address: listen, source }.to_string())
         })?;
-        let newborn = Newborn::pinned(format!("door {address} to {name}"), Box::new(door), None);
+        let command = format!("door {address} to {name}");
+        let newborn = Newborn::pinned(caller, command, Box::new(door), None);
         Ok(Response::Door { process: self.launch(newborn)?, address })
     }
 
@@ -93,8 +162,6 @@ impl Daemon {
         if self.host.process_count() >= self.processes_max {
             return Err(Refusal::Overloaded);
         }
-        let process = self.core.start_process();
-        self.host.adopt(process, newborn);
-        Ok(process)
+        self.host.adopt(newborn, |_, _| self.core.start_process()).map_err(Refusal::Failed)
     }
 }

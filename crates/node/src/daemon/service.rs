@@ -55,7 +55,8 @@ impl Daemon {
     }
 
     /// Applies the settings that can change while the node runs. On an error, applies none.
-    fn reconfigure(&mut self, _config: &Config) -> Result<(), crate::Error> {
+    fn reconfigure(&mut self, config: &Config) -> Result<(), crate::Error> {
+        self.host.set_users(config.users.clone());
         Ok(())
     }
 }

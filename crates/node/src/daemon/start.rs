@@ -64,7 +64,7 @@ impl Daemon {
             Clients::bind(&path, poll.registry(), names, bounds.client_bytes, descriptors / 4)
                 .map_err(|source| Error::Control { path, source })?;
         clients.register(&mut programs);
-        let Config { name, zone, credentials, arbiter: members, budget_bytes, .. } = config;
+        let Config { name, zone, credentials, arbiter: members, budget_bytes, users, .. } = config;
         let (address, sign_key) = (listener.local_addr()?, signs.public_key());
         let me = Entry { id, name, zone, address, sign_key };
         let identity = Identity::from(&me);
@@ -84,7 +84,7 @@ impl Daemon {
             effects: Vec::new(),
             turnstile: Turnstile::default(),
             links: Links::new(us, listener, registry()?, bounds.reassembly_bytes)?,
-            host: Host::new(identity, programs, registry()?, bounds.parked_bytes),
+            host: Host::new(identity, programs, registry()?, bounds.parked_bytes, users),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
             processes_max: bounds.processes,
             sockets: Default::default(),

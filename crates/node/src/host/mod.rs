@@ -4,9 +4,12 @@
 //! state always comes after the calls that it remembers having made.
 
 mod moves;
+mod owners;
 mod process;
+mod tenants;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -17,9 +20,11 @@ use tracing::warn;
 
 use self::moves::Moves;
 use self::process::{Body, Process, Wake};
+pub(crate) use self::tenants::Tenants;
 use crate::Identity;
 use crate::control::{Asker, Event, Notice, ProcessInfo, Refusal, Response};
 use crate::program::{Context, Launch, Order, Program, Programs, Step};
+use crate::users::{Owner, Users};
 
 /// With this many calls waiting for the core, timers and clients get only one go in each turn.
 const BACKLOG_MAX: usize = 256;
@@ -29,6 +34,7 @@ pub(crate) struct Host {
     programs: Programs,
     registry: Registry,
     processes: FxHashMap<ProcessId, Process>,
+    tenants: Tenants,
     moves: Moves,
     timers: BTreeSet<(Instant, ProcessId, u64)>,
     watchers: FxHashMap<usize, ProcessId>,
@@ -47,14 +53,24 @@ pub(crate) struct Newborn(Process);
 
 impl Newborn {
     /// One that is made here, and that the programs of this `kind` can restore.
-    pub fn running(kind: &str, command: String, program: Box<dyn Program>) -> Self {
-        let mut process = Process::pinned(command, program);
+    pub fn running(
+        owner: Rc<Owner>,
+        kind: &str,
+        command: String,
+        program: Box<dyn Program>,
+    ) -> Self {
+        let mut process = Process::pinned(owner, command, program);
         process.passport.kind = kind.to_owned();
         Self(process)
     }
 
-    pub fn pinned(command: String, program: Box<dyn Program>, opener: Option<Asker>) -> Self {
-        Self(Process { opener, ..Process::pinned(command, program) })
+    pub fn pinned(
+        owner: Rc<Owner>,
+        command: String,
+        program: Box<dyn Program>,
+        opener: Option<Asker>,
+    ) -> Self {
+        Self(Process { opener, ..Process::pinned(owner, command, program) })
     }
 }
 
@@ -64,12 +80,14 @@ impl Host {
         programs: Programs,
         registry: Registry,
         parked_bytes_max: usize,
+        users: Users,
     ) -> Self {
         Self {
             identity,
             programs,
             registry,
             processes: FxHashMap::default(),
+            tenants: Tenants::new(users),
             moves: Moves::default(),
             timers: BTreeSet::new(),
             watchers: FxHashMap::default(),
@@ -86,6 +104,10 @@ impl Host {
         &self.identity
     }
 
+    pub fn tenants(&self) -> &Tenants {
+        &self.tenants
+    }
+
     pub fn process_count(&self) -> usize {
         self.processes.len()
     }
@@ -96,22 +118,31 @@ impl Host {
             command: process.passport.command.clone(),
             moves: process.passport.moves,
             frozen: process.frozen.is_some(),
-            owner: process.owner(),
+            owner: Some(process.passport.owner.uid),
+            shared_with: process.passport.shared_with.to_vec(),
         };
         let mut all: Vec<_> = self.processes.iter().map(info).collect();
         all.sort_by_key(|process| process.id);
         all
     }
 
-    pub fn prepare(&self, launch: Launch) -> Result<Newborn, String> {
-        let mut process = Process::unborn(launch);
+    pub fn prepare(&self, owner: Rc<Owner>, launch: Launch) -> Result<Newborn, String> {
+        let mut process = Process::unborn(owner, launch);
         process.bear(&self.programs)?;
         Ok(Newborn(process))
     }
 
-    pub fn adopt(&mut self, id: ProcessId, Newborn(process): Newborn) {
+    /// `identify` is called only if the process may be here.
+    pub fn adopt(
+        &mut self,
+        Newborn(mut process): Newborn,
+        identify: impl FnOnce(&Users, &Owner) -> ProcessId,
+    ) -> Result<ProcessId, String> {
+        self.admit(&mut process)?;
+        let id = identify(self.users(), &process.passport.owner);
         self.processes.insert(id, process);
         self.start(id);
+        Ok(id)
     }
 
     pub fn message(&mut self, asker: Asker, id: ProcessId, message: Bytes) {
@@ -159,8 +190,12 @@ impl Host {
     pub fn on_complete(&mut self, id: ProcessId, call: CallId, result: Result<Reply, CallError>) {
         let (mut launch, mut pinned, mut exited) = (None, None, false);
         if let Some(process) = self.processes.get_mut(&id) {
-            launch = process.passport.spawns.remove(&call);
-            pinned = process.pinned_spawns.remove(&call);
+            let owner = &process.passport.owner;
+            launch = (process.passport.spawns.remove(&call))
+                .map(|(launch, on)| (Box::new(Process::unborn(owner.clone(), launch)), on));
+            pinned = (process.pinned_spawns.remove(&call)).map(|(command, program)| {
+                Box::new(Process::pinned(owner.clone(), command, program))
+            });
             exited = process.passport.exit == Some(call);
         }
         let child = if let Ok(Reply::Spawned(child)) = result { Some(child) } else { None };
@@ -171,15 +206,19 @@ impl Host {
         }
         match (child, launch, pinned) {
             (None, ..) => {}
-            (Some(child), Some((launch, on)), _) => {
-                self.processes.insert(child, Process::unborn(launch));
+            (Some(child), Some((mut process, on)), _) => {
+                if self.admit(&mut process).is_err() {
+                    return self.inputs.push_back(Input::Kill(child));
+                }
+                self.processes.insert(child, *process);
                 match on.filter(|&on| on != self.identity.id) {
                     Some(target) => self.place(child, target),
                     None => self.start(child),
                 }
             }
-            (Some(child), None, Some((command, program))) => {
-                self.adopt(child, Newborn::pinned(command, program, None));
+            (Some(child), None, Some(process)) => {
+                self.processes.insert(child, *process);
+                self.start(child);
             }
             // Nothing would ever run it, and the peers of what it was given must not hang.
             (Some(child), None, None) => self.inputs.push_back(Input::Kill(child)),
@@ -258,6 +297,9 @@ impl Host {
         let mut cx = Context {
             node: &self.identity,
             process: id,
+            owner: &passport.owner,
+            tenants: &self.tenants,
+            spawns: passport.spawns.len(),
             calls_made: &mut passport.calls_made,
             orders: Vec::new(),
             registry: &self.registry,
@@ -343,6 +385,9 @@ impl Host {
     }
 
     fn dispose(&mut self, id: ProcessId, process: Process, went_to: Option<NodeId>) {
+        if process.has_place {
+            self.tenants.give_back_place(process.passport.owner.uid);
+        }
         for (&key, &at) in &process.timers {
             self.timers.remove(&(at, id, key));
         }

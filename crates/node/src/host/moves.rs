@@ -6,20 +6,21 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use driftline_core::{Input, MoveId, MoveOutcome, MoveStep, NodeId, ProcessId};
+use driftline_core::{Input, MoveId, MoveOutcome, MoveRefusal, MoveStep, NodeId, ProcessId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Host;
 use super::process::{Body, Process};
 use crate::Identity;
-use crate::control::{Asker, EARLIER_MOVE_UNENDED, Event, Response};
+use crate::control::{Asker, EARLIER_MOVE_UNENDED, Event, Refusal, Response};
 use crate::peers::Peers;
 use crate::program::{Pace, Step};
+use crate::users::Owner;
 
 #[derive(Default)]
 pub(super) struct Moves {
-    /// By the tag that the core will quote.
-    asked: HashMap<u64, Reason>,
+    /// By the tag that the core will quote, each with the user whose turn it takes, if any.
+    asked: HashMap<u64, (Reason, Option<u32>)>,
     tags_used: u64,
     arrivals: HashMap<ProcessId, Arrival>,
 }
@@ -49,16 +50,24 @@ impl Moves {
 }
 
 impl Host {
-    pub fn ask_move(&mut self, asker: Asker, id: ProcessId, target: NodeId) {
-        self.ask(id, target, Reason::Client(asker));
+    pub fn ask_move(&mut self, asker: Asker, caller: &Owner, id: ProcessId, target: NodeId) {
+        let tenant = self.users().quota_of(caller).map(|_| caller.uid);
+        if tenant.is_some_and(|uid| self.tenants.has_many_moves_waiting(uid)) {
+            return self.reply(asker, Err(Refusal::Overloaded));
+        }
+        self.ask(id, target, Reason::Client(asker), tenant);
     }
 
     pub(super) fn ask_own_move(&mut self, id: ProcessId, target: NodeId) {
-        self.ask(id, target, Reason::Own);
+        let tenant = self.tenant_of(id);
+        if tenant.is_some_and(|uid| self.tenants.has_many_moves_waiting(uid)) {
+            return self.run(id, |program, cx| program.stayed(cx, MoveRefusal::AlreadyMoving));
+        }
+        self.ask(id, target, Reason::Own, tenant);
     }
 
     pub(super) fn place(&mut self, id: ProcessId, target: NodeId) {
-        self.ask(id, target, Reason::Placement(target));
+        self.ask(id, target, Reason::Placement(target), self.tenant_of(id));
     }
 
     pub fn on_move_step(
@@ -134,7 +143,8 @@ impl Host {
         // second comes only when word of how an earlier move ended is late.
         let made = match self.find(id) {
             Some(_) => Err(EARLIER_MOVE_UNENDED.to_owned()),
-            None => Process::restore(state, &self.programs),
+            None => Process::restore(state, &self.programs)
+                .and_then(|mut process| self.admit(&mut process).map(|()| process)),
         };
         let mut process = match made {
             Ok(process) => process,
@@ -186,26 +196,35 @@ impl Host {
     }
 
     pub fn on_move_ended(&mut self, id: ProcessId, tag: u64, outcome: MoveOutcome) {
-        match self.moves.asked.remove(&tag) {
-            Some(Reason::Client(asker)) => self.reply(asker, Ok(Response::Moved(outcome))),
-            Some(Reason::Placement(target)) => {
+        let Some((reason, tenant)) = self.moves.asked.remove(&tag) else { return };
+        self.inputs.extend(tenant.and_then(|uid| self.tenants.end_move(uid)));
+        match reason {
+            Reason::Client(asker) => self.reply(asker, Ok(Response::Moved(outcome))),
+            Reason::Placement(target) => {
                 self.announce(Event::Placed { process: id, target, outcome });
                 self.go_on(id);
             }
-            Some(Reason::Own) => {
+            Reason::Own => {
                 if let MoveOutcome::Refused(why) = outcome {
                     self.run(id, |program, cx| program.stayed(cx, why));
                 }
             }
-            None => {}
         }
     }
 
-    fn ask(&mut self, process: ProcessId, target: NodeId, reason: Reason) {
+    fn tenant_of(&self, id: ProcessId) -> Option<u32> {
+        self.processes.get(&id).filter(|it| it.has_place).map(|it| it.passport.owner.uid)
+    }
+
+    fn ask(&mut self, process: ProcessId, target: NodeId, reason: Reason, tenant: Option<u32>) {
         self.moves.tags_used += 1;
         let tag = self.moves.tags_used;
-        self.moves.asked.insert(tag, reason);
-        self.inputs.push_back(Input::Move { process, target, tag });
+        self.moves.asked.insert(tag, (reason, tenant));
+        let begin = Input::Move { process, target, tag };
+        self.inputs.extend(match tenant {
+            Some(uid) => self.tenants.queue_move(uid, begin),
+            None => Some(begin),
+        });
     }
 
     /// Lets it run, unless it is frozen. One whose placement was called off starts here.

@@ -1,14 +1,17 @@
 //! One hosted process: its program, what the host knows about it, and its form in transit.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use driftline_core::{CallId, MoveId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::clients;
 use crate::control::Asker;
-use crate::program::{Launch, Program, Programs};
+use crate::program::{Launch, OFFERED, Program, Programs};
+use crate::users::{Owner, Who};
 
 pub(super) struct Process {
     pub passport: Passport,
@@ -27,6 +30,8 @@ pub(super) struct Process {
     pub watch: Option<usize>,
     /// Who waits to hear that it is open for business.
     pub opener: Option<Asker>,
+    /// It counts against its user's quota.
+    pub has_place: bool,
 }
 
 pub(super) enum Body {
@@ -36,8 +41,10 @@ pub(super) enum Body {
 }
 
 /// The host's part of the state that travels.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Passport {
+    pub owner: Rc<Owner>,
+    pub shared_with: Box<[Who]>,
     pub kind: String,
     pub command: String,
     pub moves: u32,
@@ -55,6 +62,18 @@ pub(super) enum Wake {
     Kill(Asker),
 }
 
+impl Passport {
+    fn new(owner: Rc<Owner>, kind: String, command: String) -> Self {
+        let (shared_with, moves, started, calls_made, exit, spawns) = Default::default();
+        Self { owner, shared_with, kind, command, moves, started, calls_made, exit, spawns }
+    }
+
+    /// One of the operating system's, that is.
+    pub fn stands_for_a_program(&self) -> bool {
+        self.kind == clients::KIND || self.kind.starts_with(OFFERED)
+    }
+}
+
 impl Process {
     pub fn new(passport: Passport, body: Body) -> Self {
         Self {
@@ -68,15 +87,16 @@ impl Process {
             pinned_spawns: BTreeMap::new(),
             watch: None,
             opener: None,
+            has_place: false,
         }
     }
 
-    pub fn unborn(Launch { kind, command, arguments }: Launch) -> Self {
-        Self::new(Passport { kind, command, ..Passport::default() }, Body::Unborn(arguments))
+    pub fn unborn(owner: Rc<Owner>, Launch { kind, command, arguments }: Launch) -> Self {
+        Self::new(Passport::new(owner, kind, command), Body::Unborn(arguments))
     }
 
-    pub fn pinned(command: String, program: Box<dyn Program>) -> Self {
-        Self::new(Passport { command, ..Passport::default() }, Body::Alive(program))
+    pub fn pinned(owner: Rc<Owner>, command: String, program: Box<dyn Program>) -> Self {
+        Self::new(Passport::new(owner, String::new(), command), Body::Alive(program))
     }
 
     pub fn can_run(&self) -> bool {
@@ -85,13 +105,6 @@ impl Process {
 
     pub fn can_take(&self, wake: &Wake) -> bool {
         self.can_run() || (self.owes.is_some() && wake.asker().is_none())
-    }
-
-    pub fn owner(&self) -> Option<u32> {
-        match &self.body {
-            Body::Alive(program) => program.owner(),
-            Body::Unborn(_) => None,
-        }
     }
 
     /// Makes its program, if that is still to do.

@@ -90,6 +90,7 @@ impl Cluster {
             arbiter: vec![self.arbiter.address()],
             credentials: self.authority.issue(&name, &[]).unwrap(),
             budget_bytes: self.budget_bytes,
+            users: Default::default(),
             name,
         }
     }

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
 
 use driftline_core::{CallError, CallId, Descriptor, Direction, Reply, Request};
-use driftline_node::program::{Context, Owner};
+use driftline_node::program::Context;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -56,10 +56,10 @@ impl Job {
     }
 
     /// Starts the program, or restores it if the job has come with an image.
-    pub fn begin(&mut self, cx: &mut Context, plan: &Plan, owner: &Owner) -> io::Result<()> {
+    pub fn begin(&mut self, cx: &mut Context, plan: &Plan) -> io::Result<()> {
         let leash = self.leash.insert(Leash::start_warden()?);
         cx.watch(leash)?;
-        let begin = ToWarden::Begin { plan: plan.clone(), owner: owner.clone() };
+        let begin = ToWarden::Begin { plan: plan.clone(), warrant: cx.warrant() };
         leash.send(&begin, self.image.take().as_ref().map(AsFd::as_fd).as_slice())
     }
 

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Interest, MoveRefusal, Reply, Request};
-use driftline_node::program::{Context, Owner, Pace, Program};
+use driftline_node::program::{Context, Pace, Program};
 use serde::{Deserialize, Serialize};
 
 use self::job::{Job, Progress};
@@ -33,7 +33,6 @@ const REST: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stage {
     plan: Plan,
-    owner: Owner,
     line: Line,
     work: Work,
     /// Waits for a shared input to lose a writer or another reader.
@@ -58,11 +57,10 @@ enum Work {
 }
 
 impl Stage {
-    pub fn launch(owner: Owner, plan: Bytes) -> Result<Box<dyn Program>, String> {
+    pub fn launch(plan: Bytes) -> Result<Box<dyn Program>, String> {
         Ok(Box::new(Self {
             plan: postcard::from_bytes(&plan)
                 .map_err(|it| format!("its plan is malformed: {it}"))?,
-            owner,
             line: Line::default(),
             work: Work::Accepting(None),
             watching: None,
@@ -93,7 +91,7 @@ impl Stage {
 
     fn begin(&mut self, cx: &mut Context) -> io::Result<()> {
         let Work::Running(job) = &mut self.work else { return Ok(()) };
-        job.begin(cx, &self.plan, &self.owner)
+        job.begin(cx, &self.plan)
     }
 
     fn pump(&mut self, cx: &mut Context) {
@@ -224,10 +222,6 @@ impl Program for Stage {
     fn timer(&mut self, cx: &mut Context, key: u64) {
         self.resting &= key != RESTED;
         self.pump(cx);
-    }
-
-    fn owner(&self) -> Option<u32> {
-        Some(self.owner.uid)
     }
 
     fn freeze(&mut self, cx: &mut Context) -> Pace {

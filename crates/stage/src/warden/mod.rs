@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
-use driftline_node::program::Owner;
+use driftline_node::users::{Owner, Warrant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::process::{Pid, WaitOptions};
@@ -79,8 +79,8 @@ impl Warden {
     fn serve(&mut self) -> io::Result<()> {
         loop {
             match self.orders.pop_front() {
-                Some((ToWarden::Begin { plan, owner }, image)) => {
-                    let begun = self.begin(&plan, &owner, image);
+                Some((ToWarden::Begin { plan, warrant }, image)) => {
+                    let begun = self.begin(&plan, &warrant, image);
                     self.tell(&FromWarden::Begun(begun.map_err(|error| error.to_string())))?;
                 }
                 Some((ToWarden::Signal(signal), _)) => {
@@ -149,7 +149,8 @@ impl Warden {
         Ok(())
     }
 
-    fn begin(&mut self, plan: &Plan, owner: &Owner, image: Option<File>) -> io::Result<()> {
+    fn begin(&mut self, plan: &Plan, warrant: &Warrant, image: Option<File>) -> io::Result<()> {
+        let owner = &warrant.owner;
         self.uid = Some(owner.uid);
         let Image { tree, piped } = match image {
             Some(mut file) => {
@@ -160,7 +161,8 @@ impl Warden {
             None => {
                 let streams = self.plumb(plan, owner, Default::default())?;
                 self.cell.scatter_pids();
-                self.root = Some(Root { pid: start::start(plan, owner, streams)?, exited: false });
+                self.root =
+                    Some(Root { pid: start::start(plan, warrant, streams)?, exited: false });
                 return Ok(());
             }
         };

@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use bytes::Bytes;
-use driftline_node::program::Owner;
+use driftline_node::users::Owner;
 use rustix::fs::{Mode, OFlags, Uid, fchown, fcntl_setfl, fstat, open};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,

@@ -5,26 +5,18 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use driftline_node::program::Owner;
+use driftline_node::users::Warrant;
 use rustix::fs::Mode;
-use rustix::process::{Gid, Pid, Uid, geteuid};
-use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+use rustix::process::Pid;
 
 use crate::Plan;
 
-pub(super) fn start(plan: &Plan, owner: &Owner, streams: [OwnedFd; 3]) -> io::Result<Pid> {
-    let ours = geteuid();
-    if !ours.is_root() && ours.as_raw() != owner.uid {
-        let (theirs, ours) = (owner.uid, ours.as_raw());
-        return Err(io::Error::other(format!(
-            "it is user {theirs}'s, and the node runs as user {ours}"
-        )));
-    }
+pub(super) fn start(plan: &Plan, warrant: &Warrant, streams: [OwnedFd; 3]) -> io::Result<Pid> {
     let [input, output, errors] = streams;
     let mut command = Command::new(&plan.program);
     command.args(&plan.arguments).env_clear().envs(plan.environment.iter().cloned());
     command.stdin(input).stdout(output).stderr(errors);
-    let (owner, directory, umask) = (owner.clone(), plan.directory.clone(), plan.umask);
+    let (assume, directory, umask) = (warrant.assumption()?, plan.directory.clone(), plan.umask);
     let settle = move || {
         rustix::process::setsid()?;
         rustix::process::umask(Mode::from_bits_truncate(umask));
@@ -33,13 +25,7 @@ pub(super) fn start(plan: &Plan, owner: &Owner, streams: [OwnedFd; 3]) -> io::Re
             // SAFETY: the default action is no code of ours.
             unsafe { libc::signal(signal, libc::SIG_DFL) };
         }
-        if ours.as_raw() != owner.uid {
-            set_thread_groups(
-                &owner.groups.iter().map(|&it| Gid::from_raw(it)).collect::<Vec<_>>(),
-            )?;
-            set_thread_gid(Gid::from_raw(owner.gid))?;
-            set_thread_uid(Uid::from_raw(owner.uid))?;
-        }
+        assume()?;
         // Last, so that it takes the owner's rights to get there.
         std::env::set_current_dir(&directory)
     };

@@ -1,7 +1,6 @@
 //! What a shell's user expects of `run`: its surroundings, signals, and errors.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
@@ -39,15 +38,11 @@ fn the_stages_of_a_user_who_is_not_trusted_stay_where_they_are() {
 }
 
 fn open_to_all(trusted: &str) -> Rig {
-    let rig = Rig::with(|sandbox| {
-        let mut up = sandbox.command("up --detach --nodes 3");
+    Rig::with(|sandbox| {
+        let mut up = sandbox.command("up --detach --nodes 3 --users everyone");
         up.env("DRIFTLINE_TRUSTED_USERS", trusted);
         up
-    });
-    for directory in ["cluster", "cluster/sockets"] {
-        fs::set_permissions(rig.path().join(directory), fs::Permissions::from_mode(0o755)).unwrap();
-    }
-    rig
+    })
 }
 
 #[test]

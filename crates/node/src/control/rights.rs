@@ -1,0 +1,37 @@
+//! Who may make each control request. A new request does not compile until it is listed here.
+
+use driftline_core::ProcessId;
+
+use super::Request;
+
+/// Administrators may do everything.
+pub(crate) enum Right {
+    /// Any user that the node admits. A listing shows each only what they may manage.
+    User,
+    /// The process's owner, and those with whom it is shared.
+    Manager(ProcessId),
+    Owner(ProcessId),
+    Admin,
+}
+
+/// The kernel keeps the ports below this for root, and the node may be root.
+const FIRST_FREE_PORT: u16 = 1024;
+
+impl Request {
+    pub(crate) fn right(&self) -> Right {
+        match *self {
+            Self::Info | Self::Roster | Self::Usage | Self::Processes | Self::Streams => {
+                Right::User
+            }
+            Self::OpenInboundDoor { listen, .. } => match listen.port() {
+                1..FIRST_FREE_PORT => Right::Admin,
+                _ => Right::User,
+            },
+            Self::Move { process, .. } | Self::Kill(process) => Right::Manager(process),
+            Self::Tie(process) | Self::Share { process, .. } => Right::Owner(process),
+            // These run inside the node, or reach the network in its name.
+            Self::Launch(_) | Self::Message { .. } | Self::OpenOutboundDoor { .. } => Right::Admin,
+            Self::Subscribe | Self::Stop => Right::Admin,
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Whose each hosted process is: who may manage it, and whether it may be here at all.
+
+use driftline_core::ProcessId;
+
+use super::Host;
+use super::process::Process;
+use crate::control::Refusal;
+use crate::users::{Owner, Users, Who};
+
+const SHARERS_MAX: usize = 64;
+
+impl Host {
+    pub fn users(&self) -> &Users {
+        &self.tenants.users
+    }
+
+    /// What runs here already stays, even if it could not come now.
+    pub fn set_users(&mut self, users: Users) {
+        self.tenants.users = users;
+    }
+
+    /// False too if the process does not run here.
+    pub fn is_owned_by(&self, id: ProcessId, user: &Owner) -> bool {
+        self.processes.get(&id).is_some_and(|process| process.passport.owner.uid == user.uid)
+    }
+
+    /// Whether `user` may see, move and kill it, administrator or not.
+    pub fn is_managed_by(&self, id: ProcessId, user: &Owner) -> bool {
+        let is_shared = |process: &Process| user.is_among(&process.passport.shared_with);
+        self.is_owned_by(id, user) || self.processes.get(&id).is_some_and(is_shared)
+    }
+
+    pub fn share(&mut self, id: ProcessId, with: Vec<Who>) -> Result<(), Refusal> {
+        let missing = Refusal::NoSuchProcess { process: id, went_to: None };
+        let process = self.processes.get_mut(&id).ok_or(missing)?;
+        if with.len() > SHARERS_MAX {
+            return Err(Refusal::Failed(format!("list {SHARERS_MAX} at most, or use a group")));
+        }
+        // Its passport may have left already.
+        if process.frozen.is_some() {
+            return Err(Refusal::Failed("it is moving; try again".to_owned()));
+        }
+        process.passport.shared_with = with.into();
+        Ok(())
+    }
+
+    /// Every process comes through here, new or arriving, except the connections at doors.
+    pub(super) fn admit(&mut self, process: &mut Process) -> Result<(), String> {
+        let owner = &process.passport.owner;
+        match process.passport.stands_for_a_program() {
+            true => self.users().check_runs(owner)?,
+            false => self.users().check_admits(owner)?,
+        }
+        process.has_place = self.tenants.take_place(owner)?;
+        Ok(())
+    }
+}

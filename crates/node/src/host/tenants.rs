@@ -1,0 +1,94 @@
+//! What the host keeps for each user: how many processes they have here, and their turns to move.
+
+use std::collections::VecDeque;
+
+use driftline_core::Input;
+use rustc_hash::FxHashMap;
+
+use crate::users::{Owner, Users};
+
+/// Few moves leave a node at a time, and a user's program can make its own slow.
+const MOVES_AT_ONCE: usize = 2;
+
+pub(crate) struct Tenants {
+    pub users: Users,
+    /// Only those with a quota, and with something here.
+    tenants: FxHashMap<u32, Tenant>,
+}
+
+#[derive(Default)]
+struct Tenant {
+    processes: usize,
+    moves: usize,
+    waiting_moves: VecDeque<Input>,
+}
+
+impl Tenants {
+    pub fn new(users: Users) -> Self {
+        Self { users, tenants: FxHashMap::default() }
+    }
+
+    /// Whether the user may have one more process, besides `promised` that are not counted yet.
+    pub fn check_place(&self, user: &Owner, promised: usize) -> Result<(), String> {
+        let held = self.tenants.get(&user.uid).map_or(0, |tenant| tenant.processes);
+        match self.users.quota_of(user).map(|quota| quota.processes) {
+            Some(max) if held + promised >= max => {
+                Err(format!("user {} is at the quota of {max} processes on this node", user.uid))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Says whether it was counted, and so must be given back.
+    pub(super) fn take_place(&mut self, user: &Owner) -> Result<bool, String> {
+        let counts = !self.users.is_admin(user);
+        if counts {
+            self.check_place(user, 0)?;
+            self.change(user.uid, |tenant| tenant.processes += 1);
+        }
+        Ok(counts)
+    }
+
+    pub(super) fn give_back_place(&mut self, uid: u32) {
+        self.change(uid, |tenant| tenant.processes -= 1);
+    }
+
+    pub(super) fn has_many_moves_waiting(&self, uid: u32) -> bool {
+        self.tenants
+            .get(&uid)
+            .is_some_and(|it| it.waiting_moves.len() >= self.users.quota.processes)
+    }
+
+    /// Returns the move if it may begin now.
+    pub(super) fn queue_move(&mut self, uid: u32, begin: Input) -> Option<Input> {
+        self.change(uid, |tenant| {
+            tenant.waiting_moves.push_back(begin);
+            tenant.next_move()
+        })
+    }
+
+    /// Returns the move that may begin in its place.
+    pub(super) fn end_move(&mut self, uid: u32) -> Option<Input> {
+        self.change(uid, |tenant| {
+            tenant.moves -= 1;
+            tenant.next_move()
+        })
+    }
+
+    fn change<T>(&mut self, uid: u32, change: impl FnOnce(&mut Tenant) -> T) -> T {
+        let tenant = self.tenants.entry(uid).or_default();
+        let result = change(tenant);
+        if tenant.processes == 0 && tenant.moves == 0 {
+            self.tenants.remove(&uid);
+        }
+        result
+    }
+}
+
+impl Tenant {
+    fn next_move(&mut self) -> Option<Input> {
+        let begin = self.waiting_moves.pop_front_if(|_| self.moves < MOVES_AT_ONCE)?;
+        self.moves += 1;
+        Some(begin)
+    }
+}

@@ -1,0 +1,142 @@
+//! Who may use this node, who administers it, and how much each may hold. `SECURITY.md` says why.
+//!
+//! A user is only ever what the kernel says of a socket's other end. That goes with each process
+//! wherever it moves, and every node judges it again by its own settings.
+
+mod names;
+mod warrant;
+
+use std::os::fd::{AsFd, AsRawFd};
+use std::str::FromStr;
+use std::{fmt, io};
+
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::geteuid;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::names::Use;
+pub use self::warrant::Warrant;
+use crate::sys;
+
+/// A user, as the kernel told a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: Vec<u32>,
+}
+
+/// Written `everyone`, `UID` or `@GID`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Who {
+    Everyone,
+    User(u32),
+    Group(u32),
+}
+
+/// Root and the node's own user are always administrators, since they could replace the node.
+#[derive(Clone, Debug, Default)]
+pub struct Users {
+    /// Who may use the node, besides its administrators.
+    pub admitted: Vec<Who>,
+    pub admins: Vec<Who>,
+    /// Whether programs may run as root.
+    pub allow_root: bool,
+    pub quota: Quota,
+}
+
+/// What each user but an administrator may hold on one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// Ends of pipes, of which a socket has two, and listeners.
+    pub streams: usize,
+    pub processes: usize,
+    /// What the node holds for the user: bytes in streams, and the states of processes that move.
+    pub memory_bytes: u64,
+    /// The data that each program which the node starts may map.
+    pub program_bytes: Option<u64>,
+    /// The user's processes and threads on the machine, past which such programs cannot fork.
+    pub tasks: u64,
+}
+
+impl Quota {
+    pub const DEFAULT: Self = Self {
+        streams: 8192,
+        processes: 128,
+        memory_bytes: 64 << 20,
+        program_bytes: None,
+        tasks: 4096,
+    };
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}
+
+impl Owner {
+    /// Of the process that connected a Unix socket.
+    pub(crate) fn of_peer(socket: &(impl AsFd + AsRawFd)) -> io::Result<Self> {
+        let peer = socket_peercred(socket)?;
+        let groups = sys::peer_groups(socket)?;
+        Ok(Self { uid: peer.uid.as_raw(), gid: peer.gid.as_raw(), groups })
+    }
+
+    pub(crate) fn is_among(&self, list: &[Who]) -> bool {
+        list.iter().any(|who| match *who {
+            Who::Everyone => true,
+            Who::User(uid) => uid == self.uid,
+            Who::Group(gid) => gid == self.gid || self.groups.contains(&gid),
+        })
+    }
+}
+
+impl Users {
+    pub(crate) fn is_admin(&self, user: &Owner) -> bool {
+        user.uid == 0 || user.is_among(&self.admins) || user.uid == geteuid().as_raw()
+    }
+
+    pub(crate) fn quota_of(&self, user: &Owner) -> Option<Quota> {
+        (!self.is_admin(user)).then_some(self.quota)
+    }
+
+    pub(crate) fn check_admits(&self, user: &Owner) -> Result<(), String> {
+        if self.is_admin(user) || user.is_among(&self.admitted) {
+            return Ok(());
+        }
+        Err(format!("user {} may not use this node; its `--users` says who may", user.uid))
+    }
+
+    /// Whether a program of the operating system may run here for this user.
+    pub(crate) fn check_runs(&self, user: &Owner) -> Result<(), String> {
+        if user.uid == 0 && !self.allow_root {
+            return Err("this node runs no programs as root; be another user, or give the node \
+                        `--allow-root`"
+                .to_owned());
+        }
+        self.check_admits(user)
+    }
+}
+
+impl FromStr for Who {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.strip_prefix('@') {
+            _ if text == "everyone" => Ok(Self::Everyone),
+            Some(gid) => gid.parse().map(Self::Group),
+            None => text.parse().map(Self::User),
+        }
+    }
+}
+
+impl fmt::Display for Who {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Everyone => f.write_str("everyone"),
+            Self::User(uid) => write!(f, "{uid}"),
+            Self::Group(gid) => write!(f, "@{gid}"),
+        }
+    }
+}

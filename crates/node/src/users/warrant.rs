@@ -1,0 +1,47 @@
+//! Turning a new process of the operating system into its user's.
+
+use std::io;
+
+use rustix::process::{Gid, Resource, Rlimit, Uid, geteuid, getrlimit, setrlimit};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+use serde::{Deserialize, Serialize};
+
+use super::{Owner, Quota};
+
+/// As whom a program is to run, and within what.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Warrant {
+    pub owner: Owner,
+    pub(crate) quota: Option<Quota>,
+}
+
+impl Warrant {
+    /// Returns what a child must do between its fork and its exec. That allocates nothing.
+    pub fn assumption(&self) -> io::Result<impl Fn() -> io::Result<()> + Send + Sync + use<>> {
+        let Owner { uid, gid, groups } = self.owner.clone();
+        let (ours, quota) = (geteuid().as_raw(), self.quota);
+        // To the kernel, all ones means "leave it as it is".
+        let has_blank = [uid, gid].iter().chain(&groups).any(|&id| id == u32::MAX);
+        if has_blank || (ours != 0 && ours != uid) {
+            let problem = format!("it is user {uid}'s, and this node runs as user {ours}");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
+        }
+        let groups: Vec<_> = groups.into_iter().map(Gid::from_raw).collect();
+        Ok(move || {
+            lower(Resource::Data, quota.and_then(|quota| quota.program_bytes))?;
+            lower(Resource::Nproc, quota.map(|quota| quota.tasks))?;
+            if ours != uid {
+                set_thread_groups(&groups)?;
+                set_thread_gid(Gid::from_raw(gid))?;
+                set_thread_uid(Uid::from_raw(uid))?;
+            }
+            Ok(())
+        })
+    }
+}
+
+fn lower(resource: Resource, to: Option<u64>) -> io::Result<()> {
+    let Some(to) = to else { return Ok(()) };
+    let limit = Some(getrlimit(resource).maximum.map_or(to, |ours| ours.min(to)));
+    Ok(setrlimit(resource, Rlimit { current: limit, maximum: limit })?)
+}
