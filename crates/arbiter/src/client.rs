@@ -8,14 +8,17 @@ mod queries;
 pub(crate) mod view;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use driftline_core::{Answer, Era, NodeId, Query, QueryId};
 use driftline_pki::Credentials;
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::Error;
 use crate::background::{Background, client_runtime};
+use crate::survey::{MemberHealth, take_rolls};
 use crate::tls::{Dialer, require_name};
 use crate::wire::Entry;
 use conversation::Conversation;
@@ -45,6 +48,8 @@ pub enum Event {
         query: QueryId,
         answer: Answer,
     },
+    /// See `Client::call_roll`.
+    Roll(Vec<MemberHealth>),
 }
 
 /// Dropping it takes the node out of the roster, which may block for a fraction of a second.
@@ -52,6 +57,7 @@ pub struct Client {
     // Dropped in this order: the first ends the thread, and the second waits for it.
     queries: UnboundedSender<(QueryId, Query)>,
     _thread: Background,
+    roll: Arc<Notify>,
 }
 
 impl Client {
@@ -59,7 +65,7 @@ impl Client {
     /// client's thread, after each event is queued.
     pub fn start(
         config: ClientConfig,
-        wake: impl Fn() + Send + 'static,
+        wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Receiver<Event>), Error> {
         if config.arbiter.is_empty() {
             return Err(Error::NoAddress);
@@ -68,10 +74,24 @@ impl Client {
         let dialer = Dialer::new(&config.credentials, Some(config.me.address.ip()))?;
         let (queries, asked) = unbounded_channel();
         let (sender, events) = mpsc::channel();
-        let outlet = Outlet { sender, wake: Box::new(wake) };
+        let outlet = Outlet { sender, wake: Arc::new(wake) };
+        let roll = Arc::new(Notify::new());
+        let (bell, members, caller, reporter) =
+            (Arc::clone(&roll), config.arbiter.clone(), dialer.clone(), outlet.clone());
         let conversation = Conversation::new(config.me, config.arbiter, dialer, asked, outlet);
-        let thread = Background::spawn("arbiter-client", client_runtime()?, conversation.run())?;
-        Ok((Self { queries, _thread: thread }, events))
+        let work = async move {
+            tokio::select! {
+                () = conversation.run() => {}
+                () = take_rolls(&bell, &members, &caller, |roll| reporter.emit(Event::Roll(roll))) => {}
+            }
+        };
+        let thread = Background::spawn("arbiter-client", client_runtime()?, work)?;
+        Ok((Self { queries, _thread: thread, roll }, events))
+    }
+
+    /// Asks each member whether it serves. An `Event::Roll` follows within three seconds.
+    pub fn call_roll(&self) {
+        self.roll.notify_one();
     }
 
     /// Never blocks. Exactly one `Event::Answer` follows, within a little over a second.
@@ -81,9 +101,10 @@ impl Client {
 }
 
 /// The way from the client's thread to the node's.
+#[derive(Clone)]
 struct Outlet {
     sender: Sender<Event>,
-    wake: Box<dyn Fn() + Send>,
+    wake: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl Outlet {

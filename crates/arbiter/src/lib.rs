@@ -27,7 +27,7 @@ use std::path::PathBuf;
 pub use client::{Client, ClientConfig, Event};
 pub use embedded::Embedded;
 pub use member::{MemberConfig, run_member};
-pub use survey::survey;
+pub use survey::{MemberHealth, survey};
 pub use wire::{Entry, Survey};
 
 /// The name for which the certificate of every arbiter, and of every member of one, is issued.

@@ -6,8 +6,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use driftline_pki::Credentials;
-use futures_util::future::select_ok;
-use tokio::time::timeout;
+use futures_util::future::{join_all, select_ok};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use crate::Error;
 use crate::background::{Background, client_runtime};
@@ -15,6 +17,14 @@ use crate::tls::Dialer;
 use crate::wire::{Hello, Survey};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+const ROLL_GAP: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberHealth {
+    pub address: SocketAddr,
+    /// `None` if it serves.
+    pub trouble: Option<String>,
+}
 
 /// Asks every address at once, and blocks for up to two seconds. Success proves that the arbiter was
 /// able to decide something during the call. Any certificate of the cluster will do.
@@ -35,6 +45,24 @@ pub fn survey(arbiter: &[SocketAddr], credentials: &Credentials) -> Result<Surve
     let report = async move { drop(sender.send(first.await.map(|(survey, _)| survey))) };
     Background::spawn("survey", client_runtime()?, report)?.join();
     receiver.recv().expect("the thread reports before it ends")
+}
+
+/// Answers each ring of `bell` with which members can decide something, no more than once in a while.
+pub(crate) async fn take_rolls(
+    bell: &Notify,
+    members: &[SocketAddr],
+    dialer: &Dialer,
+    report: impl Fn(Vec<MemberHealth>),
+) {
+    loop {
+        bell.notified().await;
+        let health = async |&address| {
+            let outcome = async { timeout(PATIENCE, ask(dialer.clone(), address)).await? }.await;
+            MemberHealth { address, trouble: outcome.err().map(|error| error.to_string()) }
+        };
+        report(join_all(members.iter().map(health)).await);
+        sleep(ROLL_GAP).await;
+    }
 }
 
 async fn ask(dialer: Dialer, address: SocketAddr) -> io::Result<Survey> {

@@ -7,6 +7,7 @@ mod commands;
 mod crew;
 mod options;
 mod output;
+mod picture;
 mod settings;
 mod shown_id;
 mod survey;

@@ -28,6 +28,15 @@ pub struct Format {
 }
 
 #[derive(Args)]
+pub struct Listing {
+    /// Print no more than this many; 0 for all [default: 100 on a terminal, and otherwise all]
+    #[arg(long, value_name = "N")]
+    pub limit: Option<usize>,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+#[derive(Args)]
 #[command(next_help_heading = "Certificates (`driftline certs` makes them)")]
 pub struct Certificates {
     /// The cluster's certificate authority, in PEM

@@ -4,12 +4,16 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use comfy_table::Table;
 use console::style;
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
 
-use crate::options::Format;
+use crate::options::{Format, Listing};
+
+const ROWS_ON_A_TERMINAL: usize = 100;
+const NAMES_SHOWN: usize = 8;
 
 /// One object of a listing.
 pub trait Row: Serialize {
@@ -24,6 +28,36 @@ impl Format {
 
     pub fn list<R: Row>(&self, rows: &[R]) -> Result<()> {
         if self.json { json(&rows) } else { line(table(rows)) }
+    }
+}
+
+impl Listing {
+    pub fn print<R: Row>(&self, rows: &[R]) -> Result<()> {
+        let is_watched = !self.format.json && io::stdout().is_terminal();
+        let limit = self.limit.or(is_watched.then_some(ROWS_ON_A_TERMINAL)).filter(|&it| it > 0);
+        let (shown, rest) = rows.split_at(rows.len().min(limit.unwrap_or(usize::MAX)));
+        self.format.list(shown)?;
+        if !rest.is_empty() {
+            note(format_args!("...and {} more; --limit 0 shows all", rest.len()));
+        }
+        Ok(())
+    }
+}
+
+pub fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+/// Without a space, so that it is one column to `awk` too.
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).to_string().replace(' ', "")
+}
+
+/// The first few, and how many more.
+pub fn some_of(names: &[&str]) -> String {
+    match names.split_at(names.len().min(NAMES_SHOWN)) {
+        (all, []) => all.join(", "),
+        (first, rest) => format!("{} and {} more", first.join(", "), rest.len()),
     }
 }
 
@@ -74,12 +108,14 @@ fn json(value: &impl Serialize) -> Result<()> {
     line(serde_json::to_string_pretty(value)?)
 }
 
-fn table<R: Row>(rows: &[R]) -> String {
+pub fn table<R: Row>(rows: &[R]) -> String {
+    // Commands and names are other users' words, which must not steer an operator's terminal.
+    let tame = |cell: String| cell.replace(char::is_control, " ");
     let mut table = Table::new();
     table
         .load_style(comfy_table::presets::NOTHING)
         .set_header(R::COLUMNS)
-        .add_rows(rows.iter().map(Row::cells));
+        .add_rows(rows.iter().map(|row| row.cells().into_iter().map(tame)));
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt()
 }

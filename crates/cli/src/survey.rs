@@ -1,9 +1,9 @@
-//! Questions put to every node on this machine.
+//! Questions put to the nodes of a cluster, on this machine and beyond.
 
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use driftline_cluster::{Asked, ClusterDir};
+use driftline_cluster::{Asked, ClusterDir, Member};
 use driftline_node::Identity;
 use driftline_node::control::{ProcessInfo, Request, Response};
 
@@ -16,26 +16,46 @@ pub struct Located {
     pub process: ProcessInfo,
 }
 
-/// The answers that came, by node. The nodes that gave none are named in a warning.
-pub fn ask(dir: &ClusterDir, request: &Request) -> Result<Vec<(String, Response)>> {
-    let mut answers = Vec::new();
-    for Asked { name, answer } in dir.ask_all(request, TIMEOUT)? {
-        match answer {
-            Ok(response) => answers.push((name, response)),
-            Err(error) => output::warning(format_args!("leaving out {name}: {error}")),
+/// The nodes with these names, or all of them.
+pub fn members(dir: &ClusterDir, only: &[String]) -> Result<Vec<Member>> {
+    let mut members = dir.members(TIMEOUT)?;
+    members.retain(|member| only.is_empty() || only.contains(&member.name));
+    match only.iter().find(|&name| !members.iter().any(|member| member.name == *name)) {
+        Some(name) => {
+            bail!("there is no node `{name}` in the cluster; `driftline nodes` lists them")
         }
+        None => Ok(members),
     }
-    Ok(answers)
+}
+
+pub fn names(members: &[Member]) -> Vec<String> {
+    members.iter().map(|member| member.name.clone()).collect()
+}
+
+/// The answers that came, by node. The nodes that gave none are named in one warning.
+pub fn answered<T>(asked: Vec<Asked<T>>) -> Vec<(String, T)> {
+    let failures = || asked.iter().filter_map(|it| Some((&*it.name, it.answer.as_ref().err()?)));
+    if let Some((_, error)) = failures().next() {
+        let names = output::some_of(&failures().map(|it| it.0).collect::<Vec<_>>());
+        output::warning(format_args!("leaving out {names}: {error}"));
+    }
+    asked.into_iter().filter_map(|it| Some((it.name, it.answer.ok()?))).collect()
+}
+
+pub fn ask(dir: &ClusterDir, request: &Request) -> Result<Vec<(String, Response)>> {
+    Ok(answered(dir.ask_all(request, TIMEOUT)?))
 }
 
 pub fn processes(dir: &ClusterDir) -> Result<Vec<Located>> {
+    processes_on(dir, &[])
+}
+
+/// On the nodes with these names, or on all.
+pub fn processes_on(dir: &ClusterDir, only: &[String]) -> Result<Vec<Located>> {
+    let asked = dir.visit(names(&members(dir, only)?), |client| client.processes(TIMEOUT));
     let mut all = Vec::new();
-    for (node, response) in ask(dir, &Request::Processes)? {
-        if let Response::Processes(processes) = response {
-            all.extend(
-                processes.into_iter().map(|process| Located { node: node.clone(), process }),
-            );
-        }
+    for (node, processes) in answered(asked) {
+        all.extend(processes.into_iter().map(|process| Located { node: node.clone(), process }));
     }
     all.sort_by_key(|located| located.process.id);
     Ok(all)

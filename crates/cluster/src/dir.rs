@@ -17,7 +17,6 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use driftline_node::control::{Client, ClientError, Incoming, Request, Response};
 use rustix::process::{Pid, Signal};
 
 use crate::error::{ClusterError, Doing};
@@ -52,8 +51,9 @@ impl ClusterDir {
         self.0.join(SOCKETS).join(name)
     }
 
-    pub fn client(&self, name: &str) -> Result<Client, ClientError> {
-        Client::connect(&self.socket(name))
+    /// Whether `up` made it, so that every node of the cluster has a socket here.
+    pub(crate) fn is_supervised(&self) -> bool {
+        self.0.join(LOCK).exists()
     }
 
     pub fn logs(&self) -> PathBuf {
@@ -99,36 +99,6 @@ impl ClusterDir {
         names
     }
 
-    /// Puts `request` to every node at once. Nodes come in the order of their names.
-    pub fn ask_all(
-        &self,
-        request: &Request,
-        timeout: Duration,
-    ) -> Result<Vec<Asked>, ClusterError> {
-        let names = self.names();
-        let ask = |name: &String| -> Result<_, ClientError> {
-            let mut client = self.client(name)?;
-            client.send(request.clone());
-            // If this fails, so does the wait, unless the node has left a refusal.
-            client.flush().ok();
-            Ok(client)
-        };
-        let clients: Vec<_> = names.iter().map(ask).collect();
-        if clients.iter().all(Result::is_err) {
-            return Err(ClusterError::NotRunning(self.0.clone()));
-        }
-        let deadline = Instant::now() + timeout;
-        let hear = |(name, client): (String, Result<Client, _>)| {
-            let left = deadline.saturating_duration_since(Instant::now());
-            let answer = client.and_then(|mut client| match client.wait(left)? {
-                Some(Incoming::Reply(_, result)) => Ok(result?),
-                _ => Err(ClientError::TimedOut { path: self.socket(&name), timeout }),
-            });
-            Asked { name, answer }
-        };
-        Ok(names.into_iter().zip(clients).map(hear).collect())
-    }
-
     /// Asks the supervisor to end its cluster, and waits until it has.
     pub fn stop_supervisor(&self) -> Result<(), ClusterError> {
         let not_running = || ClusterError::NotRunning(self.0.clone());
@@ -159,12 +129,6 @@ impl ClusterDir {
     fn bad(&self, why: &'static str) -> ClusterError {
         ClusterError::BadDirectory { dir: self.0.clone(), why }
     }
-}
-
-/// One node's answer to `ClusterDir::ask_all`.
-pub struct Asked {
-    pub name: String,
-    pub answer: Result<Response, ClientError>,
 }
 
 /// A supervisor's sole use of a directory.

@@ -15,6 +15,8 @@ pub enum ClusterError {
     AlreadyRunning(PathBuf),
     #[error("no cluster is running in {0}; start one with `driftline up`, or give its --dir")]
     NotRunning(PathBuf),
+    #[error("{0}; a node answers once it has reached the arbiter, and its log says if it cannot")]
+    NoAnswer(driftline_node::control::ClientError),
     #[error("cannot keep a cluster in {dir}: {why}; choose another --dir")]
     BadDirectory { dir: PathBuf, why: &'static str },
     #[error(

@@ -10,10 +10,12 @@ mod dir;
 mod error;
 mod network;
 mod plan;
+mod reach;
 
 pub use child::{cpu_time, die_with_supervisor};
 pub use cluster::{Cluster, NodeInfo, allow_many_files};
-pub use dir::{Asked, ClusterDir};
+pub use dir::ClusterDir;
 pub use error::ClusterError;
 pub use network::{Cut, Network};
 pub use plan::{ArbiterKind, PORT_DEFAULT, Plan, ZONES};
+pub use reach::{Asked, Member};

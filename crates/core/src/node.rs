@@ -4,7 +4,7 @@ use crate::arbiter::{Answer, Era, QueryId};
 use crate::context::{Asker, Caller, Context, Event};
 use crate::directory::Directory;
 use crate::driver::{Effect, Input};
-use crate::id::{NodeId, ProcessId};
+use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::limits::{BEAT, CENSUS, Limits};
 use crate::marks::{Mark, Marks};
 use crate::moving::Moves;
@@ -79,11 +79,32 @@ impl Node {
     }
 
     pub fn inboxes(&self) -> Vec<InboxView> {
-        self.processes.endpoints.inboxes.views()
+        self.inboxes_after(None).collect()
     }
 
     pub fn references(&self, now: Time) -> Vec<ReferenceView> {
-        let view = |reference: &Reference| ReferenceView {
+        self.references_after(now, None).collect()
+    }
+
+    /// `None` too if the reference is not on this node.
+    pub fn owner_of(&self, reference: ReferenceId) -> Option<ProcessId> {
+        self.processes.endpoints.references.get(reference)?.owner
+    }
+
+    pub fn processes_after(&self, after: Option<ProcessId>) -> impl Iterator<Item = ProcessId> {
+        self.processes.ids_after(after)
+    }
+
+    pub fn inboxes_after(&self, after: Option<InboxId>) -> impl Iterator<Item = InboxView> {
+        self.processes.endpoints.inboxes.views(&self.cx, after)
+    }
+
+    pub fn references_after(
+        &self,
+        now: Time,
+        after: Option<ReferenceId>,
+    ) -> impl Iterator<Item = ReferenceView> {
+        let view = move |reference: &Reference| ReferenceView {
             id: reference.tether.id,
             inbox: reference.tether.inbox,
             direction: reference.direction(),
@@ -93,8 +114,9 @@ impl Node {
             failed: reference.tether.ending().is_some(),
             out_of_touch: now.since(reference.tether.in_touch(&self.cx)),
             outbox_bytes: reference.bytes(),
+            blocked: reference.outbox().and_then(|it| it.blockage(&self.cx, &reference.tether)),
         };
-        self.processes.endpoints.references.iter().map(view).collect()
+        self.processes.endpoints.references.after(after).map(view)
     }
 
     pub fn copies(&self) -> Vec<CopyView<'_>> {

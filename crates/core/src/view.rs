@@ -1,5 +1,6 @@
 //! Read-only pictures of a node, for operators and for checking the rules.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,22 @@ pub struct InboxView {
     pub queued_bytes: u64,
     pub mirrors: Vec<NodeId>,
     pub ends: Vec<EndView>,
+    pub blocked: Option<Blockage>,
+}
+
+/// Why writes are waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Blockage {
+    /// An end is moving, or out of touch.
+    Attaching,
+    /// No reader is on the holder's node.
+    NoReader,
+    /// The inbox or the writer's window is full of unread bytes.
+    SlowReader,
+    /// This node, or a mirror's, has spent its memory budget.
+    OverBudget,
+    /// No second node has taken a copy.
+    NoSecondCopy,
 }
 
 /// A reference, as its inbox knows it.
@@ -48,6 +65,8 @@ pub struct ReferenceView {
     pub failed: bool,
     pub out_of_touch: Duration,
     pub outbox_bytes: u64,
+    /// `None` also when only its inbox knows why.
+    pub blocked: Option<Blockage>,
 }
 
 /// One write of which this node has a copy that has not been read to its end.
@@ -85,4 +104,9 @@ pub struct Usage {
     pub names: u64,
     pub queries: u64,
     pub peers: u64,
+}
+
+/// The keys that follow `after`, or all of them.
+pub(crate) fn beyond<K>(after: Option<K>) -> (Bound<K>, Bound<K>) {
+    (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
 }

@@ -1,6 +1,5 @@
 //! One simulated pipeline on a running cluster, which lives on without whoever started it.
 
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use driftline_core::{NodeId, ProcessId, STATE_BYTES_MAX, WRITE_BYTES_MAX};
@@ -41,22 +40,19 @@ pub enum SpawnError {
     Client(#[from] ClientError),
 }
 
-/// `places` has each stage's node and that node's control socket. Returns once every stage runs.
+/// `places` has each stage's node and a client of that node. Returns once every stage runs.
 pub fn spawn_pipeline(
-    places: &[(NodeId, PathBuf)],
+    places: Vec<(NodeId, Client)>,
     plan: PipelinePlan,
 ) -> Result<Vec<ProcessId>, SpawnError> {
+    let (places, mut clients): (Vec<_>, Vec<_>) = places.into_iter().unzip();
     plan.check(places.len())?;
     let mut random = Random::new(now());
     // Others may be spawning too, and we hear their stages' news as well.
     let first_member = random.number() as u32;
-    let blueprint = plan.blueprint(places, first_member, &mut random);
+    let blueprint = plan.blueprint(&places, first_member, &mut random);
 
-    let subscribe = |(_, socket): &(NodeId, PathBuf)| {
-        let mut client = Client::connect(socket)?;
-        client.call(Request::Subscribe, TIMEOUT).map(|_| client)
-    };
-    let mut clients = places.iter().map(subscribe).collect::<Result<Vec<_>, _>>()?;
+    clients.iter_mut().try_for_each(|client| client.call(Request::Subscribe, TIMEOUT).map(drop))?;
     clients[0].call(Request::Launch(blueprint.launch()), TIMEOUT)?;
 
     let mut stages = vec![None; places.len()];
@@ -114,17 +110,12 @@ impl PipelinePlan {
         }
     }
 
-    fn blueprint(
-        self,
-        places: &[(NodeId, PathBuf)],
-        first_member: u32,
-        random: &mut Random,
-    ) -> Blueprint {
+    fn blueprint(self, places: &[NodeId], first_member: u32, random: &mut Random) -> Blueprint {
         let records = Records::new(random.number());
         let mut arrivals = Arrivals::new(random.fork(), vec![(self.record_bytes, 1.0)], 1, false);
         arrivals.load(0, self.rate);
         let mut arrivals = Some(Box::new(arrivals));
-        let child = |(position, &(node, _)): (usize, &(NodeId, _))| {
+        let child = |(position, &node): (usize, &NodeId)| {
             let brief = Brief {
                 member: first_member.wrapping_add(position as u32),
                 label: 0,

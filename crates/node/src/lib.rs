@@ -11,6 +11,7 @@ mod daemon;
 pub mod door;
 mod host;
 mod link;
+pub mod load;
 mod peers;
 pub mod program;
 mod rota;

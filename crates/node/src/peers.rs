@@ -85,6 +85,21 @@ impl Peers {
         self.listed.values().map(Identity::from)
     }
 
+    /// Those that have lately left the roster, and whose names nobody has taken since.
+    pub fn departed(&self) -> impl Iterator<Item = &Entry> {
+        let names: FxHashSet<_> = self.listed.values().map(|entry| &entry.name).collect();
+        let recent = self.unlisted.values().filter(|(_, used)| used.elapsed() < UNLISTED_FOR_MAX);
+        recent.map(|(entry, _)| entry).filter(move |entry| !names.contains(&entry.name))
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Entry> {
+        let listed = self.names.find(name).and_then(|node| self.listed.get(&node));
+        listed.or_else(|| {
+            let namesakes = self.unlisted.values().filter(|(entry, _)| entry.name == name);
+            namesakes.max_by_key(|(_, used)| used).map(|(entry, _)| entry)
+        })
+    }
+
     pub fn roster(&self) -> Roster {
         let zone = |entry: &Entry| Zone(xxh3_64(entry.zone.as_bytes()) as u32);
         self.listed.values().map(|entry| (entry.id, zone(entry))).collect()

@@ -44,6 +44,11 @@ pub trait Program {
     /// See [`Context::flush_later`]. It comes even to a frozen process, which must make no call.
     fn flush(&mut self, _cx: &mut Context) {}
 
+    /// The process of the operating system that it stands for, if it is not all inside the node.
+    fn pid(&self) -> Option<u32> {
+        None
+    }
+
     /// It is to move, and gets no more completions here unless it is thawed. `save` follows: at
     /// once, or after [`Context::saved`].
     fn freeze(&mut self, _cx: &mut Context) -> Pace {

@@ -6,6 +6,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use bytes::Bytes;
@@ -132,7 +133,7 @@ pub(crate) struct Leash(pub OwnedFd);
 impl Leash {
     /// The warden has a process group of its own, so that it outlives the node long enough to kill
     /// the program before that can take the node's death for the end of its input.
-    pub fn start_warden() -> io::Result<Self> {
+    pub fn start_warden(pid: Arc<OnceLock<u32>>) -> io::Result<Self> {
         let (ours, theirs) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let mut command = Command::new("/proc/self/exe");
@@ -142,7 +143,7 @@ impl Leash {
         let attend = move || {
             let child = command.spawn();
             drop(command);
-            child.and_then(|mut child| child.wait())
+            child.inspect(|child| _ = pid.set(child.id())).and_then(|mut child| child.wait())
         };
         thread::Builder::new().stack_size(128 << 10).spawn(attend)?;
         Ok(Self(ours))

@@ -3,13 +3,14 @@
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_node::control::{Request, Response};
 use serde::Serialize;
 
 use crate::options::Format;
 use crate::shown_id::ShownId;
+use crate::survey;
 
 /// Taking the name needs the arbiter, which may be recovering.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -22,7 +23,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Args {
     /// The name that programs give to `dial`
     name: String,
-    /// The node that makes the TCP connections [default: the first]
+    /// The node that makes the TCP connections [default: the first on this machine]
     #[arg(long, value_name = "NODE")]
     on: Option<String>,
     #[command(flatten)]
@@ -39,11 +40,10 @@ struct Door {
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         let Self { name, on, format } = self;
-        let nodes = dir.ask_all(&Request::Info, TIMEOUT)?.into_iter();
-        let mut live = nodes.filter(|asked| asked.answer.is_ok()).map(|asked| asked.name);
-        let node = live
-            .find(|node| on.as_ref().is_none_or(|on| on == node))
-            .context("no such node runs here; `driftline nodes` lists those that do")?;
+        let node = match on {
+            Some(on) => survey::members(dir, &[on])?.swap_remove(0).name,
+            None => dir.live_here(survey::TIMEOUT)?.swap_remove(0),
+        };
         let request = Request::OpenOutboundDoor { name: name.clone() };
         match dir.client(&node)?.call(request, TIMEOUT)? {
             Response::Launched(id) => format.print(&Door { id: ShownId(id.0), name, node }),

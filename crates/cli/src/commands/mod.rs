@@ -18,7 +18,9 @@ mod run;
 mod serve;
 mod share;
 mod spawn;
+mod status;
 mod streams;
+mod top;
 mod up;
 
 use anyhow::Result;
@@ -30,6 +32,8 @@ pub enum Command {
     Demo(demo::Args),
     Up(up::Args),
     Down(down::Args),
+    Status(status::Args),
+    Top(top::Args),
     Nodes(nodes::Args),
     Ps(ps::Args),
     Streams(streams::Args),
@@ -58,6 +62,8 @@ impl Command {
             Self::Demo(args) => args.run(),
             Self::Up(args) => args.run(dir),
             Self::Down(args) => args.run(dir),
+            Self::Status(args) => args.run(dir),
+            Self::Top(args) => args.run(dir),
             Self::Nodes(args) => args.run(dir),
             Self::Ps(args) => args.run(dir),
             Self::Streams(args) => args.run(dir),

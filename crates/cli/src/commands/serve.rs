@@ -47,7 +47,7 @@ impl Args {
         let Self { listen, workers, options, mut command } = self;
         let title = command.join(" ".as_ref()).to_string_lossy().into_owned();
         let program = locate(&command.remove(0));
-        let homes: Vec<_> = survey::ask(dir, &Request::Info)?.into_iter().map(|it| it.0).collect();
+        let homes = dir.live_here(survey::TIMEOUT)?;
         let mut crew = Crew::join(dir, &homes, "worker", options)?;
         crew.catch(&[SIGHUP, SIGINT, SIGTERM])?;
 

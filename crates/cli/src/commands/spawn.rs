@@ -1,12 +1,12 @@
 //! `driftline spawn`.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::value_parser;
 use driftline_cluster::ClusterDir;
 use driftline_core::ProcessId;
 use driftline_lab::{PipelinePlan, spawn_pipeline};
-use driftline_node::control::{Request, Response};
+use driftline_node::control::Request;
 use rand::seq::SliceRandom;
 use serde::Serialize;
 
@@ -79,12 +79,15 @@ impl Args {
 
 /// Starts a pipeline with a stage on each of `nodes`.
 pub fn start(dir: &ClusterDir, nodes: &[String], plan: PipelinePlan) -> Result<Vec<ProcessId>> {
-    let known = survey::ask(dir, &Request::Info)?;
-    let place = |wanted: &String| match known.iter().find(|(name, _)| name == wanted) {
-        Some((name, Response::Info(info))) => Ok((info.identity.id, dir.socket(name))),
-        _ => bail!("no node `{wanted}` is up; `driftline nodes` lists them"),
+    survey::members(dir, &[])?;
+    let place = |name: &String| {
+        let mut client = dir.client(name)?;
+        client.info(survey::TIMEOUT).map(|info| (info.identity.id, client))
     };
-    Ok(spawn_pipeline(&nodes.iter().map(place).collect::<Result<Vec<_>>>()?, plan)?)
+    let place = |name| {
+        place(name).with_context(|| format!("no node `{name}` is up; `driftline nodes` lists them"))
+    };
+    Ok(spawn_pipeline(nodes.iter().map(place).collect::<Result<_>>()?, plan)?)
 }
 
 fn size(text: &str) -> Result<u32, String> {

@@ -1,140 +1,66 @@
 //! `driftline streams`.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
 
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
-use driftline_core::{Direction, InboxView, NodeId, ReferenceId, ReferenceView};
-use driftline_node::control::{Request, Response};
-use serde::Serialize;
 
-use crate::options::Format;
-use crate::output::Row;
-use crate::shown_id::ShownId;
+use crate::options::Listing;
+use crate::picture::streams::{self, Stream};
 use crate::survey;
 
-/// List the streams, with their ends and the bytes that wait in them
+/// List the streams: their ends, the bytes that wait in them, and why any is blocked
 ///
 /// A pipe is one stream, and a socket two. RECV-Q is saved and not yet read. SEND-Q is what writers
-/// still keep: writes in flight, and the second copy of unread ones.
+/// still keep: writes in flight, and the second copy of unread ones. COPIES are the nodes that keep
+/// its unread bytes, the holder of its queue first. The fullest come first.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
-  driftline streams
-  driftline streams --json | jq 'max_by(.queued_bytes)'")]
+#[command(after_help = "Why a stream is BLOCKED:
+  slow-reader     its reader is not keeping up; look at what that process writes to
+  no-reader       nobody has it open for reading on the holder's node
+  over-budget     a node that it touches has spent its --budget
+  no-second-copy  no other node has taken a copy yet
+  attaching       an end is moving or out of touch; within 5 s it goes on or fails
+  holder-silent   the node that holds it did not answer
+
+Examples:
+  driftline streams --blocked
+  driftline streams --process 9f3a60c1-12 --json")]
 pub struct Args {
+    /// Only the stream with this id or name
+    stream: Option<String>,
+    /// Only those whose writers have to wait
+    #[arg(long)]
+    blocked: bool,
+    /// Only those with an end or a copy on this node
+    #[arg(long)]
+    node: Option<String>,
+    /// Only those of which this process has an end
+    #[arg(long, value_name = "ID")]
+    process: Option<String>,
     #[command(flatten)]
-    format: Format,
-}
-
-#[derive(Serialize)]
-struct Stream {
-    id: ShownId,
-    name: Option<String>,
-    state: &'static str,
-    queued_bytes: u64,
-    outbox_bytes: u64,
-    holder: String,
-    mirrors: Vec<String>,
-    writers: Vec<End>,
-    readers: Vec<End>,
-}
-
-#[derive(Serialize)]
-struct End {
-    /// `None` if it is inside a message, or its node did not answer.
-    process: Option<ShownId>,
-    node: String,
-    attached: bool,
-}
-
-/// What the holder of a stream does not know about it.
-struct Elsewhere {
-    names: HashMap<NodeId, String>,
-    references: HashMap<ReferenceId, ReferenceView>,
+    listing: Listing,
 }
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let answers = survey::ask(dir, &Request::Streams)?;
-        let roster = answers.first().map(|(node, _)| survey::roster(dir, node)).transpose()?;
-        let mut elsewhere = Elsewhere {
-            names: roster.into_iter().flatten().map(|node| (node.id, node.name)).collect(),
-            references: HashMap::new(),
-        };
-        let mut held = Vec::new();
-        for (node, response) in answers {
-            if let Response::Streams { inboxes, references } = response {
-                elsewhere.references.extend(references.into_iter().map(|view| (view.id, view)));
-                held.extend(inboxes.into_iter().map(|inbox| (node.clone(), inbox)));
-            }
+        if let Some(node) = &self.node {
+            survey::members(dir, std::slice::from_ref(node))?;
         }
-        held.sort_by_key(|(_, inbox)| inbox.id);
-        let streams = held.into_iter().map(|(holder, inbox)| elsewhere.complete(holder, inbox));
-        self.format.list(&streams.collect::<Vec<_>>())
-    }
-}
-
-impl Elsewhere {
-    fn complete(&self, holder: String, inbox: InboxView) -> Stream {
-        let ends = |direction| -> Vec<_> {
-            let ends = inbox.ends.iter().filter(|end| end.direction == direction);
-            ends.map(|end| End {
-                process: self
-                    .references
-                    .get(&end.reference)
-                    .and_then(|view| Some(ShownId(view.process?.0))),
-                node: self.name(end.node),
-                attached: end.attached,
-            })
-            .collect()
-        };
-        let (writers, readers) = (ends(Direction::Write), ends(Direction::Read));
-        let references = inbox.ends.iter().filter_map(|end| self.references.get(&end.reference));
-        Stream {
-            id: ShownId(inbox.id.0),
-            state: match (inbox.ends.iter().all(|end| end.attached), writers.is_empty()) {
-                (false, _) => "attaching",
-                (true, true) => "draining",
-                (true, false) => "open",
-            },
-            queued_bytes: inbox.queued_bytes,
-            outbox_bytes: references.map(|view| view.outbox_bytes).sum(),
-            holder,
-            mirrors: inbox.mirrors.iter().map(|&node| self.name(node)).collect(),
-            name: inbox.name,
-            writers,
-            readers,
-        }
+        let mut streams = streams::take(dir)?;
+        streams.retain(|stream| self.wants(stream));
+        streams.sort_by_key(|stream| Reverse(stream.queued_bytes));
+        self.listing.print(&streams)
     }
 
-    fn name(&self, node: NodeId) -> String {
-        self.names.get(&node).cloned().unwrap_or_else(|| node.to_string())
-    }
-}
-
-impl Row for Stream {
-    const COLUMNS: &[&str] =
-        &["ID", "STATE", "RECV-Q", "SEND-Q", "WRITER", "READER", "HOLDER", "MIRRORS"];
-
-    fn cells(&self) -> Vec<String> {
-        vec![
-            self.name.clone().unwrap_or_else(|| self.id.to_string()),
-            self.state.into(),
-            self.queued_bytes.to_string(),
-            self.outbox_bytes.to_string(),
-            describe(&self.writers),
-            describe(&self.readers),
-            self.holder.clone(),
-            if self.mirrors.is_empty() { "-".into() } else { self.mirrors.join(",") },
-        ]
-    }
-}
-
-fn describe(ends: &[End]) -> String {
-    match ends {
-        [] => "-".into(),
-        [End { process: Some(process), node, .. }] => format!("{process}@{node}"),
-        [End { node, .. }] => format!("?@{node}"),
-        many => format!("{} sharers", many.len()),
+    fn wants(&self, stream: &Stream) -> bool {
+        let is_called =
+            |text: &String| stream.id.answers_to(text) || stream.name.as_ref() == Some(text);
+        let is_of =
+            |id: &String| stream.ends().filter_map(|end| end.process).any(|it| it.answers_to(id));
+        (!self.blocked || stream.blocked.is_some())
+            && self.stream.as_ref().is_none_or(is_called)
+            && self.node.as_ref().is_none_or(|node| stream.touches(node))
+            && self.process.as_ref().is_none_or(is_of)
     }
 }

@@ -67,9 +67,10 @@ impl Rig {
     }
 
     pub fn look_for(&self, chosen: impl Fn(&ProcessInfo) -> bool) -> Option<(usize, ProcessInfo)> {
-        (0..NODES).find_map(|node| match self.ask(node, Request::Processes) {
-            Response::Processes(all) => Some((node, all.into_iter().find(&chosen)?)),
-            other => panic!("{other:?}"),
+        (0..NODES).find_map(|node| {
+            let all =
+                Client::connect(&self.0.node(node).socket).unwrap().processes(PATIENCE).unwrap();
+            Some((node, all.into_iter().find(&chosen)?))
         })
     }
 

@@ -9,3 +9,4 @@ mod faults;
 mod operating;
 mod programs;
 mod sandbox;
+mod seeing;

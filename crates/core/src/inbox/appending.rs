@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::id::ReferenceId;
 use crate::limits::DEADLINE;
 use crate::marks::Mark;
+use crate::view::Blockage;
 use crate::wire::*;
 
 /// The size by which a write is judged that only the reserve may take.
@@ -87,6 +88,24 @@ impl Holder {
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
         taken < cx.limits.inbox_bytes && (within_budget || from_reserve) && self.has_reader_here(cx)
+    }
+
+    pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {
+        let replication = &self.replication;
+        let uncopied = replication.unsettled || !replication.mirrors.iter().any(|it| it.seeded);
+        if replication.owes() && uncopied {
+            Some(Blockage::NoSecondCopy)
+        } else if !self.declined.has_waiting() {
+            None
+        } else if !self.has_reader_here(cx) {
+            Some(Blockage::NoReader)
+        } else if self.ledger.queued_bytes().saturating_add(self.declined.promised())
+            >= cx.limits.inbox_bytes
+        {
+            Some(Blockage::SlowReader)
+        } else {
+            Some(Blockage::OverBudget)
+        }
     }
 
     /// A saved write is on a reader's node, so none is taken while no reader is here.

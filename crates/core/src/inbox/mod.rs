@@ -369,7 +369,7 @@ impl Inboxes {
         held.chain(self.mirrors.ledgers().map(|(id, ledger)| (id, ledger, Place::Mirror)))
     }
 
-    pub fn views(&self) -> Vec<InboxView> {
+    pub fn views(&self, cx: &Context, after: Option<InboxId>) -> impl Iterator<Item = InboxView> {
         let view = |holder: &Holder| InboxView {
             id: holder.id,
             name: holder.ledger.name().map(|name| name.text.clone()),
@@ -384,8 +384,9 @@ impl Inboxes {
                 node: seat.node,
                 attached: seat.is_attached(),
             })),
+            blocked: holder.blockage(cx),
         };
-        self.holders.values().map(|holder| view(holder)).collect()
+        self.holders.range(crate::view::beyond(after)).map(move |(_, holder)| view(holder))
     }
 
     /// Takes over from another holder, by a swap or a verdict.

@@ -274,6 +274,10 @@ impl Processes {
         self.processes.insert(id, Box::new(process));
     }
 
+    pub fn ids_after(&self, after: Option<ProcessId>) -> impl Iterator<Item = ProcessId> {
+        self.processes.range(crate::view::beyond(after)).map(|(&id, _)| id)
+    }
+
     pub fn views(&self) -> Vec<ProcessView> {
         let opened = |(descriptor, description)| Opened {
             descriptor,

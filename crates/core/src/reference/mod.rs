@@ -42,6 +42,10 @@ impl References {
         self.references.values().map(Box::as_ref)
     }
 
+    pub fn after(&self, after: Option<ReferenceId>) -> impl Iterator<Item = &Reference> {
+        self.references.range(crate::view::beyond(after)).map(|(_, reference)| reference.as_ref())
+    }
+
     pub fn owned_by(&self, process: ProcessId) -> impl Iterator<Item = &Reference> {
         let all = (process, ReferenceId(Id::MIN))..=(process, ReferenceId(Id::MAX));
         self.owned.range(all).filter_map(|&(_, id)| self.get(id))

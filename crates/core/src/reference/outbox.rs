@@ -14,6 +14,7 @@ use crate::context::{Caller, Context, Custody, Event};
 use crate::id::{ProcessId, ReferenceId};
 use crate::limits::OUTBOX_BYTES_MAX;
 use crate::marks::Mark;
+use crate::view::Blockage;
 use crate::wire::{Address, Ending, Item, Keeper, Parcel, ToInbox};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -106,6 +107,16 @@ impl Outbox {
 
     pub fn is_writable(&self, cx: &Context) -> bool {
         self.sent == self.writes.len() && self.has_credit(cx)
+    }
+
+    pub fn blockage(&self, cx: &Context, tether: &Tether) -> Option<Blockage> {
+        if self.has_calls() && !tether.is_attached() {
+            Some(Blockage::Attaching)
+        } else if self.sent_bytes >= cx.limits.window_bytes {
+            Some(Blockage::SlowReader)
+        } else {
+            (self.sent < self.writes.len() && cx.free_bytes() == 0).then_some(Blockage::OverBudget)
+        }
     }
 
     /// Says why a write of `size` bytes would be refused, if it would.

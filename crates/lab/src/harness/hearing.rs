@@ -36,7 +36,7 @@ impl Harness<'_> {
                     self.doors.repair(rig, self.cluster);
                 }
             }
-            (Asked::Marks, Ok(Response::Usage(usage))) => self.marks.answered(node, Some(usage)),
+            (Asked::Marks, Ok(Response::Usage(usage))) => self.marks.answered(node, Some(*usage)),
             (Asked::Door(index), Ok(Response::Door { address, .. })) => {
                 self.doors.opened(rig, index, node, address);
             }

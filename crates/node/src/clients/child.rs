@@ -61,6 +61,13 @@ impl Child {
         Ok((child, ours))
     }
 
+    pub fn pid(&self) -> Option<u32> {
+        match *lock(&self.fate) {
+            Fate::Running(pid) => pid.as_raw_pid().try_into().ok(),
+            _ => None,
+        }
+    }
+
     /// Why it has hung up, as far as is known.
     pub fn fate(&self) -> String {
         match &*lock(&self.fate) {

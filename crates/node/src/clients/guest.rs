@@ -362,6 +362,10 @@ impl Program for Guest {
         }
     }
 
+    fn pid(&self) -> Option<u32> {
+        self.child.as_ref().map_or_else(|| self.wire.as_ref()?.peer_pid(), Child::pid)
+    }
+
     fn freeze(&mut self, cx: &mut Context) -> Pace {
         self.phase = Phase::Saving;
         if self.exit.is_some() {

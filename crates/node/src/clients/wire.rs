@@ -110,6 +110,10 @@ impl Wire {
         self.settle(before - self.encoder.unsent_bytes());
     }
 
+    pub fn peer_pid(&self) -> Option<u32> {
+        rustix::net::sockopt::socket_peercred(&*self.socket).ok()?.pid.as_raw_pid().try_into().ok()
+    }
+
     pub fn is_awaiting_room(&self) -> bool {
         self.awaiting_room
     }

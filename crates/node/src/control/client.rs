@@ -3,14 +3,15 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
+use driftline_core::{Id, InboxView, ReferenceView};
 use mio::net::UnixStream;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::pipe::Pipe;
-use super::{Incoming, Refusal, Request, RequestId, Response};
+use super::{Incoming, Info, NodeUsage, Page, ProcessInfo, Refusal, Request, RequestId, Response};
 
 const REPLY_BYTES_MAX: usize = 1 << 30;
 
@@ -20,7 +21,8 @@ const REPLY_BYTES_MAX: usize = 1 << 30;
 /// thousands of clients: register each one's descriptor for both kinds of edge, and on any edge
 /// `flush`, then `receive` until there is nothing.
 pub struct Client {
-    path: PathBuf,
+    /// For errors: the path of the node's socket, or its name.
+    node: String,
     pipe: Pipe,
     requests_made: u64,
     /// What came while `call` waited for something else.
@@ -29,14 +31,14 @@ pub struct Client {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    #[error("cannot reach a node at {} ({source}); is it running?", path.display())]
-    Unreachable { path: PathBuf, source: io::Error },
+    #[error("cannot reach {node} ({source}); is it running?")]
+    Unreachable { node: String, source: io::Error },
     /// Requests without a reply may have taken effect.
-    #[error("lost the node at {}: {source}", path.display())]
-    Lost { path: PathBuf, source: io::Error },
+    #[error("lost {node}: {source}")]
+    Lost { node: String, source: io::Error },
     /// The request may yet take effect.
-    #[error("the node at {} did not answer within {timeout:?}", path.display())]
-    TimedOut { path: PathBuf, timeout: Duration },
+    #[error("{node} did not answer within {timeout:?}")]
+    TimedOut { node: String, timeout: Duration },
     #[error(transparent)]
     Refused(#[from] Refusal),
 }
@@ -44,14 +46,56 @@ pub enum ClientError {
 impl Client {
     /// Never blocks, even if the node is paused.
     pub fn connect(path: &Path) -> Result<Self, ClientError> {
-        let path = path.to_owned();
-        match UnixStream::connect(&path) {
+        let node = format!("the node at {}", path.display());
+        match UnixStream::connect(path) {
             Ok(socket) => {
                 let pipe = Pipe::new(socket, REPLY_BYTES_MAX);
-                Ok(Self { path, pipe, requests_made: 0, set_aside: VecDeque::new() })
+                Ok(Self { node, pipe, requests_made: 0, set_aside: VecDeque::new() })
             }
-            Err(source) => Err(ClientError::Unreachable { path, source }),
+            Err(source) => Err(ClientError::Unreachable { node, source }),
         }
+    }
+
+    /// To the node `name`, through the one at `gateway`. If that fails, so does the first wait.
+    pub fn connect_through(gateway: &Path, name: &str) -> Result<Self, ClientError> {
+        let mut client = Self { node: format!("node {name}"), ..Self::connect(gateway)? };
+        client.pipe.queue(&(RequestId::REACH, Request::Reach(name.to_owned())));
+        Ok(client)
+    }
+
+    pub fn info(&mut self, timeout: Duration) -> Result<Info, ClientError> {
+        match self.call(Request::Info, timeout)? {
+            Response::Info(info) => Ok(info),
+            _ => Err(self.unexpected()),
+        }
+    }
+
+    pub fn usage(&mut self, timeout: Duration) -> Result<NodeUsage, ClientError> {
+        match self.call(Request::Usage, timeout)? {
+            Response::Usage(usage) => Ok(*usage),
+            _ => Err(self.unexpected()),
+        }
+    }
+
+    /// Every page of them; `timeout` is for each.
+    pub fn processes(&mut self, timeout: Duration) -> Result<Vec<ProcessInfo>, ClientError> {
+        let open = |it| if let Response::Processes(page) = it { Some(page) } else { None };
+        self.list(|after| Request::Processes { after }, open, timeout)
+    }
+
+    pub fn inboxes(&mut self, timeout: Duration) -> Result<Vec<InboxView>, ClientError> {
+        let open = |it| if let Response::Inboxes(page) = it { Some(page) } else { None };
+        self.list(|after| Request::Inboxes { after }, open, timeout)
+    }
+
+    pub fn references(&mut self, timeout: Duration) -> Result<Vec<ReferenceView>, ClientError> {
+        let open = |it| if let Response::References(page) = it { Some(page) } else { None };
+        self.list(|after| Request::References { after }, open, timeout)
+    }
+
+    /// The error for a reply of the wrong kind.
+    pub fn unexpected(&self) -> ClientError {
+        self.lost(io::Error::other("it answered another question; do versions match?"))
     }
 
     /// Sends `request` and waits for its reply. What else comes is kept for `receive` and `wait`.
@@ -62,7 +106,7 @@ impl Client {
             match self.read_until(deadline)? {
                 Some(Incoming::Reply(id, result)) if id == asked => return Ok(result?),
                 Some(other) => self.set_aside.push_back(other),
-                None => return Err(ClientError::TimedOut { path: self.path.clone(), timeout }),
+                None => return Err(ClientError::TimedOut { node: self.node.clone(), timeout }),
             }
         }
     }
@@ -91,7 +135,37 @@ impl Client {
     pub fn receive(&mut self) -> Result<Option<Incoming>, ClientError> {
         match self.set_aside.pop_front() {
             Some(incoming) => Ok(Some(incoming)),
-            None => self.pipe.receive().map_err(|source| self.lost(source)),
+            None => self.read(),
+        }
+    }
+
+    fn list<T>(
+        &mut self,
+        ask: fn(Option<Id>) -> Request,
+        open: fn(Response) -> Option<Page<T>>,
+        timeout: Duration,
+    ) -> Result<Vec<T>, ClientError> {
+        let (mut rows, mut after) = (Vec::new(), None);
+        loop {
+            let page = open(self.call(ask(after), timeout)?).ok_or_else(|| self.unexpected())?;
+            rows.extend(page.rows);
+            if page.next <= after {
+                return Ok(rows);
+            }
+            after = page.next;
+        }
+    }
+
+    fn read(&mut self) -> Result<Option<Incoming>, ClientError> {
+        match self.pipe.receive().map_err(|source| self.lost(source))? {
+            Some(Incoming::Reply(RequestId::REACH, Err(Refusal::Overloaded))) => {
+                Err(self.lost(io::Error::other("it takes connections, and does not answer")))
+            }
+            Some(Incoming::Reply(RequestId::REACH, Err(why))) => Err(ClientError::Unreachable {
+                node: self.node.clone(),
+                source: io::Error::other(why),
+            }),
+            incoming => Ok(incoming),
         }
     }
 
@@ -99,7 +173,7 @@ impl Client {
         loop {
             // A node that has hung up may have left its reason to be read.
             let flushed = self.flush();
-            if let Some(incoming) = self.pipe.receive().map_err(|source| self.lost(source))? {
+            if let Some(incoming) = self.read()? {
                 return Ok(Some(incoming));
             }
             flushed?;
@@ -117,7 +191,7 @@ impl Client {
     }
 
     fn lost(&self, source: io::Error) -> ClientError {
-        ClientError::Lost { path: self.path.clone(), source }
+        ClientError::Lost { node: self.node.clone(), source }
     }
 }
 

@@ -13,14 +13,16 @@ mod server;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use driftline_core::{InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
+pub use driftline_arbiter::MemberHealth;
+use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientError};
 pub(crate) use rights::Right;
-pub(crate) use server::{Asker, Notice, Server};
+pub(crate) use server::{Asker, Departing, Notice, Server};
 
 use crate::Identity;
+use crate::load::{Histogram, Load};
 use crate::program::Launch;
 use crate::users::Who;
 
@@ -28,16 +30,29 @@ use crate::users::Who;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
+impl RequestId {
+    /// ...except for `Request::Reach`, which goes before them.
+    const REACH: Self = Self(u64::MAX);
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Replies `Info`.
     Info,
     /// Replies `Roster`: the cluster as this node sees it.
     Roster,
+    /// Replies `Roster`: the nodes that have lately left it, and have not come back.
+    Departed,
+    /// Replies `Arbiter`, once each member has been asked whether it serves.
+    Arbiter,
+    /// Makes this a client of the node with this name. The only reply is a refusal.
+    Reach(String),
     /// Replies `Processes`.
-    Processes,
-    /// Replies `Streams`.
-    Streams,
+    Processes { after: Option<Id> },
+    /// Replies `Inboxes`.
+    Inboxes { after: Option<Id> },
+    /// Replies `References`.
+    References { after: Option<Id> },
     /// Replies `Usage`.
     Usage,
     /// Starts a process with no descriptors. Replies `Launched`.
@@ -68,12 +83,22 @@ pub enum Response {
     Done,
     Info(Info),
     Roster(Vec<Identity>),
-    Processes(Vec<ProcessInfo>),
-    Streams { inboxes: Vec<InboxView>, references: Vec<ReferenceView> },
-    Usage(NodeUsage),
+    Arbiter(Vec<MemberHealth>),
+    Processes(Page<ProcessInfo>),
+    Inboxes(Page<InboxView>),
+    References(Page<ReferenceView>),
+    Usage(Box<NodeUsage>),
     Launched(ProcessId),
     Moved(MoveOutcome),
     Door { process: ProcessId, address: SocketAddr },
+}
+
+/// Part of a listing, in the order of ids. What comes and goes between pages may be missed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub rows: Vec<T>,
+    /// The `after` of the next page, unless this is the last.
+    pub next: Option<Id>,
 }
 
 /// The request had no effect.
@@ -136,6 +161,9 @@ pub struct ProcessInfo {
     /// The uid of the user that it runs for.
     pub owner: Option<u32>,
     pub shared_with: Vec<Who>,
+    /// Of its process in the operating system, or of its warden.
+    pub pid: Option<u32>,
+    pub load: Load,
 }
 
 /// The reason for the one failed restore that a fault can cause, and that passes by itself.
@@ -147,6 +175,20 @@ pub struct NodeUsage {
     /// The count of each of the core's marks, by name.
     pub marks: Vec<(String, u64)>,
     pub links: LinkUsage,
+    pub host: HostUsage,
+    pub budget_bytes: u64,
+    pub uptime: std::time::Duration,
+}
+
+/// What the node's processes have done, together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostUsage {
+    pub load: Load,
+    pub writes: u64,
+    /// From call to return, for a sample of the writes that both began and ended here.
+    pub write_time: Histogram,
+    /// How long each move from here stopped its process.
+    pub frozen_time: Histogram,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

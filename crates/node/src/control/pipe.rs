@@ -51,6 +51,11 @@ impl Pipe {
         bytes[header..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
     }
 
+    /// With what has been read from it and not yet parsed.
+    pub fn into_socket(self) -> (UnixStream, Vec<u8>) {
+        (self.socket, self.received.rest().to_vec())
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.unsent.rest().len()
     }

@@ -20,9 +20,10 @@ const FIRST_FREE_PORT: u16 = 1024;
 impl Request {
     pub(crate) fn right(&self) -> Right {
         match *self {
-            Self::Info | Self::Roster | Self::Usage | Self::Processes | Self::Streams => {
-                Right::User
-            }
+            Self::Info | Self::Roster | Self::Departed | Self::Arbiter | Self::Usage => Right::User,
+            Self::Processes { .. } | Self::Inboxes { .. } | Self::References { .. } => Right::User,
+            // The node at the far end judges the user for itself.
+            Self::Reach(_) => Right::User,
             Self::OpenInboundDoor { listen, .. } => match listen.port() {
                 1..FIRST_FREE_PORT => Right::Admin,
                 _ => Right::User,

@@ -42,6 +42,25 @@ pub(crate) enum Notice {
     Event(Event),
 }
 
+/// A client that has asked to reach another node.
+pub(crate) struct Departing {
+    pub socket: UnixStream,
+    /// What it has already sent for that node.
+    pub said: Vec<u8>,
+}
+
+impl Departing {
+    pub fn turn_back(self, why: impl ToString) {
+        self.turn_back_with(Refusal::Failed(why.to_string()));
+    }
+
+    pub fn turn_back_with(self, refusal: Refusal) {
+        let mut pipe = Pipe::new(self.socket, 0);
+        pipe.queue(&Incoming::Reply(RequestId::REACH, Err(refusal)));
+        pipe.flush().ok();
+    }
+}
+
 pub(crate) struct Server {
     listener: Listener,
     registry: Registry,
@@ -126,6 +145,13 @@ impl Server {
         let all = self.callers.values().filter(|caller| !caller.is_admin);
         let theirs = all.clone().filter(|caller| caller.user.uid == user.uid);
         theirs.count() < USER_CLIENTS_MAX && all.count() < USERS_CLIENTS_MAX
+    }
+
+    /// Lets go of a client without closing its socket.
+    pub fn release(&mut self, asker: Asker) -> Option<Departing> {
+        let (mut socket, said) = self.remove(asker.client)?.into_socket();
+        self.registry.deregister(&mut socket).ok()?;
+        Some(Departing { socket, said })
     }
 
     pub fn on_event(&mut self, client: usize, event: &mio::event::Event) {
@@ -230,11 +256,11 @@ impl Server {
         result.ok()
     }
 
-    fn remove(&mut self, client: usize) {
-        self.held_bytes -= self.clients.remove(&client).map_or(0, |pipe| pipe.held_bytes());
+    fn remove(&mut self, client: usize) -> Option<Pipe> {
         self.cut_ties.extend(self.ties.extract_if(.., |_, (asker, _)| asker.client == client));
         self.callers.remove(&client);
         self.subscribers.remove(&client);
         self.paused.remove(&client);
+        self.clients.remove(&client).inspect(|pipe| self.held_bytes -= pipe.held_bytes())
     }
 }

@@ -3,6 +3,7 @@
 //! Each kind of work gets a bounded slice of every turn, and what is left over waits for the next.
 //! So no flood of one kind can delay ticks and signs of life, and a busy node stays visibly alive.
 
+mod listings;
 mod requests;
 mod service;
 mod start;
@@ -19,7 +20,7 @@ use self::service::Service;
 use self::turnstile::Turnstile;
 use crate::clients::Clients;
 use crate::clock::Clock;
-use crate::control::Server;
+use crate::control::{Asker, Server};
 use crate::door::Allowance;
 use crate::host::Host;
 use crate::link::Links;
@@ -54,6 +55,8 @@ pub(crate) struct Daemon {
     doors: Allowance,
     arbiter: driftline_arbiter::Client,
     arbiter_events: Receiver<driftline_arbiter::Event>,
+    awaiting_roll: Vec<Asker>,
+    budget_bytes: u64,
     processes_max: usize,
     /// Programs' sockets that are ready.
     sockets: Rota<usize>,
@@ -132,6 +135,10 @@ impl Daemon {
                 Event::Era(era) => Input::Era(era),
                 Event::Reregistered => Input::Reregistered,
                 Event::Answer { query, answer } => Input::Answer { query, answer },
+                Event::Roll(roll) => {
+                    self.on_roll(&roll);
+                    continue;
+                }
             };
             self.give(input);
         }
@@ -147,6 +154,9 @@ impl Daemon {
 
     fn serve_clients(&mut self) {
         self.control.accept(self.host.users());
+        for (socket, user) in self.links.visitors.drain(..) {
+            self.control.admit(socket, user, self.host.users());
+        }
         self.for_a_slice(usize::MAX, |daemon| {
             let Some((asker, caller, request)) = daemon.control.next_request() else {
                 return false;
@@ -221,6 +231,7 @@ impl Daemon {
         self.give_from_links();
         if self.chores_at <= now {
             self.chores_at = now + CHORES_GAP;
+            self.host.keep_books(now);
             (self.control.knocked, self.clients.knocked) = (true, true);
         }
         if self.core.next_deadline() <= self.clock.now() {

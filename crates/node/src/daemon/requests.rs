@@ -1,16 +1,19 @@
 //! What the daemon does for each control request.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use driftline_core::{Mark, ProcessId};
+use driftline_core::{Mark, ProcessId, Time};
 
 use super::Daemon;
-use crate::control::{Asker, Info, NodeUsage, Notice, Refusal, Request, Response, Right};
+use crate::control::{
+    Asker, Info, MemberHealth, NodeUsage, Notice, Refusal, Request, Response, Right,
+};
 use crate::door::{InboundDoor, OutboundDoor};
 use crate::host::Newborn;
 use crate::users::{Owner, Use};
+
+const AWAITING_ROLL_MAX: usize = 1024;
 
 impl Daemon {
     pub(super) fn on_request(&mut self, asker: Asker, caller: Rc<Owner>, request: Request) {
@@ -58,9 +61,20 @@ impl Daemon {
                 roster_size: self.peers.listed().len() as u32,
             }),
             Request::Roster => Response::Roster(self.peers.listed().collect()),
-            Request::Processes => self.processes(&caller),
-            Request::Streams => self.streams(&caller),
-            Request::Usage => Response::Usage(self.usage()),
+            Request::Departed => Response::Roster(self.peers.departed().map(Into::into).collect()),
+            Request::Arbiter => return self.call_roll(asker).map(|()| None),
+            Request::Reach(name) => {
+                self.reach(asker, &caller, &name);
+                return Ok(None);
+            }
+            Request::Processes { after } => {
+                Response::Processes(self.list_processes(&caller, after))
+            }
+            Request::Inboxes { after } => Response::Inboxes(self.list_inboxes(&caller, after)),
+            Request::References { after } => {
+                Response::References(self.list_references(&caller, after))
+            }
+            Request::Usage => Response::Usage(Box::new(self.usage())),
             Request::Launch(launch) => {
                 let newborn = self.host.prepare(caller, launch).map_err(Refusal::Failed)?;
                 Response::Launched(self.launch(newborn)?)
@@ -109,35 +123,45 @@ impl Daemon {
         }))
     }
 
-    fn processes(&self, caller: &Owner) -> Response {
-        let mut processes = self.host.processes();
-        if !self.host.users().is_admin(caller) {
-            processes.retain(|process| self.host.is_managed_by(process.id, caller));
-        }
-        Response::Processes(processes)
-    }
-
-    /// A user sees the streams of which a process that they manage has an end here.
-    fn streams(&self, caller: &Owner) -> Response {
-        let mut inboxes = self.core.inboxes();
-        let mut references = self.core.references(self.clock.now());
-        if !self.host.users().is_admin(caller) {
-            references
-                .retain(|it| it.process.is_some_and(|it| self.host.is_managed_by(it, caller)));
-            let theirs: BTreeSet<_> = references.iter().map(|reference| reference.inbox).collect();
-            inboxes.retain(|inbox| theirs.contains(&inbox.id));
-        }
-        Response::Streams { inboxes, references }
-    }
-
     fn resolve(&self, caller: &Owner, name: &str, wanted: Use) -> Result<String, Refusal> {
         self.host.users().resolve(caller, name, wanted).map(|it| it.name).map_err(Refusal::Denied)
     }
 
-    fn usage(&self) -> NodeUsage {
+    fn reach(&mut self, asker: Asker, caller: &Owner, name: &str) {
+        let Some(client) = self.control.release(asker) else { return };
+        match self.peers.named(name) {
+            Some(entry) => {
+                self.links.open_tunnel(entry, client, caller, self.host.users().is_admin(caller))
+            }
+            None => client.turn_back("the cluster has no node of that name"),
+        }
+    }
+
+    fn call_roll(&mut self, asker: Asker) -> Result<(), Refusal> {
+        if self.awaiting_roll.len() >= AWAITING_ROLL_MAX {
+            return Err(Refusal::Overloaded);
+        }
+        self.awaiting_roll.push(asker);
+        self.arbiter.call_roll();
+        Ok(())
+    }
+
+    pub(super) fn on_roll(&mut self, roll: &[MemberHealth]) {
+        let reply = |asker| Notice::Reply(asker, Ok(Response::Arbiter(roll.to_vec())));
+        self.host.notices.extend(self.awaiting_roll.drain(..).map(reply));
+    }
+
+    fn usage(&mut self) -> NodeUsage {
         let count = |&mark: &Mark| (mark.name().to_owned(), self.core.marks().count(mark));
         let marks = Mark::ALL.iter().map(count).collect();
-        NodeUsage { core: self.core.usage(), marks, links: self.links.usage() }
+        NodeUsage {
+            core: self.core.usage(),
+            marks,
+            links: self.links.usage(),
+            host: self.host.usage(),
+            budget_bytes: self.budget_bytes,
+            uptime: self.clock.now().since(Time(0)),
+        }
     }
 
     fn open_inbound_door(

@@ -86,6 +86,8 @@ impl Daemon {
             links: Links::new(us, listener, registry()?, bounds.reassembly_bytes)?,
             host: Host::new(identity, programs, registry()?, bounds.parked_bytes, users),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
+            awaiting_roll: Vec::new(),
+            budget_bytes,
             processes_max: bounds.processes,
             sockets: Default::default(),
             last_open: Instant::now(),
@@ -121,7 +123,7 @@ fn join(events: &Receiver<Event>, peers: &mut Peers, members: &[SocketAddr]) -> 
         match events.recv_timeout(JOIN_COMPLAINT_GAP) {
             Ok(Event::Roster { joined, left }) => drop(peers.update(joined, &left)),
             Ok(Event::Era(era)) => return Ok(era),
-            Ok(Event::Reregistered | Event::Answer { .. }) => {}
+            Ok(Event::Reregistered | Event::Answer { .. } | Event::Roll(_)) => {}
             Err(RecvTimeoutError::Timeout) => warn!("still waiting for the arbiter at {members:?}"),
             Err(error @ RecvTimeoutError::Disconnected) => return Err(io::Error::other(error)),
         }

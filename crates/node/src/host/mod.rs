@@ -3,6 +3,7 @@
 //! The host never calls the core. It queues inputs, in the order that the programs acted, so a saved
 //! state always comes after the calls that it remembers having made.
 
+mod books;
 mod moves;
 mod owners;
 mod process;
@@ -18,11 +19,12 @@ use mio::Registry;
 use rustc_hash::FxHashMap;
 use tracing::warn;
 
+use self::books::Books;
 use self::moves::Moves;
 use self::process::{Body, Process, Wake};
 pub(crate) use self::tenants::Tenants;
 use crate::Identity;
-use crate::control::{Asker, Event, Notice, ProcessInfo, Refusal, Response};
+use crate::control::{Asker, Event, Notice, Refusal, Response};
 use crate::program::{Context, Launch, Order, Program, Programs, Step};
 use crate::users::{Owner, Users};
 
@@ -36,6 +38,7 @@ pub(crate) struct Host {
     processes: FxHashMap<ProcessId, Process>,
     tenants: Tenants,
     moves: Moves,
+    books: Books,
     timers: BTreeSet<(Instant, ProcessId, u64)>,
     watchers: FxHashMap<usize, ProcessId>,
     watches_made: usize,
@@ -89,6 +92,7 @@ impl Host {
             processes: FxHashMap::default(),
             tenants: Tenants::new(users),
             moves: Moves::default(),
+            books: Books::new(),
             timers: BTreeSet::new(),
             watchers: FxHashMap::default(),
             watches_made: 0,
@@ -110,20 +114,6 @@ impl Host {
 
     pub fn process_count(&self) -> usize {
         self.processes.len()
-    }
-
-    pub fn processes(&self) -> Vec<ProcessInfo> {
-        let info = |(&id, process): (&ProcessId, &Process)| ProcessInfo {
-            id,
-            command: process.passport.command.clone(),
-            moves: process.passport.moves,
-            frozen: process.frozen.is_some(),
-            owner: Some(process.passport.owner.uid),
-            shared_with: process.passport.shared_with.to_vec(),
-        };
-        let mut all: Vec<_> = self.processes.iter().map(info).collect();
-        all.sort_by_key(|process| process.id);
-        all
     }
 
     pub fn prepare(&self, owner: Rc<Owner>, launch: Launch) -> Result<Newborn, String> {
@@ -190,6 +180,7 @@ impl Host {
     pub fn on_complete(&mut self, id: ProcessId, call: CallId, result: Result<Reply, CallError>) {
         let (mut launch, mut pinned, mut exited) = (None, None, false);
         if let Some(process) = self.processes.get_mut(&id) {
+            self.books.on_complete(&mut process.books, call, &result);
             let owner = &process.passport.owner;
             launch = (process.passport.spawns.remove(&call))
                 .map(|(launch, on)| (Box::new(Process::unborn(owner.clone(), launch)), on));
@@ -313,9 +304,11 @@ impl Host {
     }
 
     fn obey(&mut self, id: ProcessId, order: Order) {
-        let Some(process) = self.find(id) else { return };
+        let process = self.processes.get_mut(&id).or_else(|| self.moves.arriving(id));
+        let Some(process) = process else { return };
         let call = match order {
             Order::Call(call) => {
+                self.books.on_call(&mut process.books, &call);
                 if matches!(call.request, Request::Exit) {
                     process.passport.exit.get_or_insert(call.id);
                 }

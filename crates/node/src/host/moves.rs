@@ -96,6 +96,7 @@ impl Host {
         (process.frozen, process.owes) = (Some(attempt), Some(attempt));
         let mut pace = Pace::Now;
         if process.passport.started {
+            process.books.on_frozen();
             self.run(id, |program, cx| pace = program.freeze(cx));
         }
         if pace == Pace::Now {
@@ -116,6 +117,7 @@ impl Host {
             && process.frozen.take_if(|frozen| *frozen == attempt).is_some()
         {
             process.owes = None;
+            self.books.on_unfrozen(&mut process.books);
             let started = process.passport.started;
             self.report(id, Step::Thawed(attempt));
             if started {
@@ -133,6 +135,7 @@ impl Host {
             if let Body::Alive(program) = &mut process.body {
                 program.departed();
             }
+            self.books.on_unfrozen(&mut process.books);
             let went_to = process.bound_for;
             self.remove(id, went_to);
         }

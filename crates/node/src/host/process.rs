@@ -8,6 +8,7 @@ use bytes::Bytes;
 use driftline_core::{CallId, MoveId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::books::Entry;
 use crate::clients;
 use crate::control::Asker;
 use crate::program::{Launch, OFFERED, Program, Programs};
@@ -32,6 +33,7 @@ pub(super) struct Process {
     pub opener: Option<Asker>,
     /// It counts against its user's quota.
     pub has_place: bool,
+    pub books: Entry,
 }
 
 pub(super) enum Body {
@@ -88,6 +90,7 @@ impl Process {
             watch: None,
             opener: None,
             has_place: false,
+            books: Entry::new(),
         }
     }
 

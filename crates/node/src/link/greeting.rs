@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fault::Fault;
 use super::pieces;
+use crate::users::Owner;
 
 /// A `serial` rises with every greeting that its node sends, so it tells a late hello from a new one.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +24,12 @@ pub(super) enum Greeting {
     },
     /// The hello was meant for an earlier run of this node, or was of another version.
     Stranger,
+    /// In place of a hello, from a dialler that wants no link but a tunnel for this user.
+    Visit {
+        from: Entry,
+        to: NodeId,
+        user: Owner,
+    },
 }
 
 impl Greeting {

@@ -17,23 +17,31 @@ use super::connection::{Connection, RETRIES_MAX};
 use super::fault::Fault;
 use super::greeting::Greeting;
 use super::session::{Received, Scratch, Tls};
+use crate::users::Owner;
 use crate::{sys, tcp};
 
 const HANDSHAKE_FOR_MAX: Duration = Duration::from_secs(4);
 const RETRANSMISSION_MIN: Duration = Duration::from_millis(200);
 
 /// What this node shows of itself.
+#[derive(Clone)]
 pub(crate) struct Introduction {
     pub me: Entry,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     serial: u64,
+    visitor: Option<Owner>,
 }
 
 impl Introduction {
     pub fn new(me: Entry, credentials: &Credentials) -> Result<Self, driftline_pki::Error> {
         let (client, server) = (credentials.client_config()?, credentials.server_config()?);
-        Ok(Self { me, client: client.into(), server: server.into(), serial: 0 })
+        Ok(Self { me, client: client.into(), server: server.into(), serial: 0, visitor: None })
+    }
+
+    /// The same, for dialling a tunnel.
+    pub(super) fn on_behalf_of(&self, visitor: Owner) -> Self {
+        Self { visitor: Some(visitor), ..self.clone() }
     }
 
     pub(super) fn welcome(&mut self) -> Greeting {
@@ -43,7 +51,11 @@ impl Introduction {
 
     fn hello(&mut self, to: NodeId) -> Greeting {
         self.serial += 1;
-        Greeting::Hello { from: self.me.clone(), to, serial: self.serial }
+        let from = self.me.clone();
+        match self.visitor.clone() {
+            Some(user) => Greeting::Visit { from, to, user },
+            None => Greeting::Hello { from, to, serial: self.serial },
+        }
     }
 }
 
@@ -77,6 +89,8 @@ pub(super) struct Greeted {
     pub serial: u64,
     /// Set if it dialled us, and so waits for a welcome.
     pub caller: Option<Entry>,
+    /// Set if it dialled us for a tunnel.
+    pub visitor: Option<Owner>,
     /// Frames that came on the heels of its welcome.
     pub frames: Vec<Vec<u8>>,
 }
@@ -188,10 +202,12 @@ fn on_answer(
 ) -> Result<Greeted, Fault> {
     match Greeting::decode(&frames.remove(0))? {
         Greeting::Welcome { serial } => {
-            Ok(Greeted { connection, peer, serial, caller: None, frames })
+            Ok(Greeted { connection, peer, serial, caller: None, visitor: None, frames })
         }
         Greeting::Stranger => Err(Fault::Restarted(peer)),
-        Greeting::Hello { .. } => Err(Fault::Malformed("a hello in answer to ours")),
+        Greeting::Hello { .. } | Greeting::Visit { .. } => {
+            Err(Fault::Malformed("a hello in answer to ours"))
+        }
     }
 }
 
@@ -203,13 +219,35 @@ fn on_hello(
 ) -> Result<Greeted, Fault> {
     let [frame] = frames else { return Err(Fault::Malformed("a frame before our welcome")) };
     let fault = match Greeting::decode(frame) {
-        Ok(Greeting::Hello { from, .. }) if !connection.session.peer_is(&from.name) => {
+        Ok(Greeting::Hello { from, .. } | Greeting::Visit { from, .. })
+            if !connection.session.peer_is(&from.name) =>
+        {
             return Err(Fault::Impostor(from.name));
         }
-        Ok(Greeting::Hello { to, .. }) if to != us.me.id => Fault::Restarted(to),
+        Ok(Greeting::Hello { to, .. } | Greeting::Visit { to, .. }) if to != us.me.id => {
+            Fault::Restarted(to)
+        }
         Ok(Greeting::Hello { from, serial, .. }) if from.id != us.me.id => {
             let (peer, caller) = (from.id, Some(from));
-            return Ok(Greeted { connection, peer, serial, caller, frames: Vec::new() });
+            return Ok(Greeted {
+                connection,
+                peer,
+                serial,
+                caller,
+                visitor: None,
+                frames: Vec::new(),
+            });
+        }
+        Ok(Greeting::Visit { from, user, .. }) => {
+            let (peer, caller, visitor) = (from.id, Some(from), Some(user));
+            return Ok(Greeted {
+                connection,
+                peer,
+                serial: 0,
+                caller,
+                visitor,
+                frames: Vec::new(),
+            });
         }
         Ok(_) => return Err(Fault::Malformed("something other than a hello")),
         Err(fault) => fault,

@@ -13,6 +13,7 @@ mod porch;
 mod queue;
 mod room;
 mod session;
+mod tunnel;
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,7 +22,7 @@ use std::time::{Duration, Instant};
 use driftline_core::{Frame, Input, NodeId};
 use mio::Registry;
 use mio::event::Event;
-use mio::net::TcpListener;
+use mio::net::{TcpListener, UnixStream};
 use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
@@ -35,10 +36,12 @@ use self::porch::Porch;
 use self::queue::Queue;
 use self::room::Room;
 use self::session::{Received, Scratch};
-use crate::control::LinkUsage;
+use self::tunnel::Tunnels;
+use crate::control::{Departing, LinkUsage};
 use crate::peers::Peers;
 use crate::rota::Rota;
 use crate::tcp;
+use crate::users::Owner;
 
 /// How often to look for links that TCP is slow to mend. It rides on the core's ticks.
 const INSPECTION_GAP: Duration = Duration::from_millis(400);
@@ -63,6 +66,9 @@ pub(crate) struct Links {
     resets_owed: Vec<NodeId>,
     resets: u64,
     inspect_at: Instant,
+    tunnels: Tunnels,
+    /// Control clients that have come by tunnels, and their users.
+    pub visitors: Vec<(UnixStream, Owner)>,
 }
 
 #[derive(Default)]
@@ -101,6 +107,8 @@ impl Links {
             resets_owed: Vec::new(),
             resets: 0,
             inspect_at: Instant::now(),
+            tunnels: Tunnels::default(),
+            visitors: Vec::new(),
         })
     }
 
@@ -113,6 +121,16 @@ impl Links {
             Link::default()
         });
         self.enqueue(to, |queue| queue.push(frame));
+    }
+
+    pub fn open_tunnel(
+        &mut self,
+        to: &driftline_arbiter::Entry,
+        client: Departing,
+        user: &Owner,
+        is_admin: bool,
+    ) {
+        self.tunnels.dial(&self.porch.us, to, client, user, is_admin);
     }
 
     pub fn disconnect(&mut self, peer: NodeId) {
@@ -294,7 +312,13 @@ impl Links {
     }
 
     fn on_greeted(&mut self, number: usize, greeted: Greeted, peers: &mut Peers) {
-        let Greeted { mut connection, peer, serial, caller, frames } = greeted;
+        let Greeted { mut connection, peer, serial, caller, visitor, frames } = greeted;
+        if let Some(user) = visitor {
+            self.closing.retain(|&other| other != number);
+            return self
+                .on_visit(connection, user)
+                .unwrap_or_else(|fault| debug!("dropped a tunnel: {fault}"));
+        }
         if let Some(caller) = caller {
             if !self.may_welcome(&caller, serial, peers) {
                 return debug!("dropped a connection from {}: {}", caller.name, Fault::Crossed);
@@ -317,6 +341,13 @@ impl Links {
             Ok(inputs) => self.inputs.extend(inputs),
             Err(fault) => self.reset(peer, &fault),
         }
+    }
+
+    fn on_visit(&mut self, mut connection: Box<Connection>, user: Owner) -> Result<(), Fault> {
+        connection.session.send(&self.porch.us.welcome().to_piece(), &mut self.scratch)?;
+        self.porch.release(&mut connection.session.socket)?;
+        self.visitors.push((self.tunnels.accept(connection)?, user));
+        Ok(())
     }
 
     fn may_welcome(

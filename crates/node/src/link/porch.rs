@@ -86,6 +86,11 @@ impl Porch {
         }
     }
 
+    /// Takes a greeted connection out of the daemon's poll set.
+    pub fn release(&self, socket: &mut mio::net::TcpStream) -> io::Result<()> {
+        self.registry.deregister(socket)
+    }
+
     pub fn has_said_hello(&self, peer: NodeId) -> bool {
         let mut attempts = self.dials.get(&peer).into_iter().flat_map(|dial| &dial.attempts);
         attempts.any(|number| self.handshakes[number].has_said_hello())

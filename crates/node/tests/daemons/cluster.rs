@@ -12,7 +12,9 @@ use driftline_arbiter::{CERTIFICATE_NAME, Embedded};
 use driftline_core::{
     CallError, CallId, Descriptor, MoveOutcome, ProcessId, Reply, Request as Call,
 };
-use driftline_node::control::{Client, ClientError, Event, Incoming, NodeUsage, Request, Response};
+use driftline_node::control::{
+    Client, ClientError, Event, Incoming, NodeUsage, ProcessInfo, Request, Response,
+};
 use driftline_node::{Config, Error, Identity};
 use driftline_pki::Authority;
 use socket2::Socket;
@@ -125,9 +127,13 @@ impl Cluster {
         self.try_ask(index, request).unwrap()
     }
 
+    pub fn processes(&self, index: usize) -> Vec<ProcessInfo> {
+        Client::connect(&self.config(index).control).unwrap().processes(PATIENCE).unwrap()
+    }
+
     pub fn usage(&mut self, index: usize) -> NodeUsage {
         let Response::Usage(usage) = self.ask(index, Request::Usage) else { panic!() };
-        usage
+        *usage
     }
 
     pub fn home(&self, process: ProcessId) -> usize {

@@ -74,11 +74,8 @@ fn read_all(outside: &mut TcpStream) -> (Vec<u8>, Option<ErrorKind>) {
 }
 
 fn assert_only_the_door_is_left(cluster: &mut Cluster) {
-    eventually("the connection's process to end", || match cluster.ask(DOOR, Request::Processes) {
-        Response::Processes(all) => {
-            all.iter().all(|it| it.command.starts_with("door")).then_some(())
-        }
-        other => panic!("{other:?}"),
+    eventually("the connection's process to end", || {
+        cluster.processes(DOOR).iter().all(|it| it.command.starts_with("door")).then_some(())
     });
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use driftline_core::{DEADLINE, Request as Call, WRITE_BYTES_MAX};
 use driftline_node::Config;
-use driftline_node::control::{Client, ClientError, Incoming, Refusal, Request, Response};
+use driftline_node::control::{Client, ClientError, Incoming, Refusal, Request};
 
 use crate::cluster::{Cluster, End, PATIENCE, eventually};
 use crate::programs::{Command, Role};
@@ -112,9 +112,7 @@ fn more_moves_than_a_node_has_time_for_wait_their_turn() {
     let frozen_at_once = std::thread::spawn(move || {
         let mut most = 0;
         eventually("the node to empty", || {
-            let Ok(Response::Processes(all)) = client.call(Request::Processes, PATIENCE) else {
-                panic!()
-            };
+            let all = client.processes(PATIENCE).unwrap();
             most = most.max(all.iter().filter(|process| process.frozen).count());
             (all.len() < 10).then_some(most)
         })

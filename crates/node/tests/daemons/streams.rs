@@ -1,7 +1,7 @@
 //! Pipes between nodes, while their processes move and die.
 
 use driftline_core::{CallError, MoveOutcome, Request as Call, WRITE_BYTES_MAX};
-use driftline_node::control::{Request, Response};
+use driftline_node::control::Request;
 
 use crate::cluster::{Cluster, End, eventually};
 use crate::programs::{Command, Role};
@@ -31,7 +31,7 @@ fn streams_of_every_size_follow_their_processes() {
         }
     }
 
-    let Response::Processes(listed) = cluster.ask(0, Request::Processes) else { panic!() };
+    let listed = cluster.processes(0);
     assert_eq!(listed.iter().map(|process| process.moves).collect::<Vec<_>>(), [8; 5]);
     for stream in streams {
         assert_all_arrives(&mut cluster, stream);

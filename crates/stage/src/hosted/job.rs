@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, OnceLock};
 
 use driftline_core::{CallError, CallId, Descriptor, Direction, Reply, Request};
 use driftline_node::program::Context;
@@ -29,6 +30,9 @@ pub(super) struct Job {
     image: Option<File>,
     #[serde(skip)]
     leash: Option<Leash>,
+    /// The pid of the warden, once that has started.
+    #[serde(skip)]
+    pub warden: Arc<OnceLock<u32>>,
     /// The dump that is wanted is the last that was asked for.
     #[serde(skip)]
     dumps: u64,
@@ -51,13 +55,14 @@ impl Job {
             status: None,
             image: None,
             leash: None,
+            warden: Arc::default(),
             dumps: 0,
         }
     }
 
     /// Starts the program, or restores it if the job has come with an image.
     pub fn begin(&mut self, cx: &mut Context, plan: &Plan) -> io::Result<()> {
-        let leash = self.leash.insert(Leash::start_warden()?);
+        let leash = self.leash.insert(Leash::start_warden(self.warden.clone())?);
         cx.watch(leash)?;
         let begin = ToWarden::Begin { plan: plan.clone(), warrant: cx.warrant() };
         leash.send(&begin, self.image.take().as_ref().map(AsFd::as_fd).as_slice())

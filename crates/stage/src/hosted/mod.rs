@@ -224,6 +224,11 @@ impl Program for Stage {
         self.pump(cx);
     }
 
+    fn pid(&self) -> Option<u32> {
+        let Work::Running(job) = &self.work else { return None };
+        job.warden.get().copied()
+    }
+
     fn freeze(&mut self, cx: &mut Context) -> Pace {
         self.frozen_at = Some(SystemTime::now());
         if !matches!(self.work, Work::Over | Work::Exiting) {

@@ -82,6 +82,7 @@ impl Node {
 
     fn note(&mut self, event: Event) {
         match event {
+            Event::Roll(_) => {}
             Event::Roster { joined, left } => {
                 for node in left {
                     assert!(self.roster.remove(&node).is_some(), "{node} left without joining");

@@ -1,0 +1,129 @@
+//! Every node, the dead and the silent included.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use driftline_cluster::{ClusterDir, Member};
+use driftline_core::Mark;
+use driftline_node::control::{ClientError, Info, NodeUsage};
+use serde::Serialize;
+
+use super::Activity;
+use crate::output::{Row, or_dash, size};
+use crate::survey::{self, TIMEOUT};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    Up,
+    /// It answers, but is not in the roster: it cannot reach the arbiter
+    Adrift,
+    /// It takes connections and does not answer: paused, overloaded, or still joining
+    Silent,
+    /// It cannot be reached
+    #[default]
+    Down,
+}
+
+/// What only the node itself knows is `None` unless it has answered.
+#[derive(Clone, Default, Serialize)]
+pub struct Node {
+    pub name: String,
+    pub state: State,
+    pub id: Option<String>,
+    pub zone: Option<String>,
+    pub address: Option<SocketAddr>,
+    pub pid: Option<u32>,
+    pub uptime_s: Option<u64>,
+    pub processes: Option<u64>,
+    /// Those that it holds.
+    pub streams: Option<u64>,
+    pub links: Option<u64>,
+    pub buffered_bytes: Option<u64>,
+    pub budget_bytes: Option<u64>,
+    /// From it and to it.
+    pub moves_under_way: Option<u64>,
+    pub moves_completed: Option<u64>,
+    pub moves_refused: Option<u64>,
+    #[serde(flatten)]
+    pub activity: Activity,
+    /// Why it gave no answer.
+    pub trouble: Option<String>,
+}
+
+/// The nodes with these names, or all of them.
+pub fn take(dir: &ClusterDir, only: &[String]) -> Result<Vec<Node>> {
+    let members = survey::members(dir, only)?;
+    let answers =
+        dir.visit(survey::names(&members), |it| Ok((it.info(TIMEOUT)?, it.usage(TIMEOUT)?)));
+    Ok(members.into_iter().zip(answers).map(|(it, asked)| Node::new(it, asked.answer)).collect())
+}
+
+impl Node {
+    fn new(member: Member, answer: Result<(Info, NodeUsage), ClientError>) -> Self {
+        let identity = answer.as_ref().ok().map(|it| &it.0.identity).or(member.identity.as_ref());
+        let node = Self {
+            name: member.name,
+            id: identity.map(|it| it.id.to_string()),
+            zone: identity.map(|it| it.zone.clone()),
+            address: identity.map(|it| it.address),
+            ..Self::default()
+        };
+        let (info, usage) = match answer {
+            Ok(answer) => answer,
+            Err(error) => {
+                let is_down = matches!(error, ClientError::Unreachable { .. });
+                let state = if is_down { State::Down } else { State::Silent };
+                return Self { state, trouble: Some(error.to_string()), ..node };
+            }
+        };
+        let count = |mark: Mark| usage.marks.iter().find(|it| it.0 == mark.name()).map(|it| it.1);
+        Self {
+            state: if member.departed { State::Adrift } else { State::Up },
+            pid: Some(info.pid),
+            uptime_s: Some(usage.uptime.as_secs()),
+            processes: Some(usage.core.processes),
+            streams: Some(usage.core.inboxes),
+            links: Some(usage.links.open),
+            buffered_bytes: Some(usage.core.buffered_bytes),
+            budget_bytes: Some(usage.budget_bytes),
+            moves_under_way: Some(usage.core.moves),
+            moves_completed: count(Mark::MoveCompleted),
+            moves_refused: count(Mark::MoveRefused),
+            activity: usage.host.load.into(),
+            ..node
+        }
+    }
+}
+
+impl State {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Up => "up",
+            Self::Adrift => "adrift",
+            Self::Silent => "silent",
+            Self::Down => "down",
+        }
+    }
+}
+
+impl Row for Node {
+    const COLUMNS: &[&str] = &[
+        "NAME", "STATE", "ZONE", "ADDRESS", "PID", "PROCS", "STREAMS", "BUFFERED", "CPU", "MEMORY",
+        "WRITE/S", "READ/S",
+    ];
+
+    fn cells(&self) -> Vec<String> {
+        let own = [
+            self.name.clone(),
+            self.state.name().into(),
+            or_dash(self.zone.as_ref()),
+            or_dash(self.address),
+            or_dash(self.pid),
+            or_dash(self.processes),
+            or_dash(self.streams),
+            or_dash(self.buffered_bytes.map(size)),
+        ];
+        own.into_iter().chain(self.activity.cells()).collect()
+    }
+}

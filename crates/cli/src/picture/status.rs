@@ -1,0 +1,138 @@
+//! The cluster in a few lines, however large it is, and what in it needs attention.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use driftline_cluster::ClusterDir;
+use driftline_node::control::{MemberHealth, Request, Response};
+use serde::Serialize;
+
+use super::nodes::{self, Node, State};
+use crate::output::{size, some_of};
+use crate::survey::TIMEOUT;
+
+/// A node that has spent this much of its budget is about to slow its streams down.
+const TIGHT_PERCENT: u64 = 90;
+
+#[derive(Serialize)]
+pub struct Status {
+    pub healthy: bool,
+    problems: Vec<String>,
+    nodes: usize,
+    nodes_by_state: BTreeMap<&'static str, usize>,
+    arbiter: Vec<Member>,
+    processes: u64,
+    streams: u64,
+    buffered_bytes: u64,
+    written_bytes_s: u64,
+    read_bytes_s: u64,
+    /// Since each living node started.
+    moves_completed: u64,
+    moves_refused: u64,
+}
+
+#[derive(Serialize)]
+struct Member {
+    address: SocketAddr,
+    serving: bool,
+    trouble: Option<String>,
+}
+
+/// With the nodes that it sums up.
+pub fn take(dir: &ClusterDir) -> Result<(Status, Vec<Node>)> {
+    let nodes = nodes::take(dir, &[])?;
+    let here = dir.names();
+    let asker = nodes.iter().find(|node| node.pid.is_some() && here.contains(&node.name));
+    let roll =
+        asker.and_then(|node| dir.client(&node.name).ok()?.call(Request::Arbiter, TIMEOUT).ok());
+    let arbiter = if let Some(Response::Arbiter(roll)) = roll { roll } else { Vec::new() };
+    Ok((Status::new(&nodes, arbiter), nodes))
+}
+
+impl Status {
+    fn new(nodes: &[Node], roll: Vec<MemberHealth>) -> Self {
+        let member = |MemberHealth { address, trouble }| Member {
+            address,
+            serving: trouble.is_none(),
+            trouble,
+        };
+        let arbiter: Vec<_> = roll.into_iter().map(member).collect();
+        let problems: Vec<_> =
+            arbiter_problems(&arbiter).into_iter().chain(node_problems(nodes)).collect();
+        let mut nodes_by_state = BTreeMap::new();
+        nodes.iter().for_each(|node| *nodes_by_state.entry(node.state.name()).or_default() += 1);
+        let sum = |field: fn(&Node) -> Option<u64>| nodes.iter().filter_map(field).sum();
+        Self {
+            healthy: problems.is_empty(),
+            problems,
+            nodes: nodes.len(),
+            nodes_by_state,
+            arbiter,
+            processes: sum(|node| node.processes),
+            streams: sum(|node| node.streams),
+            buffered_bytes: sum(|node| node.buffered_bytes),
+            written_bytes_s: sum(|node| node.activity.written_bytes_s),
+            read_bytes_s: sum(|node| node.activity.read_bytes_s),
+            moves_completed: sum(|node| node.moves_completed),
+            moves_refused: sum(|node| node.moves_refused),
+        }
+    }
+}
+
+fn arbiter_problems(members: &[Member]) -> Vec<String> {
+    let each = members.iter().filter_map(|Member { address, trouble, .. }| {
+        Some(format!("the arbiter's member at {address} does not serve: {}", trouble.as_ref()?))
+    });
+    let is_lost = !members.iter().any(|member| member.serving);
+    let lost =
+        "the arbiter is lost: streams flow, but new nodes, new names and doubtful moves wait";
+    is_lost.then(|| lost.to_owned()).into_iter().chain(each).collect()
+}
+
+fn node_problems(nodes: &[Node]) -> Vec<String> {
+    let those = |what: &str, chosen: &dyn Fn(&Node) -> bool| {
+        let names: Vec<_> = nodes.iter().filter(|it| chosen(it)).map(|it| &*it.name).collect();
+        (!names.is_empty()).then(|| format!("{what}: {}", some_of(&names)))
+    };
+    let is_tight = |node: &Node| {
+        node.buffered_bytes
+            .zip(node.budget_bytes)
+            .is_some_and(|(used, all)| used >= all / 100 * TIGHT_PERCENT)
+    };
+    let is_alone = nodes.iter().filter(|node| node.pid.is_some()).count() == 1;
+    let problems = [
+        those("down", &|node| node.state == State::Down),
+        those("silent", &|node| node.state == State::Silent),
+        those("out of touch with the arbiter", &|node| node.state == State::Adrift),
+        those("near the end of their memory budget", &is_tight),
+        is_alone.then(|| "only one node is up, and a write needs two".to_owned()),
+    ];
+    problems.into_iter().flatten().collect()
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let states =
+            self.nodes_by_state.iter().rev().map(|(state, count)| format!("{count} {state}"));
+        let serving = self.arbiter.iter().filter(|member| member.serving).count();
+        writeln!(f, "cluster    {}", if self.healthy { "healthy" } else { "NEEDS ATTENTION" })?;
+        writeln!(f, "nodes      {}", states.collect::<Vec<_>>().join(", "))?;
+        writeln!(f, "arbiter    {serving} of {} serving", self.arbiter.len())?;
+        writeln!(f, "processes  {}", self.processes)?;
+        writeln!(f, "streams    {}, holding {}", self.streams, size(self.buffered_bytes))?;
+        writeln!(
+            f,
+            "traffic    {}/s written, {}/s read",
+            size(self.written_bytes_s),
+            size(self.read_bytes_s)
+        )?;
+        writeln!(
+            f,
+            "moves      {} completed, {} refused",
+            self.moves_completed, self.moves_refused
+        )?;
+        self.problems.iter().try_for_each(|problem| writeln!(f, "problem    {problem}"))
+    }
+}

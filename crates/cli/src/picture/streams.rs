@@ -1,0 +1,208 @@
+//! Every stream: what its holder knows, joined with what each of its ends does.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use anyhow::Result;
+use driftline_cluster::ClusterDir;
+use driftline_core::{Blockage, Direction, EndView, InboxId, InboxView, NodeId, ReferenceView};
+use serde::Serialize;
+
+use crate::output::{Row, or_dash};
+use crate::shown_id::ShownId;
+use crate::survey::{self, TIMEOUT};
+
+#[derive(Serialize)]
+pub struct Stream {
+    pub id: ShownId,
+    pub name: Option<String>,
+    state: &'static str,
+    pub queued_bytes: u64,
+    outbox_bytes: u64,
+    holder: String,
+    mirrors: Vec<String>,
+    /// The nodes on which its unread bytes are kept, the holder first.
+    pub copies: Vec<String>,
+    /// Why its writers have to wait.
+    pub blocked: Option<&'static str>,
+    writers: Vec<End>,
+    readers: Vec<End>,
+}
+
+#[derive(Serialize)]
+pub struct End {
+    /// `None` if it is inside a message, or its node did not answer.
+    pub process: Option<ShownId>,
+    pub node: String,
+    attached: bool,
+}
+
+struct Nodes {
+    names: HashMap<NodeId, String>,
+    /// The names of those that answered.
+    heard: HashSet<String>,
+}
+
+/// All that was said of one stream, and by whom.
+#[derive(Default)]
+struct Reports<'a> {
+    inbox: Option<(&'a str, &'a InboxView)>,
+    references: Vec<(&'a str, &'a ReferenceView)>,
+}
+
+pub fn take(dir: &ClusterDir) -> Result<Vec<Stream>> {
+    let members = survey::members(dir, &[])?;
+    let asked = dir
+        .visit(survey::names(&members), |it| Ok((it.inboxes(TIMEOUT)?, it.references(TIMEOUT)?)));
+    let answers = survey::answered(asked);
+    let nodes = Nodes {
+        names: members.into_iter().filter_map(|it| Some((it.identity?.id, it.name))).collect(),
+        heard: answers.iter().map(|answer| answer.0.clone()).collect(),
+    };
+    let mut streams = BTreeMap::<_, Reports>::new();
+    for (node, (inboxes, references)) in &answers {
+        for inbox in inboxes {
+            // It may have moved between the two answers.
+            let known = &mut streams.entry(inbox.id).or_default().inbox;
+            if known.is_none_or(|(_, old)| (old.term, old.epoch) < (inbox.term, inbox.epoch)) {
+                *known = Some((node, inbox));
+            }
+        }
+        for reference in references {
+            streams.entry(reference.inbox).or_default().references.push((node, reference));
+        }
+    }
+    Ok(streams.into_iter().filter_map(|(id, reports)| reports.join(id, &nodes)).collect())
+}
+
+impl Reports<'_> {
+    fn join(mut self, id: InboxId, nodes: &Nodes) -> Option<Stream> {
+        self.references.sort_by_key(|(_, reference)| reference.id);
+        let Some((holder, inbox)) = self.inbox else { return self.without_holder(id, nodes) };
+        let end = |end: &EndView| {
+            let found = self.references.binary_search_by_key(&end.reference, |it| it.1.id).ok();
+            let process =
+                found.and_then(|index| Some(ShownId(self.references[index].1.process?.0)));
+            End { process, node: nodes.name(end.node), attached: end.attached }
+        };
+        let [writers, readers] = [Direction::Write, Direction::Read].map(|direction| {
+            inbox.ends.iter().filter(|it| it.direction == direction).map(end).collect::<Vec<_>>()
+        });
+        let mirrors: Vec<_> = inbox.mirrors.iter().map(|&node| nodes.name(node)).collect();
+        let mut copies = vec![holder.to_owned()];
+        // A writer elsewhere keeps its own bytes until they are read.
+        let keepers = writers.iter().map(|end| &end.node).filter(|_| mirrors.is_empty());
+        for node in mirrors.iter().chain(keepers) {
+            if !copies.contains(node) {
+                copies.push(node.clone());
+            }
+        }
+        let blockage = inbox.blocked.or_else(|| self.references.iter().find_map(|it| it.1.blocked));
+        Some(Stream {
+            id: ShownId(id.0),
+            name: inbox.name.clone(),
+            state: match (inbox.ends.iter().all(|end| end.attached), writers.is_empty()) {
+                (false, _) => "attaching",
+                (true, true) => "draining",
+                (true, false) => "open",
+            },
+            queued_bytes: inbox.queued_bytes,
+            outbox_bytes: self.outbox_bytes(),
+            holder: holder.into(),
+            blocked: blockage.map(reason),
+            mirrors,
+            copies,
+            writers,
+            readers,
+        })
+    }
+
+    /// Its inbox is on a silent node or on its way. If every end has been told that it is over, so is it.
+    fn without_holder(&self, id: InboxId, nodes: &Nodes) -> Option<Stream> {
+        let (_, waiting) = self.references.iter().find(|(_, reference)| !reference.failed)?;
+        let holder = nodes.name(waiting.holder);
+        let is_silent = !nodes.heard.contains(&holder);
+        let end = |&(node, reference): &(&str, &ReferenceView)| End {
+            process: reference.process.map(|process| ShownId(process.0)),
+            node: node.into(),
+            attached: reference.attached,
+        };
+        let [writers, readers] = [Direction::Write, Direction::Read].map(|direction| {
+            self.references.iter().filter(|it| it.1.direction == direction).map(end).collect()
+        });
+        Some(Stream {
+            id: ShownId(id.0),
+            name: None,
+            state: if is_silent { "unknown" } else { "moving" },
+            queued_bytes: 0,
+            outbox_bytes: self.outbox_bytes(),
+            holder,
+            mirrors: Vec::new(),
+            copies: Vec::new(),
+            blocked: if is_silent { Some("holder-silent") } else { waiting.blocked.map(reason) },
+            writers,
+            readers,
+        })
+    }
+
+    fn outbox_bytes(&self) -> u64 {
+        self.references.iter().map(|(_, reference)| reference.outbox_bytes).sum()
+    }
+}
+
+impl Nodes {
+    fn name(&self, node: NodeId) -> String {
+        self.names.get(&node).cloned().unwrap_or_else(|| node.to_string())
+    }
+}
+
+impl Stream {
+    pub fn ends(&self) -> impl Iterator<Item = &End> {
+        self.writers.iter().chain(&self.readers)
+    }
+
+    pub fn touches(&self, node: &str) -> bool {
+        let mut nodes = self.ends().map(|end| &end.node).chain(&self.copies).chain([&self.holder]);
+        nodes.any(|it| it == node)
+    }
+}
+
+impl Row for Stream {
+    const COLUMNS: &[&str] =
+        &["ID", "STATE", "RECV-Q", "SEND-Q", "WRITER", "READER", "COPIES", "BLOCKED"];
+
+    fn cells(&self) -> Vec<String> {
+        vec![
+            self.name.clone().unwrap_or_else(|| self.id.to_string()),
+            self.state.into(),
+            self.queued_bytes.to_string(),
+            self.outbox_bytes.to_string(),
+            describe(&self.writers),
+            describe(&self.readers),
+            match &self.copies[..] {
+                [] => format!("{}?", self.holder),
+                [holder, others @ ..] if others.len() > 2 => format!("{holder},+{}", others.len()),
+                few => few.join(","),
+            },
+            or_dash(self.blocked),
+        ]
+    }
+}
+
+fn reason(blockage: Blockage) -> &'static str {
+    match blockage {
+        Blockage::Attaching => "attaching",
+        Blockage::NoReader => "no-reader",
+        Blockage::SlowReader => "slow-reader",
+        Blockage::OverBudget => "over-budget",
+        Blockage::NoSecondCopy => "no-second-copy",
+    }
+}
+
+fn describe(ends: &[End]) -> String {
+    match ends {
+        [] => "-".into(),
+        [End { process: Some(process), node, .. }] => format!("{process}@{node}"),
+        [End { node, .. }] => format!("?@{node}"),
+        many => format!("{} sharers", many.len()),
+    }
+}

@@ -1,0 +1,157 @@
+//! Finding every node of a cluster from one machine, and asking them all without waiting for the dead.
+//!
+//! A node whose socket is in the directory is asked there. Any other is reached through one of those.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use driftline_node::Identity;
+use driftline_node::control::{Client, ClientError, Request, Response};
+
+use crate::dir::ClusterDir;
+use crate::error::ClusterError;
+
+/// How many nodes are asked at once...
+const PLACES: usize = 32;
+/// ...not counting those that have kept us waiting this long, or a dead rack would hold up the rest.
+const PLACE_FOR_MAX: Duration = Duration::from_millis(125);
+const STACK_BYTES: usize = 256 << 10;
+
+/// A node that is in the cluster, or lately was.
+#[derive(Clone)]
+pub struct Member {
+    pub name: String,
+    /// As the roster has it, or last had it.
+    pub identity: Option<Identity>,
+    /// The roster has dropped it: it is dead, has left, or cannot reach the arbiter.
+    pub departed: bool,
+}
+
+/// One node's answer to `ClusterDir::visit`.
+pub struct Asked<T = Response> {
+    pub name: String,
+    pub answer: Result<T, ClientError>,
+}
+
+impl ClusterDir {
+    /// To any node of the cluster. Never blocks: that a far node is down shows in the first call.
+    pub fn client(&self, name: &str) -> Result<Client, ClientError> {
+        let direct = Client::connect(&self.socket(name));
+        if direct.is_ok() || self.is_supervised() {
+            return direct;
+        }
+        let mut gateways = self.names().into_iter().filter(|other| other != name);
+        gateways
+            .find_map(|it| Client::connect_through(&self.socket(&it), name).ok())
+            .map_or(direct, Ok)
+    }
+
+    /// The nodes of this machine that answer.
+    pub fn live_here(&self, timeout: Duration) -> Result<Vec<String>, ClusterError> {
+        let asked = self.visit(self.names(), |client| client.call(Request::Info, timeout));
+        let live: Vec<_> =
+            asked.into_iter().filter(|it| it.answer.is_ok()).map(|it| it.name).collect();
+        if live.is_empty() { Err(self.not_running()) } else { Ok(live) }
+    }
+
+    /// Every node, in the order of their names, as the first node here to answer knows them.
+    pub fn members(&self, timeout: Duration) -> Result<Vec<Member>, ClusterError> {
+        let here = self.names();
+        // The first nearly always answers, and many rosters would be slow to hear.
+        let known = self
+            .first_roll(&here, 1, 2 * PLACE_FOR_MAX)
+            .or_else(|_| self.first_roll(&here, PLACES, timeout))?;
+        let unknown = |name| Member { name, identity: None, departed: false };
+        // The last of one name stays.
+        let all = here.into_iter().map(unknown).chain(known);
+        let by_name: BTreeMap<_, _> =
+            all.map(|it| ((it.name.len(), it.name.clone()), it)).collect();
+        Ok(by_name.into_values().collect())
+    }
+
+    /// Puts `request` to every node, in the order of their names.
+    pub fn ask_all(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Vec<Asked>, ClusterError> {
+        let names = self.members(timeout)?.into_iter().map(|member| member.name).collect();
+        Ok(self.visit(names, |client| client.call(request.clone(), timeout)))
+    }
+
+    /// Holds the conversation `ask` with each of these nodes, a few at a time, and keeps their order.
+    pub fn visit<T: Send>(
+        &self,
+        names: Vec<String>,
+        ask: impl Fn(&mut Client) -> Result<T, ClientError> + Sync,
+    ) -> Vec<Asked<T>> {
+        let converse = |name: &String| ask(&mut self.client(name)?);
+        let (sender, ended) = mpsc::channel();
+        let mut answers = BTreeMap::new();
+        thread::scope(|scope| {
+            let mut places = VecDeque::<(usize, Instant)>::new();
+            for (index, name) in names.iter().enumerate() {
+                while places.len() >= PLACES {
+                    match ended.recv_timeout(PLACE_FOR_MAX.saturating_sub(places[0].1.elapsed())) {
+                        Ok((done, answer)) => {
+                            places.retain(|place| place.0 != done);
+                            answers.insert(done, answer);
+                        }
+                        Err(_) => drop(places.pop_front()),
+                    }
+                }
+                places.push_back((index, Instant::now()));
+                let sender = sender.clone();
+                let visit = move || drop(sender.send((index, converse(name))));
+                let builder = thread::Builder::new().stack_size(STACK_BYTES);
+                if builder.spawn_scoped(scope, visit.clone()).is_err() {
+                    visit();
+                }
+            }
+        });
+        answers.extend(ended.try_iter());
+        let asked = |(name, answer)| Asked { name, answer };
+        names.into_iter().zip(answers.into_values()).map(asked).collect()
+    }
+
+    /// What the quickest of a few of these nodes knows.
+    fn first_roll(
+        &self,
+        names: &[String],
+        few: usize,
+        timeout: Duration,
+    ) -> Result<Vec<Member>, ClusterError> {
+        let (sender, answers) = mpsc::channel();
+        let clients = names.iter().filter_map(|name| Client::connect(&self.socket(name)).ok());
+        for (mut client, sender) in clients.take(few).zip(std::iter::repeat(sender)) {
+            thread::spawn(move || sender.send(members_known_to(&mut client, timeout)).ok());
+        }
+        let mut failure = self.not_running();
+        for answer in answers {
+            match answer {
+                Ok(members) => return Ok(members),
+                Err(error) => failure = ClusterError::NoAnswer(error),
+            }
+        }
+        Err(failure)
+    }
+
+    fn not_running(&self) -> ClusterError {
+        ClusterError::NotRunning(self.path().into())
+    }
+}
+
+/// Those that have departed come first.
+fn members_known_to(client: &mut Client, timeout: Duration) -> Result<Vec<Member>, ClientError> {
+    let mut members = Vec::new();
+    for (request, departed) in [(Request::Departed, true), (Request::Roster, false)] {
+        let Response::Roster(nodes) = client.call(request, timeout)? else {
+            return Err(client.unexpected());
+        };
+        let member = |it: Identity| Member { name: it.name.clone(), identity: Some(it), departed };
+        members.extend(nodes.into_iter().map(member));
+    }
+    Ok(members)
+}

@@ -1,0 +1,293 @@
+//! Tunnels, by which a control client of one node becomes a control client of another.
+//!
+//! A tunnel is a connection like a link's, whose greeting names the user for whom it is made. After the
+//! welcome it carries the bytes of a Unix socket at each end, unread. Tunnels have a thread of their
+//! own, started for the first, so that a listing of 2,000 nodes costs the daemon's loop no handshakes.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use driftline_arbiter::Entry;
+use mio::net::UnixStream;
+use mio::{Events, Interest, Poll, Token, Waker};
+use socket2::{SockRef, TcpKeepalive};
+use tracing::{debug, error};
+
+use super::connection::Connection;
+use super::fault::Fault;
+use super::handshake::{Handshake, Introduction, Progress};
+use super::session::{Received, Scratch};
+use crate::control::{Departing, Refusal};
+use crate::tcp::unless_blocked;
+use crate::users::Owner;
+
+/// Enough for a few watchers of every node of a large cluster.
+const TUNNELS_MAX: usize = 8192;
+const TUNNELS_OF_A_USER_MAX: usize = 512;
+const TUNNELS_OF_USERS_MAX: usize = TUNNELS_MAX / 4;
+const SWEEP: Duration = Duration::from_millis(100);
+/// A machine that has gone is noticed though nothing is being said.
+const KEEPALIVE: Duration = Duration::from_secs(1);
+const WAKE: Token = Token(0);
+const READ_BYTES: usize = 16 << 10;
+
+/// The daemon's hold on the thread, which ends with it.
+#[derive(Default)]
+pub(super) struct Tunnels(Option<(Sender<Tunnel>, Waker)>);
+
+struct Tunnel {
+    /// The uid against which it counts. Administrators have no bound but the total, and the control
+    /// server bounds visitors.
+    user: Option<u32>,
+    state: State,
+}
+
+enum State {
+    Dialling { handshake: Handshake, us: Box<Introduction>, client: Departing },
+    Open(Splice),
+}
+
+struct Splice {
+    near: UnixStream,
+    far: Box<Connection>,
+    for_near: Vec<u8>,
+    for_far: Vec<u8>,
+}
+
+impl Tunnels {
+    pub fn dial(
+        &mut self,
+        us: &Introduction,
+        to: &Entry,
+        client: Departing,
+        user: &Owner,
+        is_admin: bool,
+    ) {
+        match Handshake::dial(us.me.address.ip(), to) {
+            Ok(handshake) => {
+                let us = Box::new(us.on_behalf_of(user.clone()));
+                self.add(Tunnel {
+                    user: (!is_admin).then_some(user.uid),
+                    state: State::Dialling { handshake, us, client },
+                });
+            }
+            Err(error) => client.turn_back(error),
+        }
+    }
+
+    /// Returns the socket at which the visitor's requests come out.
+    pub fn accept(&mut self, far: Box<Connection>) -> io::Result<UnixStream> {
+        let (ours, theirs) = UnixStream::pair()?;
+        self.add(Tunnel { user: None, state: State::Open(Splice::new(ours, far, Vec::new())?) });
+        Ok(theirs)
+    }
+
+    fn add(&mut self, tunnel: Tunnel) {
+        if self.0.is_none() {
+            match Digger::start() {
+                Ok(started) => self.0 = Some(started),
+                Err(error) => return tunnel.refuse(error),
+            }
+        }
+        if let Some((sender, waker)) = &self.0
+            && (sender.send(tunnel).is_err() || waker.wake().is_err())
+        {
+            self.0 = None;
+        }
+    }
+}
+
+impl Drop for Tunnels {
+    fn drop(&mut self) {
+        if let Some((sender, waker)) = self.0.take() {
+            drop(sender);
+            waker.wake().ok();
+        }
+    }
+}
+
+/// The thread's side.
+struct Digger {
+    poll: Poll,
+    orders: Receiver<Tunnel>,
+    tunnels: HashMap<Token, Tunnel>,
+    tokens_used: usize,
+    scratch: Scratch,
+}
+
+impl Digger {
+    fn start() -> io::Result<(Sender<Tunnel>, Waker)> {
+        let (poll, (sender, orders)) = (Poll::new()?, mpsc::channel());
+        let waker = Waker::new(poll.registry(), WAKE)?;
+        let (tunnels, scratch) = Default::default();
+        let digger = Self { poll, orders, tunnels, tokens_used: 0, scratch };
+        thread::Builder::new().name("tunnels".into()).spawn(move || {
+            digger.run().unwrap_or_else(|error| error!("lost every tunnel: {error}"));
+        })?;
+        Ok((sender, waker))
+    }
+
+    fn run(mut self) -> io::Result<()> {
+        let mut events = Events::with_capacity(256);
+        let mut sweep_at = Instant::now();
+        loop {
+            match self.poll.poll(&mut events, (!self.tunnels.is_empty()).then_some(SWEEP)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                polled => polled?,
+            }
+            events.iter().for_each(|event| self.advance(event.token()));
+            loop {
+                match self.orders.try_recv() {
+                    Ok(tunnel) => self.admit(tunnel),
+                    Err(mpsc::TryRecvError::Empty) => break,
+                    Err(mpsc::TryRecvError::Disconnected) => return Ok(()),
+                }
+            }
+            let now = Instant::now();
+            if sweep_at <= now {
+                sweep_at = now + SWEEP;
+                self.give_up_slow_dials(now);
+            }
+        }
+    }
+
+    fn admit(&mut self, mut tunnel: Tunnel) {
+        if !self.has_place_for(tunnel.user) {
+            return tunnel.refuse("this node has too many tunnels open");
+        }
+        self.tokens_used += 1;
+        let token = Token(self.tokens_used);
+        let (near, far) = match &mut tunnel.state {
+            State::Dialling { handshake, client, .. } => (&mut client.socket, handshake.socket()),
+            State::Open(splice) => (&mut splice.near, &mut splice.far.session.socket),
+        };
+        let (registry, both) = (self.poll.registry(), Interest::READABLE | Interest::WRITABLE);
+        match registry.register(near, token, both).and(registry.register(far, token, both)) {
+            Ok(()) => drop(self.tunnels.insert(token, tunnel)),
+            Err(error) => tunnel.refuse(error),
+        }
+    }
+
+    fn has_place_for(&self, user: Option<u32>) -> bool {
+        let users = || self.tunnels.values().filter_map(|tunnel| tunnel.user);
+        let is_within_bounds = |user| {
+            users().count() < TUNNELS_OF_USERS_MAX
+                && users().filter(|&it| it == user).count() < TUNNELS_OF_A_USER_MAX
+        };
+        self.tunnels.len() < TUNNELS_MAX && user.is_none_or(is_within_bounds)
+    }
+
+    fn advance(&mut self, token: Token) {
+        if let Some(Tunnel { user, state }) = self.tunnels.remove(&token)
+            && let Some(state) = state.advance(&mut self.scratch)
+        {
+            self.tunnels.insert(token, Tunnel { user, state });
+        }
+    }
+
+    fn give_up_slow_dials(&mut self, now: Instant) {
+        let slow = self.tunnels.extract_if(|_, tunnel| match &mut tunnel.state {
+            State::Dialling { handshake, .. } => handshake.has_failed_by(now).is_some(),
+            State::Open(_) => false,
+        });
+        for (_, Tunnel { state, .. }) in slow {
+            let State::Dialling { mut handshake, client, .. } = state else { continue };
+            // A machine that takes the connection has the node, which is paused or very busy.
+            if handshake.socket().peer_addr().is_ok() {
+                client.turn_back_with(Refusal::Overloaded);
+            } else {
+                client.turn_back("its machine does not answer");
+            }
+        }
+    }
+}
+
+impl Tunnel {
+    fn refuse(self, why: impl ToString) {
+        match self.state {
+            State::Dialling { client, .. } => client.turn_back(why),
+            State::Open(_) => debug!("turned a visitor away: {}", why.to_string()),
+        }
+    }
+}
+
+impl State {
+    /// Does all that can be done without waiting. `None` means that the tunnel has ended.
+    fn advance(mut self, scratch: &mut Scratch) -> Option<Self> {
+        loop {
+            self = match self {
+                Self::Open(mut splice) => {
+                    return splice.pump(scratch).ok().map(|()| Self::Open(splice));
+                }
+                Self::Dialling { handshake, mut us, client } => {
+                    match handshake.advance(&mut us, scratch) {
+                        Ok(Progress::Pending { handshake, received: Received::Nothing }) => {
+                            return Some(Self::Dialling { handshake, us, client });
+                        }
+                        Ok(Progress::Pending { handshake, .. }) => {
+                            Self::Dialling { handshake, us, client }
+                        }
+                        Ok(Progress::Greeted(greeted)) => Self::Open(
+                            Splice::new(client.socket, greeted.connection, client.said).ok()?,
+                        ),
+                        Err(fault) => {
+                            client.turn_back(fault);
+                            return None;
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Splice {
+    fn new(near: UnixStream, far: Box<Connection>, for_far: Vec<u8>) -> io::Result<Self> {
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+        SockRef::from(&far.session.socket).set_tcp_keepalive(&keepalive)?;
+        Ok(Self { near, far, for_near: Vec::new(), for_far })
+    }
+
+    /// Neither side is read until the other has taken what came before.
+    fn pump(&mut self, scratch: &mut Scratch) -> Result<(), Fault> {
+        while self.carry_out(scratch)? | self.carry_back(scratch)? {}
+        Ok(())
+    }
+
+    fn carry_out(&mut self, scratch: &mut Scratch) -> Result<bool, Fault> {
+        let session = &mut self.far.session;
+        session.flush()?;
+        if session.is_blocked() {
+            return Ok(false);
+        }
+        let mut buffer = [0; READ_BYTES];
+        let count = if self.for_far.is_empty() {
+            match unless_blocked(self.near.read(&mut buffer))? {
+                None => return Ok(false),
+                Some(0) => return Err(Fault::Closed),
+                Some(count) => count,
+            }
+        } else {
+            let count = self.for_far.as_slice().read(&mut buffer)?;
+            self.for_far = self.for_far.split_off(count);
+            count
+        };
+        session.send(&buffer[..count], scratch).map(|()| true)
+    }
+
+    fn carry_back(&mut self, scratch: &mut Scratch) -> Result<bool, Fault> {
+        if self.for_near.is_empty() {
+            let received = self.far.session.receive(scratch, &mut |plain| {
+                self.for_near.extend_from_slice(plain);
+                Ok(())
+            })?;
+            return Ok(received != Received::Nothing);
+        }
+        let written = unless_blocked(self.near.write(&self.for_near))?;
+        self.for_near = self.for_near.split_off(written.unwrap_or(0));
+        Ok(written.is_some())
+    }
+}
