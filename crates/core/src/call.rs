@@ -193,6 +193,8 @@ pub enum CallError {
     /// Worth retrying.
     #[error("the node is at its limit; try again")]
     Overloaded,
+    #[error("the user is at this node's quota of {0} ends of streams; close some")]
+    OverQuota(u64),
     #[error("broken pipe: the last reader has closed the stream")]
     BrokenPipe,
     /// Final for this descriptor and direction.
@@ -243,6 +245,8 @@ pub enum MoveRefusal {
     NoSuchNode(NodeId),
     #[error("the target has room for {free} bytes, but the process holds {held}")]
     TargetFull { free: u64, held: u64 },
+    #[error("its user would be over the target's quota of streams or of memory")]
+    OverQuota,
     #[error("the target did not answer in time")]
     TargetSilent,
     #[error("the target cannot reach node {0}, which shares a stream with the process")]

@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use crate::arbiter::{Era, Query, QueryId, Question};
 use crate::buddies::Buddies;
+use crate::budget::Budget;
 use crate::call::{CallError, CallId, Framing, Reply};
 use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub id: NodeId,
     pub now: Time,
     pub limits: Limits,
+    pub budget: Budget,
     pub era: Era,
     pub roster: Roster,
     pub mint: Mint,
@@ -39,7 +41,6 @@ pub(crate) struct Context {
     pub next_tick: Time,
     pub ticked: Time,
     askers: BTreeMap<QueryId, Asker>,
-    buffered_bytes: u64,
     /// When this node last came out of a pause.
     awake_since: Time,
 }
@@ -128,6 +129,7 @@ impl Context {
             id,
             now,
             limits,
+            budget: Budget::new(&limits),
             era,
             roster: Roster::default(),
             mint: Mint::new(id),
@@ -140,7 +142,6 @@ impl Context {
             next_tick: now + BEAT,
             ticked: now,
             askers: BTreeMap::new(),
-            buffered_bytes: 0,
             awake_since: Time::LONG_AGO,
         }
     }
@@ -252,18 +253,5 @@ impl Context {
 
     pub fn suspects(&self, node: NodeId) -> bool {
         self.peers.is_suspected(node)
-    }
-
-    pub fn buffered_bytes(&self) -> u64 {
-        self.buffered_bytes
-    }
-
-    pub fn free_bytes(&self) -> u64 {
-        self.limits.budget_bytes.saturating_sub(self.buffered_bytes)
-    }
-
-    /// Records that something which held `before` bytes now holds `after`.
-    pub fn account(&mut self, before: u64, after: u64) {
-        self.buffered_bytes = self.buffered_bytes.saturating_sub(before).saturating_add(after);
     }
 }

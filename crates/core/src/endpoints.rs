@@ -3,10 +3,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::budget::{Account, Held};
 use crate::call::{Direction, Endpoint, Framing, Interest, Status};
 use crate::context::{Context, Custody, Parting};
 use crate::id::{InboxId, ProcessId, ReferenceId};
-use crate::inbox::Inboxes;
+use crate::inbox::{Inboxes, Ledger};
 use crate::listener::{Listener, Listeners};
 use crate::marks::Mark;
 use crate::names::Names;
@@ -71,13 +72,13 @@ impl Endpoints {
     pub fn first_reference(
         &mut self,
         cx: &mut Context,
-        owner: ProcessId,
+        (owner, account): (ProcessId, Account),
         inbox: InboxId,
         direction: Direction,
     ) -> (Direction, ReferenceId) {
         let id = inbox.first_reference(direction);
         let tether = Tether::new(id, inbox, Address::first(inbox.0.birth), Keeper::Owner, cx.now);
-        self.references.insert(cx, Reference::new(tether, direction, Some(owner)));
+        self.references.insert(cx, Reference::new(tether, direction, Some(owner), account));
         (direction, id)
     }
 
@@ -85,27 +86,33 @@ impl Endpoints {
     pub fn socket(
         &mut self,
         cx: &mut Context,
-        owner: ProcessId,
+        owner: (ProcessId, Account),
         framing: Framing,
         reads: InboxId,
         writes: InboxId,
     ) -> Description {
         let ends = [(Direction::Read, cx.id), (Direction::Write, writes.0.birth)];
-        self.inboxes.create(cx, reads, framing, None, &ends);
+        self.inboxes.create(cx, reads, Ledger::new(owner.1, framing, None), &ends);
         let halves = [(reads, Direction::Read), (writes, Direction::Write)];
         Description::of(
             halves.map(|(inbox, direction)| self.first_reference(cx, owner, inbox, direction)),
         )
     }
 
-    pub fn share(&mut self, cx: &mut Context, listener: Listener) -> Description {
+    pub fn share(&mut self, cx: &mut Context, account: Account, listener: Listener) -> Description {
+        cx.budget.record(account, Held::NOTHING, Held::references(1));
         self.listeners.share(cx, listener.clone());
         Description::Listener(Box::new(listener))
     }
 
-    pub fn duplicate(&mut self, cx: &mut Context, description: &Description) -> Description {
+    pub fn duplicate(
+        &mut self,
+        cx: &mut Context,
+        account: Account,
+        description: &Description,
+    ) -> Description {
         match description {
-            Description::Listener(listener) => self.share(cx, Listener::clone(listener)),
+            Description::Listener(listener) => self.share(cx, account, Listener::clone(listener)),
             Description::Stream { .. } => {
                 let halves = description.halves().filter_map(|id| self.beget(cx, id, None));
                 Description::of(halves.map(|passed| (passed.direction, passed.reference)))
@@ -131,12 +138,22 @@ impl Endpoints {
         }
     }
 
-    pub fn unpack(&mut self, cx: &mut Context, parcel: Parcel, owner: ProcessId) -> Description {
+    pub fn unpack(
+        &mut self,
+        cx: &mut Context,
+        parcel: Parcel,
+        (owner, account): (ProcessId, Account),
+    ) -> Description {
         cx.mark(Mark::ParcelDelivered);
         match parcel {
-            Parcel::Listener(listener) => self.share(cx, listener),
+            Parcel::Listener(listener) => self.share(cx, account, listener),
             Parcel::Stream(halves) => Description::of(halves.into_iter().map(|passed| {
-                self.references.receive(cx, passed, Keeper::Owner, Some(owner));
+                self.references.receive(
+                    cx,
+                    Passed { account, ..passed },
+                    Keeper::Owner,
+                    Some(owner),
+                );
                 (passed.direction, passed.reference)
             })),
         }
@@ -223,13 +240,14 @@ impl Endpoints {
     ) -> Option<Passed> {
         let keeper = if writer.is_some() { Keeper::Sender } else { Keeper::Owner };
         let mut child = self.references.update(cx, sponsor, |sponsor, cx| {
-            Reference::new(sponsor.tether.beget(cx, keeper), sponsor.direction(), sponsor.owner)
+            let tether = sponsor.tether.beget(cx, keeper);
+            Reference::new(tether, sponsor.direction(), sponsor.owner, sponsor.account)
         })?;
         child.escorts = writer.map(Box::new);
         let Tether { id: reference, inbox, .. } = child.tether;
-        let (direction, hint, ending) =
-            (child.direction(), child.tether.hint(), child.tether.ending());
+        let (direction, hint, ending, account) =
+            (child.direction(), child.tether.hint(), child.tether.ending(), child.account);
         self.references.insert(cx, child);
-        Some(Passed { reference, direction, inbox, hint, ending })
+        Some(Passed { reference, direction, inbox, hint, ending, account })
     }
 }

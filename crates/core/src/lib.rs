@@ -7,6 +7,7 @@
 
 mod arbiter;
 mod buddies;
+mod budget;
 mod call;
 mod context;
 mod directory;
@@ -30,6 +31,7 @@ mod view;
 mod wire;
 
 pub use arbiter::*;
+pub use budget::{Account, Quota};
 pub use call::*;
 pub use driver::*;
 pub use id::*;

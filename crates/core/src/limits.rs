@@ -40,6 +40,8 @@ impl Default for Limits {
 
 /// Charged for each write on top of its bytes, so that tiny writes are bounded too.
 pub(crate) const WRITE_OVERHEAD_BYTES: u64 = 64;
+/// And for each endpoint that it passes.
+pub(crate) const PARCEL_BYTES: u64 = 512;
 pub(crate) const OUTBOX_BYTES_MAX: u64 = 4 * WRITE_BYTES_MAX as u64;
 pub(crate) const CALLS_MAX: usize = 1 << 16;
 pub(crate) const PARCELS_MAX: usize = 253;

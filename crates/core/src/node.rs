@@ -1,6 +1,7 @@
 //! One node: routes each input, and all that follows from it, to the part that owns the state.
 
 use crate::arbiter::{Answer, Era, QueryId};
+use crate::budget::{Account, Quota};
 use crate::context::{Asker, Caller, Context, Event};
 use crate::directory::Directory;
 use crate::driver::{Effect, Input};
@@ -50,10 +51,15 @@ impl Node {
     }
 
     /// Makes a process with no descriptors, running here.
-    pub fn start_process(&mut self) -> ProcessId {
+    pub fn start_process(&mut self, account: Account) -> ProcessId {
         let id = self.cx.mint.id();
-        self.processes.start(id);
+        self.processes.start(id, account);
         id
+    }
+
+    /// There is none at first. An account that is over the new one keeps what it has.
+    pub fn set_quota(&mut self, quota: Quota) {
+        self.cx.budget.quota = quota;
     }
 
     /// Appends to `out` all that follows from `input`.
@@ -145,7 +151,8 @@ impl Node {
     pub fn usage(&self) -> Usage {
         let endpoints = &self.processes.endpoints;
         let mut usage = Usage {
-            buffered_bytes: self.cx.buffered_bytes(),
+            buffered_bytes: self.cx.budget.bytes(),
+            accounts: self.cx.budget.accounts() as u64,
             processes: self.processes.len() as u64,
             references: endpoints.references.len() as u64,
             moves: self.moves.len() as u64,

@@ -93,6 +93,8 @@ pub enum Place {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub buffered_bytes: u64,
+    /// Those with a quota that hold anything here.
+    pub accounts: u64,
     pub processes: u64,
     pub references: u64,
     pub inboxes: u64,

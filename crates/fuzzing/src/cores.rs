@@ -67,7 +67,8 @@ impl Cluster {
         let start =
             |node| Node::new(now, Config { id: id(node), limits, era, roster: roster.clone() });
         let mut nodes: Vec<Node> = (0..NODES).map(start).collect();
-        let processes = nodes.iter_mut().map(Node::start_process).zip(0..).collect();
+        let start = |node: &mut Node| node.start_process(driftline_core::Account(1));
+        let processes = nodes.iter_mut().map(start).zip(0..).collect();
         let (queue, heard, lies, muted, verdicts, names, serial) = Default::default();
         Self { nodes, now, processes, queue, heard, lies, muted, verdicts, names, serial }
     }

@@ -21,7 +21,8 @@
 use std::ops::Deref;
 
 use driftline_core::{
-    CallError, CallId, Descriptor, Framing, Mark, MoveOutcome, MoveStep, ProcessId, Reply, Request,
+    Account, CallError, CallId, Descriptor, Framing, Mark, MoveOutcome, MoveStep, ProcessId, Quota,
+    Reply, Request,
 };
 
 use crate::failure::Checked;
@@ -73,6 +74,14 @@ impl Scenario {
 
     pub fn spawn(&mut self, on: Machine) -> ProcessId {
         self.world.start_process(on)
+    }
+
+    pub fn spawn_of(&mut self, account: Account, on: Machine) -> ProcessId {
+        self.world.start_process_of(account, on)
+    }
+
+    pub fn set_quota(&mut self, on: Machine, quota: Quota) {
+        self.world.set_quota(on, quota);
     }
 
     /// Returns the writing end and the reading end, each in a process of its own.

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use driftline_core as core;
 use driftline_history as history;
 
-/// Maps each variant of one enum to its namesake in another, dropping any fields.
+/// Maps each variant of one enum to its namesake in another, dropping any fields. A history knows
+/// no users, so a quota is one more way for a node to be full.
 macro_rules! namesake {
-    ($value:expr, $from:ty => $to:ty: $($variant:ident)*) => {{
+    ($value:expr, $from:ty => $to:ty: $($variant:ident)* $(; $other:ident => $as:ident)?) => {{
         type From = $from;
         match $value {
             $(From::$variant { .. } => <$to>::$variant,)*
+            $(From::$other { .. } => <$to>::$as,)?
         }
     }};
 }
@@ -106,7 +108,7 @@ pub fn outcome(outcome: &core::MoveOutcome) -> history::MoveOutcome {
         core::MoveOutcome::Refused(refusal) => history::MoveOutcome::Refused(namesake!(
             refusal, core::MoveRefusal => history::MoveRefusal:
             NoSuchProcess AlreadyThere AlreadyMoving NoSuchNode TargetFull TargetSilent
-            PeerUnreachable NotQuiet SaveFailed RestoreFailed
+            PeerUnreachable NotQuiet SaveFailed RestoreFailed; OverQuota => TargetFull
         )),
     }
 }
@@ -131,7 +133,7 @@ fn failure(error: &core::CallError) -> history::Failure {
         error, core::CallError => history::Failure:
         BadDescriptor Busy NoSuchProcess TooLarge Invalid WouldBlock TimedOut Cancelled
         EarlierRefused Overloaded BrokenPipe Lost Unknown WriterLost NameInUse NoSuchName WrongKind
-        ConnectionRefused BacklogFull ArbiterUnavailable
+        ConnectionRefused BacklogFull ArbiterUnavailable; OverQuota => Overloaded
     )
 }
 

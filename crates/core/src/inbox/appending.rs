@@ -37,7 +37,7 @@ impl Holder {
         }
         let is_close = matches!(item, Item::Close);
         let called = self.declined.has_come(writer);
-        let invited = called && self.has_reader_here(cx);
+        let invited = called && self.can_take_any(cx);
         let size = if tight { BEYOND_ANY_BUDGET } else { item.cost() };
         let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
         if !(is_close || invited || fits()) {
@@ -49,7 +49,7 @@ impl Holder {
             return self.answer(cx, writer, ToReference::Declined { number });
         }
         self.declined.remove(writer);
-        if !is_close && item.cost() > cx.free_bytes() {
+        if !is_close && item.cost() > cx.budget.free_bytes(self.ledger.account) {
             cx.mark(Mark::WriteFromReserve);
         }
         self.apply(cx, Command::Append { writer, item });
@@ -84,10 +84,11 @@ impl Holder {
 
     pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
         let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
-        let within_budget = size <= cx.free_bytes() && !self.replication.is_tight();
+        let within_budget =
+            size <= cx.budget.free_bytes(self.ledger.account) && !self.replication.is_tight();
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
-        taken < cx.limits.inbox_bytes && (within_budget || from_reserve) && self.has_reader_here(cx)
+        taken < cx.limits.inbox_bytes && (within_budget || from_reserve) && self.can_take_any(cx)
     }
 
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {
@@ -109,8 +110,9 @@ impl Holder {
     }
 
     /// A saved write is on a reader's node, so none is taken while no reader is here.
-    fn has_reader_here(&self, cx: &Context) -> bool {
+    fn can_take_any(&self, cx: &Context) -> bool {
         self.ledger.readers().any(|seat| seat.is_attached_at(cx.id))
+            && !cx.budget.is_spent(self.ledger.account)
     }
 
     pub(super) fn send_receipts(&mut self, cx: &mut Context) {

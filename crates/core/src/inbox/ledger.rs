@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::seat::{Reading, Role, Seat, Unconfirmed};
 use crate::arbiter::{Binding, Question};
+use crate::budget::Account;
 use crate::call::{Direction, Framing};
 use crate::context::Custody;
 use crate::id::{NodeId, ReferenceId};
-use crate::limits::{SET_ASIDE_MAX, WRITE_OVERHEAD_BYTES};
+use crate::limits::{PARCEL_BYTES, SET_ASIDE_MAX, WRITE_OVERHEAD_BYTES};
 use crate::names::Name;
 use crate::time::Time;
 use crate::vec_map::VecMap;
@@ -24,6 +25,8 @@ const DEPARTED_MAX: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ledger {
+    /// Its maker's. Every copy counts against it, wherever that is.
+    pub account: Account,
     framing: Framing,
     pub seats: VecMap<ReferenceId, Seat>,
     queue: VecDeque<Entry>,
@@ -116,8 +119,9 @@ impl Aftermath {
 }
 
 impl Ledger {
-    pub fn new(framing: Framing, name: Option<Name>) -> Self {
+    pub fn new(account: Account, framing: Framing, name: Option<Name>) -> Self {
         Self {
+            account,
             framing,
             seats: VecMap::default(),
             queue: VecDeque::new(),
@@ -292,10 +296,11 @@ impl Ledger {
             if room == 0 || (starts_a_read && !grant.chunks.is_empty()) {
                 break;
             }
+            let mut freed = entry.parcels.len() as u64 * PARCEL_BYTES;
             grant.parcels.append(&mut entry.parcels);
             let chunk = entry.bytes.split_to(room.min(entry.bytes.len()));
             room -= chunk.len();
-            let mut freed = chunk.len() as u64;
+            freed += chunk.len() as u64;
             grant.chunks.push(chunk);
             if let Some(entry) = self.queue.pop_front_if(|entry| entry.bytes.is_empty()) {
                 freed += WRITE_OVERHEAD_BYTES;
@@ -362,6 +367,7 @@ impl Ledger {
         if place == Some(self.grants) && !maybe_delivered {
             after.rejoined = true;
             self.grants = self.grants.saturating_sub(1);
+            self.hold(grant.parcels.len() as u64 * PARCEL_BYTES, true);
             for (at, bytes) in grant.chunks.into_iter().enumerate().rev() {
                 self.hold(bytes.len() as u64 + WRITE_OVERHEAD_BYTES, true);
                 self.orphans = self.orphans.saturating_add(1);

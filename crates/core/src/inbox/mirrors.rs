@@ -59,7 +59,7 @@ impl Mirrors {
         let echo = match body {
             ToMirror::Seed(seed) => {
                 if invited {
-                    let empty = Ledger::new(crate::call::Framing::Bytes, None);
+                    let empty = Ledger::new(Default::default(), crate::call::Framing::Bytes, None);
                     self.insert(cx, key, Mirror::new(cx.now, seed.address, empty, 0, seed.standby));
                 } else if !self.mirrors.contains_key(&key) {
                     say_gone(cx, from, key);
@@ -79,7 +79,7 @@ impl Mirrors {
             index: mirror.index,
             echo,
             standing: mirror.standing(),
-            tight: cx.free_bytes() == 0,
+            tight: cx.budget.free_bytes(mirror.ledger.account) == 0,
         };
         cx.send(from, Message::ToHolder { inbox: key.0, ticket: key.1, body: ToHolder::Fed(fed) });
         None
@@ -234,5 +234,5 @@ fn say_gone(cx: &mut Context, holder: NodeId, (inbox, ticket): Key) {
 /// A standby keeps the name too, so that it outlives the holder.
 fn footprint(mirror: &Mirror) -> Footprint {
     let name: Option<&Name> = mirror.ledger.name().filter(|_| mirror.is_standby());
-    Footprint { bytes: mirror.ledger.bytes(), name: name.cloned() }
+    Footprint { account: mirror.ledger.account, bytes: mirror.ledger.bytes(), name: name.cloned() }
 }

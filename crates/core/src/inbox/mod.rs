@@ -28,7 +28,8 @@ use self::replication::{Member, Replication};
 pub(crate) use self::turns::Order;
 use self::turns::Turns;
 use crate::arbiter::{Answer, Question};
-use crate::call::{Direction, Framing};
+use crate::budget::{Account, Held};
+use crate::call::Direction;
 use crate::context::{Context, Custody, Event, Parting};
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::marks::Mark;
@@ -63,17 +64,25 @@ pub(crate) struct SealedInbox {
 /// What a copy of an inbox takes of the node's budget and of the names.
 #[derive(Default)]
 struct Footprint {
+    account: Account,
     bytes: u64,
     name: Option<Name>,
 }
 
 impl Footprint {
     fn of(holder: &Holder) -> Self {
-        Self { bytes: holder.ledger.bytes(), name: holder.ledger.name().cloned() }
+        let Holder { ledger, .. } = holder;
+        Self { account: ledger.account, bytes: ledger.bytes(), name: ledger.name().cloned() }
     }
 
     fn change_to(self, cx: &mut Context, after: Self, parting: Parting) {
-        cx.account(self.bytes, after.bytes);
+        let (before, now) = (Held::bytes(self.bytes), Held::bytes(after.bytes));
+        if self.account == after.account {
+            cx.budget.record(self.account, before, now);
+        } else {
+            cx.budget.record(self.account, before, Held::NOTHING);
+            cx.budget.record(after.account, Held::NOTHING, now);
+        }
         if self.name != after.name {
             cx.events.extend(after.name.map(Event::KeepName));
             cx.events.extend(self.name.map(|name| Event::ReleaseName(name, parting)));
@@ -87,11 +96,9 @@ impl Inboxes {
         &mut self,
         cx: &mut Context,
         id: InboxId,
-        framing: Framing,
-        name: Option<Name>,
+        mut ledger: Ledger,
         ends: &[(Direction, NodeId)],
     ) {
-        let mut ledger = Ledger::new(framing, name);
         for &(direction, node) in ends {
             let admit = Command::Admit {
                 reference: id.first_reference(direction),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::cargo::{Cargo, Unsettled};
 use super::{ASK_SUSPECTED, Doubt, RESERVE_PATIENCE, Winner, is_hopeless};
 use crate::arbiter::Answer;
+use crate::budget::{Account, Held};
 use crate::call::MoveRefusal;
 use crate::context::Context;
 use crate::driver::{Effect, MoveStep};
@@ -29,7 +30,8 @@ pub(super) struct Arrival {
     pub source: NodeId,
     pub source_dead: bool,
     ticket: Ticket,
-    reserved_bytes: u64,
+    pub account: Account,
+    reserved: Held,
     phase: Phase,
     since: Time,
     /// What is to be remembered, for a source that may still be in doubt.
@@ -58,7 +60,7 @@ impl Arrival {
         source: NodeId,
         id: MoveId,
         process: ProcessId,
-        bytes: u64,
+        (account, reserved): (Account, Held),
         mut peers: Vec<NodeId>,
     ) -> Self {
         peers.retain(|&peer| peer != cx.id && !cx.peers.is_linked(peer, cx.now - SIGN_PERIOD));
@@ -71,7 +73,8 @@ impl Arrival {
             source,
             source_dead: false,
             ticket,
-            reserved_bytes: bytes,
+            account,
+            reserved,
             phase,
             since: cx.now,
             winner: None,
@@ -94,11 +97,11 @@ impl Arrival {
         if let Phase::Prepared { seal, .. } = &self.phase { Some(&seal.cargo) } else { None }
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub fn held(&self) -> Held {
         match &self.phase {
-            Phase::Prepared { seal, .. } => seal.cargo.bytes(),
-            Phase::Settling(_) | Phase::Over => 0,
-            _ => self.reserved_bytes,
+            Phase::Prepared { seal, .. } => Held { bytes: seal.cargo.bytes(), ..self.reserved },
+            Phase::Settling(_) | Phase::Over => Held::NOTHING,
+            _ => self.reserved,
         }
     }
 
@@ -107,8 +110,13 @@ impl Arrival {
             (Phase::Reserved, ToTarget::Reserve { .. }) => {
                 self.send(cx, ToSource::Ticket(self.ticket))
             }
+            (Phase::Reserved, ToTarget::State(state))
+                if !cx.budget.has_bytes_for(self.account, state.len() as u64) =>
+            {
+                self.refuse(cx, processes, MoveRefusal::OverQuota)
+            }
             (Phase::Reserved, ToTarget::State(state)) => {
-                self.reserved_bytes = self.reserved_bytes.saturating_add(state.len() as u64);
+                self.reserved.bytes = self.reserved.bytes.saturating_add(state.len() as u64);
                 self.phase = Phase::Restoring;
                 cx.effects.push(Effect::Restore { id: self.id, process: self.process, state });
             }

@@ -69,11 +69,8 @@ impl Cargo {
     }
 
     pub(super) fn seal(cx: &mut Context, processes: &mut Processes, id: ProcessId) -> Option<Self> {
-        let mut cargo = Self {
-            process: processes.take(cx.now, id)?,
-            references: Vec::new(),
-            inboxes: Vec::new(),
-        };
+        let mut cargo =
+            Self { process: processes.take(cx, id)?, references: Vec::new(), inboxes: Vec::new() };
         let Endpoints { references, inboxes, listeners, .. } = &mut processes.endpoints;
         for reference in references.ids_owned_by(id) {
             let Some(mut reference) = references.remove(cx, reference) else { continue };

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use super::cargo::Cargo;
 use super::{ASK_SUSPECTED, Doubt, RESERVE_PATIENCE, Winner, is_hopeless};
 use crate::arbiter::{Answer, Question};
+use crate::budget::Account;
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
 use crate::driver::{Effect, MoveStep};
@@ -32,6 +33,7 @@ const COPY_MAX: Duration = ms(300_000);
 pub(super) struct Departure {
     id: MoveId,
     pub process: ProcessId,
+    pub account: Account,
     pub target: NodeId,
     pub target_dead: bool,
     tag: u64,
@@ -83,6 +85,7 @@ impl Departure {
         let departure = Self {
             id,
             process,
+            account: processes.get(process).map_or(Account::UNLIMITED, |it| it.account),
             target,
             target_dead: false,
             tag,
@@ -134,7 +137,10 @@ impl Departure {
         let body = match &self.phase {
             Phase::Reserving => {
                 let (bytes, peers) = Cargo::survey(cx, &processes.endpoints, self.process);
-                ToTarget::Reserve { process: self.process, bytes, peers }
+                let Self { process, account, .. } = *self;
+                let references = processes.endpoints.references.count_owned_by(process) as u64
+                    + processes.get(process).map_or(0, |it| it.held().references);
+                ToTarget::Reserve { process, account, bytes, references, peers }
             }
             Phase::Copying(_, state) => ToTarget::State(state.clone()),
             Phase::Sealed(seal, None) => ToTarget::Seal(seal.clone()),

@@ -15,6 +15,7 @@ use self::arrival::Arrival;
 pub(crate) use self::cargo::Cargo;
 use self::departure::Departure;
 use crate::arbiter::{Answer, Query, Question};
+use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::{Asker, Context};
 use crate::driver::Effect;
@@ -171,15 +172,24 @@ impl Moves {
         if self.arrivals.contains_key(&id) {
             return self.arrive(cx, id, |arrival, cx| arrival.on_message(cx, processes, body));
         }
-        let full = cx.free_bytes() == 0 || self.arrivals.len() >= MOVES_MAX;
+        let free = cx.budget.free_bytes(Account::UNLIMITED);
+        let full = free == 0 || self.arrivals.len() >= MOVES_MAX;
         let body = match (self.remembered.get(&id), body) {
-            (_, ToTarget::Reserve { bytes, .. }) if full || bytes > cx.free_bytes() => {
-                ToSource::Refuse(MoveRefusal::TargetFull { free: cx.free_bytes(), held: bytes })
+            (_, ToTarget::Reserve { bytes, .. }) if full || bytes > free => {
+                ToSource::Refuse(MoveRefusal::TargetFull { free, held: bytes })
             }
-            (_, ToTarget::Reserve { process, bytes, peers }) => {
-                self.arrivals.insert(id, Arrival::begin(cx, from, id, process, bytes, peers));
+            (_, ToTarget::Reserve { account, bytes, references, .. })
+                if !cx.budget.has_bytes_for(account, bytes)
+                    || !cx.budget.has_references_for(account, references) =>
+            {
+                ToSource::Refuse(MoveRefusal::OverQuota)
+            }
+            (_, ToTarget::Reserve { process, account, bytes, references, peers }) => {
+                let held = Held { bytes, references };
+                let arrival = Arrival::begin(cx, from, id, process, (account, held), peers);
+                self.arrivals.insert(id, arrival);
                 self.waiting.insert(id);
-                return cx.account(0, bytes);
+                return cx.budget.record(account, Held::NOTHING, held);
             }
             (Some((Winner::Source, _)), ToTarget::Doubt) => ToSource::Yield,
             (Some((Winner::Target, _)), ToTarget::Doubt | ToTarget::Seal(_)) => {
@@ -296,7 +306,7 @@ impl Moves {
         let Some(departure) = self.departures.get_mut(&id) else { return };
         let before = departure.bytes();
         change(departure, cx);
-        cx.account(before, departure.bytes());
+        cx.budget.record(departure.account, Held::bytes(before), Held::bytes(departure.bytes()));
         let (waiting, winner) = (departure.is_waiting_on_node(), departure.winner);
         if departure.is_over() {
             self.departures.remove(&id);
@@ -311,9 +321,9 @@ impl Moves {
         change: impl FnOnce(&mut Arrival, &mut Context),
     ) {
         let Some(arrival) = self.arrivals.get_mut(&id) else { return };
-        let before = arrival.bytes();
+        let before = arrival.held();
         change(arrival, cx);
-        cx.account(before, arrival.bytes());
+        cx.budget.record(arrival.account, before, arrival.held());
         let (waiting, winner) = (arrival.is_waiting_on_node(), arrival.winner);
         if arrival.is_over() {
             self.arrivals.remove(&id);

@@ -4,12 +4,14 @@ use bytes::Bytes;
 
 use super::record::{Exit, Hold, Parked, Pending, Process, Task, can_expire};
 use super::{Shared, opening};
+use crate::budget::{Account, Held};
 use crate::call::*;
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::{Description, Endpoints};
 use crate::id::{ProcessId, ReferenceId};
-use crate::limits::{CALLS_MAX, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
+use crate::inbox::Ledger;
+use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
 use crate::time::Time;
 use crate::wire::{Item, Parcel, Want};
 
@@ -149,7 +151,7 @@ impl Calls<'_> {
     pub fn on_read(&mut self, call: CallId, chunks: Vec<Bytes>, parcels: Vec<Parcel>) {
         let mut passed = Vec::new();
         for parcel in parcels {
-            let description = self.endpoints.unpack(self.cx, parcel, self.id);
+            let description = self.endpoints.unpack(self.cx, parcel, self.owner());
             passed.push(self.open(description));
         }
         self.complete(call, Ok(Reply::Data { chunks, passed: passed.clone() }));
@@ -193,6 +195,10 @@ impl Calls<'_> {
             .is_none_or(|found| self.endpoints.halves(found).all(|half| half.tether.is_seated()))
     }
 
+    pub fn owner(&self) -> (ProcessId, Account) {
+        (self.id, self.process.account)
+    }
+
     pub fn caller(&self, call: CallId) -> Caller {
         Caller { process: self.id, call }
     }
@@ -210,6 +216,7 @@ impl Calls<'_> {
     pub fn release(&mut self, description: &Description, call: Option<CallId>) -> u32 {
         if let Some(listener) = description.listener() {
             self.endpoints.listeners.unshare(self.cx, listener, Parting::ForGood);
+            self.cx.budget.record(self.process.account, Held::references(1), Held::NOTHING);
         }
         description.halves().map(|id| self.close_reference(id, call)).sum()
     }
@@ -241,18 +248,24 @@ impl Calls<'_> {
             matches!(request, Request::Close(_) | Request::Exit) && self.process.parked.is_empty();
         let crowded =
             self.process.calls.len() >= CALLS_MAX || self.process.parked.len() >= PARKED_MAX;
-        let full = self.endpoints.references.len() >= self.cx.limits.references_max;
-        let overloaded = (crowded && !frees) || (full && makes_references(&request));
+        let listens = matches!(request, Request::Listen { .. } | Request::JoinListener { .. });
+        let full = !listens && self.endpoints.references.len() >= self.cx.limits.references_max;
+        let makes = references_made(&request);
+        let refusal = if !self.cx.budget.has_references_for(self.process.account, makes) {
+            Some(CallError::OverQuota(self.cx.budget.quota.references))
+        } else {
+            ((crowded && !frees) || (full && makes > 0)).then_some(CallError::Overloaded)
+        };
         match request {
             Request::Write { to, data, pass, chained } => {
-                self.write(call, to, data, &pass, chained, overloaded)
+                self.write(call, to, data, &pass, chained, refusal)
             }
-            _ if overloaded => Err(CallError::Overloaded),
+            _ if let Some(refusal) = refusal => Err(refusal),
             Request::Pipe => Ok(self.pipe()),
             Request::SocketPair(framing) => Ok(self.socket_pair(framing)),
             Request::Duplicate(descriptor) => {
-                let duplicate =
-                    self.endpoints.duplicate(self.cx, self.process.description(descriptor)?);
+                let original = self.process.description(descriptor)?;
+                let duplicate = self.endpoints.duplicate(self.cx, self.process.account, original);
                 Ok(Started::Pending(Task::Duplicating(self.process.add(duplicate))))
             }
             Request::Spawn { give } => self.spawn(&give),
@@ -308,12 +321,11 @@ impl Calls<'_> {
         self.endpoints.inboxes.create(
             self.cx,
             inbox,
-            Framing::Bytes,
-            None,
+            Ledger::new(self.process.account, Framing::Bytes, None),
             &ends.map(|end| (end, self.cx.id)),
         );
         let [reader, writer] = ends.map(|end| {
-            let half = self.endpoints.first_reference(self.cx, self.id, inbox, end);
+            let half = self.endpoints.first_reference(self.cx, self.owner(), inbox, end);
             self.open(Description::of([half]))
         });
         Started::Replied(Reply::Pair(reader, writer))
@@ -322,7 +334,7 @@ impl Calls<'_> {
     fn socket_pair(&mut self, framing: Framing) -> Started {
         let (there, back) = (self.cx.mint.inbox(), self.cx.mint.inbox());
         let [one, other] = [(back, there), (there, back)].map(|(reads, writes)| {
-            let socket = self.endpoints.socket(self.cx, self.id, framing, reads, writes);
+            let socket = self.endpoints.socket(self.cx, self.owner(), framing, reads, writes);
             self.open(socket)
         });
         Started::Replied(Reply::Pair(one, other))
@@ -344,7 +356,7 @@ impl Calls<'_> {
                 return Err(CallError::Busy(descriptor));
             }
         }
-        let (id, mut child) = (self.cx.mint.id(), Process::default());
+        let (id, mut child) = (self.cx.mint.id(), Process::of(self.process.account));
         for description in
             give.iter().filter_map(|&descriptor| self.process.descriptors.remove(descriptor))
         {
@@ -381,7 +393,7 @@ impl Calls<'_> {
         bytes: Bytes,
         pass: &[Descriptor],
         chained: bool,
-        overloaded: bool,
+        refusal: Option<CallError>,
     ) -> Result<Started, CallError> {
         let writer = self.half(to, Direction::Write)?;
         let size = bytes.len() as u64;
@@ -394,8 +406,9 @@ impl Calls<'_> {
         } else {
             let unknown =
                 pass.iter().find_map(|&descriptor| self.process.description(descriptor).err());
-            unknown.or(overloaded.then_some(CallError::Overloaded))
+            unknown.or(refusal)
         };
+        let size = size + pass.len() as u64 * PARCEL_BYTES;
         let references = &mut self.endpoints.references;
         references
             .update(self.cx, writer, |reference, cx| reference.admit(cx, size, chained, problem))
@@ -451,18 +464,18 @@ impl Calls<'_> {
     }
 }
 
-fn makes_references(request: &Request) -> bool {
+/// At most.
+fn references_made(request: &Request) -> u64 {
     use Request::*;
     match request {
-        Write { pass, .. } => !pass.is_empty(),
-        Pipe
-        | SocketPair(_)
-        | Duplicate(_)
-        | Accept(_)
-        | Connect { .. }
-        | OpenFifo { .. }
+        Write { pass, .. } => 2 * pass.len() as u64,
+        SocketPair(_) => 4,
+        Pipe | Duplicate(_) | Accept(_) | Connect { .. } => 2,
+        OpenFifo { .. }
         | JoinFifo { .. }
-        | BindDatagram { .. } => true,
-        _ => false,
+        | BindDatagram { .. }
+        | Listen { .. }
+        | JoinListener { .. } => 1,
+        _ => 0,
     }
 }

@@ -13,6 +13,7 @@ use self::calls::Calls;
 pub(crate) use self::record::Process;
 use self::record::{Hold, Parked, Stage, Task};
 use crate::arbiter::{Answer, QueryId};
+use crate::budget::{Account, Held};
 use crate::call::{Call, CallError, Framing, Opened, Reply};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
@@ -50,8 +51,8 @@ impl Processes {
         self.processes.get(&id).map(Box::as_ref)
     }
 
-    pub fn start(&mut self, id: ProcessId) {
-        self.processes.insert(id, Box::default());
+    pub fn start(&mut self, id: ProcessId, account: Account) {
+        self.processes.insert(id, Box::new(Process::of(account)));
     }
 
     pub fn call(&mut self, cx: &mut Context, process: ProcessId, call: Call) {
@@ -72,7 +73,7 @@ impl Processes {
 
     pub fn kill(&mut self, cx: &mut Context, id: ProcessId) {
         self.quiet(cx, id);
-        let Some(process) = self.take(cx.now, id) else { return };
+        let Some(process) = self.take(cx, id) else { return };
         let Endpoints { references, listeners, .. } = &mut self.endpoints;
         for listener in process.descriptors.values().filter_map(Description::listener) {
             listeners.unshare(cx, listener, Parting::ForGood);
@@ -109,7 +110,8 @@ impl Processes {
         reads: InboxId,
         writes: InboxId,
     ) {
-        let socket = self.endpoints.socket(cx, caller.process, framing, reads, writes);
+        let account = self.get(caller.process).map_or(Account::UNLIMITED, |it| it.account);
+        let socket = self.endpoints.socket(cx, (caller.process, account), framing, reads, writes);
         if self.get(caller.process).is_none() {
             // The process was killed. The other end is told, as by a reset.
             for half in socket.halves() {
@@ -245,9 +247,10 @@ impl Processes {
         });
     }
 
-    pub fn take(&mut self, now: Time, id: ProcessId) -> Option<Process> {
+    pub fn take(&mut self, cx: &mut Context, id: ProcessId) -> Option<Process> {
         let mut process = self.processes.remove(&id)?;
-        process.sealed = Some(now);
+        cx.budget.record(process.account, process.held(), Held::NOTHING);
+        process.sealed = Some(cx.now);
         for (call, pending) in process.calls.iter() {
             if let Some((deadline, _)) = pending.deadline {
                 self.shared.deadlines.remove(&(deadline, Caller { process: id, call }));
@@ -257,7 +260,14 @@ impl Processes {
     }
 
     /// Takes in a process that `source` sealed, still frozen.
-    pub fn install(&mut self, cx: &Context, source: NodeId, id: ProcessId, mut process: Process) {
+    pub fn install(
+        &mut self,
+        cx: &mut Context,
+        source: NodeId,
+        id: ProcessId,
+        mut process: Process,
+    ) {
+        cx.budget.record(process.account, Held::NOTHING, process.held());
         // As if no time had passed since the seal: a call may run out of time late, but never early.
         let skew = Skew::between(process.sealed.take().unwrap_or(cx.now), cx.now);
         for parked in &mut process.parked {

@@ -10,6 +10,7 @@ use crate::call::{CallError, CallId, Descriptor, Direction, Framing, Reply, Requ
 use crate::context::Asker;
 use crate::endpoints::Description;
 use crate::id::{InboxId, NodeId};
+use crate::inbox::Ledger;
 use crate::limits::{DEADLINE, HURRY, NAME_BYTES_MAX, RETRY, ms};
 use crate::listener::Listener;
 use crate::names::Name;
@@ -145,7 +146,8 @@ pub(super) fn on_answer(
             retry(calls, call, patience, CallError::NameInUse(name.text));
         }
         (Request::JoinListener { .. }, _, Some(listener)) => {
-            let descriptor = calls.process.add(calls.endpoints.share(calls.cx, listener));
+            let descriptor =
+                calls.process.add(calls.endpoints.share(calls.cx, calls.process.account, listener));
             advance(calls, call, Stage::Joining(descriptor));
         }
         (Request::Connect { .. }, Binding::Datagram(inbox), _) => {
@@ -267,14 +269,15 @@ fn create(
     name: Name,
     end: Direction,
 ) {
-    calls.endpoints.inboxes.create(calls.cx, inbox, framing, Some(name), &[(end, calls.cx.id)]);
-    let half = calls.endpoints.first_reference(calls.cx, calls.id, inbox, end);
+    let ledger = Ledger::new(calls.process.account, framing, Some(name));
+    calls.endpoints.inboxes.create(calls.cx, inbox, ledger, &[(end, calls.cx.id)]);
+    let half = calls.endpoints.first_reference(calls.cx, calls.owner(), inbox, end);
     let opened = calls.open(Description::of([half]));
     calls.complete(call, Ok(Reply::Opened(opened)));
 }
 
 fn share(calls: &mut Calls, call: CallId, listener: Listener) {
-    let description = calls.endpoints.share(calls.cx, listener);
+    let description = calls.endpoints.share(calls.cx, calls.process.account, listener);
     let opened = calls.open(description);
     calls.complete(call, Ok(Reply::Opened(opened)));
 }
@@ -297,7 +300,8 @@ fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Di
     let tether =
         Tether::new(id, inbox, Address::first(keeper), Keeper::Owner, countdown(calls, call))
             .joining(end);
-    calls.endpoints.references.insert(calls.cx, Reference::new(tether, end, Some(calls.id)));
+    let reference = Reference::new(tether, end, Some(calls.id), calls.process.account);
+    calls.endpoints.references.insert(calls.cx, reference);
     let descriptor = calls.process.add(Description::of([(end, id)]));
     advance(calls, call, Stage::Joining(descriptor));
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::budget::{Account, Held};
 use crate::call::{Call, CallError, CallId, Descriptor, Interest, Reply, Request};
 use crate::endpoints::Description;
 use crate::id::{ListenerId, ReferenceId};
@@ -12,6 +13,7 @@ use crate::vec_map::VecMap;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Process {
+    pub account: Account,
     pub descriptors: VecMap<Descriptor, Description>,
     next_descriptor: u64,
     pub(super) calls: VecMap<CallId, Pending>,
@@ -103,6 +105,10 @@ pub(super) enum Stage {
 }
 
 impl Process {
+    pub(super) fn of(account: Account) -> Self {
+        Self { account, ..Self::default() }
+    }
+
     pub(super) fn add(&mut self, description: Description) -> Descriptor {
         let descriptor = Descriptor(self.next_descriptor);
         self.next_descriptor = self.next_descriptor.wrapping_add(1);
@@ -112,6 +118,11 @@ impl Process {
 
     pub(super) fn description(&self, descriptor: Descriptor) -> Result<&Description, CallError> {
         self.descriptors.get(descriptor).ok_or(CallError::BadDescriptor(descriptor))
+    }
+
+    /// What it counts for against its account, besides its references.
+    pub fn held(&self) -> Held {
+        Held::references(self.descriptors.values().filter_map(Description::listener).count() as u64)
     }
 
     pub fn is_frozen(&self) -> bool {

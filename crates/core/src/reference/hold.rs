@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::intake::Intake;
 use super::outbox::{Line, Outbox};
 use super::tether::{Due, Tether};
+use crate::budget::{Account, Held};
 use crate::call::{CallError, CallId, Direction, Interest, Reply, Status};
 use crate::context::{Context, Event};
 use crate::id::{NodeId, ProcessId, ReferenceId};
@@ -19,6 +20,7 @@ pub(crate) struct Reference {
     pub tether: Tether,
     /// None inside a message, and once closed while its last writes wait to be read.
     pub owner: Option<ProcessId>,
+    pub account: Account,
     /// The writer in whose message this duplicate is to travel.
     pub escorts: Option<Box<ReferenceId>>,
     side: Side,
@@ -48,12 +50,17 @@ fn bit(interest: Interest) -> u8 {
 }
 
 impl Reference {
-    pub fn new(tether: Tether, direction: Direction, owner: Option<ProcessId>) -> Self {
+    pub fn new(
+        tether: Tether,
+        direction: Direction,
+        owner: Option<ProcessId>,
+        account: Account,
+    ) -> Self {
         let side = match direction {
             Direction::Read => Side::Reader(Intake::default()),
             Direction::Write => Side::Writer(Outbox::default()),
         };
-        Self { tether, owner, escorts: None, side, watched: 0, farewell: None }
+        Self { tether, owner, account, escorts: None, side, watched: 0, farewell: None }
     }
 
     pub fn direction(&self) -> Direction {
@@ -69,6 +76,10 @@ impl Reference {
 
     pub fn bytes(&self) -> u64 {
         self.outbox().map_or(0, Outbox::bytes)
+    }
+
+    pub fn held(&self) -> Held {
+        Held { bytes: self.bytes(), references: 1 }
     }
 
     pub fn parcels(&self) -> impl Iterator<Item = &Parcel> {
@@ -119,7 +130,7 @@ impl Reference {
         match (interest, &self.side) {
             (Interest::Readable, Side::Reader(intake)) => ended || intake.is_readable(),
             (Interest::Writable, Side::Writer(outbox)) => {
-                ended || (self.tether.can_send() && outbox.is_writable(cx))
+                ended || (self.tether.can_send() && outbox.is_writable(cx, self.account))
             }
             (Interest::Readable, Side::Writer(_)) | (Interest::Writable, Side::Reader(_)) => false,
             (Interest::Loss, _) => {
@@ -168,7 +179,7 @@ impl Reference {
             }
             (Some(Ending::Broken), None) => Err(CallError::BrokenPipe),
             (Some(Ending::Lost), None) => Err(CallError::Lost),
-            (None, None) => outbox.admit(cx, size, chained),
+            (None, None) => outbox.admit(cx, self.account, size, chained),
         }
     }
 
@@ -402,6 +413,9 @@ impl Reference {
     }
 
     fn split<'a>(&'a mut self, cx: &'a mut Context) -> (Line<'a>, &'a mut Side) {
-        (Line { cx, tether: &self.tether, owner: self.owner }, &mut self.side)
+        (
+            Line { cx, tether: &self.tether, owner: self.owner, account: self.account },
+            &mut self.side,
+        )
     }
 }

@@ -9,9 +9,11 @@ mod outbox;
 mod tether;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use self::hold::Farewell;
 pub(crate) use self::{hold::Reference, tether::Tether};
+use crate::budget::Held;
 use crate::context::{Context, Custody};
 use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId};
 use crate::limits::DEADLINE;
@@ -47,8 +49,11 @@ impl References {
     }
 
     pub fn owned_by(&self, process: ProcessId) -> impl Iterator<Item = &Reference> {
-        let all = (process, ReferenceId(Id::MIN))..=(process, ReferenceId(Id::MAX));
-        self.owned.range(all).filter_map(|&(_, id)| self.get(id))
+        self.owned.range(all_of(process)).filter_map(|&(_, id)| self.get(id))
+    }
+
+    pub fn count_owned_by(&self, process: ProcessId) -> usize {
+        self.owned.range(all_of(process)).count()
     }
 
     pub fn ids_owned_by(&self, process: ProcessId) -> Vec<ReferenceId> {
@@ -67,7 +72,7 @@ impl References {
             earlier.tether.send(cx, ToInbox::Detach { since: cx.now });
             reference.tether.learn(cx, earlier.tether.hint(), cx.now);
         }
-        cx.account(0, reference.bytes());
+        cx.budget.record(reference.account, Held::NOTHING, reference.held());
         self.owned.extend(reference.owner.map(|owner| (owner, id)));
         self.references.insert(id, Box::new(reference));
         self.update(cx, id, |reference, cx| reference.attach(cx));
@@ -75,7 +80,7 @@ impl References {
 
     pub fn remove(&mut self, cx: &mut Context, id: ReferenceId) -> Option<Reference> {
         let reference = self.references.remove(&id)?;
-        cx.account(reference.bytes(), 0);
+        cx.budget.record(reference.account, reference.held(), Held::NOTHING);
         self.restless.remove(&id);
         if let Some(owner) = reference.owner {
             self.owned.remove(&(owner, id));
@@ -90,13 +95,12 @@ impl References {
         change: impl FnOnce(&mut Reference, &mut Context) -> T,
     ) -> Option<T> {
         let reference = self.references.get_mut(&id)?;
-        let (bytes, owner, readiness) =
-            (reference.bytes(), reference.owner, reference.readiness(cx));
+        let (held, owner, readiness) = (reference.held(), reference.owner, reference.readiness(cx));
         let was_live = reference.tether.ending().is_none();
         let was_attached = reference.tether.is_attached();
         let result = change(reference, cx);
         reference.pump(cx);
-        cx.account(bytes, reference.bytes());
+        cx.budget.record(reference.account, held, reference.held());
         if reference.owner != owner {
             owner.inspect(|&owner| _ = self.owned.remove(&(owner, id)));
             self.owned.extend(reference.owner.map(|owner| (owner, id)));
@@ -159,7 +163,8 @@ impl References {
         owner: Option<ProcessId>,
     ) {
         let tether = Tether::new(passed.reference, passed.inbox, passed.hint, keeper, cx.now);
-        self.insert(cx, Reference::new(tether.ended(passed.ending), passed.direction, owner));
+        let tether = tether.ended(passed.ending);
+        self.insert(cx, Reference::new(tether, passed.direction, owner, passed.account));
     }
 
     pub fn on_custody(
@@ -266,4 +271,8 @@ impl References {
             }
         }
     }
+}
+
+fn all_of(process: ProcessId) -> RangeInclusive<(ProcessId, ReferenceId)> {
+    (process, ReferenceId(Id::MIN))..=(process, ReferenceId(Id::MAX))
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::tether::Tether;
+use crate::budget::Account;
 use crate::call::{CallError, CallId, Reply};
 use crate::context::{Caller, Context, Custody, Event};
 use crate::id::{ProcessId, ReferenceId};
@@ -57,6 +58,7 @@ pub(crate) struct Line<'a> {
     pub cx: &'a mut Context,
     pub tether: &'a Tether,
     pub owner: Option<ProcessId>,
+    pub account: Account,
 }
 
 impl Line<'_> {
@@ -105,8 +107,8 @@ impl Outbox {
         self.writes.is_empty()
     }
 
-    pub fn is_writable(&self, cx: &Context) -> bool {
-        self.sent == self.writes.len() && self.has_credit(cx)
+    pub fn is_writable(&self, cx: &Context, account: Account) -> bool {
+        self.sent == self.writes.len() && self.has_credit(cx, account)
     }
 
     pub fn blockage(&self, cx: &Context, tether: &Tether) -> Option<Blockage> {
@@ -120,13 +122,21 @@ impl Outbox {
     }
 
     /// Says why a write of `size` bytes would be refused, if it would.
-    pub fn admit(&mut self, cx: &Context, size: u64, chained: bool) -> Result<(), CallError> {
+    pub fn admit(
+        &mut self,
+        cx: &Context,
+        account: Account,
+        size: u64,
+        chained: bool,
+    ) -> Result<(), CallError> {
         if chained && self.refusing {
             return Err(CallError::EarlierRefused);
         }
-        // One write is always taken: it may be the very one that would free the memory.
-        self.refusing =
-            self.has_calls() && (size > cx.free_bytes() || self.bytes + size > OUTBOX_BYTES_MAX);
+        // One write is taken however full the node is: it may be the one that would free the memory.
+        self.refusing = match self.has_calls() {
+            true => size > cx.budget.free_bytes(account) || self.bytes + size > OUTBOX_BYTES_MAX,
+            false => !cx.budget.may_queue(account, size),
+        };
         if self.refusing { Err(CallError::Overloaded) } else { Ok(()) }
     }
 
@@ -167,14 +177,17 @@ impl Outbox {
     }
 
     pub fn pump(&mut self, line: &mut Line) {
-        let tight = line.cx.free_bytes() == 0;
+        let tight = line.cx.budget.free_bytes(line.account) == 0;
         if self.awaiting_resume && self.was_tight && !tight {
             (self.awaiting_resume, self.was_tight) = (false, false);
         }
         while let Some(write) = self.writes.get(self.sent) {
             // One that was sent before cannot be withdrawn until the inbox has answered it.
             let free = matches!(write.item, Item::Close) || self.sent < self.exposed;
-            if !line.tether.can_send() || write.unborn > 0 || !(free || self.has_credit(line.cx)) {
+            if !line.tether.can_send()
+                || write.unborn > 0
+                || !(free || self.has_credit(line.cx, line.account))
+            {
                 break;
             }
             self.sent += 1;
@@ -286,8 +299,8 @@ impl Outbox {
         }
     }
 
-    fn has_credit(&self, cx: &Context) -> bool {
-        let window = if cx.free_bytes() > 0 { cx.limits.window_bytes } else { 0 };
+    fn has_credit(&self, cx: &Context, account: Account) -> bool {
+        let window = if cx.budget.free_bytes(account) > 0 { cx.limits.window_bytes } else { 0 };
         !self.awaiting_resume
             && (self.sent == 0 || self.sent_bytes < window)
             && self.flight.is_none_or(|flight| self.sent - self.saved < flight)

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ticket;
 use crate::arbiter::Question;
+use crate::budget::Account;
 use crate::call::MoveRefusal;
 use crate::id::{NodeId, ProcessId};
 use crate::moving::Cargo;
@@ -14,7 +15,9 @@ pub(crate) enum ToTarget {
     /// `peers` are the nodes that the process shares a stream with.
     Reserve {
         process: ProcessId,
+        account: Account,
         bytes: u64,
+        references: u64,
         peers: Vec<NodeId>,
     },
     State(Bytes),

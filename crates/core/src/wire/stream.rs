@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::budget::Account;
 use crate::call::Direction;
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::WRITE_OVERHEAD_BYTES;
+use crate::limits::{PARCEL_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::listener::Listener;
 use crate::time::Time;
 
@@ -175,7 +176,7 @@ impl Item {
 
     /// What it counts for against a window or a budget.
     pub fn cost(&self) -> u64 {
-        self.len() as u64 + WRITE_OVERHEAD_BYTES
+        self.len() as u64 + WRITE_OVERHEAD_BYTES + self.parcels().len() as u64 * PARCEL_BYTES
     }
 
     pub fn parcels(&self) -> &[Parcel] {
@@ -212,6 +213,8 @@ pub(crate) struct Passed {
     pub inbox: InboxId,
     pub hint: Address,
     pub ending: Option<Ending>,
+    /// Its sender's, until it is received.
+    pub account: Account,
 }
 
 /// Why a stream is over for a reference.

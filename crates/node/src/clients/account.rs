@@ -2,18 +2,20 @@
 //!
 //! Calls over the bound are refused, and large frames wait for room. Replies can do neither. So when
 //! room is short, a client that has stalled on a frame is dropped; and at twice the bound, whichever
-//! holds most.
+//! holds most. A user with a quota meets the same rules within it, and so never fills the node.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use driftline_core::{CallError, CallId, PARKED_MAX, Reply, Request};
+use driftline_core::{Account, CallError, CallId, PARKED_MAX, Reply, Request};
 use driftline_local::Cause;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::reply::Failure;
+use crate::users::Quota;
 
 const DESCRIPTORS_MAX: usize = 16 << 10;
 /// Charged for each call on top of its contents, so that tiny ones are bounded too.
@@ -32,14 +34,26 @@ pub(super) struct Accounts {
     bytes_max: usize,
     call_bytes: usize,
     frame_bytes: usize,
-    holders: HashMap<u64, Holder>,
+    holders: FxHashMap<u64, Holder>,
     holders_max: usize,
     opened: u64,
+    pub quota: Quota,
+    tabs: FxHashMap<Account, Tab>,
+}
+
+/// What the clients of one user with a quota hold between them.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Tab {
+    call_bytes: usize,
+    frame_bytes: usize,
+    /// The descriptors that calls in progress may bring, which the core has yet to count.
+    opening: usize,
 }
 
 struct Holder {
     socket: Rc<UnixStream>,
     uid: u32,
+    payer: Account,
     frame_bytes: usize,
     since: Instant,
     moved: usize,
@@ -47,9 +61,9 @@ struct Holder {
 }
 
 impl Accounts {
-    pub fn new(bytes_max: usize, holders_max: usize) -> Self {
-        let holders = HashMap::new();
-        Self { bytes_max, call_bytes: 0, frame_bytes: 0, holders, holders_max, opened: 0 }
+    pub fn new(bytes_max: usize, holders_max: usize, quota: Quota) -> Self {
+        let (holders, tabs, call_bytes, frame_bytes, opened) = Default::default();
+        Self { bytes_max, call_bytes, frame_bytes, holders, holders_max, opened, quota, tabs }
     }
 
     /// No one user can take every place.
@@ -63,20 +77,23 @@ impl Accounts {
         }
     }
 
-    pub fn state_bytes_max(&self) -> usize {
-        (self.bytes_max / 2).min(driftline_core::STATE_BYTES_MAX / 2)
+    pub fn state_bytes_max(&self, payer: Account) -> usize {
+        let (_, theirs) = self.tab(payer);
+        (self.bytes_max / 2).min(driftline_core::STATE_BYTES_MAX / 2).min(theirs)
     }
 
-    pub fn open(&mut self, socket: Rc<UnixStream>, uid: u32) -> u64 {
+    pub fn open(&mut self, socket: Rc<UnixStream>, uid: u32, payer: Account) -> u64 {
         self.opened += 1;
-        let holder =
-            Holder { socket, uid, frame_bytes: 0, since: Instant::now(), moved: 0, evicted: false };
+        let since = Instant::now();
+        let holder = Holder { socket, uid, payer, frame_bytes: 0, since, moved: 0, evicted: false };
         self.holders.insert(self.opened, holder);
         self.opened
     }
 
     pub fn close(&mut self, account: u64) {
-        self.frame_bytes -= self.holders.remove(&account).map_or(0, |it| it.frame_bytes);
+        if let Some(Holder { payer, frame_bytes, .. }) = self.holders.remove(&account) {
+            self.count_frames(payer, frame_bytes, 0);
+        }
     }
 
     pub fn is_evicted(&self, account: u64) -> bool {
@@ -90,44 +107,86 @@ impl Accounts {
         if frame_bytes > 0 && (holder.frame_bytes == 0 || holder.moved >= PROGRESS_BYTES) {
             (holder.since, holder.moved) = (Instant::now(), 0);
         }
-        self.frame_bytes = self.frame_bytes - holder.frame_bytes + frame_bytes;
-        holder.frame_bytes = frame_bytes;
-        if self.frame_bytes > self.bytes_max / 2 {
-            self.evict_one();
-        }
+        let (payer, before) =
+            (holder.payer, std::mem::replace(&mut holder.frame_bytes, frame_bytes));
+        self.count_frames(payer, before, frame_bytes);
+        self.has_room(payer, 0);
     }
 
     /// Whether a large frame may be read now.
-    pub fn has_room(&mut self, frame_bytes: usize) -> bool {
-        let fits = self.frame_bytes + frame_bytes <= self.bytes_max / 2;
-        if !fits {
-            self.evict_one();
+    pub fn has_room(&mut self, payer: Account, frame_bytes: usize) -> bool {
+        let (tab, max) = self.tab(payer);
+        if tab.frame_bytes + frame_bytes > max / 2 {
+            self.evict_one(Some(payer), tab.frame_bytes > max);
+        } else if self.frame_bytes + frame_bytes > self.bytes_max / 2 {
+            self.evict_one(None, self.frame_bytes > self.bytes_max);
+        } else {
+            return true;
         }
-        fits
+        false
     }
 
     /// Its socket is shut, which wakes its guest to clean up.
-    fn evict_one(&mut self) {
-        let desperate = self.frame_bytes > self.bytes_max;
+    fn evict_one(&mut self, among: Option<Account>, desperate: bool) {
         let now = Instant::now();
-        let eligible =
-            |it: &&mut Holder| it.frame_bytes > 0 && (desperate || now > it.since + STALL);
+        let eligible = |it: &&mut Holder| {
+            among.is_none_or(|payer| payer == it.payer)
+                && it.frame_bytes > 0
+                && (desperate || now > it.since + STALL)
+        };
         if let Some(worst) =
             self.holders.values_mut().filter(eligible).max_by_key(|it| it.frame_bytes)
         {
-            self.frame_bytes -= std::mem::take(&mut worst.frame_bytes);
             worst.evicted = true;
             worst.socket.shutdown(std::net::Shutdown::Both).ok();
+            let (payer, freed) = (worst.payer, std::mem::take(&mut worst.frame_bytes));
+            self.count_frames(payer, freed, 0);
         }
     }
 
-    /// Takes over the calls of a process that arrives.
-    pub fn assume(&mut self, calls: &Calls) {
-        self.call_bytes += calls.bytes;
+    /// Takes over the calls of a process that starts or arrives, and says whether its user has room.
+    pub fn assume(&mut self, calls: &mut Calls, payer: Account) -> bool {
+        calls.payer = Some(payer);
+        calls.open.values().for_each(|charge| self.count_call(payer, charge, usize::strict_add));
+        let (tab, max) = self.tab(payer);
+        calls.bytes <= CALL_BYTES_ASSURED || tab.call_bytes <= max
     }
 
     pub fn write_off(&mut self, calls: &Calls) {
-        self.call_bytes -= calls.bytes;
+        let Some(payer) = calls.payer else { return };
+        calls.open.values().for_each(|charge| self.count_call(payer, charge, usize::strict_sub));
+    }
+
+    /// With the most that it may hold, of calls and of frames each.
+    fn tab(&self, payer: Account) -> (Tab, usize) {
+        if payer == Account::UNLIMITED {
+            return (Tab::default(), usize::MAX);
+        }
+        let max = usize::try_from(self.quota.memory_bytes).unwrap_or(usize::MAX);
+        (self.tabs.get(&payer).copied().unwrap_or_default(), max)
+    }
+
+    fn count_frames(&mut self, payer: Account, before: usize, after: usize) {
+        self.frame_bytes = self.frame_bytes - before + after;
+        self.change_tab(payer, |tab| tab.frame_bytes = tab.frame_bytes - before + after);
+    }
+
+    fn count_call(&mut self, payer: Account, charge: &Charge, sign: fn(usize, usize) -> usize) {
+        self.call_bytes = sign(self.call_bytes, charge.bytes);
+        self.change_tab(payer, |tab| {
+            tab.call_bytes = sign(tab.call_bytes, charge.bytes);
+            tab.opening = sign(tab.opening, charge.takes);
+        });
+    }
+
+    fn change_tab(&mut self, payer: Account, change: impl FnOnce(&mut Tab)) {
+        if payer != Account::UNLIMITED {
+            let tab = self.tabs.entry(payer).or_default();
+            change(tab);
+            if *tab == Tab::default() {
+                self.tabs.remove(&payer);
+            }
+        }
     }
 }
 
@@ -137,6 +196,9 @@ pub(super) struct Calls {
     open: BTreeMap<CallId, Charge>,
     bytes: usize,
     descriptors: usize,
+    /// Set once this node has taken them over.
+    #[serde(skip)]
+    payer: Option<Account>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -165,8 +227,13 @@ impl Calls {
             && self.bytes == self.open.values().map(|charge| charge.bytes).sum::<usize>()
     }
 
-    pub fn is_flooded(&self) -> bool {
-        self.open.len() >= CALLS_MAX
+    pub fn payer(&self) -> Account {
+        self.payer.unwrap_or_default()
+    }
+
+    pub fn is_flooded(&self, all: &Accounts) -> bool {
+        let (tab, max) = all.tab(self.payer());
+        self.open.len() >= CALLS_MAX || (tab.call_bytes > max && self.bytes > CALL_BYTES_ASSURED)
     }
 
     /// `extra_bytes` is what the host keeps for the call, besides the request.
@@ -191,6 +258,8 @@ impl Calls {
         let queues = matches!(request, Request::Write { chained: true, .. });
         let room = all.bytes_max / if queues { 4 } else { 2 };
         let crowded = self.bytes + bytes > room / 2 || all.call_bytes > room;
+        let (tab, max) = all.tab(self.payer());
+        let over_quota = tab.call_bytes + bytes > max / if queues { 4 } else { 2 };
         // Were reads refused for the writes that wait, a client could never drain its own pipe.
         let frees = matches!(request, Request::Close(_) | Request::Shutdown(..) | Request::Exit)
             || (contents + extra_bytes == 0 && self.open.len() < CALLS_MAX / 8);
@@ -199,7 +268,12 @@ impl Calls {
         let failure = if opens && self.descriptors + takes > DESCRIPTORS_MAX {
             let message = format!("a process may hold {DESCRIPTORS_MAX} descriptors; close some");
             Failure(Cause::TooManyDescriptors, message)
-        } else if crowded && !frees && self.bytes > CALL_BYTES_ASSURED {
+        } else if takes > 0 && tab.opening > all.quota.streams / 4 {
+            CallError::OverQuota(all.quota.streams as u64).into()
+        } else if !frees
+            && ((crowded && self.bytes > CALL_BYTES_ASSURED)
+                || (over_quota && self.bytes + bytes > CALL_BYTES_ASSURED))
+        {
             CallError::Overloaded.into()
         } else {
             return Charge { bytes, takes, gives, refusal: None, lists_nodes: false };
@@ -209,7 +283,7 @@ impl Calls {
 
     pub fn begin(&mut self, all: &mut Accounts, call: CallId, charge: Charge) {
         self.bytes += charge.bytes;
-        all.call_bytes += charge.bytes;
+        all.count_call(self.payer(), &charge, usize::strict_add);
         self.descriptors += charge.takes;
         self.open.insert(call, charge);
     }
@@ -227,7 +301,7 @@ impl Calls {
     ) -> Result<Reply, Failure> {
         let Some(charge) = self.open.remove(&call) else { return Ok(result?) };
         self.bytes -= charge.bytes;
-        all.call_bytes -= charge.bytes;
+        all.count_call(self.payer(), &charge, usize::strict_sub);
         let (more, fewer) = match &result {
             Ok(Reply::Data { passed, .. }) => (passed.len(), 0),
             Ok(_) => (0, charge.gives),

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, NodeId, Reply, Request};
+use driftline_core::{Account, CallError, CallId, Descriptor, NodeId, Reply, Request};
 use driftline_local::{Cause, Command, Frame, Kind, Malformed, VERSION};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -29,6 +29,9 @@ const RESTORE_PATIENCE: Duration = Duration::from_secs(20);
 const FRAMES_PER_GO: usize = 128;
 const BYTES_PER_GO: usize = 1 << 20;
 const TITLE_CHARS_MAX: usize = 200;
+/// For a user with a quota.
+const COMMAND_BYTES_MAX: usize = 256 << 10;
+const WORD_BYTES: usize = 32;
 
 const RESUME: u64 = 0;
 const PATIENCE: u64 = 1;
@@ -68,8 +71,8 @@ enum Phase {
 }
 
 impl Guest {
-    pub fn connected(commons: Rc<Commons>, uid: u32, socket: UnixStream) -> Self {
-        let wire = Wire::new(commons.clone(), socket, uid);
+    pub fn connected(commons: Rc<Commons>, uid: u32, payer: Account, socket: UnixStream) -> Self {
+        let wire = Wire::new(commons.clone(), socket, uid, payer);
         let papers = Papers { command: None, inherited: 0, calls: Calls::default() };
         let mut guest = Self::new(commons, papers);
         guest.wire = Some(wire);
@@ -94,7 +97,6 @@ impl Guest {
     }
 
     fn new(commons: Rc<Commons>, papers: Papers) -> Self {
-        commons.accounts.borrow_mut().assume(&papers.calls);
         Self {
             commons,
             papers,
@@ -108,14 +110,20 @@ impl Guest {
         }
     }
 
+    /// Puts its calls on this node's books, and says whether its user has room for them.
+    fn enrol(&mut self, cx: &Context) -> bool {
+        let payer = cx.tenants.users.account_of(cx.owner);
+        self.commons.accounts.borrow_mut().assume(&mut self.papers.calls, payer)
+    }
+
     /// Starts the client, unless it came by itself, and greets it.
     fn welcome(&mut self, cx: &mut Context) -> std::io::Result<()> {
         if let Some(command) = &self.papers.command {
             let uid = cx.owner.uid;
             self.commons.accounts.borrow().check_place(uid).map_err(std::io::Error::other)?;
             let (child, socket) = Child::start(command, &cx.warrant(), &self.commons.socket)?;
-            (self.child, self.wire) =
-                (Some(child), Some(Wire::new(self.commons.clone(), socket, uid)));
+            let wire = Wire::new(self.commons.clone(), socket, uid, self.papers.calls.payer());
+            (self.child, self.wire) = (Some(child), Some(wire));
         }
         let wire = self.wire.as_mut().ok_or(std::io::ErrorKind::NotFound)?;
         wire.watch(cx)?;
@@ -153,6 +161,10 @@ impl Guest {
     fn on_frame(&mut self, cx: &mut Context, frame: Frame) -> Result<(), Trouble> {
         let out_of_place = Malformed::Frame(frame.kind);
         let restoring = self.phase == Phase::Restoring;
+        let is_command = matches!(frame.kind, Kind::Hello | Kind::Spawn | Kind::Launch);
+        if is_command && self.papers.calls.payer() != Account::UNLIMITED {
+            check_command_size(&frame)?;
+        }
         match Message::parse(frame)? {
             Message::OtherVersion(theirs) => {
                 let problem = format!("it speaks version {theirs}, and the node version {VERSION}");
@@ -172,7 +184,7 @@ impl Guest {
             }
             Message::Saved { .. } => {}
             Message::Cancel(call) => cx.cancel(call),
-            _ if self.papers.calls.is_flooded() => {
+            _ if self.papers.calls.is_flooded(&self.commons.accounts.borrow()) => {
                 return Err(Trouble::Misbehaved("it has too many calls in progress".to_owned()));
             }
             Message::Call(request, timeout) => self.call(cx, request, timeout),
@@ -316,6 +328,7 @@ const NOT_MOVABLE: &str = "it supplies no save and restore; see `Movable` in its
 
 impl Program for Guest {
     fn start(&mut self, cx: &mut Context) {
+        self.enrol(cx);
         if let Err(error) = self.welcome(cx) {
             warn!("cannot start client {}: {error}", cx.process());
             cx.abort();
@@ -375,7 +388,8 @@ impl Program for Guest {
         } else {
             self.freezes += 1;
             self.wire.iter_mut().for_each(|wire| wire.carrying_state = true);
-            let max = self.commons.accounts.borrow().state_bytes_max() as u64;
+            let max =
+                self.commons.accounts.borrow().state_bytes_max(self.papers.calls.payer()) as u64;
             self.send(cx, Kind::Freeze, &[self.freezes, max], &[]);
             cx.set_timer(PATIENCE, Instant::now() + SAVE_PATIENCE);
         }
@@ -400,7 +414,8 @@ impl Program for Guest {
         if self.phase != Phase::Restoring {
             return Pace::Now;
         }
-        match self.welcome(cx) {
+        let over_quota = || std::io::Error::other("its calls would take its user over the quota");
+        match if self.enrol(cx) { self.welcome(cx) } else { Err(over_quota()) } {
             Ok(()) => {
                 let state = std::mem::take(&mut self.state);
                 self.send(cx, Kind::Restore, &[], &[state]);
@@ -420,6 +435,16 @@ impl Drop for Guest {
     fn drop(&mut self) {
         self.commons.accounts.borrow_mut().write_off(&self.papers.calls);
     }
+}
+
+/// The node keeps a command for as long as its process runs, and each word costs more than its bytes.
+fn check_command_size(frame: &Frame) -> Result<(), Trouble> {
+    let words = frame.data.iter().filter(|&&byte| byte == 0).count();
+    if frame.data.len() + words * WORD_BYTES > COMMAND_BYTES_MAX {
+        let problem = format!("its arguments and environment are over {COMMAND_BYTES_MAX} bytes");
+        return Err(Trouble::Misbehaved(problem));
+    }
+    Ok(())
 }
 
 /// What `ps` shows.

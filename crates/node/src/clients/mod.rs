@@ -26,7 +26,7 @@ use crate::peers::Names;
 use crate::program::Programs;
 use crate::token::Source;
 use crate::unix::Listener;
-use crate::users::Owner;
+use crate::users::{Owner, Quota};
 
 /// As the host knows these programs.
 pub(crate) const KIND: &str = "client";
@@ -53,11 +53,16 @@ impl Clients {
         names: Names,
         bytes_max: usize,
         descriptors: usize,
+        quota: Quota,
     ) -> io::Result<Self> {
         let listener = Listener::bind(path, 0o666, registry, Source::ClientListener)?;
-        let accounts = RefCell::new(Accounts::new(bytes_max, descriptors.min(CLIENTS_MAX)));
+        let accounts = RefCell::new(Accounts::new(bytes_max, descriptors.min(CLIENTS_MAX), quota));
         let commons = Rc::new(Commons { socket: std::path::absolute(path)?, names, accounts });
         Ok(Self { listener, commons, knocked: false })
+    }
+
+    pub fn set_quota(&self, quota: Quota) {
+        self.commons.accounts.borrow_mut().quota = quota;
     }
 
     pub fn register(&self, programs: &mut Programs) {
@@ -80,7 +85,8 @@ impl Clients {
             wire::turn_away(&socket, &reason);
             return None;
         }
-        let guest = Guest::connected(self.commons.clone(), owner.uid, socket);
+        let payer = tenants.users.account_of(&owner);
+        let guest = Guest::connected(self.commons.clone(), owner.uid, payer, socket);
         Some(Newborn::running(owner.into(), KIND, "a new client".to_owned(), Box::new(guest)))
     }
 }

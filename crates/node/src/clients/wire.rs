@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftline_core::Account;
 use driftline_local::{DATA_BYTES_MAX, Decoder, Encoder, Frame, Kind, Malformed};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 
@@ -20,6 +21,7 @@ pub(super) struct Wire {
     socket: Rc<UnixStream>,
     commons: Rc<Commons>,
     account: u64,
+    payer: Account,
     decoder: Decoder,
     encoder: Encoder,
     /// The size of the large frame that is being read, once there is room for it.
@@ -56,16 +58,17 @@ pub(super) fn turn_away(socket: &UnixStream, reason: &str) {
 }
 
 impl Wire {
-    pub fn new(commons: Rc<Commons>, socket: UnixStream, uid: u32) -> Self {
+    pub fn new(commons: Rc<Commons>, socket: UnixStream, uid: u32, payer: Account) -> Self {
         // The kernel grants what it can. The more, the fewer turns a large read takes.
         set_socket_send_buffer_size(&socket, UNSENT_BYTES_PAUSE).ok();
         let socket = Rc::new(socket);
-        let account = commons.accounts.borrow_mut().open(socket.clone(), uid);
+        let account = commons.accounts.borrow_mut().open(socket.clone(), uid, payer);
         let (decoder, encoder) = Default::default();
         Self {
             socket,
             commons,
             account,
+            payer,
             decoder,
             encoder,
             admitted_bytes: 0,
@@ -137,7 +140,7 @@ impl Wire {
             }
             let wanted = self.decoder.reserved_bytes();
             if wanted > self.admitted_bytes {
-                if !self.carrying_state && !accounts.borrow_mut().has_room(wanted) {
+                if !self.carrying_state && !accounts.borrow_mut().has_room(self.payer, wanted) {
                     break Received::Later(ROOM_RETRY);
                 }
                 self.admitted_bytes = wanted;
@@ -156,7 +159,11 @@ impl Wire {
     }
 
     fn state_bytes_max(&self) -> usize {
-        if self.carrying_state { self.commons.accounts.borrow().state_bytes_max() } else { 0 }
+        if self.carrying_state {
+            self.commons.accounts.borrow().state_bytes_max(self.payer)
+        } else {
+            0
+        }
     }
 
     fn settle(&mut self, moved: usize) {

@@ -186,6 +186,8 @@ impl Daemon {
         if self.host.process_count() >= self.processes_max {
             return Err(Refusal::Overloaded);
         }
-        self.host.adopt(newborn, |_, _| self.core.start_process()).map_err(Refusal::Failed)
+        self.host
+            .adopt(newborn, |account| self.core.start_process(account))
+            .map_err(Refusal::Failed)
     }
 }

@@ -56,6 +56,8 @@ impl Daemon {
 
     /// Applies the settings that can change while the node runs. On an error, applies none.
     fn reconfigure(&mut self, config: &Config) -> Result<(), crate::Error> {
+        self.core.set_quota(config.users.quota.into());
+        self.clients.set_quota(config.users.quota);
         self.host.set_users(config.users.clone());
         Ok(())
     }

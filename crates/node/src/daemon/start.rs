@@ -60,9 +60,15 @@ impl Daemon {
         let mut peers = Peers::default();
         let path = driftline_local::socket_beside(&config.control);
         let names = peers.names.clone();
-        let clients =
-            Clients::bind(&path, poll.registry(), names, bounds.client_bytes, descriptors / 4)
-                .map_err(|source| Error::Control { path, source })?;
+        let clients = Clients::bind(
+            &path,
+            poll.registry(),
+            names,
+            bounds.client_bytes,
+            descriptors / 4,
+            config.users.quota,
+        )
+        .map_err(|source| Error::Control { path, source })?;
         clients.register(&mut programs);
         let Config { name, zone, credentials, arbiter: members, budget_bytes, users, .. } = config;
         let (address, sign_key) = (listener.local_addr()?, signs.public_key());
@@ -79,8 +85,10 @@ impl Daemon {
         let clock = Clock::new(poll.registry())?;
         let limits = Limits { budget_bytes, ..Limits::default() };
         let core = driftline_core::Config { id, limits, era, roster: peers.roster() };
+        let mut core = Node::new(clock.now(), core);
+        core.set_quota(users.quota.into());
         Ok(Self {
-            core: Node::new(clock.now(), core),
+            core,
             effects: Vec::new(),
             turnstile: Turnstile::default(),
             links: Links::new(us, listener, registry()?, bounds.reassembly_bytes)?,

@@ -129,7 +129,8 @@ impl Program for Traveller {
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
         match (&mut *self, result) {
             (Self::Joined(bridge), result) => bridge.completed(cx, call, result),
-            (Self::Asking(..), Ok(Reply::Data { chunks, .. })) => {
+            // Whatever was passed would count against the door's owner, and not against its sender.
+            (Self::Asking(..), Ok(Reply::Data { chunks, passed })) if passed.is_empty() => {
                 if let Err(error) = self.on_request(cx, &chunks) {
                     self.leave(cx, &error);
                 }

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Input, NodeId, ProcessId, Reply, Request};
+use driftline_core::{Account, CallError, CallId, Input, NodeId, ProcessId, Reply, Request};
 use mio::Registry;
 use rustc_hash::FxHashMap;
 use tracing::warn;
@@ -126,10 +126,10 @@ impl Host {
     pub fn adopt(
         &mut self,
         Newborn(mut process): Newborn,
-        identify: impl FnOnce(&Users, &Owner) -> ProcessId,
+        identify: impl FnOnce(Account) -> ProcessId,
     ) -> Result<ProcessId, String> {
         self.admit(&mut process)?;
-        let id = identify(self.users(), &process.passport.owner);
+        let id = identify(self.users().account_of(&process.passport.owner));
         self.processes.insert(id, process);
         self.start(id);
         Ok(id)

@@ -10,6 +10,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::str::FromStr;
 use std::{fmt, io};
 
+use driftline_core::Account;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,12 @@ impl Quota {
     };
 }
 
+impl From<Quota> for driftline_core::Quota {
+    fn from(quota: Quota) -> Self {
+        Self { bytes: quota.memory_bytes, references: quota.streams as u64 }
+    }
+}
+
 impl Default for Quota {
     fn default() -> Self {
         Self::DEFAULT
@@ -99,6 +106,10 @@ impl Users {
 
     pub(crate) fn quota_of(&self, user: &Owner) -> Option<Quota> {
         (!self.is_admin(user)).then_some(self.quota)
+    }
+
+    pub(crate) fn account_of(&self, user: &Owner) -> Account {
+        if self.is_admin(user) { Account::UNLIMITED } else { Account(user.uid) }
     }
 
     pub(crate) fn check_admits(&self, user: &Owner) -> Result<(), String> {

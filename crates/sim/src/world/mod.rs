@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_core::{
-    Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node, ProcessId,
-    Reply, Request, Usage,
+    Account, Call, CallError, CallId, Frame, InboxId, Input, Marks, MoveOutcome, MoveStep, Node,
+    ProcessId, Quota, Reply, Request, Usage,
 };
 use fastrand::Rng;
 
@@ -208,9 +208,24 @@ impl World {
     }
 
     pub fn start_process(&mut self, machine: Machine) -> ProcessId {
+        // There is no quota unless one is set, but every run checks that the books balance.
+        self.start_process_of(Account(machine as u32 % 3), machine)
+    }
+
+    pub fn usage(&self, machine: Machine) -> Usage {
+        self.hosts[self.tenants[machine]].core.usage()
+    }
+
+    /// Holds only until the machine restarts.
+    pub fn set_quota(&mut self, machine: Machine, quota: Quota) {
+        let host = self.tenants[machine];
+        self.hosts[host].core.set_quota(quota);
+    }
+
+    pub fn start_process_of(&mut self, account: Account, machine: Machine) -> ProcessId {
         assert!(self.is_up(machine), "machine {machine} is not up");
         let host = self.tenants[machine];
-        let id = self.hosts[host].core.start_process();
+        let id = self.hosts[host].core.start_process(account);
         self.processes.start(id, host, Vec::new());
         id
     }

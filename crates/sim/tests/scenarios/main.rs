@@ -12,6 +12,7 @@ mod liveness;
 mod moving;
 mod outages;
 mod paused_holder;
+mod quotas;
 mod sharing;
 mod storm;
 mod support;

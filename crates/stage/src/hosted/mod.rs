@@ -182,9 +182,13 @@ impl Program for Stage {
     }
 
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
-        if result == Err(CallError::Overloaded) {
+        if let Err(CallError::Overloaded | CallError::OverQuota(_)) = result {
             self.resting = true;
             cx.set_timer(RESTED, Instant::now() + REST);
+        }
+        // A program cannot be given them, and they would count against its user's quota.
+        if let Ok(Reply::Data { passed, .. }) = &result {
+            passed.iter().for_each(|opened| _ = cx.call(Request::Close(opened.descriptor)));
         }
         match &mut self.work {
             Work::Exiting => return,
@@ -199,7 +203,7 @@ impl Program for Stage {
             }
             Work::Accepting(accepting) if *accepting == Some(call) => match result {
                 Ok(Reply::Opened(socket)) => self.run(cx, socket.descriptor, socket.descriptor),
-                Ok(_) | Err(CallError::Overloaded) => *accepting = None,
+                Ok(_) | Err(CallError::Overloaded | CallError::OverQuota(_)) => *accepting = None,
                 Err(error) => self.on_failure(cx, &io::Error::other(error)),
             },
             Work::Running(job) => {
