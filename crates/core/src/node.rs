@@ -120,7 +120,9 @@ impl Node {
             failed: reference.tether.ending().is_some(),
             out_of_touch: now.since(reference.tether.in_touch(&self.cx)),
             outbox_bytes: reference.bytes(),
-            blocked: reference.outbox().and_then(|it| it.blockage(&self.cx, &reference.tether)),
+            blocked: reference
+                .outbox()
+                .and_then(|it| it.blockage(&self.cx, &reference.tether, reference.account)),
         };
         self.processes.endpoints.references.after(after).map(view)
     }

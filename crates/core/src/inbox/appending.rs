@@ -98,7 +98,7 @@ impl Holder {
             Some(Blockage::NoSecondCopy)
         } else if !self.declined.has_waiting() {
             None
-        } else if !self.has_reader_here(cx) {
+        } else if !self.ledger.readers().any(|seat| seat.is_attached_at(cx.id)) {
             Some(Blockage::NoReader)
         } else if self.ledger.queued_bytes().saturating_add(self.declined.promised())
             >= cx.limits.inbox_bytes

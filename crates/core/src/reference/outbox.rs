@@ -111,13 +111,14 @@ impl Outbox {
         self.sent == self.writes.len() && self.has_credit(cx, account)
     }
 
-    pub fn blockage(&self, cx: &Context, tether: &Tether) -> Option<Blockage> {
+    pub fn blockage(&self, cx: &Context, tether: &Tether, account: Account) -> Option<Blockage> {
         if self.has_calls() && !tether.is_attached() {
             Some(Blockage::Attaching)
         } else if self.sent_bytes >= cx.limits.window_bytes {
             Some(Blockage::SlowReader)
         } else {
-            (self.sent < self.writes.len() && cx.free_bytes() == 0).then_some(Blockage::OverBudget)
+            (self.sent < self.writes.len() && cx.budget.free_bytes(account) == 0)
+                .then_some(Blockage::OverBudget)
         }
     }
 
