@@ -168,8 +168,11 @@ impl Context {
         self.next_tick = self.next_tick.min(time);
     }
 
+    /// A strained node would spend all its time on ticks, so it keeps to the beat.
     pub fn hurry(&mut self) {
-        self.tick_by(self.now + HURRY);
+        if !self.peers.is_strained(self.now) {
+            self.tick_by(self.now + HURRY);
+        }
     }
 
     pub fn mark(&mut self, mark: Mark) {

@@ -32,7 +32,7 @@ pub enum Input {
         sign: Sign,
     },
     LinkReset(NodeId),
-    /// Frames have been waiting on this node's links for a good part of a second, for want of CPU.
+    /// Frames have been waiting on this node's links for over a tenth of a second, for want of CPU.
     /// Repeat it for as long as that lasts.
     Behind,
     /// `Node::next_deadline` has come.

@@ -323,6 +323,9 @@ impl Node {
             cx.mark(Mark::SessionChanged);
             self.on_reset(from);
         }
+        if let Some(seeking) = sign.seeking {
+            self.processes.endpoints.inboxes.on_seeking(&self.cx, from, seeking);
+        }
     }
 
     /// Frames to or from `node` may have been lost, and nothing is attached across to it any more.
@@ -346,6 +349,7 @@ impl Node {
         if now < self.cx.next_tick {
             return; // Only a call's deadline has come.
         }
+        self.cx.peers.note_tick(now, self.cx.next_tick);
         let beat = now >= self.next_beat;
         if beat {
             self.next_beat = now + BEAT;
@@ -373,7 +377,7 @@ impl Node {
         if findings.any_suspected {
             cx.hurry();
         }
-        if findings.newly_suspected > 0 {
+        if findings.newly_suspected > 0 && !cx.peers.is_strained(cx.now) {
             self.census();
         }
         findings.dropped.into_iter().for_each(|node| self.on_reset(node));

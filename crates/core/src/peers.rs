@@ -5,14 +5,13 @@
 //! that may have missed or dropped a frame starts a new *session*, every sign names the sender's
 //! session, and seeing it change is as good as seeing the link break.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::driver::Effect;
-use crate::id::NodeId;
+use crate::id::{NodeId, Table};
 use crate::limits::*;
 use crate::time::{Skew, Time};
-use crate::wire::{Frame, Message, Pace, Sign};
+use crate::wire::{Frame, Message, Pace, Seeking, Sign};
 
 const WATCH: Duration = ms(1_600);
 /// A peer that asked for signs gets them for this long after it was last heard.
@@ -23,7 +22,15 @@ const OVERDUE: Duration = ms(1_150);
 /// When many signs are late at once, the nodes are more likely short of CPU than the datagrams lost.
 /// A frame costs far more than a datagram, so chasing them all would deepen the shortage.
 const CHASES_PER_TICK_MAX: usize = 4;
+/// More might overflow a receiver's buffer, and cost it the signs of others.
+const SEEKINGS_PER_TICK_MAX: usize = 256;
 const PROBE_PERIOD: Duration = ms(100);
+/// A node that is slow gets suspected by all its peers. At the full rate, their probes would cost it
+/// ten times as much as the signs that it could barely afford.
+const STRAINED_PROBE_PERIOD: Duration = SIGN_PERIOD;
+/// A node is strained if two ticks in a row come this late. A pause delays only one.
+const TICK_LATE: Duration = ms(100);
+const STRAINED_FOR: Duration = ms(3_000);
 /// A live node answers sooner than this after its link broke.
 const SUSPECT_BROKEN: Duration = ms(250);
 const ECHO_AGE_MAX: Duration = ms(1_200);
@@ -35,8 +42,19 @@ const DRIFT_PER_SIGN: Duration = ms(1);
 
 #[derive(Default)]
 pub(crate) struct Peers {
-    peers: BTreeMap<NodeId, Peer>,
+    peers: Table<NodeId, Peer>,
     sessions: u64,
+    own: Condition,
+    /// Sent since the last tick.
+    seekings: usize,
+}
+
+/// What this node says of itself in every sign.
+#[derive(Clone, Copy, Default)]
+struct Condition {
+    behind: Option<Time>,
+    strained: Option<Time>,
+    tick_was_late: bool,
 }
 
 struct Peer {
@@ -49,9 +67,10 @@ struct Peer {
     their_stamp: Option<Time>,
     stamp_came: Time,
     their_pace: Pace,
-    /// When it last said that it was behind, and when this node last was.
+    /// When it last said that it was behind.
     they_were_behind: Time,
-    we_were_behind: Time,
+    /// What its latest sign said.
+    is_strained: bool,
     skew: Option<Skew>,
     heard: Time,
     in_touch: Time,
@@ -104,13 +123,26 @@ impl Peers {
     }
 
     pub fn note_behind(&mut self, now: Time) {
-        self.peers.values_mut().for_each(|peer| peer.we_were_behind = now);
+        self.own.behind = Some(now);
     }
 
-    /// One of the two nodes is behind on its links.
+    pub fn note_tick(&mut self, now: Time, due: Time) {
+        let late = now.since(due) >= TICK_LATE;
+        if std::mem::replace(&mut self.own.tick_was_late, late) && late {
+            self.own.strained = Some(now);
+        }
+    }
+
+    /// This node is short of CPU.
+    pub fn is_strained(&self, now: Time) -> bool {
+        self.own.is_strained(now)
+    }
+
+    /// One of the two nodes is behind on its links, or short of CPU.
     pub fn is_congested(&self, now: Time, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| {
-            now.since(peer.they_were_behind.max(peer.we_were_behind)) < BEHIND_FOR
+            let behind = self.own.is_behind(now) || now.since(peer.they_were_behind) < BEHIND_FOR;
+            behind || self.own.is_strained(now) || peer.is_strained
         })
     }
 
@@ -150,15 +182,25 @@ impl Peers {
 
     /// Opens the session, if this is its first frame.
     pub fn before_frame(&mut self, now: Time, to: NodeId, out: &mut Vec<Effect>) {
+        let mut post = Post { now, own: self.own, out };
         let peer = self.entry(now, to);
         peer.used = now;
         if peer.greeted.is_none() {
-            peer.sign_on_link(now, to, false, out);
+            peer.sign_on_link(to, false, &mut post);
         }
     }
 
     pub fn probe(&mut self, now: Time, to: NodeId, out: &mut Vec<Effect>) {
-        self.entry(now, to).sign_on_link(now, to, true, out);
+        let mut post = Post { now, own: self.own, out };
+        self.entry(now, to).sign_on_link(to, true, &mut post);
+    }
+
+    pub fn tell_seeking(&mut self, now: Time, to: NodeId, seeking: Seeking, out: &mut Vec<Effect>) {
+        if let Some(peer) = self.peers.get(&to).filter(|_| self.seekings < SEEKINGS_PER_TICK_MAX) {
+            self.seekings += 1;
+            let sign = peer.sign(false, &Post { now, own: self.own, out });
+            out.push(Effect::Signal { to, sign: Sign { seeking: Some(seeking), ..sign } });
+        }
     }
 
     /// False for a frame of a session that its sender has since given up: to act on it could
@@ -182,6 +224,7 @@ impl Peers {
         if !on_link && sign.pace == Pace::Never && !self.peers.contains_key(&from) {
             return false;
         }
+        let mut post = Post { now, own: self.own, out };
         let peer = self.entry(now, from);
         if peer.their_session > Some(sign.session) {
             return false;
@@ -193,9 +236,9 @@ impl Peers {
         let first = peer.skew.is_none();
         peer.hear(now, sign);
         if on_link && (sign.probe || first || peer.greeted.is_none()) {
-            peer.sign_on_link(now, from, first, out);
-        } else if sign.probe && peer.signalled < now {
-            peer.signal(now, from, out);
+            peer.sign_on_link(from, first, &mut post);
+        } else if sign.probe && peer.signalled < now && !post.own.is_strained(now) {
+            peer.signal(from, &mut post);
         }
         changed
     }
@@ -216,7 +259,7 @@ impl Peers {
         if peer.watched_until < now {
             return None;
         }
-        peer.sign_on_link(now, node, true, out);
+        peer.sign_on_link(node, true, &mut Post { now, own: self.own, out });
         Some(*peer.broke.get_or_insert(now) + SUSPECT_BROKEN)
     }
 
@@ -241,7 +284,11 @@ impl Peers {
     ) -> Findings {
         let mut findings = Findings::default();
         let mut chases = 0;
+        self.seekings = 0;
+        let mut post = Post { now, own: self.own, out };
+        let we_are_strained = self.own.is_strained(now);
         for (&node, peer) in &mut self.peers {
+            let strained = we_are_strained || peer.is_strained;
             let silent = peer.is_silent(now);
             if silent && !peer.suspected && may_suspect {
                 peer.suspected = true;
@@ -249,24 +296,25 @@ impl Peers {
             } else if !silent && peer.suspected && peer.watched_until >= now {
                 peer.suspected = false;
                 findings.revived += 1;
-                out.push(Effect::Revived(node));
+                post.out.push(Effect::Revived(node));
             }
             findings.any_suspected |= silent;
-            if !silent && chases < CHASES_PER_TICK_MAX && peer.is_overdue(now) {
+            if !silent && !strained && chases < CHASES_PER_TICK_MAX && peer.is_overdue(now) {
                 chases += 1;
                 peer.chased = now;
-                peer.sign_on_link(now, node, true, out);
+                peer.sign_on_link(node, true, &mut post);
             }
+            let probe_period = if strained { STRAINED_PROBE_PERIOD } else { PROBE_PERIOD };
             let due = peer.period(now).is_some_and(|period| now.since(peer.signalled) >= period);
-            if (beat && due) || (silent && now.since(peer.signalled) >= PROBE_PERIOD) {
-                peer.signal(now, node, out);
+            if (beat && due) || (silent && now.since(peer.signalled) >= probe_period) {
+                peer.signal(node, &mut post);
             }
             if peer.is_done_with(now) {
                 findings.dropped.push(node);
             }
         }
         for &node in &findings.dropped {
-            self.peers.remove(&node);
+            self.peers.swap_remove(&node);
             out.push(Effect::Disconnect(node));
         }
         findings
@@ -277,6 +325,23 @@ impl Peers {
             self.sessions += 1;
             Peer::new(now, self.sessions)
         })
+    }
+}
+
+/// What it takes to send a sign.
+struct Post<'a> {
+    now: Time,
+    own: Condition,
+    out: &'a mut Vec<Effect>,
+}
+
+impl Condition {
+    fn is_behind(self, now: Time) -> bool {
+        self.behind.is_some_and(|at| now.since(at) < BEHIND_FOR)
+    }
+
+    fn is_strained(self, now: Time) -> bool {
+        self.strained.is_some_and(|at| now.since(at) < STRAINED_FOR)
     }
 }
 
@@ -291,7 +356,7 @@ impl Peer {
             stamp_came: Time::LONG_AGO,
             their_pace: Pace::Never,
             they_were_behind: Time::LONG_AGO,
-            we_were_behind: Time::LONG_AGO,
+            is_strained: false,
             skew: None,
             heard: Time::LONG_AGO,
             in_touch: Time::LONG_AGO,
@@ -315,7 +380,7 @@ impl Peer {
         self.skew = Some(skew);
         if self.their_stamp <= Some(sign.stamp) {
             (self.their_stamp, self.stamp_came) = (Some(sign.stamp), now);
-            self.their_pace = sign.pace;
+            (self.their_pace, self.is_strained) = (sign.pace, sign.strained);
             if sign.behind {
                 self.they_were_behind = now;
             }
@@ -373,7 +438,7 @@ impl Peer {
         }
     }
 
-    fn sign(&self, now: Time, probe: bool) -> Sign {
+    fn sign(&self, probe: bool, &Post { now, own, .. }: &Post) -> Sign {
         Sign {
             session: self.session,
             stamp: now,
@@ -381,18 +446,22 @@ impl Peer {
             echo: self.their_stamp.filter(|_| now.since(self.stamp_came) < ECHO_AGE_MAX),
             pace: self.pace(now),
             probe,
-            behind: now.since(self.we_were_behind) < BEHIND_FOR,
+            behind: own.is_behind(now),
+            strained: own.is_strained(now),
+            seeking: None,
         }
     }
 
-    fn signal(&mut self, now: Time, to: NodeId, out: &mut Vec<Effect>) {
-        self.signalled = now;
-        out.push(Effect::Signal { to, sign: self.sign(now, self.is_silent(now)) });
+    fn signal(&mut self, to: NodeId, post: &mut Post) {
+        self.signalled = post.now;
+        let sign = self.sign(self.is_silent(post.now), post);
+        post.out.push(Effect::Signal { to, sign });
     }
 
-    fn sign_on_link(&mut self, now: Time, to: NodeId, probe: bool, out: &mut Vec<Effect>) {
-        self.greeted.get_or_insert(now);
-        self.used = now;
-        out.push(Effect::Send { to, frame: Frame(Message::Sign(self.sign(now, probe))) });
+    fn sign_on_link(&mut self, to: NodeId, probe: bool, post: &mut Post) {
+        self.greeted.get_or_insert(post.now);
+        self.used = post.now;
+        let frame = Frame(Message::Sign(self.sign(probe, post)));
+        post.out.push(Effect::Send { to, frame });
     }
 }

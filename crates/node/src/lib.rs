@@ -8,6 +8,7 @@ mod clock;
 mod config;
 pub mod control;
 mod daemon;
+mod datagrams;
 pub mod door;
 mod host;
 mod link;

@@ -3,28 +3,27 @@
 //! Each run of a node draws an X25519 key, and publishes the public half in the roster. So any two
 //! members of a cluster share a secret without having spoken, and no third node has it.
 //!
-//! A datagram is the sender's id, the receiver's id, a rising number, the sign, and a truncated
-//! HMAC-SHA256 of all those. A number no greater than the last is a replay, or late, and is dropped.
+//! A datagram is the sender's id, the receiver's id, a rising number, the sign, and the 128-bit
+//! SipHash-2-4 of all those. A number no greater than the last is a replay, or late, and is dropped.
 
 use std::collections::hash_map::Entry;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 
 use driftline_core::NodeId;
-use ring::{hkdf, hmac};
+use ring::hkdf;
 use rustc_hash::FxHashMap;
-use socket2::{SockAddr, SockRef};
+use siphasher::sip128::SipHasher24;
+use socket2::SockRef;
 use subtle::ConstantTimeEq;
 use x25519_dalek::{PublicKey, StaticSecret};
 
+use crate::datagrams::{self, Batch};
 use crate::peers::Peers;
-use crate::sys;
 
 const TAG_BYTES: usize = 16;
-const DATAGRAM_BYTES_MAX: usize = 128;
-const BATCH: usize = 128;
 /// So that a flood cannot hold up the tick.
-const BATCHES_MAX: usize = 128;
+const BATCHES_MAX: usize = 512;
 /// Room for a tick's worth from thousands of peers. The kernel lowers it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
@@ -34,76 +33,84 @@ pub(crate) struct Signs {
     socket: UdpSocket,
     pairs: FxHashMap<NodeId, Pair>,
     sent: u64,
-    unsent: Vec<(SockAddr, Vec<u8>)>,
+    unsent: Batch,
 }
 
+/// All that a sign needs, so that it costs one lookup.
 struct Pair {
-    key: hmac::Key,
+    key: [u8; 16],
+    address: SocketAddr,
     heard: u64,
+    /// Since the roster last changed.
+    used: bool,
 }
 
 impl Signs {
     pub fn bind(me: NodeId, secret: [u8; 32], address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
-        socket.set_nonblocking(true)?;
+        let socket = datagrams::bind(address)?;
         SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         let (secret, pairs) = (secret.into(), FxHashMap::default());
-        Ok(Self { me, secret, socket, pairs, sent: 0, unsent: Vec::new() })
+        Ok(Self { me, secret, socket, pairs, sent: 0, unsent: Batch::default() })
     }
 
     pub fn public_key(&self) -> [u8; 32] {
         PublicKey::from(&self.secret).to_bytes()
     }
 
-    /// Queues what `encode` appends for the next `flush`, unless `to` is unknown.
+    /// Sends what `encode` appends by the next `flush`, unless `to` is unknown.
     pub fn send(&mut self, to: NodeId, peers: &mut Peers, encode: impl FnOnce(&mut Vec<u8>)) {
-        let Some(address) = peers.find(to).map(|entry| entry.address) else { return };
+        let Some(&mut Pair { key, address, .. }) = self.pair(to, peers) else { return };
+        if self.unsent.is_full() {
+            self.flush();
+        }
         self.sent += 1;
-        let mut datagram = Vec::with_capacity(DATAGRAM_BYTES_MAX);
-        datagram.extend([self.me.0, to.0, self.sent].map(u64::to_le_bytes).as_flattened());
-        encode(&mut datagram);
-        let Some(pair) = self.pair(to, peers) else { return };
-        let tag = hmac::sign(&pair.key, &datagram);
-        datagram.extend(&tag.as_ref()[..TAG_BYTES]);
-        self.unsent.push((address.into(), datagram));
+        let header = [self.me.0, to.0, self.sent].map(u64::to_le_bytes);
+        self.unsent.push(address, |bytes| {
+            let start = bytes.len();
+            bytes.extend(header.as_flattened());
+            encode(bytes);
+            bytes.extend(tag(&key, &bytes[start..]));
+        });
     }
 
     pub fn flush(&mut self) {
-        let mut rest = &self.unsent[..];
-        while !rest.is_empty() {
-            // One peer's error, such as a missing route, must not silence us to the others.
-            let done = sys::send_datagrams(&self.socket, rest).unwrap_or(1);
-            rest = &rest[done.max(1)..];
-        }
-        self.unsent.clear();
+        self.unsent.send(&self.socket);
     }
 
     /// Passes on every genuine sign that is waiting.
     pub fn drain(&mut self, peers: &mut Peers, mut each: impl FnMut(NodeId, &[u8])) {
-        let mut buffers = [[0; DATAGRAM_BYTES_MAX]; BATCH];
+        let mut buffers = datagrams::Buffers::default();
         for _ in 0..BATCHES_MAX {
-            let datagrams = match sys::receive_datagrams(&self.socket, &mut buffers) {
-                Ok(datagrams) => datagrams,
+            match buffers.receive(&self.socket) {
+                Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(_) => continue,
-            };
-            for datagram in &datagrams {
+            }
+            for datagram in buffers.iter() {
                 if let Some((from, sign)) = self.verify(datagram, peers) {
                     each(from, sign);
                 }
             }
-            if datagrams.len() < BATCH {
+            if !buffers.is_full() {
                 return;
             }
         }
     }
 
-    pub fn forget_unknown(&mut self, peers: &Peers) {
+    /// Lets `change` update the peers, having told them which are in use, and follows suit.
+    pub fn follow<T>(&mut self, peers: &mut Peers, change: impl FnOnce(&mut Peers) -> T) -> T {
+        for (&node, pair) in &mut self.pairs {
+            if std::mem::take(&mut pair.used) {
+                peers.find(node);
+            }
+        }
+        let result = change(peers);
         self.pairs.retain(|&node, _| peers.knows(node));
+        result
     }
 
     fn verify<'a>(&mut self, datagram: &'a [u8], peers: &mut Peers) -> Option<(NodeId, &'a [u8])> {
-        let (signed, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
+        let (signed, their_tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
         let (from, rest) = signed.split_first_chunk()?;
         let (to, rest) = rest.split_first_chunk()?;
         let (number, sign) = rest.split_first_chunk()?;
@@ -112,8 +119,8 @@ impl Signs {
             return None;
         }
         let pair = self.pair(NodeId(from), peers)?;
-        let genuine = hmac::sign(&pair.key, signed).as_ref()[..TAG_BYTES].ct_eq(tag);
-        if !bool::from(genuine) || number <= pair.heard {
+        let [ours, theirs] = [tag(&pair.key, signed), *their_tag].map(u128::from_le_bytes);
+        if !bool::from(ours.ct_eq(&theirs)) || number <= pair.heard {
             return None;
         }
         pair.heard = number;
@@ -121,25 +128,36 @@ impl Signs {
     }
 
     fn pair(&mut self, node: NodeId, peers: &mut Peers) -> Option<&mut Pair> {
-        match self.pairs.entry(node) {
-            Entry::Occupied(known) => Some(known.into_mut()),
+        let pair = match self.pairs.entry(node) {
+            Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(vacant) => {
-                let shared = self.secret.diffie_hellman(&peers.find(node)?.sign_key.into());
+                let entry = peers.find(node)?;
+                let shared = self.secret.diffie_hellman(&entry.sign_key.into());
                 let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(shared.as_bytes());
-                let key = secret.expand(&[b"driftline signs of life"], hmac::HMAC_SHA256).ok()?;
-                Some(vacant.insert(Pair { key: key.into(), heard: 0 }))
+                let mut key = [0; 32];
+                let expanded = secret.expand(&[b"driftline signs of life"], hkdf::HKDF_SHA256);
+                expanded.ok()?.fill(&mut key).ok()?;
+                let key = *key.first_chunk()?;
+                vacant.insert(Pair { key, address: entry.address, heard: 0, used: true })
             }
-        }
+        };
+        pair.used = true;
+        Some(pair)
     }
+}
+
+/// SipHash is a MAC made for short messages, and its key takes a twentieth of the room of HMAC's.
+fn tag(key: &[u8; 16], message: &[u8]) -> [u8; TAG_BYTES] {
+    SipHasher24::new_with_key(key).hash(message).as_bytes()
 }
 
 /// Lets a fuzzer send node 0 a datagram, which must be heard only if node 1 has signed it.
 pub fn datagram(bytes: &[u8]) {
     let (me, peer, address) = (NodeId(0), NodeId(1), ([127, 0, 0, 1], 0).into());
     let mut signs = Signs::bind(me, [1; 32], address).expect("loopback has a free port");
-    let key = hmac::Key::new(hmac::HMAC_SHA256, b"secret");
-    let signed = [bytes, &hmac::sign(&key, bytes).as_ref()[..TAG_BYTES]].concat();
-    signs.pairs.insert(peer, Pair { key, heard: 0 });
+    let key = *b"a secret for two";
+    let signed = [bytes, &tag(&key, bytes)].concat();
+    signs.pairs.insert(peer, Pair { key, address, heard: 0, used: true });
     let peers = &mut Peers::default();
     assert_eq!(signs.verify(bytes, peers), None);
     if let Some((from, sign)) = signs.verify(&signed, peers) {
@@ -152,6 +170,8 @@ pub fn datagram(bytes: &[u8]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const BATCH: usize = 128;
 
     fn node(id: u64, secret: u8, peers: &mut Peers) -> Signs {
         let signs = Signs::bind(NodeId(id), [secret; 32], ([127, 0, 0, 1], 0).into()).unwrap();
@@ -167,7 +187,7 @@ mod tests {
 
     fn datagram(from: &mut Signs, to: u64, peers: &mut Peers) -> Vec<u8> {
         from.send(NodeId(to), peers, |into| into.extend(b"alive"));
-        from.unsent.pop().unwrap().1
+        std::mem::take(&mut from.unsent).iter().next().unwrap().1.to_vec()
     }
 
     #[test]
@@ -194,7 +214,7 @@ mod tests {
     fn an_unsendable_sign_does_not_stop_the_rest() {
         let peers = &mut Peers::default();
         let [mut a, mut b] = [1, 2].map(|id| node(id, id as u8 * 8, peers));
-        a.unsent.push((SocketAddr::from(([127, 0, 0, 1], 0)).into(), vec![0]));
+        a.unsent.push(SocketAddr::from(([127, 0, 0, 1], 0)), |bytes| bytes.push(0));
         for _ in 0..=BATCH {
             a.send(NodeId(2), peers, |into| into.push(7));
         }

@@ -118,39 +118,41 @@ pub(crate) fn unacknowledged_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
 }
 
 /// Sends as many as it can in one call, and says how many. An error belongs to the first.
-pub(crate) fn send_datagrams(
+pub(crate) fn send_datagrams<'a, const N: usize>(
     socket: &impl AsRawFd,
-    datagrams: &[(SockAddr, Vec<u8>)],
+    datagrams: impl Iterator<Item = (&'a SockAddr, &'a [u8])>,
 ) -> io::Result<usize> {
-    let mut vectors: Vec<_> =
-        datagrams.iter().map(|(_, bytes)| vector(bytes.as_ptr().cast_mut(), bytes.len())).collect();
-    let mut headers: Vec<_> = vectors.iter_mut().map(header).collect();
-    for (header, (address, _)) in headers.iter_mut().zip(datagrams) {
+    let mut vectors = [vector(ptr::null_mut(), 0); N];
+    let mut headers = vectors.each_mut().map(header);
+    let mut count = 0;
+    for ((header, vector_), (address, bytes)) in headers.iter_mut().zip(&mut vectors).zip(datagrams)
+    {
+        *vector_ = vector(bytes.as_ptr().cast_mut(), bytes.len());
+        header.msg_hdr.msg_iov = vector_;
         header.msg_hdr.msg_name = address.as_ptr().cast_mut().cast();
         header.msg_hdr.msg_namelen = address.len();
+        count += 1;
     }
     // SAFETY: the headers point into `vectors` and `datagrams`, which outlive the call, and which
     // the kernel only reads.
-    check(unsafe {
-        libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0)
-    })
+    check(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count, 0) })
 }
 
-/// Fills as many buffers as there are datagrams waiting, in one call. Longer ones are cut short.
-pub(crate) fn receive_datagrams<'a, const N: usize>(
+/// Fills as many buffers as there are datagrams waiting, in one call, notes their lengths, and says
+/// how many. Longer ones are cut short.
+pub(crate) fn receive_datagrams<const BYTES: usize, const N: usize>(
     socket: &impl AsRawFd,
-    buffers: &'a mut [[u8; N]],
-) -> io::Result<Vec<&'a [u8]>> {
-    let mut vectors: Vec<_> =
-        buffers.iter_mut().map(|bytes| vector(bytes.as_mut_ptr(), N)).collect();
-    let mut headers: Vec<_> = vectors.iter_mut().map(header).collect();
+    buffers: &mut [[u8; BYTES]; N],
+    lengths: &mut [usize; N],
+) -> io::Result<usize> {
+    let mut vectors = buffers.each_mut().map(|bytes| vector(bytes.as_mut_ptr(), BYTES));
+    let mut headers = vectors.each_mut().map(header);
     // SAFETY: the headers point into `vectors`, and those into `buffers`; all outlive the call.
     let count = check(unsafe {
-        let (first, count) = (headers.as_mut_ptr(), headers.len() as _);
-        libc::recvmmsg(socket.as_raw_fd(), first, count, 0, ptr::null_mut())
+        libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), N as _, 0, ptr::null_mut())
     })?;
-    let filled = buffers.iter().zip(&headers).take(count);
-    Ok(filled.map(|(bytes, header)| &bytes[..header.msg_len as usize]).collect())
+    *lengths = headers.map(|header| header.msg_len as usize);
+    Ok(count)
 }
 
 fn vector(start: *mut u8, length: usize) -> libc::iovec {

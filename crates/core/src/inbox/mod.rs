@@ -138,6 +138,16 @@ impl Inboxes {
         }
     }
 
+    pub fn on_seeking(&mut self, cx: &Context, from: NodeId, seeking: Seeking) {
+        let Seeking { inbox, party, in_touch } = seeking;
+        let seats = self.holders.get_mut(&inbox).map(|holder| &mut holder.ledger.seats);
+        if let Some(seat) = seats.and_then(|seats| seats.get_mut(party.reference))
+            && seat.epoch < party.epoch
+        {
+            seat.catch_up(cx.local(from, in_touch));
+        }
+    }
+
     pub fn note_gone(&mut self, now: Time, reference: ReferenceId) {
         self.absent.note_gone(now, reference);
     }

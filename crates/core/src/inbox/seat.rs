@@ -104,8 +104,13 @@ impl Seat {
     /// An attach proves only one direction, so it brings the reference's own countdown along
     /// instead of stopping this one. Otherwise a reference that kept moving could keep its seat.
     pub fn attach(&mut self, in_touch: Time) {
-        self.in_touch = self.in_touch.max(in_touch);
+        self.catch_up(in_touch);
         (self.attached, self.depth) = (true, 0);
+    }
+
+    /// Takes the reference's word for how the countdown stands.
+    pub fn catch_up(&mut self, in_touch: Time) {
+        self.in_touch = self.in_touch.max(in_touch);
     }
 
     /// Starts the countdown, from the last sign of life or from `since` if that is earlier.

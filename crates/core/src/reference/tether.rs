@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::call::Direction;
 use crate::context::{Context, Event};
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{AILING, DEADLINE, RETRY};
+use crate::limits::{AILING, DEADLINE, RETRY, SUSPECT_UNPROVEN};
 use crate::time::Time;
-use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, ToInbox};
+use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, Seeking, ToInbox};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tether {
@@ -275,7 +275,16 @@ impl Tether {
             return Due::Attach;
         }
         self.asked = cx.now;
-        cx.raise(Event::Lookup(self.inbox));
+        let Self { inbox, in_touch, hint: Address { node, .. }, .. } = *self;
+        if !self.is_attached() && cx.peers.is_congested(cx.now, node) {
+            let party = Party { reference: self.id, epoch: self.epoch };
+            cx.peers.tell_seeking(cx.now, node, Seeking { inbox, party, in_touch }, &mut cx.effects);
+            // It is there and will answer, and a lookup could cost three more handshakes.
+            if cx.now.since(cx.in_touch(node)) < SUSPECT_UNPROVEN {
+                return Due::Nothing;
+            }
+        }
+        cx.raise(Event::Lookup(inbox));
         Due::Nothing
     }
 

@@ -38,6 +38,18 @@ pub struct Sign {
     pub(crate) probe: bool,
     /// The sender is slow to read its links, so an answer may be late and yet come.
     pub(crate) behind: bool,
+    /// The sender is short of CPU, so asking it again would only slow it further.
+    pub(crate) strained: bool,
+    pub(crate) seeking: Option<Seeking>,
+}
+
+/// Says that an attach is on its way, and how its countdown stands. The attach itself may be behind
+/// a long queue, or a whole handshake, and its inbox may never have heard of the sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Seeking {
+    pub inbox: InboxId,
+    pub party: Party,
+    pub in_touch: Time,
 }
 
 /// How often the sender wants signs of life.

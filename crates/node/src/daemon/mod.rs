@@ -37,7 +37,7 @@ const BEHIND: Duration = Duration::from_millis(20);
 /// ...except for one turn in this long, so that nothing starves.
 const CLOSED_FOR_MAX: Duration = Duration::from_millis(500);
 /// From here on its peers are told to be patient.
-const FAR_BEHIND: Duration = Duration::from_millis(400);
+const FAR_BEHIND: Duration = Duration::from_millis(150);
 const CHORES_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Daemon {
@@ -126,10 +126,10 @@ impl Daemon {
         while let Ok(event) = self.arbiter_events.try_recv() {
             let input = match event {
                 Event::Roster { joined, left } => {
-                    for node in self.peers.update(joined, &left) {
+                    let update = |peers: &mut Peers| peers.update(joined, &left);
+                    for node in self.signs.follow(&mut self.peers, update) {
                         self.give(Input::Superseded(node));
                     }
-                    self.signs.forget_unknown(&self.peers);
                     Input::Roster(self.peers.roster())
                 }
                 Event::Era(era) => Input::Era(era),
@@ -205,15 +205,15 @@ impl Daemon {
             self.host.fire_timer(now);
         }
         self.for_a_slice(usize::MAX, |daemon| {
-            let gave = daemon.give_from_host(now);
+            let gave = daemon.give_from_host(now, open);
             let fired = open && !daemon.host.is_backlogged() && daemon.host.fire_timer(now);
             gave || fired
         });
     }
 
     /// Says whether there was anything to give.
-    fn give_from_host(&mut self, now: Instant) -> bool {
-        if let Some(begin) = self.turnstile.pop(now) {
+    fn give_from_host(&mut self, now: Instant, open: bool) -> bool {
+        if open && let Some(begin) = self.turnstile.pop(now) {
             self.give(begin);
             return true;
         }
@@ -235,12 +235,19 @@ impl Daemon {
             (self.control.knocked, self.clients.knocked) = (true, true);
         }
         if self.core.next_deadline() <= self.clock.now() {
-            let mut signs = Vec::new();
-            self.signs.drain(&mut self.peers, |from, bytes| {
-                signs.extend(Sign::decode(bytes).map(|sign| Input::Sign { from, sign }));
-            });
-            signs.into_iter().chain([Input::Tick]).for_each(|input| self.give(input));
+            self.tick();
         }
+    }
+
+    fn tick(&mut self) {
+        let mut signs = Vec::new();
+        self.signs.drain(&mut self.peers, |from, bytes| {
+            signs.extend(Sign::decode(bytes).map(|sign| (from, sign)));
+        });
+        signs.into_iter().for_each(|(from, sign)| self.give(Input::Sign { from, sign }));
+        self.give(Input::Tick);
+        // On a starved node, the rest of the turn can take longer than a sign may be late.
+        self.signs.flush();
     }
 
     fn write(&mut self) {

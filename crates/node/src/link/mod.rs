@@ -23,7 +23,7 @@ use driftline_core::{Frame, Input, NodeId};
 use mio::Registry;
 use mio::event::Event;
 use mio::net::{TcpListener, UnixStream};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::{debug, warn};
 
 pub(crate) use handshake::Introduction;
@@ -59,6 +59,8 @@ pub(crate) struct Links {
     /// Those among them whose other end has closed, which a short read does not reveal.
     closing: Vec<usize>,
     writable: Rota<NodeId>,
+    /// Those written to since TCP last had nothing left to deliver.
+    in_flight: FxHashSet<NodeId>,
     scratch: Scratch,
     room: Room,
     inputs: VecDeque<Input>,
@@ -101,6 +103,7 @@ impl Links {
             readable: Rota::default(),
             closing: Vec::new(),
             writable: Rota::default(),
+            in_flight: FxHashSet::default(),
             scratch: Scratch::default(),
             room: Room::new(reassembly_bytes),
             inputs: VecDeque::new(),
@@ -182,12 +185,7 @@ impl Links {
         self.porch.on_time(now, peers, |number| self.readable.contains(number));
         if self.inspect_at <= now {
             self.inspect_at = now + INSPECTION_GAP;
-            let stuck = self.links.iter_mut().filter_map(|(&peer, link)| {
-                (link.unanswered_retries()? >= RETRIES_MAX).then_some(peer)
-            });
-            for peer in stuck.collect::<Vec<_>>() {
-                self.reset(peer, &Fault::BackingOff);
-            }
+            self.reset_stuck_links();
             self.clear_the_way();
         }
     }
@@ -256,6 +254,17 @@ impl Links {
         self.writable.push(to);
     }
 
+    fn reset_stuck_links(&mut self) {
+        for peer in std::mem::take(&mut self.in_flight) {
+            let Some(Link { open: Some(open), .. }) = self.links.get_mut(&peer) else { continue };
+            if open.connection.unanswered_retries() >= RETRIES_MAX {
+                self.reset(peer, &Fault::BackingOff);
+            } else if open.connection.session.in_flight {
+                self.in_flight.insert(peer);
+            }
+        }
+    }
+
     fn clear_the_way(&mut self) {
         for peer in self.room.in_the_way() {
             let Some(Link { open: Some(open), .. }) = self.links.get_mut(&peer) else { continue };
@@ -299,6 +308,7 @@ impl Links {
         let Some(Link { queue, open: Some(open) }) = self.links.get_mut(&peer) else {
             return Ok(());
         };
+        self.in_flight.insert(peer);
         let session = &mut open.connection.session;
         session.flush()?;
         if session.is_blocked() || !queue.has_output() {
