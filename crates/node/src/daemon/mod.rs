@@ -268,7 +268,12 @@ impl Daemon {
 
     /// Repeats `step` while it finds work, at most `times`, and for about one slice.
     fn for_a_slice(&mut self, times: usize, mut step: impl FnMut(&mut Self) -> bool) {
-        let until = Instant::now() + self.slice;
+        let now = Instant::now();
+        let mut until = now + SLICE;
+        if self.slice > SLICE {
+            // Signs of life come first. Work gets whatever CPU they leave.
+            until = self.clock.instant(self.core.next_deadline()).clamp(until, now + self.slice);
+        }
         for _ in 0..times {
             if !step(self) || Instant::now() > until {
                 return;
