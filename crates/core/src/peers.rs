@@ -54,7 +54,8 @@ pub(crate) struct Peers {
 struct Condition {
     behind: Option<Time>,
     strained: Option<Time>,
-    tick_was_late: bool,
+    /// How late the last tick came.
+    lateness: Duration,
 }
 
 struct Peer {
@@ -127,8 +128,8 @@ impl Peers {
     }
 
     pub fn note_tick(&mut self, now: Time, due: Time) {
-        let late = now.since(due) >= TICK_LATE;
-        if std::mem::replace(&mut self.own.tick_was_late, late) && late {
+        let before = std::mem::replace(&mut self.own.lateness, now.since(due));
+        if before.min(self.own.lateness) >= TICK_LATE {
             self.own.strained = Some(now);
         }
     }
@@ -287,6 +288,8 @@ impl Peers {
         self.seekings = 0;
         let mut post = Post { now, own: self.own, out };
         let we_are_strained = self.own.is_strained(now);
+        // A sign goes on the beat that is nearest to its time. After a late one, the next may be late too.
+        let until_next_beat = BEAT + self.own.lateness;
         for (&node, peer) in &mut self.peers {
             let strained = we_are_strained || peer.is_strained;
             let silent = peer.is_silent(now);
@@ -305,7 +308,8 @@ impl Peers {
                 peer.sign_on_link(node, true, &mut post);
             }
             let probe_period = if strained { STRAINED_PROBE_PERIOD } else { PROBE_PERIOD };
-            let due = peer.period(now).is_some_and(|period| now.since(peer.signalled) >= period);
+            let waited = now.since(peer.signalled) + until_next_beat / 2;
+            let due = peer.period(now).is_some_and(|period| waited >= period);
             if (beat && due) || (silent && now.since(peer.signalled) >= probe_period) {
                 peer.signal(node, &mut post);
             }
@@ -428,13 +432,12 @@ impl Peer {
         }
     }
 
-    /// Less half a beat, so that a beat that comes early does not put a sign off to the next.
     fn period(&self, now: Time) -> Option<Duration> {
         let theirs = if now.since(self.heard) < COURTESY { self.their_pace } else { Pace::Never };
         match self.pace(now).max(theirs) {
             Pace::Never => None,
-            Pace::Calm => Some(SIGN_PERIOD - BEAT / 2),
-            Pace::Keen => Some(BEAT / 2),
+            Pace::Calm => Some(SIGN_PERIOD),
+            Pace::Keen => Some(BEAT),
         }
     }
 
