@@ -50,7 +50,8 @@ impl Batch {
         let mut done = 0;
         while done < self.datagrams.len() {
             // One peer's error, such as a missing route, must not silence us to the others.
-            done += sys::send_datagrams::<BATCH>(socket, self.iter().skip(done)).unwrap_or(1).max(1);
+            done +=
+                sys::send_datagrams::<BATCH>(socket, self.iter().skip(done)).unwrap_or(1).max(1);
         }
         self.bytes.clear();
         self.datagrams.clear();

@@ -278,7 +278,12 @@ impl Tether {
         let Self { inbox, in_touch, hint: Address { node, .. }, .. } = *self;
         if !self.is_attached() && cx.peers.is_congested(cx.now, node) {
             let party = Party { reference: self.id, epoch: self.epoch };
-            cx.peers.tell_seeking(cx.now, node, Seeking { inbox, party, in_touch }, &mut cx.effects);
+            cx.peers.tell_seeking(
+                cx.now,
+                node,
+                Seeking { inbox, party, in_touch },
+                &mut cx.effects,
+            );
             // It is there and will answer, and a lookup could cost three more handshakes.
             if cx.now.since(cx.in_touch(node)) < SUSPECT_UNPROVEN {
                 return Due::Nothing;

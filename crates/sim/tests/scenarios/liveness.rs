@@ -101,6 +101,48 @@ fn a_busy_node_is_not_taken_for_a_dead_one() {
     assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
 }
 
+/// The reader's node has never heard of the writer's new one, and only that one knows it is slow.
+#[test]
+fn a_seat_waits_for_an_attach_from_a_busy_stranger() {
+    let (mut s, [writer, reader], losses) = idle_pipe();
+    s.hold(frames("attach"));
+    s.start_move(writer.process, 2);
+    s.run_behind(2, 8 * SECOND);
+    s.release_all();
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
+}
+
+#[test]
+fn a_busy_stranger_that_dies_is_reported_in_time() {
+    let (mut s, ends, losses) = idle_pipe();
+    s.hold(frames("attach"));
+    s.start_move(ends[0].process, 2);
+    s.run_behind(2, 8 * SECOND);
+    s.strike(Fault::PowerLoss(2));
+    assert_told(&mut s, &losses[1..]);
+}
+
+/// It runs for a moment every 1.2 s, so its signs are always overdue.
+#[test]
+fn a_starved_node_keeps_its_streams_and_is_not_chased() {
+    let (mut s, [writer, reader], losses) = idle_pipe();
+    let starve = |s: &mut Scenario, turns| {
+        for _ in 0..turns {
+            s.endure(Fault::Pause(1), 1200 * MS);
+            s.run(MS);
+        }
+    };
+    starve(&mut s, 3);
+    let chases = s.delivered(frames("sign"));
+    starve(&mut s, 20);
+    assert_eq!(s.delivered(frames("sign")), chases);
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
+}
+
 #[test]
 fn a_busy_node_that_dies_is_reported_in_time() {
     let (mut s, _, losses) = attach_behind_a_queue();
