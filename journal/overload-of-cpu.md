@@ -43,3 +43,26 @@ each, at `f6cd27f`, on a machine that ran only three such clusters:
 
 **Decision.** Keep the bound. It widens the margin and is **no cure**: nodes that get under about twice their idle CPU during a burst can still lose streams, with
 an explicit error. Its cost is that a node with many peers can no longer live on its links alone when all its datagrams are dropped.
+
+## Asking a slow node for more
+
+**Problem.** The bound above left the main loop untouched. With each loss logged, the same 400 nodes on four cores showed single nodes taking 2 to 4 s
+for one turn. Once a node was 1.5 s late, all its 250 peers probed it ten times a second, and looked its inboxes up, which opened links to the
+directory's shards. The slow node itself ticked every 50 ms and took a census for each new suspicion. Every one of those made it slower.
+
+**What was tried.** Each on top of the last, on a busy machine, one run each: 80,000 idle streams whose processes then all exit at once. The figure is the
+number of references and seats that ran out of time.
+
+| change | cores needed when idle | lost on 4 cores | lost on 3 |
+| --- | --: | --: | --: |
+| none | 3.4 | 1,508 violations | |
+| A node whose ticks come late twice running says that it is *strained*. Nobody probes or chases it, and it keeps to the beat. Cheaper signs ([peak.md](peak.md)) | 2.0 | 6, all while opening | |
+| A reference that waits for a congested node passes its countdown on in a sign | | | 3,513 |
+| Long slices of work end when a tick is due | | | 283 |
+| A sign goes on the beat nearest to its time, also when beats are late | | 0 | 3 |
+
+The six were a hole of their own. A writer had moved, and its attach waited behind a handshake on its new node. The inbox had never heard of that node, so
+nothing told it that anyone was behind. A datagram needs no link, and says exactly which reference lives and since when.
+
+**What is left, and cannot go.** On two cores, which is what the signs alone take, nearly every stream was lost. A node that cannot say once a second that it lives is a
+paused node, and the promise of an error within 5 s demands that it be treated as one. The margin is now about one and a half times a need that is 40% lower.
