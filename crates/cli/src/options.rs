@@ -1,6 +1,6 @@
 //! Flags that several commands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -55,6 +55,14 @@ impl Certificates {
         let Self { cacert, cert, key } = self;
         Ok(Credentials::load(&CredentialPaths { cacert, cert, key })?)
     }
+}
+
+/// What `bench` and `machine` show each other.
+pub fn bench_credentials(pki: &Path) -> Result<Credentials> {
+    let paths = CredentialPaths::in_directory(pki, driftline_lab::BENCH_CERTIFICATE_NAME);
+    let advice =
+        || format!("`driftline certs --out {} bench` makes what is missing", pki.display());
+    Credentials::load(&paths).with_context(advice)
 }
 
 /// The binary that runs now, from which a local cluster's nodes start too.

@@ -205,7 +205,7 @@ impl Cluster {
     }
 
     fn launch_member(&self, node: usize) -> Result<Child, ClusterError> {
-        self.launch(Layout::member_name(node), self.layout.member_command(node))
+        self.launch(Layout::member_name(node), self.layout.commands().member(node))
     }
 
     fn launch(&self, name: String, command: Command) -> Result<Child, ClusterError> {
@@ -217,16 +217,13 @@ impl Cluster {
         self.wait(Layout::member_name(node), || survey(&address, &self.credentials).is_ok())
     }
 
-    /// Waits until the node knows of `roster_size` nodes, and its etcd member votes.
-    fn await_ready(&self, node: usize, roster_size: usize) -> Result<(), ClusterError> {
+    /// Waits until the node knows of so many `nodes`, and its etcd member votes.
+    fn await_ready(&self, node: usize, nodes: usize) -> Result<(), ClusterError> {
         if self.member_nodes().contains(&node) {
             self.await_member(node)?;
         }
-        let name = Layout::name(node);
-        self.wait(name.clone(), || {
-            let ask = |mut client: Client| client.call(Request::Info, Duration::from_millis(500));
-            let answer = self.layout.dir.client(&name).and_then(ask);
-            matches!(answer, Ok(Response::Info(info)) if info.roster_size as usize >= roster_size)
+        self.wait(Layout::name(node), || {
+            roster_size(&self.layout.dir, node).is_some_and(|size| size >= nodes)
         })
     }
 
@@ -270,6 +267,15 @@ impl Machine {
 
     fn check(&mut self) -> Result<(), ClusterError> {
         self.daemon.iter_mut().chain(&mut self.member).try_for_each(Child::check)
+    }
+}
+
+/// How many nodes `node` knows of, if it answers soon.
+pub(crate) fn roster_size(dir: &ClusterDir, node: usize) -> Option<usize> {
+    let mut client = Client::connect(&dir.socket(&Layout::name(node))).ok()?;
+    match client.call(Request::Info, Duration::from_millis(500)) {
+        Ok(Response::Info(info)) => Some(info.roster_size as usize),
+        _ => None,
     }
 }
 

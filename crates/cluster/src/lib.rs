@@ -1,4 +1,5 @@
-//! A cluster of real node processes on one machine, and real faults to strike it with.
+//! A cluster of real node processes on one machine, and real faults to strike it with. Or one
+//! machine's zone of a cluster that spans several.
 //!
 //! Faults come from outside, as signals and as packets that the kernel drops: the daemon has no
 //! switch for them. Nothing that is started here outlives the process that started it.
@@ -11,6 +12,7 @@ mod error;
 mod network;
 mod plan;
 mod reach;
+mod zone;
 
 pub use child::{cpu_time, die_with_supervisor};
 pub use cluster::{Cluster, NodeInfo, allow_many_files};
@@ -19,3 +21,4 @@ pub use error::ClusterError;
 pub use network::{Cut, Network};
 pub use plan::{ArbiterKind, PORT_DEFAULT, Plan, ZONES};
 pub use reach::{Asked, Member};
+pub use zone::{Span, Zone};

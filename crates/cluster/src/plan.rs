@@ -1,7 +1,7 @@
 //! What cluster to start, and the command line of each of its processes.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use driftline_arbiter::CERTIFICATE_NAME;
@@ -80,8 +80,7 @@ impl Layout {
     pub fn members(&self) -> usize {
         match self.plan.arbiter {
             ArbiterKind::Embedded => 0,
-            ArbiterKind::Etcd if self.plan.nodes < MEMBERS => 1,
-            ArbiterKind::Etcd => MEMBERS,
+            ArbiterKind::Etcd => members_among(self.plan.nodes),
         }
     }
 
@@ -110,28 +109,51 @@ impl Layout {
     }
 
     pub fn node_command(&self, node: usize) -> Command {
-        let name = Self::name(node);
-        let mut command = Command::new(&self.plan.binary);
-        command.args(["node", "--name", &name, "--zone", &Self::zone(node)]);
-        command.args(["--listen", &format!("{}:{}", self.block.node(node), self.plan.port)]);
-        command.args(["--arbiter", &self.arbiter_list(), "--dir"]).arg(self.dir.path());
+        let listen = (self.block.node(node), self.plan.port).into();
+        let mut command = self.commands().node(node, &Self::zone(node), listen);
         // Whoever starts a local cluster may use it.
         command.args(rustix::process::geteuid().is_root().then_some("--allow-root"));
         command.args(&self.plan.node_flags);
+        command
+    }
+
+    pub fn commands(&self) -> Commands<'_> {
+        Commands { binary: &self.plan.binary, dir: &self.dir, arbiter: self.arbiter_addresses() }
+    }
+}
+
+/// How many of so many places have a member of the arbiter.
+pub(crate) fn members_among(places: usize) -> usize {
+    if places < MEMBERS { 1 } else { MEMBERS }
+}
+
+/// What the command lines of a machine's daemons have in common.
+pub(crate) struct Commands<'a> {
+    pub binary: &'a Path,
+    pub dir: &'a ClusterDir,
+    pub arbiter: Vec<SocketAddr>,
+}
+
+impl Commands<'_> {
+    pub fn node(&self, node: usize, zone: &str, listen: SocketAddr) -> Command {
+        let name = Layout::name(node);
+        let mut command = Command::new(self.binary);
+        command.args(["node", "--name", &name, "--zone", zone, "--listen", &listen.to_string()]);
+        command.args(["--arbiter", &self.arbiter_list(), "--dir"]).arg(self.dir.path());
         self.with_credentials(command, &name)
     }
 
-    pub fn member_command(&self, node: usize) -> Command {
-        let name = Self::member_name(node);
-        let mut command = Command::new(&self.plan.binary);
-        command.args(["arbiter", "--listen", &self.arbiter_addresses()[node].to_string()]);
+    pub fn member(&self, node: usize) -> Command {
+        let name = Layout::member_name(node);
+        let mut command = Command::new(self.binary);
+        command.args(["arbiter", "--listen", &self.arbiter[node].to_string()]);
         command.args(["--members", &self.arbiter_list(), "--data-dir"]);
         command.arg(self.dir.member_data(&name));
         self.with_credentials(command, CERTIFICATE_NAME)
     }
 
     fn arbiter_list(&self) -> String {
-        self.arbiter_addresses().iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",")
+        self.arbiter.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",")
     }
 
     fn with_credentials(&self, mut command: Command, name: &str) -> Command {

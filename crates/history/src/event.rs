@@ -87,6 +87,11 @@ pub enum What {
     },
     /// The node is in this zone. Crashes within one zone count as a single fault.
     Zone(Node, u32),
+    /// The node's records from now on may be missing. It had crashed by `until`.
+    Unrecorded {
+        node: Node,
+        until: Nanos,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -110,6 +110,18 @@ impl Encoder {
     }
 }
 
+/// The first frame's body, and what follows it. `None` if there is no whole frame.
+pub(crate) fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    match bytes.split_first()? {
+        (0, _) => None,
+        (&LONG, rest) => {
+            let (len, rest) = rest.split_first_chunk()?;
+            rest.split_at_checked(u32::from_le_bytes(*len) as usize)
+        }
+        (&len, rest) => rest.split_at_checked(len.into()),
+    }
+}
+
 struct Decoder<'a> {
     path: &'a Path,
     len: usize,
@@ -140,13 +152,7 @@ impl<'a> Decoder<'a> {
     }
 
     fn decode(&self) -> Option<(Event, &'a [u8])> {
-        let (body, rest) = match self.rest.split_first()? {
-            (&LONG, rest) => {
-                let (len, rest) = rest.split_first_chunk()?;
-                rest.split_at_checked(u32::from_le_bytes(*len) as usize)?
-            }
-            (&len, rest) => rest.split_at_checked(len.into())?,
-        };
+        let (body, rest) = split_frame(self.rest)?;
         let (gap, node, what) = postcard::from_bytes::<(Nanos, Node, What)>(body).ok()?;
         Some((Event { at: self.last.checked_add(gap)?, node, what }, rest))
     }

@@ -7,6 +7,7 @@
 
 mod call;
 mod check;
+mod clock;
 mod event;
 mod file;
 mod id;
@@ -15,14 +16,17 @@ mod record;
 mod recorder;
 mod report;
 mod span;
+mod tail;
 
 pub use call::{Direction, Endpoint, Failure, Interest, Opened, Reply, Request, Status};
 pub use check::{check, check_files};
+pub use clock::{Correction, machine_time, now};
 pub use event::{Event, Fault, MoveOutcome, MoveRefusal, MoveStep, Nodes, What};
 pub use file::{FileError, dump, read_files, write_file};
 pub use id::{Descriptor, ListenerId, MoveId, Nanos, Node, ProcessId, StreamId};
 pub use record::{Parser, Piece, Record, RecordId, Records};
-pub use recorder::{Recorder, now};
+pub use recorder::Recorder;
 pub use report::{
     Broken, CrashInMove, ErrorFact, MoveFact, Report, Touch, TouchFact, Violation, WriteFact,
 };
+pub use tail::Tail;

@@ -7,20 +7,14 @@ use std::sync::atomic::{Ordering, compiler_fence};
 
 use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::time::{ClockId, clock_gettime};
 
+use crate::clock::now;
 use crate::event::What;
 use crate::file::{ABANDONED, Encoder, MAGIC};
 use crate::id::{Nanos, Node};
 
 /// Only this much is mapped at a time, so that the history does not count as the node's memory.
 const WINDOW_BYTES: usize = 128 << 10;
-
-/// The time on the clock that all processes of this machine share.
-pub fn now() -> Nanos {
-    let time = clock_gettime(ClockId::Monotonic);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
-}
 
 /// One file of events. A run may have any number: one for each thread of each start of each node.
 pub struct Recorder {
@@ -48,7 +42,11 @@ impl Recorder {
     /// On a full disk it gives the whole file up, and reading that says why. A history with a gap
     /// would make the checker's verdict worthless.
     pub fn record(&mut self, what: &What) -> Nanos {
-        let at = now();
+        self.record_at(now(), what)
+    }
+
+    /// For what was learnt only later. Times must not go back.
+    pub fn record_at(&mut self, at: Nanos, what: &What) -> Nanos {
         let frame = self.encoder.frame(at, self.node, what);
         if self.window.as_ref().is_some_and(|window| self.used + frame.len() > window.len()) {
             let start = self.window_start + self.used as u64;

@@ -13,6 +13,9 @@ pub struct Report {
     pub violation_count: u64,
     /// The earliest few of each kind, in order of time.
     pub violations: Vec<Violation>,
+    /// What looks like a violation, but could be explained by records that were lost.
+    pub doubt_count: u64,
+    pub doubts: Vec<Violation>,
     pub writes: Vec<WriteFact>,
     pub moves: Vec<MoveFact>,
     pub errors: Vec<ErrorFact>,
@@ -201,6 +204,30 @@ impl fmt::Display for Violation {
     }
 }
 
+/// Violations and doubts.
+#[derive(Default)]
+pub(crate) struct Docket {
+    violations: Findings,
+    doubts: Findings,
+}
+
+impl Docket {
+    pub fn of(&mut self, doubtful: bool) -> &mut Findings {
+        if doubtful { &mut self.doubts } else { &mut self.violations }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.violations.merge(other.violations);
+        self.doubts.merge(other.doubts);
+    }
+
+    pub fn into_report(self) -> Report {
+        let (violation_count, violations) = self.violations.finish();
+        let (doubt_count, doubts) = self.doubts.finish();
+        Report { violation_count, violations, doubt_count, doubts, ..Report::default() }
+    }
+}
+
 /// Collects violations: counts them all, and keeps the earliest of each kind.
 #[derive(Default)]
 pub(crate) struct Findings {
@@ -224,10 +251,10 @@ impl Findings {
         self.kept.append(&mut other.kept);
     }
 
-    pub fn into_report(mut self) -> Report {
+    fn finish(mut self) -> (u64, Vec<Violation>) {
         self.prune();
         self.kept.sort_by_key(|violation| violation.at);
-        Report { violation_count: self.count, violations: self.kept, ..Report::default() }
+        (self.count, self.kept)
     }
 
     fn prune(&mut self) {

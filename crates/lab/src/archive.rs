@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use driftline_history::Node;
 
 use crate::BenchError;
-use crate::process::{Assignment, Numbering};
+use crate::process::{Assignment, Numbering, Recording};
 
 pub struct Archive {
     dir: PathBuf,
@@ -15,11 +15,29 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Makes its own directory in `parent`.
-    pub fn create(parent: &Path) -> Result<Self, BenchError> {
-        let dir = parent.join("history");
+    pub fn create(cluster_dir: &Path) -> Result<Self, BenchError> {
+        let dir = Self::dir_in(cluster_dir);
         fs::create_dir_all(&dir)?;
         Ok(Self { dir, assigned: Cell::new(0) })
+    }
+
+    /// Where the nodes of one machine record.
+    pub fn dir_in(cluster_dir: &Path) -> PathBuf {
+        cluster_dir.join("history")
+    }
+
+    /// Holds the correction to their clock, if the harness is on another machine.
+    pub fn clock_in(cluster_dir: &Path) -> PathBuf {
+        cluster_dir.join("clock")
+    }
+
+    /// Whether one of its files could have this name.
+    pub fn is_name(name: &str) -> bool {
+        name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
     }
 
     /// Names a new file.
@@ -28,7 +46,12 @@ impl Archive {
         if maker >= Numbering::MAKERS_MAX {
             return Err(BenchError::TooManyStarts(Numbering::MAKERS_MAX));
         }
-        Ok(Assignment { path: self.dir.join(format!("{maker}-{node:?}")), node, maker })
+        Ok(Assignment { node, maker })
+    }
+
+    /// A new file for a thread of the harness.
+    pub fn record_outside(&self) -> Result<Recording, BenchError> {
+        Ok(self.assign(Node::OUTSIDE)?.open(&self.dir)?)
     }
 
     pub fn files(&self) -> Result<Vec<PathBuf>, BenchError> {

@@ -8,15 +8,18 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
 use driftline_cluster::{ArbiterKind, Cluster, ClusterError, Network, Plan};
-use driftline_history::FileError;
+use driftline_history::{FileError, Nanos};
 use driftline_node::control::ClientError;
+use tempfile::TempDir;
 
 use crate::archive::Archive;
 use crate::faults;
 use crate::harness::{Harness, Ledger, Timeline};
+use crate::machines::{Fleet, MachinesOptions, Survey};
 use crate::meter::{self, Readings};
 use crate::progress::Progress;
 use crate::report::{Report, Run};
+use crate::site::Site;
 use crate::trend;
 use crate::workload::{Scale, Workload, WorkloadError};
 
@@ -32,6 +35,8 @@ pub struct BenchOptions {
     pub delay: Duration,
     /// `None` means etcd if the workload has faults, so that they strike the arbiter too.
     pub arbiter: Option<ArbiterKind>,
+    /// `None` runs it all on this machine.
+    pub machines: Option<MachinesOptions>,
     /// Show progress, if standard error is a terminal.
     pub progress: bool,
 }
@@ -55,59 +60,109 @@ pub enum BenchError {
     Node { node: u32, problem: String },
     #[error("nodes may be started at most {0} times in a run; restart fewer")]
     TooManyStarts(u32),
+    #[error("{0}")]
+    Machines(String),
+    #[error(transparent)]
+    Certificates(#[from] driftline_pki::Error),
     #[error("the harness failed: {0}")]
     Io(#[from] io::Error),
 }
 
 /// Call this on the main thread, before any other exists: it may enter a network namespace.
-pub fn bench(options: BenchOptions) -> Result<Report, BenchError> {
+pub fn bench(mut options: BenchOptions) -> Result<Report, BenchError> {
     let workload = Workload::load(&options.workload)?.scaled(options.scale)?;
     if let Some(path) = &options.history {
         File::create(path)
             .map_err(|cause| BenchError::HistoryPath { path: path.clone(), cause })?;
     }
+    if options.machines.is_some() && !workload.faults.is_empty() {
+        let problem = "on other machines the faults are yours to make; leave out every [[fault]]";
+        return Err(BenchError::Machines(problem.to_owned()));
+    }
     let needs_network = faults::need_network(&workload) || !options.delay.is_zero();
     let network = needs_network.then(|| Network::enter(options.delay)).transpose()?;
-    let progress = Progress::new(options.progress);
+    let progress = Progress::new(options.progress, options.machines.is_some());
     progress.say(format!("starting {} nodes", workload.nodes));
-    let plan = Plan::new(workload.nodes as usize, options.binary.clone());
-    let usual = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
-    let arbiter = options.arbiter.unwrap_or(usual);
-    let cluster = Arc::new(Cluster::start(Plan { network, arbiter, ..plan })?);
-    let archive = Archive::create(cluster.dir())?;
-    let harness = Harness::new(&workload, options.seed, &cluster, &archive, &progress)?;
-    let (timeline, mut ledger, readings) = drive(&workload, harness, &cluster)?;
-    ledger.violations.extend(cluster.crashed().iter().map(ClusterError::to_string));
-
-    // The files go with the cluster's directory, so its nodes are ended one by one.
-    (0..cluster.size()).for_each(|node| cluster.pause(node));
-    (0..cluster.size()).for_each(|node| cluster.kill(node));
+    let (_scratch, site, archive) = start(&workload, &mut options, network)?;
+    let harness = Harness::new(&workload, options.seed, &site, &archive, &progress)?;
+    let (timeline, mut ledger, mut readings) = drive(&workload, harness, site.cluster())?;
+    let survey = finish(&site, &archive, &mut ledger)?;
+    if let Some(survey) = &survey {
+        readings.cluster = survey.usage(timeline, &reading_times(&workload, timeline));
+    }
     progress.say("checking the history".to_owned());
     let files = archive.files()?;
     if let Some(path) = &options.history {
         driftline_history::write_file(&files, path)?;
     }
-    let checked = driftline_history::check_files(&files)?;
-    let run = Run { workload: &workload, seed: options.seed, timeline, ledger, readings, checked };
-    Ok(Report::of(&run)?)
+    let (seed, checked) = (options.seed, driftline_history::check_files(&files)?);
+    Ok(Report::of(&Run { workload: &workload, seed, timeline, ledger, readings, checked, survey })?)
+}
+
+/// The archive is in the cluster's directory, or else in the one that is returned.
+fn start(
+    workload: &Workload,
+    options: &mut BenchOptions,
+    network: Option<Network>,
+) -> Result<(Option<TempDir>, Site, Archive), BenchError> {
+    if let Some(machines) = options.machines.take() {
+        let scratch = TempDir::with_prefix("driftline-run-")?;
+        let archive = Archive::create(scratch.path())?;
+        let fleet = Fleet::start(machines, workload.nodes, &archive)?;
+        return Ok((Some(scratch), Site::Machines(Arc::new(fleet)), archive));
+    }
+    let plan = Plan::new(workload.nodes as usize, options.binary.clone());
+    let usual = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
+    let arbiter = options.arbiter.unwrap_or(usual);
+    let cluster = Cluster::start(Plan { network, arbiter, ..plan })?;
+    let archive = Archive::create(cluster.dir())?;
+    Ok((None, Site::Here(Arc::new(cluster)), archive))
+}
+
+/// Ends the nodes, and leaves their files.
+fn finish(
+    site: &Site,
+    archive: &Archive,
+    ledger: &mut Ledger,
+) -> Result<Option<Survey>, BenchError> {
+    match site {
+        Site::Here(cluster) => {
+            ledger.violations.extend(cluster.crashed().iter().map(ClusterError::to_string));
+            // The files go with the cluster's directory, so its nodes are ended one by one.
+            (0..cluster.size()).for_each(|node| cluster.pause(node));
+            (0..cluster.size()).for_each(|node| cluster.kill(node));
+            Ok(None)
+        }
+        Site::Machines(fleet) => {
+            let survey = fleet.finish(archive)?;
+            ledger.violations.extend(survey.violations());
+            ledger.faults_injected = survey.seen.outages.len() as u64;
+            ledger.outages.clone_from(&survey.seen.outages);
+            Ok(Some(survey))
+        }
+    }
+}
+
+fn reading_times(workload: &Workload, timeline: Timeline) -> Vec<Nanos> {
+    let split = workload.quiet_s().map(|time_s| timeline.at(time_s));
+    [Some(timeline.zero), split, Some(timeline.end)].into_iter().flatten().collect()
 }
 
 fn drive(
     workload: &Workload,
     mut harness: Harness,
-    cluster: &Cluster,
+    cluster: Option<&Cluster>,
 ) -> Result<(Timeline, Ledger, Readings), BenchError> {
     let timeline = harness.open()?;
-    let split = workload.quiet_s().map(|time_s| timeline.at(time_s));
-    let times: Vec<_> =
-        [Some(timeline.zero), split, Some(timeline.end)].into_iter().flatten().collect();
+    let times = reading_times(workload, timeline);
     thread::scope(|scope| {
         let (running, abort) = mpsc::channel();
         let meter = scope.spawn(move || meter::measure(cluster, &times, &abort));
         let (sampling, abort) = mpsc::channel();
         // Sampling costs the nodes a little, which a run that measures speed should not pay.
-        let sampler = (!workload.faults.is_empty())
-            .then(|| scope.spawn(move || trend::follow(cluster, timeline, &abort)));
+        let sampler = cluster
+            .filter(|_| !workload.faults.is_empty())
+            .map(|cluster| scope.spawn(move || trend::follow(cluster, timeline, &abort)));
         let ledger = harness.run(timeline)?;
         let readings = Readings { trend: sampler.map(join).unwrap_or_default(), ..join(meter) };
         drop((running, sampling));

@@ -1,9 +1,10 @@
-//! The history's clock, which every process of one machine shares, and an alarm that runs on it.
+//! The history's clock, which every process of a run shares, and an alarm that runs on it.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use driftline_history::Correction;
 pub use driftline_history::{Nanos, now};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -23,10 +24,12 @@ pub fn seconds(span: Nanos) -> f64 {
     span as f64 / SECOND as f64
 }
 
-/// Never earlier than `at`, because our clock is read first.
+/// When to wake for something that is due `at`. Never earlier, because our clock is read first;
+/// but a corrected clock may outrun this machine's timers, so then it errs on the early side.
 pub fn instant(at: Nanos) -> Instant {
-    let left = Duration::from_nanos(at.saturating_sub(now()));
-    Instant::now() + left
+    let left = at.saturating_sub(now());
+    let early = if Correction::is_adopted() { left / 1_024 } else { 0 };
+    Instant::now() + Duration::from_nanos(left - early)
 }
 
 /// Waits for sockets or for an exact time. A poll's own timeout rounds up to a millisecond, which

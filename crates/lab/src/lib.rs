@@ -7,17 +7,23 @@ mod clients;
 mod clock;
 mod faults;
 mod harness;
+mod machines;
 mod meter;
 mod process;
 mod progress;
 mod random;
 pub mod report;
+mod site;
 mod spawn;
 mod trend;
 pub mod workload;
 mod yardstick;
 
 pub use bench::{BenchError, BenchOptions, bench};
+pub use machines::{
+    AgentOptions, CERTIFICATE_NAME as BENCH_CERTIFICATE_NAME, MachinesOptions,
+    serve as serve_benches,
+};
 pub use process::{Tally, register};
 pub use spawn::{PipelinePlan, SpawnError, spawn_pipeline, tally};
 pub use workload::Scale;

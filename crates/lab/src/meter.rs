@@ -31,15 +31,21 @@ pub struct Usage {
 
 #[derive(Default)]
 struct Meter {
+    gauge: Gauge,
+    readings: Readings,
+}
+
+/// Adds up a changing set of processes.
+#[derive(Default)]
+pub struct Gauge {
     /// The latest CPU time of every process that was ever part of the cluster.
     cpu: BTreeMap<u32, Duration>,
     memory: BTreeMap<u32, u64>,
     samples: usize,
-    readings: Readings,
 }
 
 /// Returns at the last of `times`, or as soon as the sender of `abort` is dropped.
-pub fn measure(cluster: &Cluster, times: &[Nanos], abort: &Receiver<()>) -> Readings {
+pub fn measure(cluster: Option<&Cluster>, times: &[Nanos], abort: &Receiver<()>) -> Readings {
     let mut meter = Meter::default();
     for (index, &time) in times.iter().enumerate() {
         loop {
@@ -48,13 +54,10 @@ pub fn measure(cluster: &Cluster, times: &[Nanos], abort: &Receiver<()>) -> Read
             if abort.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
                 return meter.readings;
             }
-            let nodes = (0..cluster.size()).filter_map(|node| cluster.node(node).pid);
-            let pids: Vec<u32> = nodes.chain(cluster.arbiter_pids()).collect();
-            meter
-                .cpu
-                .extend(pids.iter().map(|&pid| (pid, cpu_time(pid))).filter(|it| !it.1.is_zero()));
+            let pids = cluster.map(pids).unwrap_or_default();
+            let cpu = meter.gauge.cpu(&pids);
             if next == time {
-                meter.note_cpu();
+                meter.note_cpu(cpu);
             }
             meter.sample_memory(&pids);
             if next == time {
@@ -69,14 +72,32 @@ pub fn measure(cluster: &Cluster, times: &[Nanos], abort: &Receiver<()>) -> Read
     meter.readings
 }
 
+fn pids(cluster: &Cluster) -> Vec<u32> {
+    let nodes = (0..cluster.size()).filter_map(|node| cluster.node(node).pid);
+    nodes.chain(cluster.arbiter_pids()).collect()
+}
+
 impl Meter {
-    fn note_cpu(&mut self) {
+    fn note_cpu(&mut self, cpu: Duration) {
         let arbiter = embedded_arbiter_cpu();
-        self.readings.cluster.cpu.push(self.cpu.values().sum::<Duration>() + arbiter);
+        self.readings.cluster.cpu.push(cpu + arbiter);
         self.readings.harness.cpu.push(cpu_time(std::process::id()).saturating_sub(arbiter));
     }
 
     fn sample_memory(&mut self, pids: &[u32]) {
+        let Readings { cluster, harness, .. } = &mut self.readings;
+        cluster.memory_bytes_peak = cluster.memory_bytes_peak.max(self.gauge.memory_bytes(pids));
+        harness.memory_bytes_peak = harness.memory_bytes_peak.max(pss_bytes(std::process::id()));
+    }
+}
+
+impl Gauge {
+    pub fn cpu(&mut self, pids: &[u32]) -> Duration {
+        self.cpu.extend(pids.iter().map(|&pid| (pid, cpu_time(pid))).filter(|it| !it.1.is_zero()));
+        self.cpu.values().sum()
+    }
+
+    pub fn memory_bytes(&mut self, pids: &[u32]) -> u64 {
         self.samples += 1;
         let read = |(index, &pid): (usize, &u32)| {
             let fresh = (index + self.samples).is_multiple_of(SAMPLES_PER_SWEEP);
@@ -84,9 +105,7 @@ impl Meter {
             (pid, known.unwrap_or_else(|| pss_bytes(pid)))
         };
         self.memory = pids.iter().enumerate().map(read).collect();
-        let Readings { cluster, harness, .. } = &mut self.readings;
-        cluster.memory_bytes_peak = cluster.memory_bytes_peak.max(self.memory.values().sum());
-        harness.memory_bytes_peak = harness.memory_bytes_peak.max(pss_bytes(std::process::id()));
+        self.memory.values().sum()
     }
 }
 

@@ -1,12 +1,13 @@
 //! `driftline bench`.
 
-use std::fs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use driftline_lab::{BenchOptions, Scale, bench};
+use driftline_lab::{BenchOptions, MachinesOptions, Scale, bench};
 
-use crate::options::{Arbiter, Format, this_binary};
+use crate::options::{Arbiter, Format, bench_credentials, this_binary};
 
 /// Run a workload on a cluster of its own, check every byte, and report
 ///
@@ -44,6 +45,43 @@ pub struct Args {
     quiet: bool,
     #[command(flatten)]
     format: Format,
+    #[command(flatten)]
+    machines: Machines,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On other machines (docs/machines.md)")]
+struct Machines {
+    /// Run the nodes where `driftline machine` listens, each machine a zone
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = resolve)]
+    #[arg(requires = "pki", conflicts_with_all = ["delay", "arbiter"])]
+    machines: Vec<SocketAddr>,
+    /// Holds ca.pem, bench.pem and bench.key, as on those machines
+    #[arg(long, requires = "machines", value_name = "DIR")]
+    pki: Option<PathBuf>,
+    /// You will cut the power of this machine, counting from 0; the bench sees when
+    #[arg(long, requires = "machines", value_name = "NUMBER")]
+    power_cut: Vec<usize>,
+    /// You will cut this machine off from the others, but not from the bench, and heal that
+    #[arg(long, requires = "machines", value_name = "NUMBER")]
+    partition: Vec<usize>,
+}
+
+impl Machines {
+    fn options(self) -> Result<Option<MachinesOptions>> {
+        let Self { machines: addresses, pki, power_cut: power_cuts, partition: partitions } = self;
+        let credentials = pki.as_deref().map(bench_credentials).transpose()?;
+        Ok(credentials.map(|credentials| MachinesOptions {
+            addresses,
+            credentials,
+            power_cuts,
+            partitions,
+        }))
+    }
+}
+
+fn resolve(machine: &str) -> io::Result<SocketAddr> {
+    machine.to_socket_addrs()?.next().ok_or_else(|| io::Error::other("it has no address"))
 }
 
 impl Args {
@@ -65,6 +103,7 @@ impl Args {
             delay: delay.into(),
             arbiter: arbiter.map(Into::into),
             scale: Scale { writes: write_rate, moves: move_rate },
+            machines: self.machines.options()?,
             progress: !self.quiet,
         })?;
         self.format.print(&report)?;

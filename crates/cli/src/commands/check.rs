@@ -36,6 +36,9 @@ struct Findings {
     violations: u64,
     /// The earliest few of each kind.
     evidence: Vec<String>,
+    /// What lost records could explain, and the earliest few of each kind.
+    doubts: u64,
+    doubted: Vec<String>,
     /// The error that came longest after its fault.
     latest_error: Option<String>,
 }
@@ -57,6 +60,8 @@ impl Args {
             moves: report.moves.len(),
             violations: report.violation_count,
             evidence: report.violations.iter().map(ToString::to_string).collect(),
+            doubts: report.doubt_count,
+            doubted: report.doubts.iter().map(ToString::to_string).collect(),
             latest_error: report.errors.iter().max_by_key(|it| it.delay).map(ToString::to_string),
         })?;
         ensure!(report.violation_count == 0, "the history breaks a promise");
@@ -66,7 +71,15 @@ impl Args {
 
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { events, writes, moves, violations, evidence, latest_error } = self;
+        let Self { events, writes, moves, violations, evidence, doubts, doubted, latest_error } =
+            self;
+        if *doubts > 0 {
+            writeln!(
+                f,
+                "{doubts} findings are not judged, since lost records could explain them:"
+            )?;
+            doubted.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
+        }
         latest_error.iter().try_for_each(|error| writeln!(f, "the latest error: {error}"))?;
         evidence.iter().try_for_each(|line| writeln!(f, "{line}"))?;
         write!(f, "{events} events, {writes} writes, {moves} moves: {violations} violations")

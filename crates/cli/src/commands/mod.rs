@@ -9,6 +9,7 @@ mod demo;
 mod door;
 mod down;
 mod kill;
+mod machine;
 mod r#move;
 mod node;
 mod nodes;
@@ -45,6 +46,7 @@ pub enum Command {
     Share(share::Args),
     Door(door::Args),
     Bench(bench::Args),
+    Machine(machine::Args),
     Plot(plot::Args),
     Check(check::Args),
     Node(node::Args),
@@ -75,6 +77,7 @@ impl Command {
             Self::Share(args) => args.run(dir),
             Self::Door(args) => args.run(dir),
             Self::Bench(args) => args.run(),
+            Self::Machine(args) => args.run(dir),
             Self::Plot(args) => args.run(),
             Self::Check(args) => args.run(),
             Self::Node(args) => args.run(dir),

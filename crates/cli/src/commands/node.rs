@@ -50,6 +50,9 @@ pub struct Args {
     /// Let programs run as root. Any node of the cluster can then run anything here
     #[arg(long, env = "DRIFTLINE_ALLOW_ROOT")]
     allow_root: bool,
+    /// Start no real program, as a node of `driftline machine` must not
+    #[arg(long, hide = true)]
+    simulated_only: bool,
     #[command(flatten)]
     users: users::Options,
     #[command(flatten)]
@@ -64,8 +67,10 @@ impl Args {
             dir.open_to_all()?;
         }
         let mut programs = Programs::default();
-        driftline_lab::register(&mut programs);
-        driftline_stage::register(&mut programs);
+        driftline_lab::register(&mut programs, dir.path());
+        if !self.simulated_only {
+            driftline_stage::register(&mut programs);
+        }
         let reread = Box::new(|| reread().map_err(|error| format!("{error:#}")));
         Ok(driftline_node::serve(self.config(dir)?, programs, reread)?)
     }

@@ -6,6 +6,7 @@ mod benching;
 mod campaigns;
 mod cleanup;
 mod faults;
+mod machines;
 mod operating;
 mod programs;
 mod sandbox;

@@ -3,7 +3,7 @@
 
 use super::hangs::quiet;
 use super::reach::{could_answer, surely_apart};
-use super::{PROMISED, Verdict, breach};
+use super::{Breach, PROMISED, Verdict, breach};
 use crate::call::{Direction, Failure};
 use crate::event::{Fault, Nodes, Seconds};
 use crate::id::Nanos;
@@ -244,11 +244,13 @@ impl Watch<'_> {
                 (model.name(hold), Seconds(chance.since), chance);
             let evidence =
                 format!("{name} had no peer from {since}, but its {what} {during} {how}");
-            return breach(
-                if closed { Broken::Hang } else { Broken::LateError },
-                deadline,
+            let broken = if closed { Broken::Hang } else { Broken::LateError };
+            return Err(Breach {
+                broken,
+                at: deadline,
                 evidence,
-            );
+                of_watch: chance.caller.is_none(),
+            });
         }
         Ok(())
     }

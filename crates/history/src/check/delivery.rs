@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 
 use super::losses::may_drop_grant;
 use super::{Breach, PROMISED, Verdict, breach};
-use crate::call::Failure;
+use crate::call::{Direction, Failure};
 use crate::event::Seconds;
 use crate::id::Nanos;
 use crate::model::{Asks, Chunk, Got, Kind, Model, Read, SHORT_FAULT, Stream, Write};
@@ -24,6 +24,8 @@ pub struct Delivery<'a> {
     /// One for each of the stream's writes.
     pub fates: Vec<Fate>,
     set_aside: Vec<Taken<'a>>,
+    /// When bytes were first read that only a write whose record is lost can explain.
+    pub unwritten: Option<Nanos>,
 }
 
 /// Bytes `from..to` of a write.
@@ -47,7 +49,8 @@ impl<'a> Delivery<'a> {
     pub fn trace(model: &'a Model, stream: &'a Stream) -> (Self, Verdict) {
         let fates = vec![Fate { bytes: 0, read: None }; stream.writes.len()];
         let taken = Vec::with_capacity(stream.pieces.len());
-        let mut delivery = Self { model, stream, taken, fates, set_aside: Vec::new() };
+        let mut delivery =
+            Self { model, stream, taken, fates, set_aside: Vec::new(), unwritten: None };
         let verdict = delivery.take_all();
         (delivery, verdict)
     }
@@ -86,6 +89,12 @@ impl<'a> Delivery<'a> {
         for read in reads {
             let (Got::Data(chunk) | Got::SetAside { chunk, .. }) = read.got else { continue };
             for &piece in stream.pieces_of(chunk) {
+                if !rows.contains_key(&piece.record)
+                    && self.model.has_blind_end(stream, Direction::Write, read.during.to)
+                {
+                    self.unwritten.get_or_insert(read.during.to);
+                    continue;
+                }
                 let taken = self.identify(&rows, read, piece)?;
                 if read.asks == Asks::SetAside {
                     self.set_aside.push(taken);

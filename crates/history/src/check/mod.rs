@@ -3,6 +3,7 @@
 mod causes;
 mod deadlines;
 mod delivery;
+mod doubts;
 mod endings;
 mod facts;
 mod hangs;
@@ -22,8 +23,8 @@ use rayon::prelude::*;
 use crate::event::Event;
 use crate::file::{FileError, read_files};
 use crate::id::Nanos;
-use crate::model::{Builder, Kind, Model, Stream};
-use crate::report::{Broken, ErrorFact, Findings, Report, WriteFact};
+use crate::model::{Builder, Call, Kind, Model, Stream};
+use crate::report::{Broken, Docket, ErrorFact, Report, WriteFact};
 use crate::span::SECOND;
 
 /// A loss must show, and service must be back, within this.
@@ -64,18 +65,20 @@ struct Breach {
     broken: Broken,
     at: Nanos,
     evidence: String,
+    /// What failed was a watch for a loss, and not a read or a write.
+    of_watch: bool,
 }
 
 /// A rule stops at its first breach on a stream, since the rest would mostly be echoes.
 type Verdict = Result<(), Breach>;
 
 fn breach<T>(broken: Broken, at: Nanos, evidence: String) -> Result<T, Breach> {
-    Err(Breach { broken, at, evidence })
+    Err(Breach { broken, at, evidence, of_watch: false })
 }
 
 #[derive(Default)]
 struct Part {
-    found: Findings,
+    found: Docket,
     writes: Vec<WriteFact>,
     errors: Vec<ErrorFact>,
 }
@@ -83,19 +86,25 @@ struct Part {
 fn judge(builder: Builder, streams: impl FnOnce(&Model, &[Stream]) -> Vec<Part>) -> Report {
     let (model, mut found, events) = builder.finish();
     let names = refusals::Names::new(&model);
-    let of_calls = model.calls.iter().map(|call| {
-        losses::check_call(&model, &names, call)?;
-        refusals::check_call(&model, &names, call)?;
-        hangs::check_dial(&model, &names, call)?;
-        hangs::check_call(&model, &names, call)
-    });
-    let of_attempts = model.processes.attempts.iter().map(|a| moves::check_attempt(&model, a));
-    let of_asks = model.processes.asks.iter().map(|ask| moves::check_ask(&model, &names, ask));
-    let of_sockets = model.streams.iter().map(|s| refusals::check_connected(&model, &names, s));
-    for breach in
-        of_calls.chain(of_sockets).chain(of_attempts).chain(of_asks).filter_map(Result::err)
-    {
-        found.add(breach.broken, breach.at, breach.evidence);
+    let mut file = |verdict: Verdict, doubtful: &dyn Fn(&Breach) -> bool| {
+        if let Err(breach) = verdict {
+            let doubtful = model.gaps.any_before(breach.at) && doubtful(&breach);
+            found.of(doubtful).add(breach.broken, breach.at, breach.evidence);
+        }
+    };
+    for call in &model.calls {
+        file(check_call(&model, &names, call), &|breach| doubts::of_call(&model, call, breach));
+    }
+    for stream in &model.streams {
+        file(refusals::check_connected(&model, &names, stream), &|_| model.is_obscured(stream));
+    }
+    for attempt in &model.processes.attempts {
+        file(moves::check_attempt(&model, attempt), &|_| {
+            doubts::of_process(&model, attempt.process)
+        });
+    }
+    for ask in &model.processes.asks {
+        file(moves::check_ask(&model, &names, ask), &|_| doubts::of_process(&model, ask.process));
     }
     let (mut writes, mut errors) = (Vec::new(), Vec::new());
     for part in streams(&model, &model.streams) {
@@ -106,6 +115,13 @@ fn judge(builder: Builder, streams: impl FnOnce(&Model, &[Stream]) -> Vec<Part>)
     facts::join_hops(&mut writes);
     let (moves, touches) = (facts::of_moves(&model), touches::of_processes(&model));
     Report { events, writes, errors, moves, touches, ..found.into_report() }
+}
+
+fn check_call(model: &Model, names: &refusals::Names, call: &Call) -> Verdict {
+    losses::check_call(model, names, call)?;
+    refusals::check_call(model, names, call)?;
+    hangs::check_dial(model, names, call)?;
+    hangs::check_call(model, names, call)
 }
 
 fn check_streams(model: &Model, streams: &[Stream]) -> Part {
@@ -122,8 +138,14 @@ fn check_streams(model: &Model, streams: &[Stream]) -> Part {
             losses::check_stream(model, stream),
             deadlines::check(model, stream, &mut part.errors),
         ];
-        for Breach { broken, at, evidence } in verdicts.into_iter().filter_map(Result::err) {
-            part.found.add(broken, at, format!("on {:?}, {evidence}", stream.id));
+        for breach in verdicts.into_iter().filter_map(Result::err) {
+            let found = part.found.of(doubts::of_stream(model, stream, &breach));
+            found.add(breach.broken, breach.at, format!("on {:?}, {}", stream.id, breach.evidence));
+        }
+        if let Some(at) = delivery.unwritten {
+            let evidence =
+                format!("on {:?}, bytes were read whose write is not on record", stream.id);
+            part.found.of(true).add(Broken::Corrupt, at, evidence);
         }
         part.writes.extend(facts::of_writes(&delivery));
     }

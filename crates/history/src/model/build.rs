@@ -4,17 +4,17 @@ use rustc_hash::FxHashMap;
 
 use super::calls::Calls;
 use super::{Model, outside};
-use crate::call::Direction;
+use crate::call::{Direction, Request};
 use crate::event::{Event, MoveStep, What};
-use crate::id::{Nanos, Node, ProcessId};
-use crate::report::{Broken, Findings};
+use crate::id::{MoveId, Nanos, Node, ProcessId};
+use crate::report::{Broken, Docket};
 use crate::span::{NEVER, span};
 
 #[derive(Default)]
 pub struct Builder {
     model: Model,
     calls: Calls,
-    found: Findings,
+    found: Docket,
     labels: FxHashMap<ProcessId, u32>,
     events: u64,
     finished: bool,
@@ -32,13 +32,22 @@ impl Builder {
         match event.what {
             What::Call { process, call, request, timeout } => {
                 let row = self.actor(process, at, node);
+                if let Request::Spawn { .. } = request {
+                    self.model.gaps.note_spawn(process, at);
+                }
                 if !self.calls.call(&mut self.model, (row, call), request, timeout, at) {
-                    self.malformed(format!("{process:?} has two calls #{call} in progress"));
+                    let found = self.found.of(self.model.gaps.has_moved_unseen(process));
+                    found.add(
+                        Broken::Malformed,
+                        at,
+                        format!("{process:?} has two calls #{call} in progress"),
+                    );
                 }
             }
             What::Return { process, call, result } => {
                 let row = self.actor(process, at, node);
-                self.calls.answer(&mut self.model, (row, call), result, at, &mut self.found);
+                let found = self.found.of(self.model.gaps.has_moved_unseen(process));
+                self.calls.answer(&mut self.model, (row, call), result, at, found);
             }
             What::Cancel { process, call } => {
                 self.calls.cancel((self.model.processes.row(process, at, node), call));
@@ -58,9 +67,7 @@ impl Builder {
                 let row = self.model.processes.row(process, at, node);
                 self.model.processes.begin(row, id, [node, target], at);
             }
-            What::MoveStep { id, step, .. } => {
-                self.model.processes.step(id, step, at, node, &mut self.found);
-            }
+            What::MoveStep { process, id, step } => self.step(process, id, step, node),
             What::MoveEnded { process, tag, outcome } => {
                 let row = self.model.processes.row(process, at, node);
                 if !self.model.processes.end(row, tag, (outcome, node), at) {
@@ -73,6 +80,9 @@ impl Builder {
                     self.malformed(format!("fault {id} is healed, but is not in force"));
                 }
             }
+            What::Unrecorded { node, until } => {
+                self.model.gaps.add(node, span(at, until.min(NEVER)))
+            }
             What::Zone(member, zone) => self.model.faults.set_zone(member, zone),
             What::ArbiterMember(member) => self.model.faults.add_arbiter_member(member),
             What::Finished { drained } => (self.finished, self.model.drained) = (true, drained),
@@ -80,9 +90,9 @@ impl Builder {
     }
 
     /// The model, what was found while building it, and how many events counted.
-    pub fn finish(mut self) -> (Model, Findings, u64) {
+    pub fn finish(mut self) -> (Model, Docket, u64) {
         self.calls.finish(&mut self.model);
-        outside::join_peers(&mut self.model, &mut self.found);
+        outside::join_peers(&mut self.model, self.found.of(false));
         for hold in &mut self.model.holds {
             if hold.direction == Direction::Read && hold.closing != NEVER {
                 hold.remains = self.model.processes.leave_remains(
@@ -93,6 +103,12 @@ impl Builder {
             }
         }
         self.model.processes.finish(&self.model.faults);
+        let Model { processes, gaps, .. } = &mut self.model;
+        for attempt in processes.attempts.iter().filter(|attempt| attempt.frozen != NEVER) {
+            let during = span(attempt.begun, attempt.running.min(attempt.thawed));
+            let process = processes.all[attempt.process].id;
+            gaps.note_move(process, [attempt.source, attempt.target], during);
+        }
         for process in &mut self.model.processes.all {
             process.label = self.labels.get(&process.id).copied().unwrap_or(0);
         }
@@ -101,11 +117,21 @@ impl Builder {
 
     fn actor(&mut self, process: ProcessId, at: Nanos, node: Node) -> usize {
         let row = self.model.processes.row(process, at, node);
-        self.model.processes.acts(row, at, node, &self.model.faults, &mut self.found);
+        let found = self.found.of(self.model.gaps.has_moved_unseen(process));
+        self.model.processes.acts(row, at, node, &self.model.faults, found);
         row
     }
 
+    fn step(&mut self, process: ProcessId, id: MoveId, step: MoveStep, node: Node) {
+        let Model { processes, gaps, end: at, .. } = &mut self.model;
+        match processes.attempt(id) {
+            Some(it) => gaps.note_move(process, [it.source, it.target], span(it.begun, *at)),
+            None => gaps.note_stray_step(process, *at),
+        }
+        processes.step(id, step, *at, node, self.found.of(gaps.has_moved_unseen(process)));
+    }
+
     fn malformed(&mut self, evidence: String) {
-        self.found.add(Broken::Malformed, self.model.end, evidence);
+        self.found.of(false).add(Broken::Malformed, self.model.end, evidence);
     }
 }

@@ -6,6 +6,7 @@ mod build;
 mod calls;
 mod descriptors;
 mod faults;
+mod gaps;
 mod outside;
 mod processes;
 mod rows;
@@ -17,6 +18,7 @@ use rustc_hash::FxHashMap;
 
 pub use build::Builder;
 pub use faults::{Faults, SHORT_FAULT, Strike};
+pub use gaps::Gaps;
 pub use processes::{Ask, Attempt, Process, Processes, Stay};
 
 use crate::call::{Direction, Failure, Request, Status};
@@ -30,6 +32,7 @@ use crate::span::{NEVER, Span, span};
 pub struct Model {
     pub processes: Processes,
     pub faults: Faults,
+    pub gaps: Gaps,
     pub streams: Vec<Stream>,
     pub holds: Vec<Hold>,
     /// The calls that failed, were slow, never returned, or used a name.

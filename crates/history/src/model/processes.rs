@@ -211,6 +211,10 @@ impl Processes {
         });
     }
 
+    pub fn attempt(&self, id: MoveId) -> Option<&Attempt> {
+        self.attempt_rows.get(&id).map(|&row| &self.attempts[row])
+    }
+
     pub fn step(&mut self, id: MoveId, step: MoveStep, at: Nanos, on: Node, found: &mut Findings) {
         let Some(&row) = self.attempt_rows.get(&id) else {
             return found.add(Broken::Malformed, at, format!("{id:?} is {step:?} but never began"));

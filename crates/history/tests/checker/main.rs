@@ -5,6 +5,7 @@ mod bytes;
 mod connections;
 mod facts;
 mod failures;
+mod gaps;
 mod moves;
 mod script;
 mod sharing;

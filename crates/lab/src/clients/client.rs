@@ -2,12 +2,14 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use driftline_history::{
     Descriptor, Endpoint, Failure, Nanos, Node, Opened, Parser, ProcessId, Record, Records, Reply,
     Request, StreamId, What,
 };
 use mio::net::TcpStream;
+use rustix::net::sockopt;
 
 use super::Visit;
 use crate::clock::{Poller, now};
@@ -22,6 +24,8 @@ pub struct Tools {
     pub poller: Poller,
     pub records: Records,
     pub history: Recording,
+    /// The doors are on other machines.
+    pub far: bool,
 }
 
 /// What a client is to do. It takes sizes and doors from the back.
@@ -125,7 +129,8 @@ impl Client {
     fn dial(&mut self, tools: &mut Tools) -> Option<Phase> {
         let Some((node, address)) = self.errand.doors.pop() else { return Some(Phase::Leaving) };
         self.record_call(tools, Request::Dial { name: self.errand.name.clone(), door: Node(node) });
-        let socket = TcpStream::connect(address);
+        let socket = TcpStream::connect(address)
+            .and_then(|it| if tools.far { keep_alive(it) } else { Ok(it) });
         self.socket = socket.ok().filter(|socket| tools.poller.watch(socket, self.token).is_ok());
         Some(Phase::Connecting)
     }
@@ -219,4 +224,13 @@ impl Client {
     fn id(&self) -> ProcessId {
         ProcessId::of(MAKER, self.token as u64)
     }
+}
+
+/// A machine that loses its power resets no connection, so only a client's own kernel can tell it.
+fn keep_alive(socket: TcpStream) -> io::Result<TcpStream> {
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, Duration::from_secs(1))?;
+    sockopt::set_tcp_keepintvl(&socket, Duration::from_secs(1))?;
+    sockopt::set_tcp_user_timeout(&socket, 3_000)?;
+    Ok(socket)
 }

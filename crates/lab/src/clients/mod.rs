@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use self::client::{Client, Errand, Next, Tools};
 use crate::clock::{Agenda, Poller, SECOND, nanos, now};
 use crate::harness::{Slot, Timeline, instance_name};
-use crate::process::{Arrivals, Assignment};
+use crate::process::{Arrivals, Recording};
 use crate::random::Random;
 use crate::workload::{Shape, Workload};
 
@@ -88,14 +88,15 @@ impl Clients {
         workload: &Workload,
         records: Records,
         mut random: Random,
-        history: &Assignment,
+        history: Recording,
+        far: bool,
     ) -> io::Result<Self> {
         let (orders, received) = mpsc::channel();
         let poller = Poller::new()?;
         let waker = Waker::new(poller.registry(), Token(WAKER))?;
         let crowd = Crowd {
             orders: received,
-            tools: Tools { poller, records, history: history.open()? },
+            tools: Tools { poller, records, history, far },
             listeners: listeners(workload, &mut random),
             random,
             clients: FxHashMap::default(),

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, ClusterError, Cut, ZONES};
+use driftline_cluster::{ClusterError, Cut, ZONES};
 use driftline_history::{Node, What};
 
 pub use self::strike::Outage;
@@ -16,6 +16,7 @@ use self::usage::Usage;
 use crate::clock::{Agenda, MILLISECOND, Nanos, SECOND, nanos, now};
 use crate::process::Recording;
 use crate::random::Random;
+use crate::site::Site;
 use crate::workload::{Eligibility, FaultKind, FaultPlan, Role, Victim, Workload};
 
 /// Lets every strike's thread start, so that a zone's nodes are struck together.
@@ -71,18 +72,13 @@ pub fn need_network(workload: &Workload) -> bool {
 }
 
 impl<'a> Faults<'a> {
-    pub fn new(
-        workload: &'a Workload,
-        cluster: Arc<Cluster>,
-        history: Recording,
-        random: Random,
-    ) -> Self {
-        let stage = Arc::new(Stage { cluster, history: Mutex::new(history) });
-        for node in stage.cluster.member_nodes() {
-            stage.record(&What::ArbiterMember(Node(node as u32)));
+    pub fn new(workload: &'a Workload, site: Site, history: Recording, random: Random) -> Self {
+        let stage = Arc::new(Stage { site, history: Mutex::new(history) });
+        for node in 0..stage.site.members() {
+            stage.record(&What::ArbiterMember(Node(node)));
         }
         for node in 0..workload.nodes {
-            stage.record(&What::Zone(Node(node), node % ZONES as u32));
+            stage.record(&What::Zone(Node(node), stage.site.zone(node)));
         }
         let (agenda, ambushes, strikes) = Default::default();
         Self {
@@ -126,7 +122,7 @@ impl<'a> Faults<'a> {
             match step {
                 Step::Prepare { table, firing } => {
                     let wanted = self.workload.faults[table].victim == Victim::Busiest;
-                    let before = wanted.then(|| Usage::sample(&self.stage.cluster));
+                    let before = wanted.then(|| Usage::sample(self.stage.cluster()));
                     self.agenda.add(at + SECOND, Step::Fire { table, before });
                     self.schedule(table, firing + 1);
                 }
@@ -195,7 +191,7 @@ impl<'a> Faults<'a> {
         };
         self.random.shuffle(&mut candidates);
         if let Some(before) = before {
-            let used = Usage::sample(&self.stage.cluster).since(&before);
+            let used = Usage::sample(self.stage.cluster()).since(&before);
             candidates.sort_by_key(|&(node, _)| std::cmp::Reverse(used[node as usize]));
         }
         let mut taken = BTreeSet::new();
@@ -209,7 +205,7 @@ impl<'a> Faults<'a> {
 
     /// A member that shares its node's fault is not ours to restart, so this needs them all.
     fn strike_arbiter(&mut self, plan: &FaultPlan) {
-        let members = self.stage.cluster.member_nodes().map(|node| (node as u32, None));
+        let members = self.stage.cluster().member_nodes().map(|node| (node as u32, None));
         let all_free = members.clone().all(|(node, _)| self.can_strike(plan, node));
         self.strike(plan, members.filter(|_| all_free).collect(), now());
     }

@@ -12,6 +12,7 @@ use driftline_cluster::{Cluster, ClusterError, Cut};
 use driftline_history::{Fault, Nanos, Node, Nodes, What, now};
 
 use crate::process::Recording;
+use crate::site::Site;
 
 /// What is done, and to which nodes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,7 +34,7 @@ pub struct Outage {
 
 /// What all strikes share.
 pub(super) struct Stage {
-    pub cluster: Arc<Cluster>,
+    pub site: Site,
     pub history: Mutex<Recording>,
 }
 
@@ -58,13 +59,13 @@ impl Strike {
         let live = move || {
             thread::sleep(Duration::from_nanos(at.saturating_sub(now())));
             let (fault, from) = (struck.as_fault(), now());
-            struck.apply(&stage.cluster)?;
+            struck.apply(stage.cluster())?;
             stage.record(&What::Struck { id, fault, began: from });
 
             let _ = released.recv_timeout(lasts.unwrap_or(Duration::MAX));
 
             let to = now();
-            struck.undo(&stage.cluster)?;
+            struck.undo(stage.cluster())?;
             stage.record(&What::Healed { id, began: to });
             Ok(Outage { what: struck.describe(), from, to })
         };
@@ -83,6 +84,10 @@ impl Strike {
 }
 
 impl Stage {
+    pub fn cluster(&self) -> &Cluster {
+        self.site.cluster().expect("a workload with faults is refused on other machines")
+    }
+
     pub fn record(&self, what: &What) {
         self.history.lock().expect("recording does not panic").record(what);
     }

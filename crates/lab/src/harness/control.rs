@@ -1,14 +1,14 @@
 //! The control connection to every node. Nothing here blocks, since any node may be paused.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
-use driftline_node::control::{Client, Event, Incoming, Refusal, Request, RequestId, Response};
+use driftline_node::control::{Event, Incoming, Refusal, Request, RequestId, Response};
 
 use super::world::{InstanceId, MemberId};
 use crate::BenchError;
 use crate::clock::Poller;
 use crate::process::Mail;
+use crate::site::{Line, Site};
 
 /// What a request was for.
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +39,7 @@ pub struct Control {
 }
 
 struct Connection {
-    client: Client,
+    client: Line,
     asked: BTreeMap<RequestId, Asked>,
 }
 
@@ -49,8 +49,8 @@ impl Control {
     }
 
     /// The poller's token for the connection is the node's number.
-    pub fn connect(&mut self, node: u32, socket: &Path, poller: &Poller) -> Result<(), BenchError> {
-        let client = Client::connect(socket)?;
+    pub fn connect(&mut self, node: u32, site: &Site, poller: &Poller) -> Result<(), BenchError> {
+        let client = site.connect(node)?;
         poller.watch(&client, node as usize)?;
         self.connections[node as usize] = Some(Connection { client, asked: BTreeMap::new() });
         Ok(())

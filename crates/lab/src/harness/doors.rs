@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 
-use driftline_cluster::Cluster;
 use driftline_node::control::Request;
 
 use super::casting::instance_name;
@@ -11,6 +10,7 @@ use super::rig::Rig;
 use super::world::{Slot, World};
 use crate::clients::Order;
 use crate::random::Random;
+use crate::site::Site;
 use crate::workload::GroupKind;
 
 const DOORS_PER_LISTENER: usize = 4;
@@ -37,14 +37,14 @@ impl Doors {
     }
 
     /// Opens each missing door on a node of its listener's range that has none, if there is one.
-    pub fn repair(&mut self, rig: &mut Rig, cluster: &Cluster) {
+    pub fn repair(&mut self, rig: &mut Rig, site: &Site) {
         for index in 0..self.doors.len() {
             let Door { slot, node: None, .. } = self.doors[index] else { continue };
             let siblings = &self.doors[index - index % DOORS_PER_LISTENER..][..DOORS_PER_LISTENER];
             let free = |node| siblings.iter().all(|door| door.node != Some(node));
             let range = rig.world.workload.range_of(rig.group(slot));
             let Some(node) = rig.world.random_node(range, &mut self.random, free) else { continue };
-            let listen = SocketAddr::from((cluster.node(node as usize).ip, 0));
+            let listen = SocketAddr::from((site.ip(node), 0));
             let name = instance_name(rig.world.workload, slot);
             rig.control.ask(node, Asked::Door(index), Request::OpenInboundDoor { listen, name });
             self.doors[index].node = Some(node);

@@ -1,5 +1,6 @@
 //! Hands each thing that a node says to the part of the harness that it concerns.
 
+use driftline_cluster::Cluster;
 use driftline_core::ProcessId;
 use driftline_node::control::{Event, Refusal, Response};
 
@@ -33,7 +34,7 @@ impl Harness<'_> {
             (Asked::Identity, Ok(Response::Info(info))) => {
                 rig.world.set_node_id(node, Some(info.identity.id));
                 if rig.timeline.is_some() {
-                    self.doors.repair(rig, self.cluster);
+                    self.doors.repair(rig, self.site);
                 }
             }
             (Asked::Marks, Ok(Response::Usage(usage))) => self.marks.answered(node, Some(*usage)),
@@ -146,8 +147,8 @@ impl Harness<'_> {
 
     fn on_death(&mut self, node: u32, unanswered: Vec<Asked>) -> Result<(), BenchError> {
         if self.rig.timeline.is_none() {
-            let log =
-                self.cluster.crashed().iter().map(|crash| format!(": {crash}")).collect::<String>();
+            let crashes = self.site.cluster().map(Cluster::crashed).unwrap_or_default();
+            let log = crashes.iter().map(|crash| format!(": {crash}")).collect::<String>();
             return Err(BenchError::Node {
                 node,
                 problem: format!("it died before the load began{log}"),
@@ -178,7 +179,7 @@ impl Harness<'_> {
         self.write_off(lost);
         self.marks.node_died(node);
         self.doors.node_died(node);
-        self.doors.repair(&mut self.rig, self.cluster);
+        self.doors.repair(&mut self.rig, self.site);
         Ok(())
     }
 }

@@ -16,9 +16,6 @@ mod post;
 mod rig;
 mod world;
 
-use std::sync::Arc;
-
-use driftline_cluster::Cluster;
 use driftline_history::{Nanos, Node, Records, What};
 use driftline_node::control::Request;
 
@@ -43,6 +40,7 @@ use crate::faults::{Faults, Outage};
 use crate::process::Due;
 use crate::progress::Progress;
 use crate::random::Random;
+use crate::site::Site;
 use crate::workload::{GroupKind, Workload};
 
 /// Whatever is unfinished this long after the load stopped has hung.
@@ -53,7 +51,7 @@ const OPENING_SILENCE_MAX: Nanos = 60 * SECOND;
 const NAP: Nanos = 50 * MILLISECOND;
 
 pub struct Harness<'w> {
-    cluster: &'w Cluster,
+    site: &'w Site,
     archive: &'w Archive,
     progress: &'w Progress,
     poller: Poller,
@@ -86,7 +84,7 @@ impl<'w> Harness<'w> {
     pub fn new(
         workload: &'w Workload,
         seed: u64,
-        cluster: &'w Arc<Cluster>,
+        site: &'w Site,
         archive: &'w Archive,
         progress: &'w Progress,
     ) -> Result<Self, BenchError> {
@@ -96,23 +94,24 @@ impl<'w> Harness<'w> {
         let population = Population::new(workload, casting, random.fork(), world.slots().collect());
         let mover = Mover::new(workload, &mut random);
         let doors = Doors::new(&world, random.fork());
+        let far = site.cluster().is_none();
         let clients =
-            Clients::start(workload, records, random.fork(), &archive.assign(Node::OUTSIDE)?)?;
-        let fault_history = archive.assign(Node::OUTSIDE)?.open()?;
+            Clients::start(workload, records, random.fork(), archive.record_outside()?, far)?;
+        let fault_history = archive.record_outside()?;
         let rig = Rig {
             world,
             control: Control::new(workload.nodes),
             post: Default::default(),
             agenda: Default::default(),
             clients,
-            faults: Faults::new(workload, Arc::clone(cluster), fault_history, random.fork()),
-            history: archive.assign(Node::OUTSIDE)?.open()?,
+            faults: Faults::new(workload, site.clone(), fault_history, random.fork()),
+            history: archive.record_outside()?,
             ledger: Ledger::default(),
             timeline: None,
             draining: false,
         };
         let (poller, marks) = (Poller::new()?, Marks::new(workload.nodes));
-        Ok(Self { cluster, archive, progress, poller, rig, population, mover, doors, marks })
+        Ok(Self { site, archive, progress, poller, rig, population, mover, doors, marks })
     }
 
     /// Opens every group, and sets the time at which the load begins.
@@ -121,7 +120,7 @@ impl<'w> Harness<'w> {
         (0..workload.nodes).try_for_each(|node| self.node_started(node))?;
         self.open_until(|it| (0..workload.nodes).all(|node| it.rig.world.node_id(node).is_some()))?;
         self.open_until(|it| it.population.open(&mut it.rig))?;
-        self.doors.repair(&mut self.rig, self.cluster);
+        self.doors.repair(&mut self.rig, self.site);
         self.open_until(|it| it.doors.are_open())?;
         self.rig.ledger.opening = now() - began;
         // Every source must have been told before its first arrival is due.
@@ -134,11 +133,13 @@ impl<'w> Harness<'w> {
 
     /// Runs the warm-up, the measured time and the drain.
     pub fn run(mut self, timeline: Timeline) -> Result<Ledger, BenchError> {
+        self.progress.announce(format!("warming up for {} s", self.rig.world.workload.warmup_s));
         self.population.begin(&mut self.rig, timeline.start);
         self.mover.begin(&mut self.rig);
         self.rig.faults.begin(timeline.zero);
         self.rig.clients.order(Order::Begin(timeline));
         self.turn_until(timeline.zero, |_| false)?;
+        self.progress.announce(format!("measuring for {} s", self.rig.world.workload.duration_s));
         self.rig.ledger.streams_open = self.streams_open();
         self.marks.read_all(&mut self.rig);
         self.turn_until(timeline.end, |_| false)?;
@@ -163,7 +164,7 @@ impl<'w> Harness<'w> {
         // Its last run's final words come first.
         self.hear(node)?;
         let control = &mut self.rig.control;
-        control.connect(node, &self.cluster.node(node as usize).socket, &self.poller)?;
+        control.connect(node, self.site, &self.poller)?;
         control.ask(node, Asked::Subscription, Request::Subscribe);
         control.ask(
             node,
@@ -247,7 +248,7 @@ impl<'w> Harness<'w> {
             while let Some((due, alarm)) = self.rig.agenda.take_due(time.min(limit)) {
                 self.ring(due, alarm);
             }
-            for node in self.rig.faults.reap()? {
+            for node in self.rig.faults.reap()?.into_iter().chain(self.site.take_returned()?) {
                 self.node_started(node)?;
             }
             self.rig.faults.fire_due(&self.rig.world);

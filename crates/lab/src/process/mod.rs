@@ -16,6 +16,7 @@ mod pace;
 mod scribe;
 mod simulated;
 
+use std::path::Path;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -36,9 +37,12 @@ use self::simulated::Simulated;
 
 type Make = fn(Bytes, Rc<Scribe>) -> Result<Box<dyn Program>, String>;
 
-/// Teaches a node to run simulated processes.
-pub fn register(programs: &mut Programs) {
-    let scribe = Rc::new(Scribe::default());
+/// The programs that `register` adds.
+pub(crate) const KINDS: [&str; 3] = [Simulated::KIND, Launcher::KIND, Opener::KIND];
+
+/// Teaches a node to run simulated processes. It records only within `cluster_dir`.
+pub fn register(programs: &mut Programs, cluster_dir: &Path) {
+    let scribe = Rc::new(Scribe::new(cluster_dir));
     let pinned = |_| Err("it never moves".to_owned());
     let maker = |make: Make| {
         let scribe = Rc::clone(&scribe);

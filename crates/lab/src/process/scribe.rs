@@ -2,22 +2,22 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, ProcessId, Reply, Request};
-use driftline_history::{MoveStep, Nanos, Node, RecordId, Recorder, What};
+use driftline_history::{Correction, MoveStep, Nanos, Node, RecordId, Recorder, What};
 use driftline_node::program::{Context, Launch, Program, Step};
 use driftline_transcript as transcript;
 use serde::{Deserialize, Serialize};
 
 use super::{decode, encode};
+use crate::archive::Archive;
 
-/// Tells a node, or a thread of the harness, where to record.
+/// Tells a node, or a thread of the harness, which file to record in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
-    pub path: PathBuf,
     pub node: Node,
     /// Unique in the run, and below `Numbering::MAKERS_MAX`.
     pub maker: u32,
@@ -35,8 +35,10 @@ pub struct Numbering {
     made: u64,
 }
 
-#[derive(Default)]
-pub(super) struct Scribe(RefCell<Option<Recording>>);
+pub(super) struct Scribe {
+    cluster_dir: PathBuf,
+    recording: RefCell<Option<Recording>>,
+}
 
 /// A program that opens its node's history, and exits.
 pub(super) struct Opener;
@@ -47,8 +49,9 @@ impl Assignment {
         Launch { kind: Opener::KIND.to_owned(), command, arguments: encode(self) }
     }
 
-    pub fn open(&self) -> io::Result<Recording> {
-        let recorder = Recorder::create(&self.path, self.node)?;
+    pub fn open(&self, archive: &Path) -> io::Result<Recording> {
+        let path = archive.join(format!("{}-{:?}", self.maker, self.node));
+        let recorder = Recorder::create(&path, self.node)?;
         Ok(Recording { recorder, numbering: Numbering { maker: self.maker, made: 0 } })
     }
 }
@@ -56,6 +59,10 @@ impl Assignment {
 impl Recording {
     pub fn record(&mut self, what: &What) -> Nanos {
         self.recorder.record(what)
+    }
+
+    pub fn record_at(&mut self, at: Nanos, what: &What) {
+        self.recorder.record_at(at, what);
     }
 }
 
@@ -75,19 +82,23 @@ impl Numbering {
 }
 
 impl Scribe {
+    pub fn new(cluster_dir: &Path) -> Self {
+        Self { cluster_dir: cluster_dir.to_owned(), recording: RefCell::default() }
+    }
+
     pub fn is_recording(&self) -> bool {
-        self.0.borrow().is_some()
+        self.recording.borrow().is_some()
     }
 
     pub fn record(&self, what: impl FnOnce() -> What) {
-        if let Some(recording) = &mut *self.0.borrow_mut() {
+        if let Some(recording) = &mut *self.recording.borrow_mut() {
             recording.record(&what());
         }
     }
 
     /// `None` if nothing is recorded.
     pub fn record_id(&self, probe: bool) -> Option<RecordId> {
-        self.0.borrow_mut().as_mut().map(|recording| recording.numbering.next(probe))
+        self.recording.borrow_mut().as_mut().map(|recording| recording.numbering.next(probe))
     }
 
     pub fn observe(&self, process: ProcessId, step: Step) {
@@ -117,8 +128,13 @@ impl Opener {
     /// Opens the file here, and not in `start`, so that a failure is the launch's reply.
     pub fn launch(arguments: Bytes, scribe: Rc<Scribe>) -> Result<Box<dyn Program>, String> {
         let assignment: Assignment = decode(&arguments)?;
-        let failed = |error| format!("cannot create {}: {error}", assignment.path.display());
-        scribe.0.replace(Some(assignment.open().map_err(failed)?));
+        let (dir, clock) =
+            (Archive::dir_in(&scribe.cluster_dir), Archive::clock_in(&scribe.cluster_dir));
+        let failed = |error| format!("cannot record in {}: {error}", dir.display());
+        if clock.exists() {
+            Correction::open(&clock).map_err(failed)?.adopt();
+        }
+        scribe.recording.replace(Some(assignment.open(&dir).map_err(failed)?));
         Ok(Box::new(Self))
     }
 }

@@ -53,7 +53,7 @@ ends where the failures begin.</p>
 
     fn verdict(&self) -> String {
         match self.violations {
-            0 => "<p class=kept>Every byte was checked, and no promise was broken.</p>".to_owned(),
+            0 => format!("<p class=kept>{}</p>", self.acquittal()),
             count => format!(
                 "<p class=broken>Broken promises: {count}. No figure here counts. \
                  The evidence is at the end.</p>"

@@ -5,6 +5,7 @@ mod curves;
 mod faults;
 mod groups;
 mod html;
+mod machines;
 pub mod plot;
 mod spread;
 mod text;
@@ -21,12 +22,14 @@ pub use crate::trend::Sample;
 pub use curves::{Curves, FaultSpan, Moment, Tail};
 pub use faults::{Faults, KillsInMoves, Sides};
 pub use groups::{GroupFigures, Half, Halves, Writes};
+pub use machines::{Machine, Machines};
 use spread::Samples;
 pub use spread::Spread;
 pub use touched::{ByTouch, Survivors, Untouched};
 
 use crate::clock::seconds;
 use crate::harness::{Ledger, Slot, Timeline};
+use crate::machines::Survey;
 use crate::meter::{Readings, Usage};
 use crate::workload::Workload;
 
@@ -37,6 +40,10 @@ pub struct Report {
     pub violations: u64,
     /// The first few violations.
     pub evidence: Vec<String>,
+    /// What looks like a violation, but records that were lost with a machine's power could explain.
+    pub doubts: u64,
+    /// The first few of those.
+    pub doubted: Vec<String>,
     pub seed: u64,
     pub duration_s: f64,
     pub nodes: u32,
@@ -48,6 +55,8 @@ pub struct Report {
     pub connections: Connections,
     pub faults: Faults,
     pub cost: Cost,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub machines: Option<Machines>,
     pub groups: BTreeMap<String, GroupFigures>,
     /// Empty unless the workload has faults.
     pub trend: Vec<Sample>,
@@ -105,6 +114,7 @@ pub(crate) struct Run<'w> {
     pub ledger: Ledger,
     pub readings: Readings,
     pub checked: driftline_history::Report,
+    pub survey: Option<Survey>,
 }
 
 impl Run<'_> {
@@ -131,10 +141,14 @@ impl Report {
         let Run { workload, ledger, checked, .. } = run;
         let found = checked.violations.iter().map(ToString::to_string);
         let seen = ledger.violations.iter().take(EVIDENCE_MAX / 2).cloned();
+        let caveat =
+            run.survey.as_ref().and_then(Survey::caveat).filter(|_| checked.violation_count > 0);
         let (writes, groups) = groups::figures(run)?;
         Ok(Self {
             violations: checked.violation_count + ledger.violations.len() as u64,
-            evidence: seen.chain(found).take(EVIDENCE_MAX).collect(),
+            evidence: seen.chain(found).take(EVIDENCE_MAX).chain(caveat).collect(),
+            doubts: checked.doubt_count,
+            doubted: checked.doubts.iter().map(ToString::to_string).collect(),
             seed: run.seed,
             duration_s: workload.duration_s,
             nodes: workload.nodes,
@@ -149,6 +163,7 @@ impl Report {
                 cluster: expense(run, &run.readings.cluster),
                 harness: expense(run, &run.readings.harness),
             },
+            machines: run.survey.as_ref().map(|it| machines::figures(it, run.timeline)),
             groups,
             trend: run.readings.trend.clone(),
             curves: curves::of(run),

@@ -13,12 +13,16 @@ impl fmt::Display for Report {
         write!(f, "{nodes} nodes, {streams_open} streams (opened in {opening_s:.1} s)")?;
         writeln!(f, ", {duration_s} s measured, seed {seed}\n")?;
         self.counts(f)?;
+        self.machines.iter().try_for_each(|machines| machines.fmt(f))?;
         writeln!(f, "\n{:<28}{}", "", Spread::HEADING)?;
         waits(f, "", &self.writes)?;
         row(f, "move: due to running", self.moves.due_to_running)?;
         row(f, "move: due to requested", self.moves.due_to_requested)?;
         row(f, "move: frozen", self.moves.frozen)?;
         row(f, "connection: first reply", self.connections.first_reply)?;
+        if let Some(machines) = &self.machines {
+            row(f, "round trip between machines", machines.round_trip)?;
+        }
         row(f, "fault to error", self.faults.error_delay)?;
         row(f, "healing to full service", self.faults.recovery)?;
         if let Some(ByTouch { untouched, failover, touched }) = &self.faults.by_touch {
@@ -37,7 +41,7 @@ impl fmt::Display for Report {
             group(f, name, figures)?;
         }
         if self.violations == 0 {
-            return writeln!(f, "\nEvery byte was checked, and no promise was broken.");
+            return writeln!(f, "\n{}", self.acquittal());
         }
         writeln!(f, "\nBROKEN PROMISES: {}. No figure above counts.", self.violations)?;
         self.evidence.iter().try_for_each(|evidence| writeln!(f, "  {evidence}"))
@@ -45,6 +49,16 @@ impl fmt::Display for Report {
 }
 
 impl Report {
+    pub(super) fn acquittal(&self) -> String {
+        match self.doubts {
+            0 => "Every byte was checked, and no promise was broken.".to_owned(),
+            doubts => format!(
+                "No promise was broken on the record. {doubts} findings that lost records could \
+                 explain were not judged; --json shows some."
+            ),
+        }
+    }
+
     fn counts(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Writes { offered, saved, failed, .. } = self.writes;
         writeln!(f, "writes       {offered} offered, {saved} saved, {failed} failed")?;

@@ -132,6 +132,10 @@ impl Client {
         self.pipe.flush().map_err(|source| self.lost(source))
     }
 
+    pub fn is_flushed(&self) -> bool {
+        self.pipe.unsent_bytes() == 0
+    }
+
     pub fn receive(&mut self) -> Result<Option<Incoming>, ClientError> {
         match self.set_aside.pop_front() {
             Some(incoming) => Ok(Some(incoming)),

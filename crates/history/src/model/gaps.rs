@@ -1,0 +1,109 @@
+//! The last moments of nodes whose records were lost with their machine's power.
+//!
+//! Other nodes' records may then show effects whose causes are missing. A process that sat on such a
+//! node is *blind*: its last calls are unknown. One that may have moved, or have given descriptors
+//! to a child, is *obscured*: the history no longer shows where it or they are.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Hold, Model, Process, Stream};
+use crate::call::Direction;
+use crate::id::{Nanos, Node, ProcessId};
+use crate::span::{SECOND, Span, span};
+
+/// A move's target may wait this long for the arbiter to say that the process is its own.
+const LATE_STEP: Nanos = 15 * SECOND;
+/// A connection may wait this long to be accepted.
+const LATE_ACCEPT: Nanos = 5 * SECOND;
+
+#[derive(Default)]
+pub struct Gaps {
+    by_node: FxHashMap<Node, Vec<Span>>,
+    /// One for each loss of a machine.
+    all: Vec<Span>,
+    obscured: FxHashSet<ProcessId>,
+    /// When each last called spawn.
+    parents: FxHashMap<ProcessId, Nanos>,
+}
+
+impl Gaps {
+    pub fn add(&mut self, node: Node, gap: Span) {
+        self.by_node.entry(node).or_default().push(gap);
+        if self.all.last().is_none_or(|last| last.to != gap.to) {
+            self.all.push(gap);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn any_before(&self, at: Nanos) -> bool {
+        self.all.first().is_some_and(|first| first.from < at)
+    }
+
+    pub fn note_spawn(&mut self, parent: ProcessId, at: Nanos) {
+        self.parents.insert(parent, at);
+    }
+
+    /// The process was in a move between `nodes` for that time.
+    pub fn note_move(&mut self, process: ProcessId, nodes: [Node; 2], during: Span) {
+        if nodes.into_iter().any(|node| self.of(node, during).is_some()) {
+            self.obscured.insert(process);
+        }
+    }
+
+    /// The process took a step in a move that no record began.
+    pub fn note_stray_step(&mut self, process: ProcessId, at: Nanos) {
+        if self.all.iter().any(|gap| gap.widened(0, LATE_STEP).meets(span(at, at))) {
+            self.obscured.insert(process);
+        }
+    }
+
+    /// As far as the events so far show.
+    pub fn has_moved_unseen(&self, process: ProcessId) -> bool {
+        self.obscured.contains(&process)
+    }
+
+    pub fn obscures(&self, process: &Process) -> bool {
+        let spawning =
+            |&at: &Nanos| self.blinding(process).is_some_and(|gap| gap.from < at + SECOND);
+        self.has_moved_unseen(process.id) || self.parents.get(&process.id).is_some_and(spawning)
+    }
+
+    /// The gap in which the process may have made calls that are not on record.
+    pub fn blinding(&self, process: &Process) -> Option<Span> {
+        let mut gaps = process
+            .stays
+            .iter()
+            .flat_map(|stay| stay.nodes().filter_map(|node| self.of(node, stay.during)));
+        gaps.find(|gap| gap.from < process.exiting)
+    }
+
+    fn of(&self, node: Node, during: Span) -> Option<Span> {
+        self.by_node.get(&node)?.iter().copied().find(|gap| gap.meets(during))
+    }
+}
+
+impl Model {
+    /// Whether one of the holds at that end may have been used, or closed, off the record by `at`.
+    pub fn has_blind_end(&self, stream: &Stream, end: Direction, at: Nanos) -> bool {
+        let rows = if end == Direction::Read { &stream.readers } else { &stream.writers };
+        let blind = |hold: &Hold| {
+            let gap = self.gaps.blinding(self.owner(hold));
+            !hold.outside && gap.is_some_and(|gap| gap.from < hold.closing.min(at))
+        };
+        !self.gaps.is_empty() && self.holds_of(rows).any(blind)
+    }
+
+    /// Whether the history may not show who held the stream's ends, or where.
+    pub fn is_obscured(&self, stream: &Stream) -> bool {
+        let accepted_unseen = |hold: &Hold| {
+            let waiting = span(hold.asked, hold.asked + LATE_ACCEPT);
+            hold.is_unseen() && self.gaps.all.iter().any(|gap| gap.meets(waiting))
+        };
+        let mut holds = self.holds_of(&stream.readers).chain(self.holds_of(&stream.writers));
+        !self.gaps.is_empty()
+            && holds.any(|hold| self.gaps.obscures(self.owner(hold)) || accepted_unseen(hold))
+    }
+}

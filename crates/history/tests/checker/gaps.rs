@@ -1,0 +1,94 @@
+//! Records that were lost with a machine's power raise no false alarm, and hide only what they must.
+
+use driftline_history::Broken::*;
+use driftline_history::*;
+
+use crate::script::*;
+
+/// `unrecorded` runs between node 0's last record and its crash.
+fn lose_power(s: &mut Script, unrecorded: impl FnOnce(&mut Script)) {
+    let (began, kept) = (s.now, s.events.len());
+    s.note(What::Unrecorded { node: Node(0), until: began + 100_000_000 });
+    unrecorded(s);
+    let later = s.events.split_off(kept);
+    s.events.extend(later.into_iter().filter(|event| event.node != Node(0)));
+    s.wait(100);
+    s.note(What::Struck { id: 0, fault: Fault::Crash(Node(0)), began });
+}
+
+#[test]
+fn a_lost_write_is_read_and_a_recorded_one_is_still_owed() {
+    planted(Gap, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        let mut records = vec![s.write(writer), s.write(writer)];
+        lose_power(s, |s| records.push(s.write(writer)));
+        s.read(reader, &records[usize::from(bug)..]);
+        s.gets(reader, Err(Failure::WriterLost));
+    });
+    planted(SavedButLost, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        let record = s.write(writer);
+        lose_power(s, |_| {});
+        s.read(reader, &[record][usize::from(bug)..]);
+        s.gets(reader, Err(Failure::WriterLost));
+    });
+}
+
+#[test]
+fn the_error_is_still_due_in_time() {
+    planted(LateError, |s, bug| {
+        let (_, reader) = s.pipe(0, 1);
+        let read = s.begin_read(reader);
+        lose_power(s, |_| {});
+        s.wait(if bug { 5_100 } else { 4_900 });
+        s.end(read, Err(Failure::WriterLost));
+    });
+}
+
+#[test]
+fn a_lost_close_is_a_doubt_only_for_the_nodes_that_lost_records() {
+    let script = |s: &mut Script, node| {
+        let (writer, reader) = s.pipe(node, 1);
+        lose_power(s, |s| {
+            if node == 0 {
+                s.close(writer)
+            }
+        });
+        s.crash(2);
+        s.gets(reader, Ok(Reply::End));
+    };
+    assert_eq!(passes(|s| script(s, 0)).doubts[0].broken, CrashLookedClean);
+    fails(CrashLookedClean, |s| script(s, 2));
+}
+
+#[test]
+fn a_lost_read_may_have_taken_shared_bytes_but_none_comes_twice() {
+    planted(Duplicate, |s, bug| {
+        let (writer, reader) = s.pipe(2, 1);
+        let sharer = s.share(reader, 0);
+        let records = [s.write(writer), s.write(writer)];
+        lose_power(s, |s| s.read(sharer, &records[..1]));
+        s.read(reader, &[records[1]; 2][usize::from(!bug)..]);
+    });
+}
+
+#[test]
+fn a_process_may_leave_or_arrive_off_the_record() {
+    for (from, to) in [(0, 2), (2, 0)] {
+        let report = passes(|s| {
+            let (writer, reader) = s.pipe(from, 1);
+            let mut record = None;
+            lose_power(s, |s| {
+                s.migrate(writer.process, to);
+                record = Some(s.write(writer));
+            });
+            s.read(reader, record.as_slice());
+            s.wait(6_000);
+            if to != 0 {
+                let record = s.write(writer);
+                s.read(reader, &[record]);
+            }
+        });
+        assert!(report.doubt_count > 0);
+    }
+}
