@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::id::{Id, NodeId};
 use crate::limits::ms;
-use crate::roster::{Roster, affinity};
+use crate::roster::{Duty, Roster, affinity};
 use crate::time::Time;
 
 const BUDDIES: usize = 16;
@@ -33,8 +33,11 @@ impl Buddies {
             .filter(|&node| !roster.contains(node))
             .take(FORMER)
             .collect();
-        let mut nodes: Vec<_> = roster.nodes().filter(|&node| node != me).collect();
-        nodes.sort_by_cached_key(|&node| Reverse(affinity(Id { birth: me, serial: 0 }, node)));
+        let willing = |&node: &NodeId| node != me && roster.duty(node) != Duty::Drained;
+        let mut nodes: Vec<_> = roster.nodes().filter(willing).collect();
+        nodes.sort_by_cached_key(|&node| {
+            (roster.is_leaving(node), Reverse(affinity(Id { birth: me, serial: 0 }, node)))
+        });
         let (near, far): (Vec<_>, Vec<_>) =
             nodes.into_iter().partition(|&node| roster.zone(node) == roster.zone(me));
         // Those of this zone come last, for when it is the only one or is cut off from all others.

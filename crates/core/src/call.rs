@@ -257,4 +257,6 @@ pub enum MoveRefusal {
     SaveFailed(String),
     #[error("the process could not be restored on the target: {0}")]
     RestoreFailed(String),
+    #[error("the target is cordoned; choose another, or `driftline uncordon` it")]
+    Cordoned,
 }

@@ -19,7 +19,7 @@ use crate::limits::{BEAT, HURRY, Limits, RETRY, ms};
 use crate::marks::{Mark, Marks};
 use crate::names::Name;
 use crate::peers::Peers;
-use crate::roster::Roster;
+use crate::roster::{Duty, Roster};
 use crate::time::Time;
 use crate::wire::{Address, Ending, Frame, Keeper, Message, Parcel, Party, ToReference};
 
@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub budget: Budget,
     pub era: Era,
     pub roster: Roster,
+    /// This node's own, which the roster shows only later.
+    pub duty: Duty,
     pub mint: Mint,
     pub peers: Peers,
     pub buddies: Buddies,
@@ -132,6 +134,7 @@ impl Context {
             budget: Budget::new(&limits),
             era,
             roster: Roster::default(),
+            duty: Duty::Open,
             mint: Mint::new(id),
             peers: Peers::default(),
             buddies: Buddies::default(),

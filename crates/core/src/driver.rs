@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::arbiter::{Answer, Era, Query, QueryId};
 use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
 use crate::id::{MoveId, NodeId, ProcessId};
-use crate::roster::Roster;
+use crate::roster::{Duty, Roster};
 use crate::wire::{Frame, Sign};
 
 #[derive(Clone, Debug)]
@@ -45,6 +45,9 @@ pub enum Input {
     Era(Era),
     /// This node has entered the roster anew, so the arbiter no longer counts it as any name's keeper.
     Reregistered,
+    /// The operator's wish. While the node drains, its driver is to move its processes away and
+    /// start no more.
+    Duty(Duty),
     /// Every `Effect::Query` gets exactly one.
     Answer {
         query: QueryId,
@@ -100,6 +103,8 @@ pub enum Effect {
         id: QueryId,
         query: Query,
     },
+    /// Have the roster show this as the node's duty, however long that takes.
+    Announce(Duty),
 
     Complete {
         process: ProcessId,

@@ -67,6 +67,8 @@ marks! {
     ConnectionGranted,
     ConnectionRefused,
     ConnectionClaimTurnedDown,
+    OutboxRetired,
+    Drained,
 }
 
 #[derive(Clone, Debug)]

@@ -4,6 +4,7 @@ use crate::arbiter::{Answer, Era, QueryId};
 use crate::budget::{Account, Quota};
 use crate::context::{Asker, Caller, Context, Event};
 use crate::directory::Directory;
+use crate::drain::{Drain, Holdings};
 use crate::driver::{Effect, Input};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::limits::{BEAT, CENSUS, Limits};
@@ -11,7 +12,7 @@ use crate::marks::{Mark, Marks};
 use crate::moving::Moves;
 use crate::process::Processes;
 use crate::reference::Reference;
-use crate::roster::Roster;
+use crate::roster::{Duty, Roster};
 use crate::time::Time;
 use crate::view::{CopyView, InboxView, Place, ProcessView, ReferenceView, Usage};
 use crate::wire::{Message, Sign};
@@ -28,6 +29,7 @@ pub struct Node {
     processes: Processes,
     moves: Moves,
     directory: Directory,
+    drain: Drain,
     next_beat: Time,
     next_census: Time,
 }
@@ -39,6 +41,7 @@ impl Node {
             processes: Processes::default(),
             moves: Moves::default(),
             directory: Directory::default(),
+            drain: Drain::default(),
             next_beat: now + BEAT,
             next_census: now,
         };
@@ -169,6 +172,27 @@ impl Node {
         usage
     }
 
+    pub fn duty(&self) -> Duty {
+        self.cx.duty
+    }
+
+    /// What keeps a drain from ending.
+    pub fn holdings(&self) -> Holdings {
+        let (cx, endpoints, usage) = (&self.cx, &self.processes.endpoints, self.usage());
+        Holdings {
+            processes: usage.processes,
+            moves: self.moves.unfinished(cx) as u64,
+            inboxes: usage.inboxes,
+            references: endpoints.references.ownerless() as u64,
+            mirrors: usage.mirrors,
+            desks: endpoints.listeners.stations_and_desks() as u64,
+            directory_entries: usage.directory_entries,
+            names: usage.names,
+            unannounced: !cx.roster.is_leaving(cx.id),
+            tombstones_for: self.drain.tombstones_for(cx),
+        }
+    }
+
     fn on_input(&mut self, input: Input) {
         let Self { cx, processes, moves, .. } = self;
         match input {
@@ -193,6 +217,7 @@ impl Node {
             Input::Superseded(node) => moves.on_superseded(node),
             Input::Era(era) => cx.era = era,
             Input::Reregistered => processes.on_reregistered(cx.now),
+            Input::Duty(duty) => self.drain.set_duty(cx, duty),
             Input::Answer { query, answer } => self.on_answer(query, answer),
             Input::Call { process, call } => processes.call(cx, process, call),
             Input::Cancel { process, call } => processes.cancel(cx, Caller { process, call }),
@@ -392,5 +417,9 @@ impl Node {
         processes.census(cx.now);
         moves.census(cx);
         directory.census(cx.now);
+        if cx.duty == Duty::Draining {
+            let left = self.holdings();
+            self.drain.census(&mut self.cx, left);
+        }
     }
 }

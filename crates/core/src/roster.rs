@@ -12,19 +12,65 @@ use crate::id::{Id, NodeId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Zone(pub u32);
 
+/// How much of the cluster's work a node takes. Each node says so for itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    #[default]
+    Open,
+    /// No process may move to it.
+    Cordoned,
+    /// It is handing everything over, and is a mirror, a desk or a shard only if no other can be.
+    Draining,
+    /// It has nothing and takes nothing, so it can be switched off.
+    Drained,
+}
+
+impl Duty {
+    pub fn is_leaving(self) -> bool {
+        self >= Self::Draining
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Cordoned => "cordoned",
+            Self::Draining => "draining",
+            Self::Drained => "drained",
+        }
+    }
+}
+
 /// One node's view of who is in the cluster. It may be stale; only placement depends on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
     zones: BTreeMap<NodeId, Zone>,
+    /// Of the few that are not open.
+    duties: BTreeMap<NodeId, Duty>,
 }
 
 impl FromIterator<(NodeId, Zone)> for Roster {
     fn from_iter<I: IntoIterator<Item = (NodeId, Zone)>>(nodes: I) -> Self {
-        Self { zones: nodes.into_iter().collect() }
+        Self { zones: nodes.into_iter().collect(), duties: BTreeMap::new() }
     }
 }
 
 impl Roster {
+    pub fn with_duties(self, duties: impl IntoIterator<Item = (NodeId, Duty)>) -> Self {
+        Self {
+            duties: duties.into_iter().filter(|&(_, duty)| duty != Duty::Open).collect(),
+            ..self
+        }
+    }
+
+    pub fn duty(&self, node: NodeId) -> Duty {
+        self.duties.get(&node).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn is_leaving(&self, node: NodeId) -> bool {
+        self.duty(node).is_leaving()
+    }
+
     pub fn zone(&self, node: NodeId) -> Option<Zone> {
         self.zones.get(&node).copied()
     }
@@ -37,11 +83,23 @@ impl Roster {
         self.zones.keys().copied()
     }
 
-    /// The `count` nodes that `key` ranks highest, best first.
+    /// The `count` nodes that `key` ranks highest, best first, of those that stay if any does.
     pub(crate) fn top(&self, key: Id, count: usize) -> Vec<NodeId> {
-        let mut nodes: Vec<_> = self.nodes().collect();
-        nodes.sort_by_cached_key(|&node| Reverse(affinity(key, node)));
+        let mut nodes = self.top_and_draining(key, count);
+        if nodes.iter().any(|&node| !self.is_leaving(node)) {
+            nodes.retain(|&node| !self.is_leaving(node));
+        }
         nodes.truncate(count);
+        nodes
+    }
+
+    /// With those that were among them before they began to drain, which some may not have heard.
+    pub(crate) fn top_and_draining(&self, key: Id, count: usize) -> Vec<NodeId> {
+        let mut nodes: Vec<_> =
+            self.nodes().filter(|&node| self.duty(node) != Duty::Drained).collect();
+        nodes.sort_by_cached_key(|&node| Reverse(affinity(key, node)));
+        let mut staying = (0..nodes.len()).filter(|&at| !self.is_leaving(nodes[at]));
+        nodes.truncate(staying.nth(count).unwrap_or(nodes.len()));
         nodes.shrink_to_fit();
         nodes
     }

@@ -139,6 +139,7 @@ pub enum MoveRefusal {
     NotQuiet,
     SaveFailed,
     RestoreFailed,
+    Cordoned,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use driftline_core::{
-    Call, CallError, CallId, Descriptor, Direction, Endpoint, InboxId, ProcessId, Reply, Request,
+    Call, CallError, CallId, Descriptor, Direction, Duty, Endpoint, InboxId, ProcessId, Reply,
+    Request,
 };
 
 use crate::failure::{Checked, ensure};
@@ -41,6 +42,7 @@ pub(crate) fn settle(world: &mut World) -> Checked {
     while !(0..world.machines()).all(|machine| world.is_up(machine)) {
         idle(world, 100 * MS)?;
     }
+    (0..world.machines()).try_for_each(|machine| world.set_duty(machine, Duty::Open))?;
     // With its other side dead and its verdict forgotten, a move stays in doubt for minutes.
     let limit = world.now() + if world.has_amnesia() { LINGERING_MAX } else { SETTLING_MAX };
     if world.has_had_faults() {

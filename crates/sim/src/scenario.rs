@@ -21,7 +21,7 @@
 use std::ops::Deref;
 
 use driftline_core::{
-    Account, CallError, CallId, Descriptor, Framing, Mark, MoveOutcome, MoveStep, ProcessId, Quota,
+    Account, CallError, CallId, Descriptor, Duty, Framing, Mark, MoveOutcome, MoveStep, ProcessId, Quota,
     Reply, Request,
 };
 
@@ -267,6 +267,28 @@ impl Scenario {
     pub fn move_to(&mut self, process: ProcessId, to: Machine) -> MoveOutcome {
         let tag = self.start_move(process, to);
         self.outcome(tag)
+    }
+}
+
+/// Maintenance.
+impl Scenario {
+    #[track_caller]
+    pub fn set_duty(&mut self, machine: Machine, duty: Duty) {
+        self.act(|world| world.set_duty(machine, duty));
+    }
+
+    /// Moves processes away as the daemon would, until the machines are drained or `span` is over.
+    #[track_caller]
+    pub fn drains_within(&mut self, span: Micros, machines: &[Machine]) -> bool {
+        let limit = self.now() + span;
+        let is_drained = |s: &Self| machines.iter().all(|&it| s.node(it).duty() == Duty::Drained);
+        machines.iter().for_each(|&machine| self.set_duty(machine, Duty::Draining));
+        while !is_drained(self) && self.now() < limit {
+            machines.iter().for_each(|&machine| self.act(|world| world.evacuate(machine)));
+            let round = self.now() + SECOND / 10;
+            while !is_drained(self) && self.step(round) {}
+        }
+        is_drained(self)
     }
 }
 

@@ -82,6 +82,23 @@ impl Holder {
         }
     }
 
+    pub(super) fn on_retire(&mut self, writer: ReferenceId) {
+        let writing = self.ledger.seats.get(writer).and_then(Seat::writing);
+        if writing.is_some_and(|writing| writing.closed) && !self.replication.owes_to(writer) {
+            self.replication.owe(writer, Owed::Retired);
+        }
+    }
+
+    /// A mirror has the writer's bytes. Without its seat they are orphans, and so keep that mirror.
+    pub(super) fn retire(&mut self, cx: &mut Context, writer: ReferenceId) {
+        let Some(&Seat { node, epoch, .. }) = self.ledger.seats.get(writer) else { return };
+        cx.mark(Mark::OutboxRetired);
+        self.remove(cx, writer, false);
+        self.replication.feed(cx, self.id, self.address, None);
+        let party = Party { reference: writer, epoch };
+        self.replication.answer(cx, self.id, node, party, ToReference::Evicted);
+    }
+
     pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
         let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
         let within_budget =

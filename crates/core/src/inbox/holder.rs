@@ -102,6 +102,7 @@ impl Holder {
             ToInbox::Write { number, item, tight } => self.on_write(cx, id, number, item, tight),
             ToInbox::Claim { number, want } => self.on_claim(cx, id, number, want),
             ToInbox::Confirm { number } => self.confirm(cx, id, number),
+            ToInbox::Retire => self.on_retire(id),
             ToInbox::Watch => self.turned_down.wait(id, 1),
             ToInbox::Pass => self.forget_turns(id),
             ToInbox::Leave { seen } => {
@@ -156,6 +157,7 @@ impl Holder {
         while let Some((reference, owed)) = self.replication.next_due(self.shared) {
             match owed {
                 Owed::Saved(number) => self.save(reference, number),
+                Owed::Retired => self.retire(cx, reference),
                 Owed::Registered(number, _) => {
                     self.tell(cx, reference, ToReference::Registered { number })
                 }

@@ -44,7 +44,16 @@ impl Holder {
         let at_rest = |seat: &Seat| seat.is_attached() && seat.epoch.keeper == Keeper::Owner;
         self.ledger.is_open_fifo()
             || second.is_some()
+            || self.is_stranded(cx)
             || first.is_some_and(|seat| seat.node != cx.id || (self.shared && !at_rest(seat)))
+    }
+
+    /// It has no reader with which to leave a draining node, and must stay somewhere to tell a writer
+    /// that lies in a message how the stream ended.
+    fn is_stranded(&self, cx: &Context) -> bool {
+        cx.duty.is_leaving()
+            && self.ledger.ending().is_some()
+            && self.ledger.seats.values().any(|seat| seat.epoch.keeper != Keeper::Owner)
     }
 
     /// Every unread byte is on a second node.
@@ -54,8 +63,10 @@ impl Holder {
     }
 
     pub(super) fn is_restless(&self, cx: &Context) -> bool {
-        let failing = |member: &Member| cx.suspects(member.node);
+        let failing =
+            |member: &Member| cx.suspects(member.node) || cx.roster.is_leaving(member.node);
         self.shared
+            || self.is_stranded(cx)
             || !self.is_protected(cx)
             || self.replication.is_tight()
             || self.replication.mirrors.iter().any(failing)
@@ -65,6 +76,7 @@ impl Holder {
     /// Ends a round of work: mends the mirrors, feeds them, and answers.
     pub(super) fn flush(&mut self, cx: &mut Context, mut pulse: bool) -> Fate {
         let mut swap_with = None;
+        self.shared |= self.is_stranded(cx);
         if self.shared {
             let plan = self.plan(cx);
             pulse |= self.demote_all_but(&plan.keep);
@@ -260,14 +272,27 @@ impl Holder {
             self.replication.offer = None;
             return self.replication.dismiss(cx, self.id, |_| true);
         }
-        if let Some(kept) =
-            self.replication.mirrors.first().map(|member| (member.node, member.ticket))
-        {
-            self.replication.offer = None;
-            self.replication.dismiss(cx, self.id, |member| (member.node, member.ticket) != kept);
+        if !self.replication.mirrors.is_empty() {
+            self.keep_one_mirror(cx);
         } else if needed {
             self.expire_offer(cx);
             self.recruit(cx, placement::buddy(cx, |_| true));
+        }
+    }
+
+    /// One on a draining node stays until its successor has been seeded.
+    fn keep_one_mirror(&mut self, cx: &mut Context) {
+        let mirrors = &self.replication.mirrors;
+        let staying = mirrors.iter().find(|member| !cx.roster.is_leaving(member.node));
+        let interim = mirrors.first().filter(|_| staying.is_none_or(|member| !member.seeded));
+        let [staying, interim] = [staying, interim].map(|it| it.map(|it| (it.node, it.ticket)));
+        let surplus = |it: &Member| ![staying, interim].contains(&Some((it.node, it.ticket)));
+        self.replication.dismiss(cx, self.id, surplus);
+        if staying.is_some() {
+            self.replication.offer = None;
+        } else {
+            self.expire_offer(cx);
+            self.recruit(cx, placement::buddy(cx, |&node| !cx.roster.is_leaving(node)));
         }
     }
 

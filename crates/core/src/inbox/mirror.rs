@@ -148,10 +148,11 @@ impl Mirror {
 
     /// A holder that is deposed leaves its standbys alone, and one of them may just have been demoted.
     /// The holder's node would vouch for that one for ever.
-    pub fn is_due_to_ask(&mut self, now: Time) -> bool {
-        let due = !self.is_standby() && now.since(self.in_touch.max(self.asked)) >= IDLE_PERIOD;
+    pub fn is_due_to_ask(&mut self, cx: &Context) -> bool {
+        let period = if cx.duty.is_leaving() { DISMISSAL } else { IDLE_PERIOD };
+        let due = !self.is_standby() && cx.now.since(self.in_touch.max(self.asked)) >= period;
         if due {
-            self.asked = now;
+            self.asked = cx.now;
         }
         due
     }

@@ -14,6 +14,7 @@ use crate::context::{Context, Custody, Parting};
 use crate::id::{InboxId, NodeId};
 use crate::limits::DEADLINE;
 use crate::marks::Mark;
+use crate::roster::Duty;
 use crate::time::Time;
 use crate::wire::*;
 
@@ -41,6 +42,9 @@ impl Mirrors {
     }
 
     pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {
+        if cx.duty == Duty::Drained {
+            return;
+        }
         let ticket = Ticket(cx.mint.serial());
         self.tickets.insert((inbox, ticket), cx.now);
         cx.send(from, Message::ToHolder { inbox, ticket, body: ToHolder::Ticket });
@@ -140,7 +144,7 @@ impl Mirrors {
             self.mirrors.iter_mut().filter(|(_, mirror)| !mirror.is_dismissed())
         {
             cx.watch(mirror.holder(), false);
-            if mirror.is_due_to_ask(cx.now) {
+            if mirror.is_due_to_ask(cx) {
                 cx.send(mirror.holder(), Message::ToHolder { inbox, ticket, body: ToHolder::Idle });
             }
         }

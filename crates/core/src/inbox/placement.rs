@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 
 use super::ledger::Ledger;
 use super::replication::Member;
+use super::seat::Seat;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::roster::affinity;
+use crate::wire::Keeper;
 
 /// What a holder should do about its mirrors.
 #[derive(Default)]
@@ -19,11 +21,19 @@ pub(super) struct Plan {
 
 pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Member]) -> Plan {
     let attached = || ledger.seats.values().filter(|seat| seat.is_attached());
-    let reads = |node| attached().any(|seat| seat.node == node && seat.reading().is_some());
+    let all_readers = || attached().filter(|seat| seat.reading().is_some());
+    // A reader in a message may lie in this very inbox, and would keep it on a draining node for ever.
+    let has_refuge = all_readers().any(|seat| !cx.roster.is_leaving(seat.node));
+    let is_carried = |seat: &Seat| matches!(seat.epoch.keeper, Keeper::Carrier(_));
+    let readers = || {
+        all_readers()
+            .filter(|seat| !(has_refuge && cx.roster.is_leaving(seat.node) && is_carried(seat)))
+    };
+    let reads = |node| readers().any(|seat| seat.node == node);
     let writes = |node| attached().any(|seat| seat.node == node && seat.writing().is_some());
     // Another zone outlives this one. A reader's node can become the holder at once. And a writer's
     // node already has a copy in its outbox, which a standby there would die with.
-    let merit = |node| (is_far(cx, node), reads(node), !writes(node));
+    let merit = |node| (shelter(cx, node), reads(node), !writes(node));
 
     let standbys = || mirrors.iter().filter(|member| member.may_take_over() && !member.demoting);
     let seeded = || standbys().filter(|member| member.seeded).map(|member| member.node);
@@ -37,22 +47,25 @@ pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Mem
     let vacant = |node: &NodeId| mirrors.iter().all(|m| m.node != *node || !m.may_take_over());
     let free = |node: &NodeId| is_usable(cx, *node) && vacant(node);
     let best_reader = || {
-        let nodes = attached().filter(|seat| seat.reading().is_some()).map(|seat| seat.node);
-        nodes
+        readers()
+            .map(|seat| seat.node)
             .filter(free)
-            .max_by_key(|&node| (is_far(cx, node), !writes(node), affinity(inbox.0, node)))
+            .max_by_key(|&node| (shelter(cx, node), !writes(node), affinity(inbox.0, node)))
     };
     if !reads(cx.id) {
         plan.swap_with =
             seeded().filter(|&node| reads(node)).max_by_key(|&node| (merit(node), node));
+        if cx.duty.is_leaving() && ledger.readers().next().is_none() {
+            plan.swap_with = best.filter(|&node| !cx.roster.is_leaving(node));
+        }
         plan.keep.extend(plan.swap_with);
         plan.recruit = plan.swap_with.is_none().then(best_reader).flatten();
     }
-    if plan.recruit.is_none() && !best.is_some_and(|node| is_far(cx, node)) {
+    if plan.recruit.is_none() && best.is_none_or(|node| shelter(cx, node) != (true, true)) {
         let candidate =
             [buddy(cx, free), best_reader()].into_iter().flatten().max_by_key(|&node| merit(node));
         plan.recruit = match best {
-            Some(_) => candidate.filter(|&node| is_far(cx, node)),
+            Some(best) => candidate.filter(|&node| shelter(cx, node) > shelter(cx, best)),
             None => candidate.or_else(|| buddy(cx, vacant)),
         };
     }
@@ -64,9 +77,15 @@ pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Mem
 pub(super) fn buddy(cx: &Context, free: impl Fn(&NodeId) -> bool) -> Option<NodeId> {
     let known = cx.buddies.ranked().iter().chain(cx.buddies.former()).copied();
     known.filter(|&node| !cx.suspects(node)).filter(free).min_by_key(|&node| {
-        let doubtful = (cx.buddies.is_shunned(cx.now, node), !cx.roster.contains(node));
+        let shunned = cx.buddies.is_shunned(cx.now, node);
+        let doubtful = (shunned, cx.roster.is_leaving(node), !cx.roster.contains(node));
         (doubtful, Reverse(is_far(cx, node)), cx.buddies.shunned_at(node))
     })
+}
+
+/// Whether the node is to stay, and whether it would outlive this one's zone.
+fn shelter(cx: &Context, node: NodeId) -> (bool, bool) {
+    (!cx.roster.is_leaving(node), is_far(cx, node))
 }
 
 fn is_far(cx: &Context, node: NodeId) -> bool {

@@ -65,6 +65,7 @@ pub(super) struct Member {
 pub(super) enum Owed {
     Saved(u64),
     Registered(u64, ReferenceId),
+    Retired,
 }
 
 impl Member {
@@ -129,11 +130,15 @@ impl Replication {
         !self.owed.is_empty()
     }
 
+    pub fn owes_to(&self, reference: ReferenceId) -> bool {
+        self.owed.iter().any(|&(_, creditor, _)| creditor == reference)
+    }
+
     /// Each duplicate that has not been told of its seat, after its sponsor.
     pub fn unborn(&self) -> impl Iterator<Item = (ReferenceId, ReferenceId)> {
         self.owed.iter().filter_map(|&(_, sponsor, owed)| match owed {
             Owed::Registered(_, child) => Some((sponsor, child)),
-            Owed::Saved(_) => None,
+            Owed::Saved(_) | Owed::Retired => None,
         })
     }
 

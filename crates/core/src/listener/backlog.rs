@@ -59,8 +59,8 @@ impl Backlog {
     }
 
     pub fn choose_desks(&mut self, cx: &Context) {
-        self.desks =
-            cx.roster.top(self.listener.id.0, DESKS).into_iter().map(|node| (node, None)).collect();
+        let desks = cx.roster.top_and_draining(self.listener.id.0, DESKS);
+        self.desks = desks.into_iter().map(|node| (node, None)).collect();
     }
 
     pub fn connect(

@@ -69,6 +69,10 @@ impl Listeners {
         self.stations.len() + self.backlogs.len() + self.desks.len() + self.answered.len()
     }
 
+    pub fn stations_and_desks(&self) -> usize {
+        self.stations.len() + self.desks.values().filter(|desk| !desk.is_empty()).count()
+    }
+
     pub fn share(&mut self, cx: &mut Context, listener: Listener) {
         cx.raise(Event::KeepName(listener.name()));
         self.changed.insert(listener.id);

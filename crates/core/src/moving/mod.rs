@@ -23,6 +23,7 @@ use crate::id::{MoveId, NodeId, ProcessId};
 use crate::limits::ms;
 use crate::marks::Mark;
 use crate::process::Processes;
+use crate::roster::Duty;
 use crate::time::Time;
 use crate::wire::{Message, ToSource, ToTarget};
 
@@ -42,6 +43,8 @@ pub(crate) struct Moves {
     waiting: BTreeSet<MoveId>,
     /// How moves ended that the other side may not know to have ended.
     remembered: BTreeMap<MoveId, (Winner, Time)>,
+    /// Those of them that left here, with their targets. One that gave way waits for our word alone.
+    unconfirmed: BTreeMap<MoveId, NodeId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,6 +109,12 @@ impl Moves {
         self.departures.len() + self.arrivals.len() + self.remembered.len()
     }
 
+    /// Those for which another node may still need this one.
+    pub fn unfinished(&self, cx: &Context) -> usize {
+        let awaited = self.unconfirmed.values().filter(|&&target| cx.roster.contains(target));
+        self.departures.len() + self.arrivals.len() + awaited.count()
+    }
+
     pub fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
         self.departures
             .values()
@@ -147,6 +156,9 @@ impl Moves {
         if self.departures.get(&id).is_some_and(|departure| departure.target == from) {
             return self.depart(cx, id, |departure, cx| departure.on_message(cx, processes, body));
         }
+        if let ToSource::Settled { .. } = body {
+            self.unconfirmed.remove(&id);
+        }
         let body = match (self.remembered.get(&id), body) {
             (Some((Winner::Target, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Commit,
             (Some((Winner::Source, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Abort,
@@ -175,6 +187,9 @@ impl Moves {
         let free = cx.budget.free_bytes(Account::UNLIMITED);
         let full = free == 0 || self.arrivals.len() >= MOVES_MAX;
         let body = match (self.remembered.get(&id), body) {
+            (_, ToTarget::Reserve { .. }) if cx.duty != Duty::Open => {
+                ToSource::Refuse(MoveRefusal::Cordoned)
+            }
             (_, ToTarget::Reserve { bytes, .. }) if full || bytes > free => {
                 ToSource::Refuse(MoveRefusal::TargetFull { free, held: bytes })
             }
@@ -288,6 +303,13 @@ impl Moves {
             .chain(self.arrivals.values().map(|arrival| arrival.source))
             .for_each(|node| cx.watch(node, false));
         self.remembered.retain(|_, (_, ended)| cx.now.since(*ended) < DOUBT_MAX);
+        self.unconfirmed.retain(|id, _| self.remembered.contains_key(id));
+        for (&id, &target) in &self.unconfirmed {
+            if cx.duty == Duty::Draining && cx.roster.contains(target) {
+                cx.watch(target, false);
+                cx.send(target, Message::ToTarget { id, body: ToTarget::Commit });
+            }
+        }
     }
 
     fn departure_of(&self, process: ProcessId) -> Option<MoveId> {
@@ -309,6 +331,9 @@ impl Moves {
         cx.budget.record(departure.account, Held::bytes(before), Held::bytes(departure.bytes()));
         let (waiting, winner) = (departure.is_waiting_on_node(), departure.winner);
         if departure.is_over() {
+            if winner == Some(Winner::Target) {
+                self.unconfirmed.insert(id, departure.target);
+            }
             self.departures.remove(&id);
         }
         self.note(cx.now, id, waiting, winner);

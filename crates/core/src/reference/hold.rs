@@ -110,6 +110,12 @@ impl Reference {
         self.tether.ending().is_some() && (self.owner.is_none() || self.is_closing())
     }
 
+    /// It is closed, and stays only as the second copy of what has not been read.
+    pub fn is_only_a_copy(&self) -> bool {
+        let closed = |outbox: &Outbox| outbox.is_closing() && !outbox.has_calls();
+        self.owner.is_none() && self.outbox().is_some_and(closed)
+    }
+
     pub fn add_status(&self, status: &mut Status) {
         let ending = self.tether.ending();
         match &self.side {

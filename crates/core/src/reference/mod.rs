@@ -36,6 +36,10 @@ impl References {
         self.references.len()
     }
 
+    pub fn ownerless(&self) -> usize {
+        self.references.len().saturating_sub(self.owned.len())
+    }
+
     pub fn get(&self, id: ReferenceId) -> Option<&Reference> {
         self.references.get(&id).map(Box::as_ref)
     }
@@ -251,6 +255,9 @@ impl References {
         for (&id, reference) in &self.references {
             if let Some(holder) = reference.tether.holder() {
                 cx.watch(holder, false);
+            }
+            if cx.duty.is_leaving() && reference.is_only_a_copy() {
+                reference.tether.send(cx, ToInbox::Retire);
             }
             // Nothing tells an outbox that the node's budget has room again, so a tick must.
             let blocked = reference.outbox().is_some_and(|outbox| !outbox.is_empty());

@@ -106,6 +106,9 @@ pub(crate) enum ToInbox {
         seen: u64,
     },
     Abandon,
+    /// A closed writer's node is draining. Answered by `Evicted`, once what it wrote has another
+    /// second copy than its outbox.
+    Retire,
     /// The reader lies in a message, and this many must be read before any process can have it.
     Nested {
         depth: u8,
@@ -266,6 +269,7 @@ impl ToInbox {
             Self::Pass => "pass",
             Self::Leave { .. } => "leave",
             Self::Abandon => "abandon",
+            Self::Retire => "retire",
             Self::Nested { .. } => "nested",
         }
     }

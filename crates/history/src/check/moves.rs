@@ -176,6 +176,9 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
         }
         // The call in the way may wait on a desk or the arbiter, which can be anywhere.
         MoveRefusal::NotQuiet => faults.next().is_some(),
+        MoveRefusal::Cordoned => model.faults.during(during).any(|strike| {
+            matches!(&strike.fault, Fault::MovesRefused(nodes) if nodes.contains(ask.target))
+        }),
         MoveRefusal::RestoreFailed if may_hold_earlier_move(model, ask, lately) => true,
         MoveRefusal::TargetFull | MoveRefusal::SaveFailed | MoveRefusal::RestoreFailed => faults
             .any(|strike| match &strike.fault {

@@ -1,5 +1,6 @@
 //! One seed's run: random processes under random faults, then more of them in a healed world.
 
+mod maintenance;
 mod nemesis;
 mod profile;
 mod program;
@@ -9,6 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use driftline_core::Marks;
 use fastrand::Rng;
 
+use self::maintenance::{Next, Operator};
 use self::profile::Profile;
 pub use self::profile::Weather;
 use self::program::{Deed, Op, Program};
@@ -41,6 +43,7 @@ pub fn run_seed(seed: u64, trace: Trace) -> Outcome {
         world: &mut world,
         agenda: Agenda::new(),
         left: Left::default(),
+        operator: Operator::new(seed, &profile),
     };
     let result = catch_unwind(AssertUnwindSafe(|| run.run())).unwrap_or_else(|panic| {
         let text = panic
@@ -66,6 +69,7 @@ struct Run<'a> {
     world: &'a mut World,
     agenda: Agenda<Action>,
     left: Left,
+    operator: Operator,
 }
 
 /// What the present stretch of the run may still spend.
@@ -84,6 +88,8 @@ enum Action {
     /// At the first of these machines, in its dealings with the second.
     Strike([Machine; 2]),
     Heal(FaultId),
+    /// The operator looks after the drain of this machine.
+    Tend(Machine),
 }
 
 impl Run<'_> {
@@ -124,10 +130,18 @@ impl Run<'_> {
                 let victim = self.rng.usize(..self.world.machines());
                 let other = self.other_than(victim);
                 self.tempt(0.4, [victim, other]);
+                if let Some(machine) = self.operator.perhaps_drain(self.world, self.left.actions)? {
+                    self.plan(0, Action::Tend(machine));
+                }
             }
             Action::Perform(deed) => _ = self.program().perform(deed)?,
             Action::Strike(machines) => self.strike(machines)?,
             Action::Heal(fault) => self.world.heal(fault),
+            Action::Tend(machine) => match self.operator.tend(self.world, machine)? {
+                Next::Again(delay) => self.plan(delay, Action::Tend(machine)),
+                Next::Restart(delay, crash) => self.plan(delay, Action::Heal(crash)),
+                Next::Done => {}
+            },
         }
         Ok(())
     }

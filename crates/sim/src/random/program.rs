@@ -141,7 +141,9 @@ impl Program<'_> {
 
     fn start(&mut self) -> bool {
         let machine = self.rng.usize(..self.world.machines());
-        let possible = self.world.is_up(machine) && self.has_room();
+        let possible = self.world.is_up(machine)
+            && !self.world.node(machine).duty().is_leaving()
+            && self.has_room();
         if possible {
             self.world.start_process(machine);
         }

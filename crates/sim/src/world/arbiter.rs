@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftline_core::{Answer, Binding, Era, Input, NodeId, Query, QueryId, Question, Roster, Zone};
+use driftline_core::{
+    Answer, Binding, Duty, Era, Input, NodeId, Query, QueryId, Question, Roster, Zone,
+};
 
 use super::env::{Env, Event, HostId, Life, Machine};
 use crate::time::{MS, Micros, SECOND, spread};
@@ -30,6 +32,8 @@ pub(super) struct Arbiter {
     /// When each member of the roster was last heard.
     leases: BTreeMap<HostId, Micros>,
     roster_version: u64,
+    /// What each host has announced, and what of that the roster shows.
+    duties: BTreeMap<HostId, (Duty, Duty)>,
     zones: Vec<u32>,
     /// What each host has been told, and when the last of it arrives.
     told: Vec<(Era, u64, Micros)>,
@@ -51,6 +55,7 @@ impl Arbiter {
             reclaiming_until: 0,
             leases: BTreeMap::new(),
             roster_version: 0,
+            duties: BTreeMap::new(),
             told: Vec::new(),
             outages: 0,
             cuts: vec![0; zones.len()],
@@ -76,6 +81,11 @@ impl Arbiter {
         self.leases.insert(host, env.now);
         self.roster_version += 1;
         self.told.push((self.era, 0, 0));
+    }
+
+    /// It takes effect when the host is next heard.
+    pub fn announce(&mut self, host: HostId, duty: Duty) {
+        self.duties.entry(host).or_default().0 = duty;
     }
 
     /// What a host starts with.
@@ -189,6 +199,9 @@ impl Arbiter {
             return;
         }
         self.leases.insert(host, env.now);
+        if let Some((announced, shown)) = self.duties.get_mut(&host) {
+            self.roster_version += u64::from(std::mem::replace(shown, *announced) != *announced);
+        }
         if stranger {
             self.roster_version += 1;
             self.tell(env, host, Input::Reregistered);
@@ -213,7 +226,9 @@ impl Arbiter {
 
     fn roster(&self, env: &Env) -> Roster {
         let members = self.leases.keys().map(|&host| &env.hosts[host]);
-        members.map(|member| (member.id, Zone(self.zones[member.machine]))).collect()
+        let roster: Roster = members.map(|it| (it.id, Zone(self.zones[it.machine]))).collect();
+        let listed = self.duties.iter().filter(|(host, _)| self.leases.contains_key(host));
+        roster.with_duties(listed.map(|(&host, &(_, shown))| (env.hosts[host].id, shown)))
     }
 
     fn decide(&mut self, env: &Env, from: HostId, query: Query) -> Answer {

@@ -149,7 +149,7 @@ impl World {
         effects.into_iter().try_for_each(|effect| self.carry_out(host, effect))?;
         self.rules.judge_state(&self.env, host, &self.hosts[host], cause)?;
         self.plan_tick(host);
-        Ok(())
+        self.check_drained(host)
     }
 
     /// Saves a process that was told to freeze, and returns the answer for its core.
@@ -214,6 +214,7 @@ impl World {
                 }
                 self.arbiter.ask(&mut self.env, host, id, query);
             }
+            Effect::Announce(duty) => self.announce(host, duty),
             Effect::Complete { process, call, result } => {
                 let call = self.processes.complete(host, process, call, &result)?;
                 let read = self.recording.complete(&self.env, host, process, &call, &result);

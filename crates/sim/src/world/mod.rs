@@ -4,6 +4,7 @@
 //! faults and steps it; it checks the rules at every step and records a history.
 
 mod arbiter;
+mod duty;
 mod env;
 mod faults;
 mod host;

@@ -31,6 +31,8 @@ pub(super) struct Recording {
     crashes: BTreeMap<usize, Machine>,
     /// The history's number for the time in which no two machines are up.
     alone: Option<u32>,
+    /// And for each machine's cordon.
+    cordons: BTreeMap<Machine, u32>,
 }
 
 /// The record that `bytes` are part of, if they hold one of its words.
@@ -57,6 +59,7 @@ impl Recording {
             machines: setup.zones.len(),
             crashes: BTreeMap::new(),
             alone: None,
+            cordons: BTreeMap::new(),
         };
         let (limits, ample) = (setup.limits, Limits::default());
         if limits.budget_bytes < ample.budget_bytes || limits.references_max < ample.references_max
@@ -175,6 +178,7 @@ impl Recording {
         translate(fault, self.machines).into_iter().for_each(|fault| self.strike(now, fault));
         if let Fault::Crash(machine) | Fault::PowerLoss(machine) = *fault {
             self.crashes.insert(self.faults.len(), machine);
+            self.cordon(now, machine, false);
         }
         self.faults.push(first..self.struck);
         self.note_solitude(now);
@@ -186,6 +190,15 @@ impl Recording {
         }
         self.crashes.remove(&id.0);
         self.note_solitude(now);
+    }
+
+    pub fn cordon(&mut self, now: Micros, machine: Machine, cordoned: bool) {
+        if !cordoned && let Some(id) = self.cordons.remove(&machine) {
+            self.push_outside(now, What::Healed { id, began: now * NANOS });
+        } else if cordoned && !self.cordons.contains_key(&machine) {
+            self.cordons.insert(machine, self.struck);
+            self.strike(now, history::Fault::MovesRefused(Nodes::Only(vec![node(machine)])));
+        }
     }
 
     /// A node that is the only one up has nowhere to put a second copy. It must wait, and lose nothing.

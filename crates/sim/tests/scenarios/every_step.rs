@@ -105,6 +105,24 @@ fn of_a_failover() {
     enumerate("failover", &Play { script, features: &["moved", "seed", "granted"], calm: false });
 }
 
+#[test]
+fn of_a_drain() {
+    /// The node has the outbox of a writer that has closed, and is a shared pipe's standby.
+    fn script(s: &mut Scenario) -> Done {
+        let pipe = busy_shared_pipe(s);
+        s.call(pipe.at_standby.process, Request::Exit).unwrap();
+        let (writer, reader) = s.pipe(pipe.standby, 1);
+        s.write(writer, 24).unwrap();
+        s.call(writer.process, Request::Exit).unwrap();
+        watch(s, &[reader]);
+        s.set_duty(pipe.standby, Duty::Draining);
+        s.stop_before(frames("offer"));
+        s.release_all();
+        Box::new(|s| s.delivered(frames("evicted")) > 1 && s.delivered(frames("dismiss")) > 0)
+    }
+    enumerate("drain", &Play { script, features: &["offer", "seed", "dismiss"], calm: true });
+}
+
 fn relay(s: &mut Scenario) -> (ProcessId, Done) {
     let relay = stage(s, [0, 1, 2]);
     (relay, start_move(s, relay, 3))

@@ -4,6 +4,7 @@
 //! with `DRIFTLINE_TRACE=1` and `--nocapture` to see every frame.
 
 mod bad_input;
+mod draining;
 mod every_step;
 mod failover;
 mod found;
