@@ -119,7 +119,14 @@ fn crowd() {
             let (id, name) = (NodeId(getrandom::u64().unwrap()), format!("n{index}"));
             let credentials = rig.authority.issue(&name, &[]).unwrap();
             let address = ([127, 0, 0, 1], 1).into();
-            let me = Entry { id, name, zone: "zone0".to_owned(), address, sign_key: [0; 32] };
+            let me = Entry {
+                id,
+                name,
+                zone: "zone0".to_owned(),
+                address,
+                sign_key: [0; 32],
+                duty: Default::default(),
+            };
             ClientConfig { arbiter: rig.addresses.clone(), me, credentials }
         };
         let configs: Vec<_> = (0..CROWD).map(config).collect();

@@ -11,16 +11,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use driftline_core::{Answer, Era, NodeId, Query, QueryId};
+use driftline_core::{Answer, Duty, Era, NodeId, Query, QueryId};
 use driftline_pki::Credentials;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
-use crate::Error;
 use crate::background::{Background, client_runtime};
 use crate::survey::{MemberHealth, take_rolls};
 use crate::tls::{Dialer, require_name};
 use crate::wire::Entry;
+use crate::{Error, Mismatch};
 use conversation::Conversation;
 
 pub struct ClientConfig {
@@ -35,7 +35,8 @@ pub struct ClientConfig {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A batch of changes, this node's own included. No node is in both lists. One that has left
-    /// may be alive and cut off from the arbiter only, and may join again.
+    /// may be alive and cut off from the arbiter only, and may join again. One whose duty has changed
+    /// is among the `joined`.
     Roster {
         joined: Vec<Entry>,
         left: Vec<NodeId>,
@@ -44,6 +45,8 @@ pub enum Event {
     Era(Era),
     /// This node has entered the roster anew, and is no longer any name's keeper.
     Reregistered,
+    /// The arbiter is of a release that this one cannot talk to. Comes once for each outage.
+    Mismatch(Mismatch),
     Answer {
         query: QueryId,
         answer: Answer,
@@ -55,9 +58,14 @@ pub enum Event {
 /// Dropping it takes the node out of the roster, which may block for a fraction of a second.
 pub struct Client {
     // Dropped in this order: the first ends the thread, and the second waits for it.
-    queries: UnboundedSender<(QueryId, Query)>,
+    errands: UnboundedSender<Errand>,
     _thread: Background,
     roll: Arc<Notify>,
+}
+
+enum Errand {
+    Ask(QueryId, Query),
+    Announce(Duty),
 }
 
 impl Client {
@@ -72,7 +80,7 @@ impl Client {
         }
         require_name(&config.credentials, &config.me.name)?;
         let dialer = Dialer::new(&config.credentials, Some(config.me.address.ip()))?;
-        let (queries, asked) = unbounded_channel();
+        let (errands, asked) = unbounded_channel();
         let (sender, events) = mpsc::channel();
         let outlet = Outlet { sender, wake: Arc::new(wake) };
         let roll = Arc::new(Notify::new());
@@ -86,7 +94,7 @@ impl Client {
             }
         };
         let thread = Background::spawn("arbiter-client", client_runtime()?, work)?;
-        Ok((Self { queries, _thread: thread, roll }, events))
+        Ok((Self { errands, _thread: thread, roll }, events))
     }
 
     /// Asks each member whether it serves. An `Event::Roll` follows within three seconds.
@@ -96,7 +104,16 @@ impl Client {
 
     /// Never blocks. Exactly one `Event::Answer` follows, within a little over a second.
     pub fn query(&self, id: QueryId, query: Query) {
-        self.queries.send((id, query)).expect("the arbiter's client has stopped");
+        self.send(Errand::Ask(id, query));
+    }
+
+    /// Never blocks. An `Event::Roster` shows it, once the arbiter has heard.
+    pub fn announce(&self, duty: Duty) {
+        self.send(Errand::Announce(duty));
+    }
+
+    fn send(&self, errand: Errand) {
+        self.errands.send(errand).expect("the arbiter's client has stopped");
     }
 }
 

@@ -152,7 +152,7 @@ impl Ledger {
     }
 
     fn register(&mut self, entry: Entry, serial: Serial, returning: bool) {
-        let node = entry.id;
+        let (node, duty) = (entry.id, entry.duty);
         self.has_predecessor |= returning && !self.roster.contains(node);
         match self.roster.named(&entry.name) {
             None if !self.roster.contains(node) => self.roster.insert(entry),
@@ -164,7 +164,9 @@ impl Ledger {
             }
             None | Some(_) => {}
         }
-        self.roster.admit_serial(node, serial);
+        if self.roster.admit_serial(node, serial) {
+            self.roster.set_duty(node, duty);
+        }
     }
 
     fn renew(&mut self, node: NodeId) -> ToNode {

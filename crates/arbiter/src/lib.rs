@@ -33,8 +33,20 @@ pub use wire::{Entry, Survey};
 /// The name for which the certificate of every arbiter, and of every member of one, is issued.
 pub const CERTIFICATE_NAME: &str = "arbiter";
 
+/// The other end of a connection is of another release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it speaks protocol {theirs} and this program {}; run one release of Driftline on both",
+    driftline_core::PROTOCOL_VERSION
+)]
+pub struct Mismatch {
+    pub theirs: u32,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error("cannot use the arbiter: {0}")]
+    Mismatch(Mismatch),
     #[error(transparent)]
     Credentials(#[from] driftline_pki::Error),
     #[error("the certificate was not issued for `{0}`; issue one under that name")]

@@ -87,8 +87,8 @@ impl Told {
 
 pub fn command(entry: &Entry, message: ToArbiter) -> Command {
     match message {
-        ToArbiter::Register { serial, returning } => {
-            Command::Register { entry: entry.clone(), serial, returning }
+        ToArbiter::Register { serial, returning, duty } => {
+            Command::Register { entry: Entry { duty, ..entry.clone() }, serial, returning }
         }
         ToArbiter::Renew => Command::Renew(entry.id),
         ToArbiter::Query { serial, query, kept_before } => {

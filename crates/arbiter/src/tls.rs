@@ -5,17 +5,19 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftline_core::PROTOCOL_VERSION;
 use driftline_pki::Credentials;
 use rustls::pki_types::ServerName;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::channel::{Channel, REPLY_BYTES_MAX, REQUEST_BYTES_MAX};
 use crate::wire::Hello;
-use crate::{CERTIFICATE_NAME, Error};
+use crate::{CERTIFICATE_NAME, Error, Mismatch};
 
-const PROTOCOL: &[u8] = b"driftline-arbiter/1";
+const PROTOCOL: &[u8] = b"driftline-arbiter";
 const HELLO_PATIENCE: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// A whole cluster may dial at once.
@@ -45,7 +47,7 @@ impl Dialer {
         let stream = socket.connect(address).await?;
         stream.set_nodelay(true)?;
         let stream = self.connector.connect(self.arbiter.clone(), stream).await?;
-        Ok(Channel::new(stream.into(), REPLY_BYTES_MAX))
+        Ok(Channel::new(compare_versions(stream.into()).await?, REPLY_BYTES_MAX))
     }
 }
 
@@ -110,9 +112,20 @@ pub fn require_name(credentials: &Credentials, name: &str) -> Result<(), Error> 
 
 async fn greet(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<(Channel, Hello)> {
     stream.set_nodelay(true)?;
-    let mut channel = Channel::new(acceptor.accept(stream).await?.into(), REQUEST_BYTES_MAX);
+    let stream = compare_versions(acceptor.accept(stream).await?.into()).await?;
+    let mut channel = Channel::new(stream, REQUEST_BYTES_MAX);
     let hello = channel.receive().await?;
     Ok((channel, hello))
+}
+
+/// Both sides start with their version, which is all that different releases need agree on.
+async fn compare_versions(mut stream: TlsStream<TcpStream>) -> io::Result<TlsStream<TcpStream>> {
+    stream.write_u32(PROTOCOL_VERSION).await?;
+    stream.flush().await?;
+    match stream.read_u32().await? {
+        PROTOCOL_VERSION => Ok(stream),
+        theirs => Err(io::Error::new(ErrorKind::InvalidData, Mismatch { theirs })),
+    }
 }
 
 fn is_misconduct(error: &io::Error) -> bool {

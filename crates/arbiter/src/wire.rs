@@ -1,9 +1,9 @@
 //! What nodes and the arbiter say to each other. The encoding is positional: any change here needs
-//! a new `tls::PROTOCOL`.
+//! a new `PROTOCOL_VERSION`.
 
 use std::net::SocketAddr;
 
-use driftline_core::{Answer, Era, NodeId, Query};
+use driftline_core::{Answer, Duty, Era, NodeId, Query};
 use serde::{Deserialize, Serialize};
 
 use crate::member;
@@ -19,6 +19,8 @@ pub struct Entry {
     pub address: SocketAddr,
     /// The public key from which peers derive the key for signs of life.
     pub sign_key: [u8; 32],
+    /// The one part that can change, by a new registration.
+    pub duty: Duty,
 }
 
 /// What the arbiter knew at some instant after it was asked.
@@ -61,6 +63,7 @@ pub enum ToArbiter {
     Register {
         serial: Serial,
         returning: bool,
+        duty: Duty,
     },
     Renew,
     /// `kept_before` says that this is a `Keep` of a name that the node has kept and not released.
@@ -95,6 +98,7 @@ pub enum Update {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
+    /// Or has changed its duty.
     Joined(Entry),
     Left(NodeId),
 }

@@ -5,6 +5,7 @@
 
 mod commands;
 mod crew;
+mod maintenance;
 mod options;
 mod output;
 mod picture;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use driftline_cluster::{Asked, ClusterDir, Member};
+use driftline_core::Duty;
 use driftline_node::Identity;
 use driftline_node::control::{ProcessInfo, Request, Response};
 
@@ -44,6 +45,17 @@ pub fn answered<T>(asked: Vec<Asked<T>>) -> Vec<(String, T)> {
 
 pub fn ask(dir: &ClusterDir, request: &Request) -> Result<Vec<(String, Response)>> {
     Ok(answered(dir.ask_all(request, TIMEOUT)?))
+}
+
+/// Those that take new work.
+pub fn open_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
+    let mut answers = ask(dir, &Request::Info)?;
+    answers
+        .retain(|(_, it)| matches!(it, Response::Info(info) if info.identity.duty == Duty::Open));
+    if answers.is_empty() {
+        bail!("every node is cordoned; `driftline uncordon` one");
+    }
+    Ok(answers.into_iter().map(|(name, _)| name).collect())
 }
 
 pub fn processes(dir: &ClusterDir) -> Result<Vec<Located>> {

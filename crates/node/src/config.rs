@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use driftline_core::{NodeId, WRITE_BYTES_MAX};
+use driftline_core::{Duty, NodeId, WRITE_BYTES_MAX};
 use driftline_pki::Credentials;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ pub struct Config {
     /// Bounds the bytes held for streams. The bounds on links and control clients follow from it.
     pub budget_bytes: u64,
     pub users: Users,
+    /// How long SIGTERM may drain the node before it stops all the same.
+    pub drain_timeout: Duration,
 }
 
 impl Config {
@@ -56,6 +59,7 @@ impl Config {
             ("listen", self.listen != new.listen),
             ("dir", self.control != new.control),
             ("arbiter", self.arbiter != new.arbiter),
+            ("drain-timeout", self.drain_timeout != new.drain_timeout),
             ("budget", self.budget_bytes != new.budget_bytes),
         ];
         settings.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect()
@@ -96,4 +100,5 @@ pub struct Identity {
     pub name: String,
     pub zone: String,
     pub address: SocketAddr,
+    pub duty: Duty,
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
-use driftline_core::{NodeId, Roster, Zone};
+use driftline_core::{Duty, NodeId, Roster, Zone};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,16 +25,25 @@ pub(crate) struct Peers {
 
 /// The listed nodes by the hashes of their names, oldest first, for programs to look up.
 #[derive(Clone, Default)]
-pub(crate) struct Names(Rc<RefCell<Vec<(u64, NodeId)>>>);
+pub(crate) struct Names(Rc<RefCell<Listing>>);
+
+#[derive(Default)]
+struct Listing {
+    nodes: Vec<(u64, NodeId)>,
+    /// The few that are not open.
+    duties: FxHashMap<NodeId, Duty>,
+}
 
 impl Names {
-    pub fn all(&self) -> Vec<NodeId> {
-        self.0.borrow().iter().map(|it| it.1).collect()
+    /// Those to which a process can move.
+    pub fn open(&self) -> Vec<NodeId> {
+        let Listing { nodes, duties } = &*self.0.borrow();
+        nodes.iter().map(|it| it.1).filter(|node| !duties.contains_key(node)).collect()
     }
 
     pub fn find(&self, name: &str) -> Option<NodeId> {
         let hash = xxh3_64(name.as_bytes());
-        self.0.borrow().iter().rfind(|it| it.0 == hash).map(|it| it.1)
+        self.0.borrow().nodes.iter().rfind(|it| it.0 == hash).map(|it| it.1)
     }
 }
 
@@ -47,14 +56,19 @@ impl Peers {
             self.unlisted.insert(entry.id, (entry, now));
         }
         let taken: FxHashSet<_> = joined.iter().map(|entry| entry.address).collect();
-        let mut names = self.names.0.borrow_mut();
+        let Listing { nodes: names, duties } = &mut *self.names.0.borrow_mut();
         if !left.is_empty() {
             names.retain(|(_, node)| self.listed.contains_key(node));
+            duties.retain(|node, _| self.listed.contains_key(node));
         }
         for entry in joined {
             if !self.listed.contains_key(&entry.id) {
                 names.push((xxh3_64(entry.name.as_bytes()), entry.id));
             }
+            match entry.duty {
+                Duty::Open => duties.remove(&entry.id),
+                duty => duties.insert(entry.id, duty),
+            };
             self.unlisted.remove(&entry.id);
             self.listed.insert(entry.id, entry);
         }
@@ -81,6 +95,11 @@ impl Peers {
         self.listed.contains_key(&node) || self.unlisted.contains_key(&node)
     }
 
+    /// As the roster shows it.
+    pub fn duty(&self, node: NodeId) -> Option<Duty> {
+        self.listed.get(&node).map(|entry| entry.duty)
+    }
+
     pub fn listed(&self) -> impl ExactSizeIterator<Item = Identity> {
         self.listed.values().map(Identity::from)
     }
@@ -102,13 +121,14 @@ impl Peers {
 
     pub fn roster(&self) -> Roster {
         let zone = |entry: &Entry| Zone(xxh3_64(entry.zone.as_bytes()) as u32);
-        self.listed.values().map(|entry| (entry.id, zone(entry))).collect()
+        let roster: Roster = self.listed.values().map(|entry| (entry.id, zone(entry))).collect();
+        roster.with_duties(self.names.0.borrow().duties.iter().map(|(&node, &duty)| (node, duty)))
     }
 }
 
 impl From<&Entry> for Identity {
     fn from(entry: &Entry) -> Self {
         let (name, zone) = (entry.name.clone(), entry.zone.clone());
-        Self { id: entry.id, name, zone, address: entry.address }
+        Self { id: entry.id, name, zone, address: entry.address, duty: entry.duty }
     }
 }

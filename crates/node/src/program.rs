@@ -49,6 +49,11 @@ pub trait Program {
         None
     }
 
+    /// What is sure to keep it on this node, so that a drain need not try to move it.
+    fn anchor(&self) -> Option<Anchor> {
+        None
+    }
+
     /// It is to move, and gets no more completions here unless it is thawed. `save` follows: at
     /// once, or after [`Context::saved`].
     fn freeze(&mut self, _cx: &mut Context) -> Pace {
@@ -75,6 +80,17 @@ pub trait Program {
     fn save(&self, _into: &mut Vec<u8>) -> Result<(), String> {
         Err("it is pinned to its node".to_owned())
     }
+}
+
+/// Why a process cannot leave its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Anchor {
+    /// It never ends by itself.
+    Door,
+    /// A TCP connection at a door.
+    Connection,
+    /// A program that has not said how to start it again, such as `driftline run` itself.
+    Client,
 }
 
 /// When a program will have done its part of a move.

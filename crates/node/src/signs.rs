@@ -176,6 +176,7 @@ mod tests {
     fn node(id: u64, secret: u8, peers: &mut Peers) -> Signs {
         let signs = Signs::bind(NodeId(id), [secret; 32], ([127, 0, 0, 1], 0).into()).unwrap();
         peers.meet(driftline_arbiter::Entry {
+            duty: Default::default(),
             id: NodeId(id),
             name: format!("n{id}"),
             zone: String::new(),

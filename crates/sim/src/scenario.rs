@@ -21,8 +21,8 @@
 use std::ops::Deref;
 
 use driftline_core::{
-    Account, CallError, CallId, Descriptor, Duty, Framing, Mark, MoveOutcome, MoveStep, ProcessId, Quota,
-    Reply, Request,
+    Account, CallError, CallId, Descriptor, Duty, Framing, Mark, MoveOutcome, MoveStep, ProcessId,
+    Quota, Reply, Request,
 };
 
 use crate::failure::Checked;

@@ -5,14 +5,14 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use driftline_core::{Answer, Era, Query, QueryId};
+use driftline_core::{Answer, Duty, Era};
 use futures_util::future::select_ok;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::queries::Queries;
 use super::view::View;
-use super::{Event, Outlet};
+use super::{Errand, Event, Outlet};
 use crate::channel::Channel;
 use crate::tls::Dialer;
 use crate::wire::{Entry, Hello, ToArbiter, ToNode, Version};
@@ -36,7 +36,7 @@ pub struct Conversation {
     /// In the order in which to try them.
     members: Vec<SocketAddr>,
     dialer: Dialer,
-    asked: UnboundedReceiver<(QueryId, Query)>,
+    asked: UnboundedReceiver<Errand>,
     outlet: Outlet,
     queries: Queries,
     view: View,
@@ -52,6 +52,8 @@ struct Line {
     channel: Channel,
     heard: Instant,
     lease: Lease,
+    /// As of the last registration.
+    duty: Duty,
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +68,7 @@ impl Conversation {
         me: Entry,
         mut members: Vec<SocketAddr>,
         dialer: Dialer,
-        asked: UnboundedReceiver<(QueryId, Query)>,
+        asked: UnboundedReceiver<Errand>,
         outlet: Outlet,
     ) -> Self {
         let first = me.id.0 % members.len() as u64;
@@ -89,6 +91,9 @@ impl Conversation {
             // Once for each outage, when a quick failover has not worked.
             if backoff == BACKOFF_MAX && self.backoff < BACKOFF_MAX {
                 tracing::warn!(arbiter = ?self.members, %error, "out of touch with the arbiter");
+                if let Some(&mismatch) = error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                    self.outlet.emit(Event::Mismatch(mismatch));
+                }
             }
             self.backoff = backoff;
         }
@@ -112,10 +117,10 @@ impl Conversation {
                     self.members.rotate_left(place + 1);
                     channel
                 })),
-                asked = self.asked.recv() => {
-                    let (id, query) = asked?;
-                    self.queries.ask(id, query);
-                }
+                errand = self.asked.recv() => match errand? {
+                    Errand::Ask(id, query) => _ = self.queries.ask(id, query),
+                    Errand::Announce(duty) => self.me.duty = duty,
+                },
                 () = until(self.queries.deadline()) => self.give_up_oldest(),
             }
         }
@@ -128,8 +133,11 @@ impl Conversation {
         for query in self.queries.ask_again() {
             channel.send(&query);
         }
-        let mut line = Line { channel, heard: Instant::now(), lease };
+        let mut line = Line { channel, heard: Instant::now(), lease, duty: self.me.duty };
         loop {
+            if line.duty != self.me.duty && matches!(line.lease, Lease::Held { .. }) {
+                (line.duty, line.lease) = (self.me.duty, self.register(&mut line.channel));
+            }
             let has_choice = self.members.len() > 1;
             let waiting = self.queries.oldest_asked().filter(|_| has_choice);
             let attempt_ends = waiting.map(|asked| asked.max(line.heard) + ATTEMPT_PATIENCE);
@@ -141,7 +149,8 @@ impl Conversation {
                 () = until(attempt_ends) => return Err(ErrorKind::TimedOut.into()),
                 () = sleep_until(line.lease.due()) => line.renew()?,
                 asked = self.asked.recv() => match asked {
-                    Some((id, query)) => line.channel.send(&self.queries.ask(id, query)),
+                    Some(Errand::Ask(id, query)) => line.channel.send(&self.queries.ask(id, query)),
+                    Some(Errand::Announce(duty)) => self.me.duty = duty,
                     None => break,
                 },
             }
@@ -153,7 +162,7 @@ impl Conversation {
 
     fn register(&mut self, channel: &mut Channel) -> Lease {
         let (serial, returning) = (self.queries.next_serial(), self.entered.is_some());
-        channel.send(&ToArbiter::Register { serial, returning });
+        channel.send(&ToArbiter::Register { serial, returning, duty: self.me.duty });
         Lease::Registering { until: Instant::now() + LEASE_PATIENCE }
     }
 
@@ -196,7 +205,10 @@ impl Conversation {
                 self.view.renewed().into_iter().for_each(|event| self.outlet.emit(event));
                 held
             }
-            (Lease::Renewing { .. } | Lease::Held { .. }, _) => self.register(&mut line.channel),
+            (Lease::Renewing { .. } | Lease::Held { .. }, _) => {
+                line.duty = self.me.duty;
+                self.register(&mut line.channel)
+            }
         };
     }
 

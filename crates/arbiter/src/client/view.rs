@@ -4,9 +4,9 @@
 //! a new generation, or was cut off from them all. So for a while their absence is only *doubted*,
 //! and they stay in the node's roster unless another node takes their name.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
-use driftline_core::NodeId;
+use driftline_core::{Duty, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Event;
@@ -22,15 +22,20 @@ type NameHash = u64;
 pub struct View {
     /// Includes the doubted.
     listed: HashMap<NodeId, NameHash>,
+    /// Of the few that are not open.
+    duties: HashMap<NodeId, Duty>,
     doubted: HashMap<NameHash, NodeId>,
     doubt_renewals: u8,
 }
 
 /// The net effect of some changes.
 #[derive(Default)]
-struct Delta {
-    joined: BTreeMap<NodeId, Entry>,
-    left: HashSet<NodeId>,
+struct Delta(BTreeMap<NodeId, Touched>);
+
+struct Touched {
+    /// Its duty before the first of the changes, if it was listed.
+    before: Option<Duty>,
+    after: Option<Entry>,
 }
 
 impl View {
@@ -75,23 +80,29 @@ impl View {
         if let Some(namesake) = self.doubted.remove(&name) {
             self.remove(namesake, delta);
         }
-        if self.listed.insert(entry.id, name).is_none() && !delta.left.remove(&entry.id) {
-            delta.joined.insert(entry.id, entry);
-        }
+        self.remove(entry.id, delta);
+        self.listed.insert(entry.id, name);
+        self.duties.extend((entry.duty != Duty::Open).then_some((entry.id, entry.duty)));
+        delta.0.entry(entry.id).and_modify(|touched| touched.after = Some(entry));
     }
 
     fn remove(&mut self, node: NodeId, delta: &mut Delta) {
-        if self.listed.remove(&node).is_some() && delta.joined.remove(&node).is_none() {
-            delta.left.insert(node);
-        }
+        let duty = self.duties.remove(&node).unwrap_or_default();
+        let before = self.listed.remove(&node).map(|_| duty);
+        delta.0.entry(node).or_insert(Touched { before, after: None }).after = None;
     }
 }
 
 impl Delta {
     fn into_event(self) -> Option<Event> {
-        (!self.joined.is_empty() || !self.left.is_empty()).then(|| Event::Roster {
-            joined: self.joined.into_values().collect(),
-            left: self.left.into_iter().collect(),
-        })
+        let (mut joined, mut left) = (Vec::new(), Vec::new());
+        for (node, Touched { before, after }) in self.0 {
+            match after {
+                Some(entry) if before != Some(entry.duty) => joined.push(entry),
+                None if before.is_some() => left.push(node),
+                Some(_) | None => {}
+            }
+        }
+        (!joined.is_empty() || !left.is_empty()).then_some(Event::Roster { joined, left })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use driftline_core::NodeId;
+use driftline_core::{Duty, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{Change, Entry, Serial};
@@ -77,6 +77,14 @@ impl Roster {
     pub fn admit_serial(&mut self, node: NodeId, serial: Serial) -> bool {
         let lease = self.leases.get_mut(&node).filter(|lease| lease.serial < serial);
         lease.map(|lease| lease.serial = serial).is_some()
+    }
+
+    pub fn set_duty(&mut self, node: NodeId, duty: Duty) {
+        if let Some(lease) = self.leases.get_mut(&node).filter(|lease| lease.entry.duty != duty) {
+            lease.entry.duty = duty;
+            let change = Change::Joined(lease.entry.clone());
+            self.record(change);
+        }
     }
 
     pub fn remove(&mut self, node: NodeId) {

@@ -11,7 +11,14 @@ const FIFO: Binding = Binding::Fifo(InboxId(ID));
 
 fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
     let (id, address) = (NodeId(node), ([127, 0, 0, 1], 1).into());
-    let entry = Entry { id, name: id.to_string(), zone: String::new(), address, sign_key: [0; 32] };
+    let entry = Entry {
+        id,
+        name: id.to_string(),
+        zone: String::new(),
+        address,
+        sign_key: [0; 32],
+        duty: Default::default(),
+    };
     ledger.obey(Command::Register { entry, serial: Serial(serial), returning });
 }
 

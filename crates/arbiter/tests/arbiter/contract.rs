@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use driftline_arbiter::{CERTIFICATE_NAME, survey};
-use driftline_core::{Answer, Binding, Era, Id, InboxId, NodeId, Query};
+use driftline_core::{Answer, Binding, Duty, Era, Id, InboxId, NodeId, Query};
 use driftline_pki::Authority;
 
 use crate::named;
@@ -22,6 +22,7 @@ pub const TESTS: &[(&str, Test)] = named![
     other_eras_are_refused,
     a_name_lasts_as_long_as_its_keepers,
     every_node_learns_the_whole_roster,
+    a_change_of_duty_reaches_every_node_and_costs_no_name,
     a_restarted_node_replaces_its_old_incarnation,
     strangers_and_garbage_are_turned_away,
     no_node_speaks_for_another,
@@ -55,6 +56,22 @@ fn the_first_proposal_stands(rig: Rig) {
     drop(a);
     assert_eq!(b.insist(asked), first);
     Contest::start(&rig).finish(&rig);
+}
+
+fn a_change_of_duty_reaches_every_node_and_costs_no_name(rig: Rig) {
+    let (mut a, mut b) = (rig.node("a"), rig.node("b"));
+    assert_eq!(a.insist(keep(1)), bound(1, &a));
+    let id = a.id();
+    let shows = |duty| move |node: &Node| node.roster.get(&id).is_some_and(|it| it.duty == duty);
+    for duty in [Duty::Cordoned, Duty::Open, Duty::Draining] {
+        a.announce(duty);
+        b.wait("it hears of the duty", shows(duty));
+    }
+    rig.node("c").wait("a newcomer hears of it", shows(Duty::Draining));
+    assert_eq!((b.insist(resolve()), b.ever_left.contains(&id)), (bound(1, &a), false));
+    a.announce(Duty::Drained);
+    drop(a);
+    b.wait("it has left", |node| !node.roster.contains_key(&id));
 }
 
 fn other_eras_are_refused(rig: Rig) {

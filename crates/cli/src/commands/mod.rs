@@ -5,9 +5,11 @@ mod bench;
 mod certs;
 mod check;
 mod config;
+mod cordon;
 mod demo;
 mod door;
 mod down;
+mod drain;
 mod kill;
 mod machine;
 mod r#move;
@@ -44,6 +46,10 @@ pub enum Command {
     Move(r#move::Args),
     Kill(kill::Args),
     Share(share::Args),
+    Cordon(cordon::Cordon),
+    Drain(drain::Drain),
+    Uncordon(cordon::Uncordon),
+    Leave(drain::Leave),
     Door(door::Args),
     Bench(bench::Args),
     Machine(machine::Args),
@@ -75,6 +81,10 @@ impl Command {
             Self::Move(args) => args.run(dir),
             Self::Kill(args) => args.run(dir),
             Self::Share(args) => args.run(dir),
+            Self::Cordon(args) => args.run(dir),
+            Self::Drain(args) => args.run(dir),
+            Self::Uncordon(args) => args.run(dir),
+            Self::Leave(args) => args.run(dir),
             Self::Door(args) => args.run(dir),
             Self::Bench(args) => args.run(),
             Self::Machine(args) => args.run(dir),

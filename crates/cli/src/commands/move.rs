@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
-use driftline_core::{MoveOutcome, ProcessId};
+use driftline_core::{Duty, MoveOutcome, ProcessId};
 use driftline_node::control::{Request, Response};
 use rand::seq::IndexedRandom;
 use serde::Serialize;
@@ -69,10 +69,12 @@ pub fn relocate(
     to: Option<&str>,
 ) -> Result<Moved> {
     let mut targets = survey::roster(dir, from)?;
-    targets.retain(|node| to.map_or(node.name != from, |to| node.name == to));
+    targets.retain(|node| {
+        to.map_or(node.name != from && node.duty == Duty::Open, |to| node.name == to)
+    });
     let target = targets.choose(&mut rand::rng()).with_context(|| match to {
         Some(to) => format!("there is no node `{to}` in the cluster; `driftline nodes` lists them"),
-        None => "the cluster has no other node to move to".into(),
+        None => "the cluster has no other open node to move to".into(),
     })?;
     let (id, to, began) = (ShownId(process.0), target.name.clone(), Instant::now());
     match dir.client(from)?.call(Request::Move { process, target: target.id }, TIMEOUT)? {

@@ -1,6 +1,7 @@
 //! `driftline node`.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use bytesize::ByteSize;
@@ -17,7 +18,8 @@ use crate::{Cli, output, users};
 /// Run one node in the foreground, for a cluster of real machines
 ///
 /// Commands on this machine find it through --dir. It logs to stderr, filtered by RUST_LOG.
-/// SIGHUP makes it read its file and its certificates again.
+/// SIGHUP makes it read its file and its certificates again. SIGTERM closes its doors, drains it and
+/// then stops it; a second SIGTERM, or SIGINT, stops it at once.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   driftline node --name alpha --zone rack1 --listen 10.0.0.1:7400 \\
@@ -47,6 +49,9 @@ pub struct Args {
     /// The most memory that it spends on bytes in streams
     #[arg(long, env = "DRIFTLINE_BUDGET", default_value_t = ByteSize(Config::BUDGET_BYTES_DEFAULT), value_name = "SIZE")]
     budget: ByteSize,
+    /// How long SIGTERM may drain it; what is still here then is lost
+    #[arg(long, env = "DRIFTLINE_DRAIN_TIMEOUT", default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    drain_timeout: Duration,
     /// Let programs run as root. Any node of the cluster can then run anything here
     #[arg(long, env = "DRIFTLINE_ALLOW_ROOT")]
     allow_root: bool,
@@ -85,6 +90,7 @@ impl Args {
             credentials: self.certificates.load()?,
             budget_bytes: self.budget.as_u64(),
             users: self.users.users(self.allow_root),
+            drain_timeout: self.drain_timeout,
         })
     }
 }

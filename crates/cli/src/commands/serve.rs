@@ -47,7 +47,9 @@ impl Args {
         let Self { listen, workers, options, mut command } = self;
         let title = command.join(" ".as_ref()).to_string_lossy().into_owned();
         let program = locate(&command.remove(0));
-        let homes = dir.live_here(survey::TIMEOUT)?;
+        let mut homes = dir.live_here(survey::TIMEOUT)?;
+        let open = survey::open_nodes(dir)?;
+        homes.sort_by_key(|home| !open.contains(home));
         let mut crew = Crew::join(dir, &homes, "worker", options)?;
         crew.catch(&[SIGHUP, SIGINT, SIGTERM])?;
 

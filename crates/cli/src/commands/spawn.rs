@@ -6,7 +6,6 @@ use clap::value_parser;
 use driftline_cluster::ClusterDir;
 use driftline_core::ProcessId;
 use driftline_lab::{PipelinePlan, spawn_pipeline};
-use driftline_node::control::Request;
 use rand::seq::SliceRandom;
 use serde::Serialize;
 
@@ -54,7 +53,7 @@ impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         let mut nodes = self.on;
         if nodes.is_empty() {
-            nodes = survey::ask(dir, &Request::Info)?.into_iter().map(|(name, _)| name).collect();
+            nodes = survey::open_nodes(dir)?;
             nodes.shuffle(&mut rand::rng());
             nodes = nodes.into_iter().cycle().take(self.stages.into()).collect();
         }

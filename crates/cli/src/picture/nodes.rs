@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use driftline_cluster::{ClusterDir, Member};
-use driftline_core::Mark;
+use driftline_core::{Duty, Mark};
 use driftline_node::control::{ClientError, Info, NodeUsage};
 use serde::Serialize;
 
@@ -30,6 +30,7 @@ pub enum State {
 pub struct Node {
     pub name: String,
     pub state: State,
+    pub duty: Option<Duty>,
     pub id: Option<String>,
     pub zone: Option<String>,
     pub address: Option<SocketAddr>,
@@ -64,6 +65,7 @@ impl Node {
         let identity = answer.as_ref().ok().map(|it| &it.0.identity).or(member.identity.as_ref());
         let node = Self {
             name: member.name,
+            duty: identity.map(|it| it.duty),
             id: identity.map(|it| it.id.to_string()),
             zone: identity.map(|it| it.zone.clone()),
             address: identity.map(|it| it.address),
@@ -116,7 +118,10 @@ impl Row for Node {
     fn cells(&self) -> Vec<String> {
         let own = [
             self.name.clone(),
-            self.state.name().into(),
+            match self.duty {
+                None | Some(Duty::Open) => self.state.name().into(),
+                Some(duty) => format!("{},{}", self.state.name(), duty.name()),
+            },
             or_dash(self.zone.as_ref()),
             or_dash(self.address),
             or_dash(self.pid),

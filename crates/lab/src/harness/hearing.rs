@@ -74,7 +74,7 @@ impl Harness<'_> {
                 let news = decode(&data).map_err(|problem| BenchError::Node { node, problem })?;
                 return self.on_news(node, process, news);
             }
-            Event::Arrived(process) => {
+            Event::Arrived { process, .. } => {
                 if let Some(member) = self.rig.world.member_of(process) {
                     self.on_running(node, member, process);
                     let lost = self.mover.arrived(&mut self.rig, member);
@@ -127,7 +127,9 @@ impl Harness<'_> {
     fn on_returned_mail(&mut self, by: u32, to: MemberId, mail: Mail, refusal: Refusal) {
         let went_to = match refusal {
             Refusal::NoSuchProcess { went_to, .. } => went_to,
-            Refusal::Overloaded | Refusal::Failed(_) | Refusal::Denied(_) => None,
+            Refusal::Overloaded | Refusal::Draining | Refusal::Failed(_) | Refusal::Denied(_) => {
+                None
+            }
         };
         let rig = &mut self.rig;
         rig.post.returned(&rig.world, &mut rig.control, Returned { to, mail, by, went_to });

@@ -20,7 +20,7 @@ use super::child::Child;
 use super::reply::{self, Failure};
 use super::wire::{Received, Trouble, Wire};
 use super::{Commons, KIND, Message, naming};
-use crate::program::{Context, Launch, Pace, Program};
+use crate::program::{Anchor, Context, Launch, Pace, Program};
 
 /// A frozen process gets no replies, so one that does not save itself is let go.
 const SAVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -339,7 +339,7 @@ impl Program for Guest {
         let lists_nodes = self.papers.calls.lists_nodes(call);
         let result = self.papers.calls.end(&mut self.commons.accounts.borrow_mut(), call, result);
         let (kind, numbers, data) = if lists_nodes {
-            reply::nodes(call, cx.node().id, self.commons.names.all())
+            reply::nodes(call, cx.node().id, self.commons.names.open())
         } else {
             reply::frame(call, result)
         };
@@ -379,11 +379,15 @@ impl Program for Guest {
         self.child.as_ref().map_or_else(|| self.wire.as_ref()?.peer_pid(), Child::pid)
     }
 
+    fn anchor(&self) -> Option<Anchor> {
+        (self.greeted && self.papers.command.is_none()).then_some(Anchor::Client)
+    }
+
     fn freeze(&mut self, cx: &mut Context) -> Pace {
         self.phase = Phase::Saving;
         if self.exit.is_some() {
             self.finish_saving(cx, Err("it is exiting".to_owned()));
-        } else if self.greeted && self.papers.command.is_none() {
+        } else if self.anchor().is_some() {
             self.finish_saving(cx, Err(NOT_MOVABLE.to_owned()));
         } else {
             self.freezes += 1;

@@ -21,6 +21,7 @@ use mio::Registry;
 use self::account::Accounts;
 use self::guest::Guest;
 pub use self::message::Message;
+use crate::control::Refusal;
 use crate::host::{Newborn, Tenants};
 use crate::peers::Names;
 use crate::program::Programs;
@@ -74,11 +75,12 @@ impl Clients {
     }
 
     /// The next client, if one is waiting. One that may not come in is told why.
-    pub fn accept(&mut self, tenants: &Tenants) -> Option<Newborn> {
+    pub fn accept(&mut self, tenants: &Tenants, draining: bool) -> Option<Newborn> {
         let socket = std::mem::take(&mut self.knocked).then(|| self.listener.accept())??.into();
         self.knocked = true;
         let owner = Owner::of_peer(&socket).ok()?;
         let welcome = (tenants.users.check_runs(&owner))
+            .and_then(|()| if draining { Err(Refusal::Draining.to_string()) } else { Ok(()) })
             .and_then(|()| tenants.check_place(&owner, 0))
             .and_then(|()| self.commons.accounts.borrow().check_place(owner.uid));
         if let Err(reason) = welcome {

@@ -5,6 +5,7 @@
 //! says who asks, and `rights` who may.
 
 mod client;
+mod drain;
 pub(crate) mod fuzzing;
 mod pipe;
 mod rights;
@@ -18,6 +19,7 @@ use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceVie
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientError};
+pub use drain::{DrainReport, Straggler};
 pub(crate) use rights::Right;
 pub(crate) use server::{Asker, Departing, Notice, Server};
 
@@ -74,6 +76,14 @@ pub enum Request {
     OpenOutboundDoor { name: String },
     /// Replies `Done`; from then on this client gets every `Event`.
     Subscribe,
+    /// No process may move here. A drain ends, with what it has not moved staying. Replies `Drain`.
+    Cordon,
+    /// Starts handing everything over, and goes on without the client. Replies `Drain`.
+    Drain { close_doors: bool },
+    /// Ends a cordon or a drain. Replies `Drain`.
+    Uncordon,
+    /// Replies `Drain`, and changes nothing.
+    DrainReport,
     /// Replies `Done`, and the daemon ends. Its processes are lost.
     Stop,
 }
@@ -90,6 +100,7 @@ pub enum Response {
     Usage(Box<NodeUsage>),
     Launched(ProcessId),
     Moved(MoveOutcome),
+    Drain(DrainReport),
     Door { process: ProcessId, address: SocketAddr },
 }
 
@@ -111,6 +122,8 @@ pub enum Refusal {
     Overloaded,
     #[error("permission denied: {0}")]
     Denied(String),
+    #[error("the node is being drained; use another, or `driftline uncordon` it")]
+    Draining,
     #[error("{0}")]
     Failed(String),
 }
@@ -125,7 +138,10 @@ pub enum Event {
     /// It runs here for the first time.
     Started(ProcessId),
     /// It runs here after a move. Being placed is not one.
-    Arrived(ProcessId),
+    Arrived {
+        process: ProcessId,
+        from: NodeId,
+    },
     /// The move that was to place a new process has ended.
     Placed {
         process: ProcessId,

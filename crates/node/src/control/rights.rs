@@ -32,6 +32,7 @@ impl Request {
             Self::Tie(process) | Self::Share { process, .. } => Right::Owner(process),
             // These run inside the node, or reach the network in its name.
             Self::Launch(_) | Self::Message { .. } | Self::OpenOutboundDoor { .. } => Right::Admin,
+            Self::Cordon | Self::Drain { .. } | Self::Uncordon | Self::DrainReport => Right::Admin,
             Self::Subscribe | Self::Stop => Right::Admin,
         }
     }

@@ -3,6 +3,7 @@
 //! Each kind of work gets a bounded slice of every turn, and what is left over waits for the next.
 //! So no flood of one kind can delay ticks and signs of life, and a busy node stays visibly alive.
 
+mod drain;
 mod listings;
 mod requests;
 mod service;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use driftline_core::{Effect, Input, Node, Sign};
 use mio::{Events, Poll};
 
+use self::drain::Evacuation;
 use self::service::Service;
 use self::turnstile::Turnstile;
 use crate::clients::Clients;
@@ -50,6 +52,8 @@ pub(crate) struct Daemon {
     signs: Signs,
     host: Host,
     turnstile: Turnstile,
+    /// Only while the node drains.
+    evacuation: Option<Box<Evacuation>>,
     control: Server,
     clients: Clients,
     doors: Allowance,
@@ -82,6 +86,7 @@ impl Daemon {
                 self.admit_clients();
                 self.hear_sockets();
             }
+            self.evacuate();
             self.run_programs(open);
             self.keep_time();
             self.write();
@@ -96,6 +101,7 @@ impl Daemon {
         let deadlines = [
             requests,
             self.turnstile.next_deadline(Instant::now()),
+            self.next_evacuation(),
             self.links.next_deadline(),
             self.host.next_deadline(),
         ];
@@ -132,6 +138,7 @@ impl Daemon {
                     }
                     Input::Roster(self.peers.roster())
                 }
+                Event::Mismatch(_) => continue, // It has been logged.
                 Event::Era(era) => Input::Era(era),
                 Event::Reregistered => Input::Reregistered,
                 Event::Answer { query, answer } => Input::Answer { query, answer },
@@ -168,7 +175,8 @@ impl Daemon {
 
     fn admit_clients(&mut self) {
         self.for_a_slice(usize::MAX, |daemon| {
-            let client = daemon.clients.accept(daemon.host.tenants());
+            let draining = daemon.core.duty().is_leaving();
+            let client = daemon.clients.accept(daemon.host.tenants(), draining);
             client.map(|client| daemon.launch(client)).is_some()
         });
     }
@@ -308,6 +316,7 @@ impl Daemon {
             Effect::Disconnect(peer) => self.links.disconnect(peer),
             Effect::Revived(peer) => self.links.on_revived(peer),
             Effect::Query { id, query } => self.arbiter.query(id, query),
+            Effect::Announce(duty) => self.announce(duty),
             Effect::Complete { process, call, result } => {
                 self.host.on_complete(process, call, result);
             }

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use driftline_core::{Mark, ProcessId, Time};
+use driftline_core::{Duty, Mark, ProcessId, Time};
 
 use super::Daemon;
+use crate::Identity;
 use crate::control::{
     Asker, Info, MemberHealth, NodeUsage, Notice, Refusal, Request, Response, Right,
 };
@@ -56,7 +57,7 @@ impl Daemon {
     ) -> Result<Option<Response>, Refusal> {
         Ok(Some(match request {
             Request::Info => Response::Info(Info {
-                identity: self.host.identity().clone(),
+                identity: Identity { duty: self.core.duty(), ..self.host.identity().clone() },
                 pid: std::process::id(),
                 roster_size: self.peers.listed().len() as u32,
             }),
@@ -116,6 +117,10 @@ impl Daemon {
                 self.control.subscribe(asker);
                 Response::Done
             }
+            Request::Cordon => self.take_duty(Duty::Cordoned, false)?,
+            Request::Drain { close_doors } => self.take_duty(Duty::Draining, close_doors)?,
+            Request::Uncordon => self.take_duty(Duty::Open, false)?,
+            Request::DrainReport => Response::Drain(self.drain_report()),
             Request::Stop => {
                 self.stopping = true;
                 Response::Done
@@ -183,6 +188,9 @@ impl Daemon {
     }
 
     pub(super) fn launch(&mut self, newborn: Newborn) -> Result<ProcessId, Refusal> {
+        if self.core.duty().is_leaving() {
+            return Err(Refusal::Draining);
+        }
         if self.host.process_count() >= self.processes_max {
             return Err(Refusal::Overloaded);
         }

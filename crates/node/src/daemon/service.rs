@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use mio::net::UnixStream;
 use mio::{Interest, Registry};
-use signal_hook::consts::SIGHUP;
+use signal_hook::consts::{SIGHUP, SIGTERM};
 use tracing::{error, info, warn};
 
 use super::Daemon;
@@ -18,6 +18,7 @@ pub(crate) struct Service {
     config: Config,
     reread: Reread,
     hangup: Signal,
+    terminate: Signal,
 }
 
 /// A signal that wakes the loop, and is then remembered until it is taken.
@@ -28,7 +29,9 @@ pub(crate) struct Signal {
 
 impl Service {
     pub fn new(config: Config, reread: Reread, registry: &Registry) -> io::Result<Self> {
-        Ok(Self { config, reread, hangup: Signal::catch(SIGHUP, registry)? })
+        let (hangup, terminate) =
+            (Signal::catch(SIGHUP, registry)?, Signal::catch(SIGTERM, registry)?);
+        Ok(Self { config, reread, hangup, terminate })
     }
 }
 
@@ -40,6 +43,9 @@ impl Daemon {
                 Ok(()) => info!("reloaded the settings"),
                 Err(error) => error!("the settings stay as they were: {error}"),
             }
+        }
+        if service.terminate.take() {
+            self.drain_and_stop(service.config.drain_timeout);
         }
         self.service = Some(service);
     }

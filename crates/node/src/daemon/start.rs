@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::{Client, ClientConfig, Entry, Event};
-use driftline_core::{Era, Limits, Node, NodeId};
+use driftline_core::{Duty, Era, Limits, Node, NodeId};
 use mio::net::TcpListener;
 use mio::{Poll, Waker};
 use ring::rand::{self, RandomlyConstructable, SystemRandom};
@@ -72,7 +72,7 @@ impl Daemon {
         clients.register(&mut programs);
         let Config { name, zone, credentials, arbiter: members, budget_bytes, users, .. } = config;
         let (address, sign_key) = (listener.local_addr()?, signs.public_key());
-        let me = Entry { id, name, zone, address, sign_key };
+        let me = Entry { id, name, zone, address, sign_key, duty: Duty::Open };
         let identity = Identity::from(&me);
         let us = Introduction::new(me.clone(), &credentials)?;
 
@@ -91,6 +91,7 @@ impl Daemon {
             core,
             effects: Vec::new(),
             turnstile: Turnstile::default(),
+            evacuation: None,
             links: Links::new(us, listener, registry()?, bounds.reassembly_bytes)?,
             host: Host::new(identity, programs, registry()?, bounds.parked_bytes, users),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
@@ -126,14 +127,17 @@ fn listen(id: NodeId, address: SocketAddr) -> io::Result<(TcpListener, Signs)> {
     }
 }
 
-fn join(events: &Receiver<Event>, peers: &mut Peers, members: &[SocketAddr]) -> io::Result<Era> {
+fn join(events: &Receiver<Event>, peers: &mut Peers, members: &[SocketAddr]) -> Result<Era, Error> {
     loop {
         match events.recv_timeout(JOIN_COMPLAINT_GAP) {
             Ok(Event::Roster { joined, left }) => drop(peers.update(joined, &left)),
             Ok(Event::Era(era)) => return Ok(era),
             Ok(Event::Reregistered | Event::Answer { .. } | Event::Roll(_)) => {}
+            Ok(Event::Mismatch(it)) => return Err(driftline_arbiter::Error::Mismatch(it).into()),
             Err(RecvTimeoutError::Timeout) => warn!("still waiting for the arbiter at {members:?}"),
-            Err(error @ RecvTimeoutError::Disconnected) => return Err(io::Error::other(error)),
+            Err(error @ RecvTimeoutError::Disconnected) => {
+                return Err(io::Error::other(error).into());
+            }
         }
     }
 }

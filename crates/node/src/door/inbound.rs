@@ -10,7 +10,7 @@ use tracing::{debug, warn};
 
 use super::bridge::{self, Bridge};
 use super::{Allowance, RETRY, Share};
-use crate::program::{Context, Program};
+use crate::program::{Anchor, Context, Program};
 use crate::tcp::{self, unless_blocked};
 
 const ACCEPTS_PER_TURN: usize = 32;
@@ -57,6 +57,10 @@ impl InboundDoor {
 }
 
 impl Program for InboundDoor {
+    fn anchor(&self) -> Option<Anchor> {
+        Some(Anchor::Door)
+    }
+
     fn start(&mut self, cx: &mut Context) {
         if let Err(error) = cx.watch(&self.listener) {
             warn!("cannot open the door to `{}`: {error}", self.name);
@@ -85,6 +89,10 @@ enum Visitor {
 }
 
 impl Program for Visitor {
+    fn anchor(&self) -> Option<Anchor> {
+        Some(Anchor::Connection)
+    }
+
     fn start(&mut self, cx: &mut Context) {
         match self {
             Self::Connecting { name, outside: Some((socket, _)) } if cx.watch(socket).is_ok() => {

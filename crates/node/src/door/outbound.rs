@@ -11,7 +11,7 @@ use mio::net::TcpStream;
 
 use super::bridge::{self, Bridge};
 use super::{Allowance, RETRY, Share};
-use crate::program::{Context, Program};
+use crate::program::{Anchor, Context, Program};
 use crate::tcp;
 
 const BACKLOG: u32 = 1024;
@@ -41,6 +41,10 @@ impl OutboundDoor {
 }
 
 impl Program for OutboundDoor {
+    fn anchor(&self) -> Option<Anchor> {
+        Some(Anchor::Door)
+    }
+
     fn start(&mut self, cx: &mut Context) {
         let name = self.name.clone();
         cx.call(Request::Listen { name, framing: Framing::Bytes, backlog: BACKLOG });
@@ -122,6 +126,10 @@ impl Traveller {
 }
 
 impl Program for Traveller {
+    fn anchor(&self) -> Option<Anchor> {
+        Some(Anchor::Connection)
+    }
+
     fn start(&mut self, cx: &mut Context) {
         cx.call(Request::Read { from: INSIDE, max: REQUEST_BYTES_MAX as u32 });
     }

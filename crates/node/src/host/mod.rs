@@ -14,7 +14,9 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use driftline_core::{Account, CallError, CallId, Input, NodeId, ProcessId, Reply, Request};
+use driftline_core::{
+    Account, CallError, CallId, Input, MoveOutcome, NodeId, ProcessId, Reply, Request,
+};
 use mio::Registry;
 use rustc_hash::FxHashMap;
 use tracing::warn;
@@ -25,7 +27,7 @@ use self::process::{Body, Process, Wake};
 pub(crate) use self::tenants::Tenants;
 use crate::Identity;
 use crate::control::{Asker, Event, Notice, Refusal, Response};
-use crate::program::{Context, Launch, Order, Program, Programs, Step};
+use crate::program::{Anchor, Context, Launch, Order, Program, Programs, Step};
 use crate::users::{Owner, Users};
 
 /// With this many calls waiting for the core, timers and clients get only one go in each turn.
@@ -49,6 +51,8 @@ pub(crate) struct Host {
     pub inputs: VecDeque<Input>,
     /// For control clients.
     pub notices: Vec<Notice>,
+    /// For the drain.
+    pub evacuated: Vec<(ProcessId, MoveOutcome)>,
 }
 
 /// A program that is ready to be given a process.
@@ -101,6 +105,7 @@ impl Host {
             parked_bytes_max,
             inputs: VecDeque::new(),
             notices: Vec::new(),
+            evacuated: Vec::new(),
         }
     }
 
@@ -114,6 +119,11 @@ impl Host {
 
     pub fn process_count(&self) -> usize {
         self.processes.len()
+    }
+
+    /// Each process, with its command and what holds it here.
+    pub fn residents(&self) -> impl Iterator<Item = (ProcessId, &str, Option<Anchor>)> {
+        self.processes.iter().map(|(&id, it)| (id, it.passport.command.as_str(), it.anchor()))
     }
 
     pub fn prepare(&self, owner: Rc<Owner>, launch: Launch) -> Result<Newborn, String> {
@@ -360,7 +370,7 @@ impl Host {
         }
     }
 
-    fn abort(&mut self, id: ProcessId) {
+    pub fn abort(&mut self, id: ProcessId) {
         if !self.processes.contains_key(&id) {
             return self.on_restored(id, Err("it gave up".to_owned()));
         }

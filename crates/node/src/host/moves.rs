@@ -29,6 +29,7 @@ enum Reason {
     Client(Asker),
     Placement(NodeId),
     Own,
+    Drain,
 }
 
 /// Restored, and not yet allowed to run.
@@ -56,6 +57,11 @@ impl Host {
             return self.reply(asker, Err(Refusal::Overloaded));
         }
         self.ask(id, target, Reason::Client(asker), tenant);
+    }
+
+    /// The outcome goes to `evacuated`.
+    pub fn evacuate(&mut self, id: ProcessId, target: NodeId) {
+        self.ask(id, target, Reason::Drain, None);
     }
 
     pub(super) fn ask_own_move(&mut self, id: ProcessId, target: NodeId) {
@@ -185,7 +191,7 @@ impl Host {
         self.processes.insert(id, process);
         self.report(id, Step::Arrived(attempt, checksum));
         if started {
-            self.announce(Event::Arrived(id));
+            self.announce(Event::Arrived { process: id, from: attempt.0.birth });
             self.run(id, |program, cx| program.arrived(cx));
         }
         self.go_on(id);
@@ -207,6 +213,7 @@ impl Host {
                 self.announce(Event::Placed { process: id, target, outcome });
                 self.go_on(id);
             }
+            Reason::Drain => self.evacuated.push((id, outcome)),
             Reason::Own => {
                 if let MoveOutcome::Refused(why) = outcome {
                     self.run(id, |program, cx| program.stayed(cx, why));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::books::Entry;
 use crate::clients;
 use crate::control::Asker;
-use crate::program::{Launch, OFFERED, Program, Programs};
+use crate::program::{Anchor, Launch, OFFERED, Program, Programs};
 use crate::users::{Owner, Who};
 
 pub(super) struct Process {
@@ -108,6 +108,13 @@ impl Process {
 
     pub fn can_take(&self, wake: &Wake) -> bool {
         self.can_run() || (self.owes.is_some() && wake.asker().is_none())
+    }
+
+    pub fn anchor(&self) -> Option<Anchor> {
+        match &self.body {
+            Body::Alive(program) => program.anchor(),
+            Body::Unborn(_) => None,
+        }
     }
 
     /// Makes its program, if that is still to do.

@@ -93,6 +93,7 @@ impl Cluster {
             credentials: self.authority.issue(&name, &[]).unwrap(),
             budget_bytes: self.budget_bytes,
             users: Default::default(),
+            drain_timeout: Duration::ZERO,
             name,
         }
     }

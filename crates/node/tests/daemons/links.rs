@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 
-use driftline_core::{NodeId, PROTOCOL_VERSION};
+use driftline_core::{Duty, NodeId, PROTOCOL_VERSION};
 use driftline_pki::{Authority, Credentials, server_name};
 use rustls::{ClientConnection, StreamOwned};
 
@@ -32,7 +32,7 @@ fn hello(
     let config = Arc::new(credentials.client_config().unwrap());
     let client = ClientConnection::new(config, server_name(&to.name).unwrap()).unwrap();
     let mut tls = StreamOwned::new(client, connect(to.address));
-    let entry = (NodeId(7), name, "zone", to.address, [9u8; 32]);
+    let entry = (NodeId(7), name, "zone", to.address, [9u8; 32], Duty::Open);
     let body = postcard::to_stdvec(&(0u8, entry, to.id, serial)).unwrap();
     let header = [4 + body.len() as u32, version].map(u32::to_le_bytes);
     tls.write_all(&[header.as_flattened(), &body].concat()).ok();

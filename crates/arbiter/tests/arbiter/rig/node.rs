@@ -6,7 +6,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use driftline_arbiter::{Client, ClientConfig, Entry, Event};
-use driftline_core::{Answer, Era, Id, NodeId, Query, QueryId, Question};
+use driftline_core::{Answer, Duty, Era, Id, NodeId, Query, QueryId, Question};
 use driftline_pki::Authority;
 
 use super::{PATIENCE, eventually};
@@ -35,7 +35,8 @@ impl Node {
     pub fn start_as(id: NodeId, authority: &Authority, arbiter: &[SocketAddr], name: &str) -> Self {
         let address = SocketAddr::from(([127, 0, 0, 1], id.0 as u16));
         let (zone, sign_key) = (format!("zone-{name}"), [id.0 as u8; 32]);
-        let entry = Entry { id, name: name.to_owned(), zone, address, sign_key };
+        let entry =
+            Entry { id, name: name.to_owned(), zone, address, sign_key, duty: Default::default() };
         let credentials = authority.issue(name, &[]).unwrap();
         let config = ClientConfig { arbiter: arbiter.to_vec(), me: entry.clone(), credentials };
         let (client, events) = Client::start(config, || {}).unwrap();
@@ -45,6 +46,10 @@ impl Node {
 
     pub fn id(&self) -> NodeId {
         self.entry.id
+    }
+
+    pub fn announce(&self, duty: Duty) {
+        self.client.announce(duty);
     }
 
     pub fn ask(&mut self, query: Query) -> QueryId {
@@ -83,13 +88,15 @@ impl Node {
     fn note(&mut self, event: Event) {
         match event {
             Event::Roll(_) => {}
+            Event::Mismatch(mismatch) => panic!("{mismatch}"),
             Event::Roster { joined, left } => {
                 for node in left {
                     assert!(self.roster.remove(&node).is_some(), "{node} left without joining");
                     self.ever_left.insert(node);
                 }
                 for entry in joined {
-                    assert_eq!(self.roster.insert(entry.id, entry), None, "it joined twice");
+                    let (duty, earlier) = (entry.duty, self.roster.insert(entry.id, entry));
+                    assert!(earlier.is_none_or(|it| it.duty != duty), "it joined twice");
                 }
             }
             Event::Era(era) => assert_ne!(self.era.replace(era), Some(era)),

@@ -1,0 +1,111 @@
+//! A node that an operator cordons or drains, and how its report is shown.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use driftline_cluster::ClusterDir;
+use driftline_core::{Duty, Holdings};
+use driftline_node::control::{Client, DrainReport, Request, Response, Straggler};
+use serde_json::{Value, json};
+
+use crate::shown_id::ShownId;
+use crate::survey::TIMEOUT;
+
+pub const POLL: Duration = Duration::from_millis(100);
+
+pub struct Subject {
+    pub name: String,
+    /// The answer to the latest request.
+    pub report: DrainReport,
+    pub client: Client,
+}
+
+/// A process that stays, in one line.
+pub struct Stays<'a>(pub &'a Straggler);
+
+impl Subject {
+    /// Changes nothing, so that one wrong name leaves every node as it was.
+    pub fn reach_all(dir: &ClusterDir, mut names: Vec<String>) -> Result<Vec<Self>> {
+        names.sort();
+        names.dedup();
+        let reach = |name: String| {
+            let mut client = dir
+                .client(&name)
+                .with_context(|| format!("no node `{name}` is up; `driftline nodes` lists them"))?;
+            Ok(Self { report: call(&mut client, &name, Request::DrainReport)?, name, client })
+        };
+        names.into_iter().map(reach).collect()
+    }
+
+    pub fn ask(&mut self, request: Request) -> Result<()> {
+        self.report = call(&mut self.client, &self.name, request)?;
+        Ok(())
+    }
+
+    /// Such as "3 processes, 1 mirror".
+    pub fn holdings(&self) -> String {
+        let counted = |(count, one, many)| match count {
+            0 => None,
+            1 => Some(format!("1 {one}")),
+            _ => Some(format!("{count} {many}")),
+        };
+        let parts: Vec<_> = counts(&self.report.left).into_iter().filter_map(counted).collect();
+        if parts.is_empty() { "nothing".into() } else { parts.join(", ") }
+    }
+
+    /// What its drain is waiting for now.
+    pub fn progress(&self) -> String {
+        let DrainReport { duty, announced, moved, left, .. } = &self.report;
+        let waits = if !announced || (left.unannounced && *duty == Duty::Draining) {
+            ", waiting for the arbiter"
+        } else if counts(left).iter().all(|&(count, ..)| count == 0) {
+            ", telling latecomers where their streams went"
+        } else {
+            ""
+        };
+        format!("{}: {moved} moved; left: {}{waits}", self.name, self.holdings())
+    }
+
+    pub fn to_json(&self) -> Value {
+        let DrainReport { duty, moved, left, straggling, stragglers, .. } = &self.report;
+        let left = counts(left).map(|(count, _, many)| (many.replace(' ', "_"), count.into()));
+        let stays = |it: &Straggler| json!({ "id": ShownId(it.process.0), "command": it.command, "reason": it.reason });
+        json!({
+            "node": self.name,
+            "duty": duty.name(),
+            "drained": self.report.is_done(),
+            "moved": moved,
+            "left": Value::Object(left.into_iter().collect()),
+            "staying": straggling,
+            "stays": Vec::from_iter(stragglers.iter().map(stays)),
+        })
+    }
+}
+
+impl fmt::Display for Stays<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Straggler { process, command, reason, .. } = self.0;
+        write!(f, "{} (`{command}`): {reason}", ShownId(process.0))
+    }
+}
+
+fn counts(left: &Holdings) -> [(u64, &'static str, &'static str); 8] {
+    [
+        (left.processes, "process", "processes"),
+        (left.moves, "move", "moves"),
+        (left.inboxes, "inbox", "inboxes"),
+        (left.references, "loose end", "loose ends"),
+        (left.mirrors, "mirror", "mirrors"),
+        (left.desks, "desk", "desks"),
+        (left.directory_entries, "directory entry", "directory entries"),
+        (left.names, "name", "names"),
+    ]
+}
+
+fn call(client: &mut Client, name: &str, request: Request) -> Result<DrainReport> {
+    match client.call(request, TIMEOUT).with_context(|| format!("cannot ask {name}"))? {
+        Response::Drain(report) => Ok(report),
+        other => bail!("{name} answered with {other:?}; do versions match?"),
+    }
+}
