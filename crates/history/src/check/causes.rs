@@ -130,8 +130,15 @@ fn failover_may_fail(model: &Model, stream: &Stream, window: Span) -> bool {
             let harmful = second.parts_nodes() || matches!(second.fault, Fault::Crash(_));
             harmful && !faults.are_one(first, second) && second.disturbance().meets(near)
         });
+        // The standby needs the arbiter to take over, and may be on any node.
+        let bidding = span(first.maybe.from, first.maybe.from + PROMISED).within(near);
+        let mutes_standby = |second: &Strike| {
+            matches!(second.fault, Fault::ArbiterOut(_))
+                && second.maybe.within(bidding).length() >= SHORT_FAULT
+        };
         near.meets(window)
             && (seconds.any(|second| on_reader(first) || on_reader(second))
+                || on_reader(first) && faults.during(bidding).any(mutes_standby)
                 || reader_nodes(near).any(|node| !faults.arbiter_out(node, near).is_empty()))
     })
 }

@@ -105,14 +105,16 @@ impl Faults {
     pub fn alone(&self, node: Node, window: Span) -> Spans {
         let others = self.nodes.iter().filter(|&&other| other != node && other != Node::OUTSIDE);
         let mut alone = Spans::of(window);
+        // Only the arbiter tells of a node that has restarted, and only to one that is awake.
+        let paused = self.pauses(node).map(|pause| pause.maybe).collect();
+        let deaf = self.arbiter_out(node, span(0, window.to)).or(&paused);
         for &other in others.clone() {
             let strikes =
                 self.of(other).chain(self.cuts(window).filter(|cut| cut.cuts(node, other)));
-            // Only the arbiter tells of a node that has restarted.
-            let unknown = self.arbiter_out(node, window);
             let gone = strikes.map(|strike| {
                 let crashed = matches!(strike.fault, Fault::Crash(_));
-                let out = unknown.iter().find(|out| crashed && out.meets(strike.maybe));
+                let restart = span(strike.maybe.to, strike.maybe.to);
+                let out = deaf.iter().find(|out| crashed && out.meets(restart));
                 span(strike.maybe.from, out.map_or(0, |out| out.to).max(strike.maybe.to))
             });
             alone = alone.and(&gone.collect());

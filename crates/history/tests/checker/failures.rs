@@ -354,3 +354,45 @@ fn a_close_overtakes_a_write_that_was_never_answered() {
         s.gets(reader, Ok(Reply::End));
     });
 }
+
+#[test]
+fn a_node_is_alone_only_until_it_can_learn_that_the_other_has_restarted() {
+    for paused in [false, true] {
+        planted(ErrorWithoutCause, |s, bug| {
+            let crash = s.crash(1);
+            let deaf = s.strike(if paused {
+                Fault::Pause(Node(0))
+            } else {
+                Fault::ArbiterOut(only(&[0]))
+            });
+            s.heal(crash);
+            if bug {
+                s.heal(deaf);
+                s.wait(1_000);
+            }
+            s.strike(Fault::ArbiterOut(Nodes::All));
+            if !bug {
+                s.heal(deaf);
+            }
+            s.wait(6_000);
+            let (writer, _) = s.pipe(0, 0);
+            s.wait(4_000);
+            s.try_write(writer, Some(Failure::Unknown));
+        });
+    }
+}
+
+#[test]
+fn a_shared_stream_is_lost_with_its_holder_only_if_a_standby_may_lack_the_arbiter() {
+    // The outage is too short, or comes when the failover is long over.
+    for (delay, length) in [(0, 1_400), (5_000, 4_000)] {
+        planted(ErrorWithoutCause, |s, bug| {
+            let (writer, reader) = s.pipe(0, 1);
+            s.share(reader, 2);
+            s.crash(1);
+            s.wait(if bug { delay } else { 0 });
+            s.suffer(Fault::ArbiterOut(only(&[3])), if bug { length } else { 4_000 });
+            s.try_write(writer, Some(Failure::Lost));
+        });
+    }
+}
