@@ -283,6 +283,8 @@ impl Processes {
                 Some(attempt) => {
                     let source = crash(attempt.source, attempt.begun);
                     let target = crash(attempt.target, attempt.begun);
+                    // Until the seal it serves its streams on the source, whatever the target does.
+                    let target = span(target.from, target.to.max(attempt.sealed));
                     if attempt.discarded != NEVER && attempt.given_up != NEVER {
                         source.min(target)
                     } else if attempt.discarded != NEVER {

@@ -145,3 +145,24 @@ fn a_move_is_never_answered() {
         s.wait(20_000);
     });
 }
+
+#[test]
+fn a_process_outlives_its_target_only_until_it_is_sealed() {
+    planted(SavedWithoutCopy, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        let moving = s.ask(reader.process, 2);
+        moving.on_source(s, MoveStep::Begun { target: Node(2) });
+        moving.on_source(s, MoveStep::Frozen { state: STATE });
+        s.strike(Fault::ArbiterOut(Nodes::All));
+        s.crash(2);
+        if !bug {
+            s.write(writer);
+        }
+        moving.on_source(s, MoveStep::Sealed { buffered: 0 });
+        if bug {
+            s.write(writer);
+        }
+        moving.on_source(s, MoveStep::Committed);
+        moving.end(s, MoveOutcome::Unconfirmed);
+    });
+}
