@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::time::Duration;
 
 use crate::id::{Id, NodeId};
@@ -25,14 +26,7 @@ pub(crate) struct Buddies {
 
 impl Buddies {
     pub fn choose(&mut self, me: NodeId, roster: &Roster) {
-        self.former = self
-            .ranked
-            .iter()
-            .chain(&self.former)
-            .copied()
-            .filter(|&node| !roster.contains(node))
-            .take(FORMER)
-            .collect();
+        let known = [take(&mut self.ranked), take(&mut self.former)].concat();
         let willing = |&node: &NodeId| node != me && roster.duty(node) != Duty::Drained;
         let mut nodes: Vec<_> = roster.nodes().filter(willing).collect();
         nodes.sort_by_cached_key(|&node| {
@@ -42,6 +36,9 @@ impl Buddies {
             nodes.into_iter().partition(|&node| roster.zone(node) == roster.zone(me));
         // Those of this zone come last, for when it is the only one or is cut off from all others.
         self.ranked = far.into_iter().take(BUDDIES).chain(near.into_iter().take(BUDDIES)).collect();
+        // A roster that is being filled again may stay short for long, and must cost no choice.
+        let room = known.len().saturating_sub(self.ranked.len()).max(FORMER);
+        self.former = known.into_iter().filter(|&node| !roster.contains(node)).take(room).collect();
     }
 
     /// Best first.
@@ -61,6 +58,12 @@ impl Buddies {
 
     pub fn is_shunned(&self, now: Time, node: NodeId) -> bool {
         self.shunned_at(node).is_some_and(|since| now.since(since) < SHUN)
+    }
+
+    /// Whether so many of its zone are shunned that the whole zone may be lost.
+    pub fn is_in_stricken_zone(&self, now: Time, roster: &Roster, node: NodeId) -> bool {
+        let neighbours = self.shunned.keys().filter(|&&it| roster.zone(it) == roster.zone(node));
+        neighbours.filter(|&&it| self.is_shunned(now, it)).count() >= 2
     }
 
     pub fn shunned_at(&self, node: NodeId) -> Option<Time> {

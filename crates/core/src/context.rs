@@ -13,6 +13,7 @@ use crate::arbiter::{Era, Query, QueryId, Question};
 use crate::buddies::Buddies;
 use crate::budget::Budget;
 use crate::call::{CallError, CallId, Framing, Reply};
+use crate::directory::Reach;
 use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::limits::{BEAT, HURRY, Limits, RETRY, ms};
@@ -77,7 +78,8 @@ pub(crate) enum Event {
     },
     /// The claim made for an accept came to nothing.
     Unclaimed(Caller),
-    ConnectionRefused(Caller),
+    /// With the start of its countdown.
+    ConnectionRefused(Caller, Time),
 
     /// A duplicate has its seat, or never will.
     Born {
@@ -93,8 +95,8 @@ pub(crate) enum Event {
     Nested(ReferenceId, u8),
     KeepName(Name),
     ReleaseName(Name, Parting),
-    Publish(InboxId, Address),
-    Lookup(InboxId),
+    Publish(InboxId, Address, Reach),
+    Lookup(InboxId, Reach),
 }
 
 /// A change in who keeps a parcel's references attached.
@@ -216,6 +218,11 @@ impl Context {
         self.askers.remove(&query)
     }
 
+    /// Whether the arbiter has yet to say that it counts this node among the name's keepers, or not.
+    pub fn is_asking_about(&self, name: &Name) -> bool {
+        self.askers.values().any(|asker| matches!(asker, Asker::Name(asked) if asked == name))
+    }
+
     pub fn queries(&self) -> usize {
         self.askers.len()
     }
@@ -231,6 +238,13 @@ impl Context {
     pub fn probe(&mut self, node: NodeId) {
         if node != self.id {
             self.peers.probe(self.now, node, &mut self.effects);
+        }
+    }
+
+    /// Like `probe`, unless that has just been done.
+    pub fn chase(&mut self, node: NodeId) {
+        if node != self.id {
+            self.peers.chase(self.now, node, &mut self.effects);
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::id::{Id, InboxId, NodeId};
-use crate::limits::ms;
+use crate::limits::{SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
 use crate::roster::{Roster, Zone, affinity};
 use crate::time::Time;
@@ -18,17 +18,32 @@ use crate::wire::{Address, Message};
 
 const ENTRY_LIFE: Duration = ms(3_000);
 const ENTRIES_MAX: usize = 1 << 20;
-const SHARDS_MIN: usize = 4;
 /// Each entry is on this many shards, in different zones if there are that many.
 const COPIES: usize = 3;
+const COPIES_WIDE: usize = 8;
+
+/// On how many shards a holder and a reference try to meet.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    Usual,
+    /// The usual ones may have failed together with the inbox's old node.
+    Wide,
+}
+
+impl Reach {
+    /// For a reference that has been out of touch for this long.
+    pub fn after(age: Duration) -> Self {
+        if age >= SUSPECT_UNPROVEN { Self::Wide } else { Self::Usual }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Directory {
     shards: Vec<(NodeId, Option<Zone>)>,
     /// This node's part, if it is a shard.
     entries: BTreeMap<InboxId, (Address, Time)>,
-    to_publish: BTreeMap<InboxId, Address>,
-    to_look_up: BTreeSet<InboxId>,
+    to_publish: BTreeMap<InboxId, (Address, Reach)>,
+    to_look_up: BTreeMap<InboxId, Reach>,
 }
 
 impl Directory {
@@ -37,35 +52,44 @@ impl Directory {
     }
 
     pub fn choose_shards(&mut self, roster: &Roster) {
-        let count = roster.nodes().len().isqrt().max(SHARDS_MIN);
+        let count = roster.nodes().len().isqrt().max(COPIES_WIDE);
         let shards = roster.top(Id { birth: NodeId(0), serial: 0 }, count);
         self.shards = shards.into_iter().map(|node| (node, roster.zone(node))).collect();
     }
 
-    pub fn publish(&mut self, inbox: InboxId, address: Address) {
-        self.to_publish.insert(inbox, address);
+    pub fn publish(&mut self, inbox: InboxId, address: Address, reach: Reach) {
+        let earlier = self.to_publish.get(&inbox).map_or(reach, |&(_, earlier)| earlier);
+        self.to_publish.insert(inbox, (address, reach.max(earlier)));
     }
 
-    pub fn look_up(&mut self, inbox: InboxId) {
-        self.to_look_up.insert(inbox);
+    pub fn look_up(&mut self, inbox: InboxId, reach: Reach) {
+        let widest = self.to_look_up.entry(inbox).or_insert(reach);
+        *widest = reach.max(*widest);
     }
 
     /// Sends one frame to each shard for all that has gathered.
     pub fn flush(&mut self, cx: &mut Context) {
-        for (shard, batch) in self.by_shard(self.to_publish.iter().map(|(&id, &to)| (id, (id, to))))
-        {
-            cx.send(shard, Message::Publish(batch));
+        let mut entries = BTreeMap::<_, Vec<_>>::new();
+        for (inbox, (address, reach)) in take(&mut self.to_publish) {
+            for shard in self.shards_of(inbox, reach) {
+                entries.entry(shard).or_default().push((inbox, address));
+            }
         }
-        self.to_publish.clear();
-        let lookups = take(&mut self.to_look_up);
-        lookups.iter().for_each(|_| cx.mark(Mark::DirectoryLookup));
-        if !lookups.is_empty() {
+        entries.into_iter().for_each(|(shard, batch)| cx.send(shard, Message::Publish(batch)));
+        let mut lookups = BTreeMap::<_, Vec<_>>::new();
+        for (inbox, reach) in take(&mut self.to_look_up) {
+            cx.mark(Mark::DirectoryLookup);
+            let mut asked = self.shards_of(inbox, reach);
             // The inbox may have come to this very node, and no shard be within reach to say so.
-            cx.send(cx.id, Message::Lookup(lookups.iter().copied().collect()));
+            asked.insert(cx.id);
+            if reach == Reach::Wide {
+                cx.mark(Mark::SearchWidened);
+                // The holder may choose its shards from a roster that this node has lost.
+                asked.extend(cx.buddies.former());
+            }
+            asked.into_iter().for_each(|node| lookups.entry(node).or_default().push(inbox));
         }
-        for (shard, batch) in self.by_shard(lookups.into_iter().map(|id| (id, id))) {
-            cx.send(shard, Message::Lookup(batch));
-        }
+        lookups.into_iter().for_each(|(node, batch)| cx.send(node, Message::Lookup(batch)));
     }
 
     pub fn on_publish(&mut self, now: Time, batch: Vec<(InboxId, Address)>) {
@@ -107,22 +131,15 @@ impl Directory {
         self.entries.retain(|_, (_, published)| now.since(*published) < ENTRY_LIFE);
     }
 
-    fn by_shard<T: Copy>(
-        &self,
-        items: impl Iterator<Item = (InboxId, T)>,
-    ) -> BTreeMap<NodeId, Vec<T>> {
-        let mut batches = BTreeMap::<_, Vec<_>>::new();
-        for (inbox, item) in items {
-            let mut chosen: Vec<(NodeId, Option<Zone>)> = Vec::with_capacity(COPIES);
-            for _ in 0..COPIES {
-                let left = self.shards.iter().filter(|shard| !chosen.contains(shard));
-                let best = left.max_by_key(|(node, zone)| {
-                    (chosen.iter().all(|(_, taken)| taken != zone), affinity(inbox.0, *node))
-                });
-                chosen.extend(best.copied());
-            }
-            chosen.into_iter().for_each(|(node, _)| batches.entry(node).or_default().push(item));
+    fn shards_of(&self, inbox: InboxId, reach: Reach) -> BTreeSet<NodeId> {
+        let mut chosen: Vec<(NodeId, Option<Zone>)> = Vec::new();
+        for _ in 0..if reach == Reach::Wide { COPIES_WIDE } else { COPIES } {
+            let left = self.shards.iter().filter(|shard| !chosen.contains(shard));
+            let best = left.max_by_key(|(node, zone)| {
+                (chosen.iter().all(|(_, taken)| taken != zone), affinity(inbox.0, *node))
+            });
+            chosen.extend(best.copied());
         }
-        batches
+        chosen.into_iter().map(|(node, _)| node).collect()
     }
 }

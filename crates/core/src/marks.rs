@@ -25,6 +25,7 @@ marks! {
     NotHere,
     DirectoryLookup,
     DirectoryFound,
+    SearchWidened,
     FrameParked,
     StaleEpochIgnored,
     ReferenceLost,

@@ -80,6 +80,11 @@ impl Names {
         }
     }
 
+    /// For a name that this node may have released after it was last counted.
+    pub fn keep_anew(&mut self, name: Name) {
+        self.entry(name).counted = Some(false);
+    }
+
     /// Whether the name still stands for its binding, as far as the arbiter can be had to say. If
     /// that is yet to be heard, `process` is stirred when it has been.
     pub fn is_held(&mut self, name: Name, process: ProcessId) -> Option<bool> {

@@ -277,7 +277,7 @@ impl Node {
                 processes.on_connected(cx, caller, framing, reads, writes)
             }
             Event::Unclaimed(caller) => processes.on_unclaimed(cx, caller),
-            Event::ConnectionRefused(caller) => processes.on_refused(cx, caller),
+            Event::ConnectionRefused(caller, hope) => processes.on_refused(cx, caller, hope),
             Event::Born { child, hint, in_touch, ending } => {
                 endpoints.references.on_born(cx, child, hint, in_touch, ending)
             }
@@ -287,9 +287,10 @@ impl Node {
             Event::Nested(reader, depth) => endpoints.references.on_nested(cx, reader, depth),
             Event::SeatGone(reference) => endpoints.inboxes.note_gone(cx.now, reference),
             Event::KeepName(name) => endpoints.names.keep(name),
+
             Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
-            Event::Publish(inbox, address) => directory.publish(inbox, address),
-            Event::Lookup(inbox) => directory.look_up(inbox),
+            Event::Publish(inbox, address, reach) => directory.publish(inbox, address, reach),
+            Event::Lookup(inbox, reach) => directory.look_up(inbox, reach),
         }
     }
 

@@ -151,6 +151,13 @@ impl Peers {
         self.peers.get(&node).and_then(|peer| peer.skew).unwrap_or_default()
     }
 
+    /// Takes a time that `node` has put in a frame as a bound on its clock.
+    pub fn note_stamp(&mut self, now: Time, node: NodeId, stamp: Time) {
+        if let Some(skew) = self.peers.get_mut(&node).and_then(|peer| peer.skew.as_mut()) {
+            *skew = Skew::between(stamp, now).min(*skew);
+        }
+    }
+
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.suspected)
     }
@@ -201,6 +208,14 @@ impl Peers {
             self.seekings += 1;
             let sign = peer.sign(false, &Post { now, own: self.own, out });
             out.push(Effect::Signal { to, sign: Sign { seeking: Some(seeking), ..sign } });
+        }
+    }
+
+    pub fn chase(&mut self, now: Time, to: NodeId, out: &mut Vec<Effect>) {
+        let peer = self.entry(now, to);
+        if now.since(peer.chased) >= PROBE_PERIOD {
+            peer.chased = now;
+            peer.sign_on_link(now, to, true, out);
         }
     }
 

@@ -76,7 +76,10 @@ impl Holder {
     }
 
     pub(super) fn save(&mut self, writer: ReferenceId, number: u64) {
+        let ended = self.ledger.ending().is_some();
         if let Some(writing) = self.ledger.seats.get_mut(writer).and_then(Seat::writing_mut) {
+            // What was dropped unread with the last reader may never have had a second copy.
+            let number = if ended { number.min(writing.begun) } else { number };
             writing.saved = writing.saved.max(number);
             self.receipts.push(writer);
         }
@@ -150,9 +153,9 @@ impl Holder {
             let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else {
                 continue;
             };
-            // "Broken" tells the writer that the rest is refused, so it follows the last receipt.
+            // "Broken" tells the writer that the rest is refused, so all that was read comes first.
             let known = |&ending: &Ending| {
-                ending == Ending::Lost || writing.saved == writing.appended && !revocable
+                ending == Ending::Lost || writing.saved >= writing.begun && !revocable
             };
             let ending = self.ledger.ending().filter(known).or(overdue.then_some(Ending::Lost));
             let released = writing.released().min(self.replication.releasable(writer));

@@ -11,8 +11,9 @@ use super::seat::Seat;
 use super::turns::Turns;
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event};
+use crate::directory::Reach;
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{AILING, DEADLINE, SUSPECT_UNPROVEN, ms};
+use crate::limits::{AILING, DEADLINE, SUSPECT_UNHEARD, ms};
 use crate::marks::Mark;
 use crate::time::Time;
 use crate::wire::*;
@@ -80,7 +81,7 @@ impl Holder {
         let seat = self.ledger.seats.get_mut(id);
         let Some(seat) = seat.filter(|seat| seat.epoch.keeper <= from.epoch.keeper) else {
             // A keeper that was succeeded may believe itself attached, and would wait for ever.
-            if !matches!(body, ToInbox::Detach { .. } | ToInbox::Abandon) {
+            if !matches!(body, ToInbox::Detach { .. } | ToInbox::Abandon | ToInbox::Withdraw) {
                 self.replication.answer(cx, self.id, node, from, ToReference::Evicted);
             }
             return;
@@ -92,6 +93,7 @@ impl Holder {
                 self.turned_down.remove(id);
             }
             ToInbox::Abandon => self.lose(cx, id),
+            ToInbox::Withdraw => self.apply(cx, Command::Withdraw { writer: id }),
             // It need not attach again to say so. A deposed holder may lack the close, and stays silent.
             ToInbox::Leave { .. } if seat.writing().is_some_and(|writing| writing.closed) => {
                 self.remove(cx, id, false)
@@ -158,6 +160,7 @@ impl Holder {
             match owed {
                 Owed::Saved(number) => self.save(reference, number),
                 Owed::Retired => self.retire(cx, reference),
+                Owed::Joined => self.tell(cx, reference, self.attached()),
                 Owed::Registered(number, _) => {
                     self.tell(cx, reference, ToReference::Registered { number })
                 }
@@ -223,16 +226,19 @@ impl Holder {
             cx.hurry();
             if cx.now.since(self.announced) >= retry {
                 self.announce(cx);
-                cx.raise(Event::Publish(self.id, self.address));
+                let detached = self.ledger.seats.values().filter(|seat| !seat.is_attached());
+                let oldest = detached.map(|seat| seat.in_touch(cx)).min().unwrap_or(cx.now);
+                cx.raise(Event::Publish(self.id, self.address, Reach::after(cx.now.since(oldest))));
             }
         }
     }
 
-    /// Pushes the address to the seats that are not attached.
+    /// Pushes the address to the seats that are not attached. Each gets its seat's countdown: one
+    /// that was beside a deposed holder has none running yet.
     pub(super) fn announce(&mut self, cx: &mut Context) {
         self.announced = cx.now;
         for (reference, seat) in self.ledger.seats.iter().filter(|(_, seat)| !seat.is_attached()) {
-            let body = ToReference::Moved { address: self.address, since: cx.now };
+            let body = ToReference::Moved { address: self.address, since: seat.in_touch(cx) };
             cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
         }
     }
@@ -316,22 +322,28 @@ impl Holder {
         let Some(seat) = self.ledger.seats.get_mut(id) else { return };
         seat.attach(in_touch);
         let appended = seat.writing().map(|writing| writing.appended);
-        if cx.now.since(seat.in_touch(cx)) >= SUSPECT_UNPROVEN {
-            cx.probe(node);
+        // Signs that start only now take two periods to prove anything, and one may be lost.
+        if cx.now.since(seat.in_touch(cx)) >= SUSPECT_UNHEARD {
+            cx.chase(node);
         }
         self.shared |= self.must_be_shared(cx);
         cx.watch(node, self.shared);
-        self.answer(
-            cx,
-            id,
-            ToReference::Attached { address: self.address, losses: self.ledger.losses() },
-        );
+        // A new FIFO must outlive this node before any other is told that it has opened it.
+        if join.is_some() && node != cx.id && self.ledger.is_open_fifo() {
+            self.replication.owe(id, Owed::Joined);
+        } else {
+            self.answer(cx, id, self.attached());
+        }
         if let Some(appended) =
             appended.filter(|&appended| appended > 0 || self.ledger.ending().is_some())
         {
             self.receipts.push(id);
             self.acknowledge(cx, id, appended, false);
         }
+    }
+
+    fn attached(&self) -> ToReference {
+        ToReference::Attached { address: self.address, losses: self.ledger.losses() }
     }
 
     fn on_register(

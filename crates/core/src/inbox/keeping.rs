@@ -79,7 +79,7 @@ impl Holder {
         self.shared |= self.is_stranded(cx);
         if self.shared {
             let plan = self.plan(cx);
-            pulse |= self.demote_all_but(&plan.keep);
+            pulse |= !self.needs_every_standby(cx) && self.demote_all_but(&plan.keep);
             self.recruit(cx, plan.recruit);
             swap_with = plan.swap_with;
         }
@@ -215,6 +215,13 @@ impl Holder {
         }
         self.expire_offer(cx);
         placement::plan(cx, self.id, &self.ledger, &self.replication.mirrors)
+    }
+
+    /// A standby may be the only keeper of the name that the arbiter knows yet. And should this node
+    /// fail before the writers have heard, one is to tell them that the pipe is broken, and not lost.
+    fn needs_every_standby(&self, cx: &Context) -> bool {
+        self.ledger.name().is_some_and(|name| cx.is_asking_about(name))
+            || self.ledger.ending() == Some(Ending::Broken)
     }
 
     /// Returns whether any standby has yet to be told.

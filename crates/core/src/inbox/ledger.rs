@@ -37,7 +37,8 @@ pub(crate) struct Ledger {
     orphans: u32,
     grants: u64,
     losses: Losses,
-    had_writer: bool,
+    /// How many writers it has had.
+    writers: u64,
     /// Set when the last reader has gone.
     ending: Option<Ending>,
     /// A reader has been given the end of the stream, so no writer may join.
@@ -92,6 +93,10 @@ pub(crate) enum Command {
         reference: ReferenceId,
         lost: bool,
     },
+    /// Takes a writer's seat away as if it had never been given.
+    Withdraw {
+        writer: ReferenceId,
+    },
     Finish,
     /// Replaces the questions that a node must win to go on alone.
     Questions(Vec<Question>),
@@ -130,7 +135,7 @@ impl Ledger {
             orphans: 0,
             grants: 0,
             losses: Losses::default(),
-            had_writer: false,
+            writers: 0,
             ending: None,
             finished: false,
             rare: name.map(|name| Box::new(Rare { name: Some(name), ..Rare::default() })),
@@ -218,7 +223,7 @@ impl Ledger {
             Role::Writer(writing) => writing.closed,
             Role::Reader(reading) => reading.unconfirmed.is_none(),
         };
-        self.queue.is_empty() && self.had_writer && !endless && self.seats.values().all(settled)
+        self.queue.is_empty() && self.writers > 0 && !endless && self.seats.values().all(settled)
     }
 
     pub fn apply(&mut self, now: Time, command: Command, after: &mut Aftermath) {
@@ -227,7 +232,7 @@ impl Ledger {
                 if let Some(sponsor) = sponsor.and_then(|sponsor| self.seats.get_mut(sponsor)) {
                     sponsor.registered = sponsor.registered.saturating_add(1);
                 }
-                self.had_writer |= direction == Direction::Write;
+                self.writers = self.writers.saturating_add((direction == Direction::Write).into());
                 self.seats.insert(reference, Seat::new(direction, node, now));
             }
             Command::Attach { party, node } => {
@@ -243,6 +248,12 @@ impl Ledger {
                 }
             }
             Command::Remove { reference, lost } => self.remove(reference, lost, after),
+            Command::Withdraw { writer } => {
+                if let Some(writing) = self.seats.get_mut(writer).and_then(Seat::writing_mut) {
+                    (writing.closed, self.writers) = (true, self.writers.saturating_sub(1));
+                    self.remove(writer, false, after);
+                }
+            }
             Command::Finish => self.finished = true,
             Command::Questions(questions) => {
                 self.rare.get_or_insert_default().questions = questions
@@ -295,6 +306,10 @@ impl Ledger {
             let starts_a_read = self.framing == Framing::Messages || !entry.parcels.is_empty();
             if room == 0 || (starts_a_read && !grant.chunks.is_empty()) {
                 break;
+            }
+            if let Some(writing) = entry.writer.and_then(|id| self.seats.get_mut(id)?.writing_mut())
+            {
+                writing.begun = entry.number;
             }
             let mut freed = entry.parcels.len() as u64 * PARCEL_BYTES;
             grant.parcels.append(&mut entry.parcels);

@@ -188,6 +188,7 @@ impl Mirrors {
         })?;
         let mut mirror = self.remove(cx, key)?;
         mirror.inherit_countdowns(cx, from, &handover.in_touch);
+
         let candidacy = mirror.candidacy.unwrap_or_else(Candidacy::default);
         let replication = Replication::resume(cx.now, &handover, candidacy);
         let mut holder = Holder::new(cx, key.0, handover.address, mirror.ledger, replication);

@@ -31,6 +31,7 @@ use crate::arbiter::{Answer, Question};
 use crate::budget::{Account, Held};
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event, Parting};
+use crate::directory::Reach;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::marks::Mark;
 use crate::names::Name;
@@ -253,7 +254,7 @@ impl Inboxes {
             holder.report_nesting(cx);
             // Those who would join by name have no seat, so the holder cannot know that they seek it.
             if holder.ledger.name().is_some() {
-                cx.raise(Event::Publish(id, holder.address));
+                cx.raise(Event::Publish(id, holder.address, Reach::Usual));
             }
             if holder.is_restless(cx) {
                 self.restless.insert(id);
@@ -289,10 +290,12 @@ impl Inboxes {
         Some((holder.ledger.bytes(), attached.map(|seat| seat.node)))
     }
 
-    /// A reader may leave: the inbox either goes along, or would outlive this node.
-    pub fn may_lose_reader(&self, inbox: InboxId) -> bool {
+    /// A reference to this `end` may leave: the inbox goes along, would outlive this node, or has
+    /// no use without the readers that stay.
+    pub fn may_be_left(&self, inbox: InboxId, end: Direction) -> bool {
         self.holders.get(&inbox).is_none_or(|holder| {
-            !holder.shared || holder.replication.mirrors.iter().any(Member::is_dependable)
+            let needed = holder.shared && (end == Direction::Read || holder.ledger.is_open_fifo());
+            !needed || holder.replication.mirrors.iter().any(Member::is_dependable)
         })
     }
 

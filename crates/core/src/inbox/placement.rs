@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use super::ledger::Ledger;
 use super::replication::Member;
 use super::seat::Seat;
+use crate::call::Direction;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::roster::affinity;
@@ -21,7 +22,10 @@ pub(super) struct Plan {
 
 pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Member]) -> Plan {
     let attached = || ledger.seats.values().filter(|seat| seat.is_attached());
-    let all_readers = || attached().filter(|seat| seat.reading().is_some());
+    // Until a FIFO has a reader its writers stand in, or a node that they all have left could be
+    // cut from them and take it along.
+    let end = if ledger.readers().next().is_some() { Direction::Read } else { Direction::Write };
+    let all_readers = || attached().filter(|seat| seat.direction() == end);
     // A reader in a message may lie in this very inbox, and would keep it on a draining node for ever.
     let has_refuge = all_readers().any(|seat| !cx.roster.is_leaving(seat.node));
     let is_carried = |seat: &Seat| matches!(seat.epoch.keeper, Keeper::Carrier(_));
@@ -79,7 +83,8 @@ pub(super) fn buddy(cx: &Context, free: impl Fn(&NodeId) -> bool) -> Option<Node
     known.filter(|&node| !cx.suspects(node)).filter(free).min_by_key(|&node| {
         let shunned = cx.buddies.is_shunned(cx.now, node);
         let doubtful = (shunned, cx.roster.is_leaving(node), !cx.roster.contains(node));
-        (doubtful, Reverse(is_far(cx, node)), cx.buddies.shunned_at(node))
+        let stricken = cx.buddies.is_in_stricken_zone(cx.now, &cx.roster, node);
+        (doubtful, stricken, Reverse(is_far(cx, node)), cx.buddies.shunned_at(node))
     })
 }
 

@@ -66,6 +66,7 @@ pub(super) enum Owed {
     Saved(u64),
     Registered(u64, ReferenceId),
     Retired,
+    Joined,
 }
 
 impl Member {
@@ -138,7 +139,7 @@ impl Replication {
     pub fn unborn(&self) -> impl Iterator<Item = (ReferenceId, ReferenceId)> {
         self.owed.iter().filter_map(|&(_, sponsor, owed)| match owed {
             Owed::Registered(_, child) => Some((sponsor, child)),
-            Owed::Saved(_) | Owed::Retired => None,
+            Owed::Saved(_) | Owed::Retired | Owed::Joined => None,
         })
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Writing {
     pub unread: u64,
     /// The last of its writes to have left the queue.
     pub read: u64,
+    /// The last of which any byte has.
+    pub begun: u64,
     pub closed: bool,
     /// The last write known to be on two nodes. The holder's own knowledge: no command sets it.
     pub saved: u64,

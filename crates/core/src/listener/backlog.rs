@@ -9,7 +9,7 @@ use super::Listener;
 use crate::call::CallError;
 use crate::context::{Caller, Context, Event};
 use crate::id::{InboxId, NodeId};
-use crate::limits::{DEADLINE, DESKS, HURRY, RETRY, ms};
+use crate::limits::{DESKS, HURRY, RETRY, ms};
 use crate::marks::Mark;
 use crate::time::Time;
 use crate::wire::{Matching, Message, Report, ToDesk};
@@ -35,11 +35,13 @@ pub(super) struct Backlog {
 }
 
 #[derive(Clone, Copy)]
-struct Waiting {
-    caller: Caller,
-    since: Time,
+pub(crate) struct Waiting {
+    pub caller: Caller,
+    pub since: Time,
     /// The start of its countdown, which it may have brought from another node.
-    hope: Time,
+    pub hope: Time,
+    /// The length of that countdown.
+    pub patience: Duration,
 }
 
 impl Backlog {
@@ -63,16 +65,11 @@ impl Backlog {
         self.desks = desks.into_iter().map(|node| (node, None)).collect();
     }
 
-    pub fn connect(
-        &mut self,
-        cx: &mut Context,
-        caller: Caller,
-        hope: Time,
-    ) -> Result<(), CallError> {
+    pub fn connect(&mut self, cx: &mut Context, waiting: Waiting) -> Result<(), CallError> {
         if self.waiting.len() >= self.listener.backlog.max(1) as usize {
             return Err(CallError::BacklogFull);
         }
-        self.waiting.push_back(Waiting { caller, since: cx.now, hope });
+        self.waiting.push_back(waiting);
         self.last_arrival = cx.now;
         cx.hurry();
         // One desk at first, in turn, so that none becomes a hotspot.
@@ -129,15 +126,15 @@ impl Backlog {
     /// Returns false once it is not needed.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let denied = self.denied();
-        self.waiting.retain(|&Waiting { caller, since, hope }| {
+        self.waiting.retain(|&Waiting { caller, since, hope, patience }| {
             let nobody =
                 denied.is_some_and(|(from, to)| to.since(from.max(since)) >= NOBODY_PATIENCE);
             // What was heard before it came may be of a listener that has since lost its name.
             let hope = if self.hope_renewed >= since { hope.max(self.hope) } else { hope };
-            let refused = nobody || cx.now.since(hope) >= DEADLINE;
+            let refused = nobody || cx.now.since(hope) >= patience;
             if refused {
                 cx.mark(Mark::ConnectionRefused);
-                cx.raise(Event::ConnectionRefused(caller));
+                cx.raise(Event::ConnectionRefused(caller, hope));
             }
             !refused
         });

@@ -15,6 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
+pub(crate) use self::backlog::Waiting;
 use self::desk::Desk;
 use self::station::Station;
 use crate::arbiter::Binding;
@@ -115,13 +116,12 @@ impl Listeners {
         &mut self,
         cx: &mut Context,
         listener: Listener,
-        caller: Caller,
-        hope: Time,
+        waiting: Waiting,
     ) -> Result<(), CallError> {
         self.backlogs
             .entry(listener.id)
             .or_insert_with(|| Backlog::new(cx, listener))
-            .connect(cx, caller, hope)
+            .connect(cx, waiting)
     }
 
     /// Returns the start of its countdown.

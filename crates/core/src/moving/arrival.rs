@@ -124,6 +124,10 @@ impl Arrival {
             (Phase::Ready, ToTarget::Seal(seal))
                 if seal.ticket == self.ticket && seal.cargo.is_sound() =>
             {
+                // The only signs so far may have sat out a pause, and would put off every countdown.
+                if let Some(sealed) = seal.cargo.sealed_at() {
+                    cx.peers.note_stamp(cx.now, self.source, sealed);
+                }
                 seal.cargo
                     .inboxes
                     .iter()
@@ -270,7 +274,8 @@ impl Arrival {
             }
             // The source has stopped waiting by now.
             Phase::Settling(_) if waited >= DEADLINE + DEADLINE / 3 => self.phase = Phase::Over,
-            Phase::Settling(_) | Phase::Over => {}
+            Phase::Settling(unsettled) => unsettled.sift(&processes.endpoints),
+            Phase::Over => {}
         }
     }
 

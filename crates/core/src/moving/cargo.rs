@@ -61,11 +61,8 @@ impl Cargo {
     }
 
     pub(super) fn may_seal(endpoints: &Endpoints, process: ProcessId) -> bool {
-        let mut readers = endpoints
-            .references
-            .owned_by(process)
-            .filter(|half| half.direction() == Direction::Read);
-        readers.all(|reader| endpoints.inboxes.may_lose_reader(reader.tether.inbox))
+        let mut halves = endpoints.references.owned_by(process);
+        halves.all(|half| endpoints.inboxes.may_be_left(half.tether.inbox, half.direction()))
     }
 
     pub(super) fn seal(cx: &mut Context, processes: &mut Processes, id: ProcessId) -> Option<Self> {
@@ -136,6 +133,11 @@ impl Cargo {
         unsettled
     }
 
+    /// On the source's clock.
+    pub(super) fn sealed_at(&self) -> Option<Time> {
+        self.process.sealed
+    }
+
     pub fn bytes(&self) -> u64 {
         let inboxes = self.inboxes.iter().map(|inbox| inbox.ledger.bytes());
         self.references.iter().map(Reference::bytes).chain(inboxes).fold(0, u64::saturating_add)
@@ -161,17 +163,26 @@ impl Unsettled {
     ///
     /// This follows every input, so it looks no further than the first that is not.
     pub fn check(&mut self, cx: &Context, endpoints: &Endpoints) -> bool {
-        let Endpoints { references, inboxes, .. } = endpoints;
-        let is_attached = |id| {
-            let tether = references.get(id).map(|reference| &reference.tether);
-            let live = tether.filter(|tether| tether.ending().is_none());
-            self.all_attached &= live.is_some();
-            live.is_none_or(|tether| tether.is_attached())
-        };
-        strike_off(&mut self.references, is_attached)
+        let inboxes = &endpoints.inboxes;
+        strike_off(&mut self.references, |id| is_done(endpoints, id, &mut self.all_attached))
             && strike_off(&mut self.travelled, |inbox| inboxes.has_every_seat_attached(inbox))
             && strike_off(&mut self.touched, |inbox| inboxes.is_protected(cx, inbox))
     }
+
+    /// Looks past the first too. Or one that waits out its deadline would be followed by another
+    /// that came loose meanwhile, and together they would outlast the source's patience.
+    pub fn sift(&mut self, endpoints: &Endpoints) {
+        self.references.retain(|&id| !is_done(endpoints, id, &mut self.all_attached));
+        self.travelled.retain(|&inbox| !endpoints.inboxes.has_every_seat_attached(inbox));
+    }
+}
+
+/// Whether the reference is attached or has ended. The latter clears `all_attached`.
+fn is_done(endpoints: &Endpoints, id: ReferenceId, all_attached: &mut bool) -> bool {
+    let tether = endpoints.references.get(id).map(|reference| &reference.tether);
+    let live = tether.filter(|tether| tether.ending().is_none());
+    *all_attached &= live.is_some();
+    live.is_none_or(|tether| tether.is_attached())
 }
 
 /// Returns whether none is left.

@@ -13,7 +13,7 @@ use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
 use crate::driver::{Effect, MoveStep};
 use crate::id::{MoveId, NodeId, ProcessId};
-use crate::limits::{DEADLINE, RETRY, STATE_BYTES_MAX, ms};
+use crate::limits::{DEADLINE, RETRY, STATE_BYTES_MAX, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
@@ -38,6 +38,7 @@ pub(super) struct Departure {
     pub target_dead: bool,
     tag: u64,
     phase: Phase,
+    begun: Time,
     /// When the phase began. From the seal on, the seal's time.
     since: Time,
     /// What is to be remembered, for a target that may still be in doubt.
@@ -90,6 +91,7 @@ impl Departure {
             target_dead: false,
             tag,
             phase,
+            begun: since,
             since,
             winner: None,
             killed: false,
@@ -241,9 +243,7 @@ impl Departure {
                 cx.effects.push(Effect::Freeze { id: self.id, process: self.process });
                 self.enter(cx, Phase::Freezing(ticket));
             }
-            Phase::Sealing(ticket)
-                if cx.has_caught_up() && Cargo::may_seal(&processes.endpoints, self.process) =>
-            {
+            Phase::Sealing(ticket) if self.may_seal(cx, processes) => {
                 let Some(cargo) = Cargo::seal(cx, processes, self.process) else { return };
                 self.step(cx, MoveStep::Sealed { buffered: cargo.bytes() });
                 let question = Question { era: cx.era, subject: self.id.0 };
@@ -318,6 +318,13 @@ impl Departure {
             }
             _ => {}
         }
+    }
+
+    /// After a pause, the word that the target is ready may be from one that has long been dead.
+    fn may_seal(&self, cx: &Context, processes: &Processes) -> bool {
+        cx.has_caught_up()
+            && cx.now.since(cx.in_touch(self.target).max(self.begun)) < SUSPECT_UNPROVEN
+            && Cargo::may_seal(&processes.endpoints, self.process)
     }
 
     /// This node's signs of life would go on vouching for what it has sealed.

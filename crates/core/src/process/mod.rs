@@ -14,7 +14,7 @@ pub(crate) use self::record::Process;
 use self::record::{Hold, Parked, Stage, Task};
 use crate::arbiter::{Answer, QueryId};
 use crate::budget::{Account, Held};
-use crate::call::{Call, CallError, Framing, Opened, Reply};
+use crate::call::{Call, CallError, Direction, Framing, Opened, Reply};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::{Description, Endpoints};
@@ -120,6 +120,11 @@ impl Processes {
             return;
         }
         self.with(cx, caller.process, |calls| {
+            let task = calls.process.calls.get(caller.call).map(|pending| &pending.task);
+            if let (Some(Task::Opening(_)), Some(writer)) = (task, socket.half(Direction::Write)) {
+                let references = &mut calls.endpoints.references;
+                references.update(calls.cx, writer, |writer, _| writer.tether.premature = true);
+            }
             let opened = calls.open(socket);
             calls.complete(caller.call, Ok(Reply::Opened(opened)));
             calls.close_if_exiting(opened.descriptor);
@@ -130,8 +135,8 @@ impl Processes {
         self.with(cx, caller.process, |calls| calls.pursue(caller.call));
     }
 
-    pub fn on_refused(&mut self, cx: &mut Context, caller: Caller) {
-        self.with(cx, caller.process, |calls| opening::on_refused(calls, caller.call));
+    pub fn on_refused(&mut self, cx: &mut Context, caller: Caller, hope: Time) {
+        self.with(cx, caller.process, |calls| opening::on_refused(calls, caller.call, hope));
     }
 
     pub fn on_answer(
@@ -213,9 +218,7 @@ impl Processes {
         let asking = |task: &Task| matches!(task, Task::Opening(opening) if matches!(opening.stage, Stage::Asking(_) | Stage::Joining(_)));
         self.get(id)
             .is_some_and(|process| !process.calls.values().any(|pending| asking(&pending.task)))
-            && references
-                .owned_by(id)
-                .all(|reference| reference.tether.is_seated() && !reference.tether.has_children())
+            && references.owned_by(id).all(|reference| reference.tether.is_sealable())
             && !listeners.has_claim_for(id)
     }
 

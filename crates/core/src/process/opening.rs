@@ -12,7 +12,7 @@ use crate::endpoints::Description;
 use crate::id::{InboxId, NodeId};
 use crate::inbox::Ledger;
 use crate::limits::{DEADLINE, HURRY, NAME_BYTES_MAX, RETRY, ms};
-use crate::listener::Listener;
+use crate::listener::{Listener, Waiting};
 use crate::names::Name;
 use crate::reference::{Reference, Tether};
 use crate::time::Time;
@@ -25,6 +25,8 @@ const IN_USE_PATIENCE: Duration = ms(200);
 const TRY_MIN: Duration = ms(300);
 /// A remembered listener that shows no sign of a sharer for this long has its name resolved afresh.
 const REMEMBERED_PATIENCE: Duration = ms(700);
+/// So has one whose sharers have not signed in for this long, as at a desk that missed their leaving.
+const REMEMBERED_SILENCE: Duration = ms(1_800);
 const RESOLVED_LIFE: Duration = ms(30_000);
 /// An arbiter that has forgotten holds names back for 4 s. Then it denies them, until their keepers next try.
 const RECLAIM_PATIENCE: Duration = ms(6_000);
@@ -78,7 +80,9 @@ pub(super) fn pursue(calls: &mut Calls, call: CallId) {
             calls.shared.retries.push((time, calls.caller(call)))
         }
         Stage::Due(_) if calls.process.hold == Hold::Free => ask(calls, call, &request),
-        Stage::Joining(descriptor) if matches!(request, Request::JoinListener { .. }) => {
+        Stage::Joining(descriptor)
+            if matches!(request, Request::Listen { .. } | Request::JoinListener { .. }) =>
+        {
             confirm_share(calls, call, descriptor)
         }
         Stage::Joining(descriptor) if calls.is_seated(descriptor) => {
@@ -135,9 +139,14 @@ pub(super) fn on_answer(
         (Request::BindDatagram { .. }, Binding::Datagram(inbox), _) if ours => {
             create(calls, call, inbox, Framing::Messages, name, Direction::Read);
         }
+        // The release of what an unanswered try may have bound could still undo this one.
+        (Request::Listen { .. }, _, Some(listener)) if ours && unanswered => {
+            calls.endpoints.names.keep_anew(name);
+            join_listener(calls, call, listener)
+        }
         (Request::Listen { .. }, _, Some(listener)) if ours => share(calls, call, listener),
         // An earlier try of its own may have taken the name, which is about to be released.
-        (Request::BindDatagram { .. } | Request::Listen { .. }, ..) if stray => {
+        (Request::BindDatagram { .. }, ..) if stray => {
             retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
         }
         (Request::BindDatagram { .. } | Request::Listen { .. }, ..) => {
@@ -145,11 +154,7 @@ pub(super) fn on_answer(
             let patience = if unanswered { PATIENCE } else { IN_USE_PATIENCE };
             retry(calls, call, patience, CallError::NameInUse(name.text));
         }
-        (Request::JoinListener { .. }, _, Some(listener)) => {
-            let descriptor =
-                calls.process.add(calls.endpoints.share(calls.cx, calls.process.account, listener));
-            advance(calls, call, Stage::Joining(descriptor));
-        }
+        (Request::JoinListener { .. }, _, Some(listener)) => join_listener(calls, call, listener),
         (Request::Connect { .. }, Binding::Datagram(inbox), _) => {
             join(calls, call, inbox, keeper, Direction::Write)
         }
@@ -163,13 +168,13 @@ pub(super) fn on_answer(
     }
 }
 
-pub(super) fn on_refused(calls: &mut Calls, call: CallId) {
+/// `hope` is when a sharer was last known to be there.
+pub(super) fn on_refused(calls: &mut Calls, call: CallId, hope: Time) {
     let Some(Opening { request, stage, started, .. }) = opening(calls, call).cloned() else {
         return;
     };
-    if matches!(stage, Stage::Connecting { doubtful: true, .. })
-        && calls.cx.now.since(started) < PATIENCE
-    {
+    if let Stage::Connecting { doubtful: true, .. } = stage {
+        restart(calls, call, hope.max(started));
         // The name may stand for a new listener by now.
         return query(calls, call, name_of(&request).to_owned(), None);
     }
@@ -235,14 +240,19 @@ fn countdown(calls: &mut Calls, call: CallId) -> Time {
 }
 
 fn ask(calls: &mut Calls, call: CallId, request: &Request) {
-    let text = name_of(request).to_owned();
+    let (text, now) = (name_of(request).to_owned(), calls.cx.now);
+    let Some(opening) = opening(calls, call) else { return };
+    let stray = opening.strays.first().map(|&(binding, _)| binding);
+    // Each move starts a connection's try afresh, but must not renew its trust in what is remembered.
+    let trusting = opening.unanswered || now.since(opening.started) < REMEMBERED_PATIENCE;
     let binding = match *request {
         Request::OpenFifo { .. } => Some(Binding::Fifo(calls.cx.mint.inbox())),
         Request::BindDatagram { .. } => Some(Binding::Datagram(calls.cx.mint.inbox())),
+        // Others may have joined the listener that an unanswered try proposed, so it stays the same.
         Request::Listen { framing, backlog, .. } => {
-            Some(Binding::Listener { id: calls.cx.mint.id(), framing, backlog })
+            stray.or_else(|| Some(Binding::Listener { id: calls.cx.mint.id(), framing, backlog }))
         }
-        Request::Connect { .. } => match calls.shared.resolved.get(calls.cx.now, &text, false) {
+        Request::Connect { .. } if trusting => match calls.shared.resolved.get(now, &text, false) {
             Some(listener) => return connect(calls, call, listener, true),
             None => None,
         },
@@ -280,6 +290,11 @@ fn share(calls: &mut Calls, call: CallId, listener: Listener) {
     let description = calls.endpoints.share(calls.cx, calls.process.account, listener);
     let opened = calls.open(description);
     calls.complete(call, Ok(Reply::Opened(opened)));
+}
+
+fn join_listener(calls: &mut Calls, call: CallId, listener: Listener) {
+    let descriptor = calls.process.add(calls.endpoints.share(calls.cx, calls.process.account, listener));
+    advance(calls, call, Stage::Joining(descriptor));
 }
 
 /// The listener may have closed since its name was resolved, and another may have taken that.
@@ -333,11 +348,12 @@ fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) 
         return advance(calls, call, Stage::Due(calls.cx.now));
     }
     let stage = Stage::Connecting { listener: listener.id, doubtful };
-    let (caller, mut hope) = (calls.caller(call), countdown(calls, call));
-    if doubtful {
-        hope = hope.min(calls.cx.now - (DEADLINE - REMEMBERED_PATIENCE));
-    }
-    match calls.endpoints.listeners.connect(calls.cx, listener, caller, hope) {
+    let (hope, patience) = match doubtful {
+        true => (calls.cx.now - (REMEMBERED_SILENCE - REMEMBERED_PATIENCE), REMEMBERED_SILENCE),
+        false => (countdown(calls, call), DEADLINE),
+    };
+    let waiting = Waiting { caller: calls.caller(call), since: calls.cx.now, hope, patience };
+    match calls.endpoints.listeners.connect(calls.cx, listener, waiting) {
         Ok(()) => advance(calls, call, stage),
         Err(error) => calls.complete(call, Err(error)),
     }

@@ -19,7 +19,7 @@ pub(crate) struct Process {
     pub(super) calls: VecMap<CallId, Pending>,
     pub(super) hold: Hold,
     /// When it was sealed, on the clock of its calls' deadlines.
-    pub(super) sealed: Option<Time>,
+    pub sealed: Option<Time>,
     /// Calls that are to be made once the move is over, on whichever node.
     pub(super) parked: Vec<Parked>,
     /// Completions that came after the state was saved.

@@ -34,6 +34,17 @@ pub(crate) struct Reference {
 pub(super) enum Farewell {
     Left,
     Abandoned,
+    Withdrawn,
+}
+
+impl Farewell {
+    pub fn message(self) -> ToInbox {
+        match self {
+            Self::Left => ToInbox::Leave { seen: 0 },
+            Self::Abandoned => ToInbox::Abandon,
+            Self::Withdrawn => ToInbox::Withdraw,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -231,8 +242,10 @@ impl Reference {
 
     /// Gives the reference up as lost, and tells the inbox if it can.
     pub fn abandon(&mut self, cx: &mut Context) {
-        self.farewell = Some(Farewell::Abandoned);
-        self.tether.send(cx, ToInbox::Abandon);
+        let unused = self.tether.is_joining() && self.direction() == Direction::Write;
+        let farewell = if unused { Farewell::Withdrawn } else { Farewell::Abandoned };
+        self.farewell = Some(farewell);
+        self.tether.send(cx, farewell.message());
         self.end(cx, Ending::Lost);
     }
 
@@ -357,7 +370,7 @@ impl Reference {
     /// An inbox that was found by name may have ended since. The name knows; the directory would not.
     fn on_dead_end(&mut self, cx: &mut Context) {
         if self.tether.is_stranger(cx.now) {
-            self.end(cx, Ending::Lost);
+            self.abandon(cx);
         } else {
             self.tether.search(cx);
         }

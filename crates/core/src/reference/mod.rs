@@ -135,14 +135,10 @@ impl References {
         to: Party,
         body: ToReference,
     ) {
-        if let ToReference::Moved { address, .. } = body
+        if let ToReference::Moved { address, .. } | ToReference::Attached { address, .. } = body
             && let Some(&(epoch, farewell, _)) = self.gone.get(&to.reference)
         {
-            let from = Party { epoch, ..to };
-            let body = match farewell {
-                Farewell::Left => ToInbox::Leave { seen: 0 },
-                Farewell::Abandoned => ToInbox::Abandon,
-            };
+            let (from, body) = (Party { epoch, ..to }, farewell.message());
             cx.send(address.node, Message::ToInbox { inbox, from, body });
         }
         // A late attach has seated one that is gone, or seeks elsewhere. Signs of life would vouch for it for ever.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
 use crate::context::{Context, Event};
+use crate::directory::Reach;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{AILING, DEADLINE, RETRY, SUSPECT_UNPROVEN};
 use crate::time::Time;
@@ -27,6 +28,8 @@ pub(crate) struct Tether {
     asked: Time,
     /// Set until a named inbox has given the reference a seat.
     joining: Option<Direction>,
+    /// Its inbox is to be made by a node that may not have heard so yet, and only this one can tell it.
+    pub premature: bool,
     /// When an attach was last left without an answer, so that a join may have had its effect.
     unanswered: Time,
     registered: u64,
@@ -65,6 +68,7 @@ impl Tether {
             in_touch: now,
             asked: now,
             joining: None,
+            premature: false,
             unanswered: Time::LONG_AGO,
             registered: 0,
             children: Vec::new(),
@@ -103,6 +107,15 @@ impl Tether {
     /// The inbox has a seat for it, or it has ended.
     pub fn is_seated(&self) -> bool {
         self.ending().is_some() || (self.bond != Bond::Unborn && self.joining.is_none())
+    }
+
+    /// It would go on from another node as well as from this.
+    pub fn is_sealable(&self) -> bool {
+        self.is_seated() && !self.has_children() && (self.ending().is_some() || !self.premature)
+    }
+
+    pub fn is_joining(&self) -> bool {
+        self.joining.is_some()
     }
 
     pub fn has_children(&self) -> bool {
@@ -178,7 +191,7 @@ impl Tether {
             self.in_touch = self.in_touch.max(sent);
             self.hint = address;
             self.bond = Bond::Attached;
-            self.joining = None;
+            (self.joining, self.premature) = (None, false);
         }
     }
 
@@ -188,14 +201,14 @@ impl Tether {
         }
     }
 
-    /// It has no seat, so nobody would count it as lost. An inbox that had given it one would have
-    /// announced itself several times by now.
+    /// It has no seat, most likely: an inbox that had given it one would have announced itself
+    /// several times by now.
     pub fn is_stranger(&self, now: Time) -> bool {
         self.joining.is_some() && now.since(self.unanswered) >= 5 * RETRY
     }
 
     pub fn search(&self, cx: &mut Context) {
-        cx.raise(Event::Lookup(self.inbox));
+        self.look_up(cx);
         cx.tick_by(self.asked + RETRY);
     }
 
@@ -289,7 +302,7 @@ impl Tether {
                 return Due::Nothing;
             }
         }
-        cx.raise(Event::Lookup(inbox));
+        self.look_up(cx);
         Due::Nothing
     }
 
@@ -305,6 +318,10 @@ impl Tether {
     pub fn arrive(&mut self, cx: &Context, source: NodeId, came_along: Option<Address>) {
         self.in_touch = came_along.map_or(cx.local(source, self.in_touch), |_| cx.now);
         self.hint = came_along.unwrap_or(self.hint);
+    }
+
+    fn look_up(&self, cx: &mut Context) {
+        cx.raise(Event::Lookup(self.inbox, Reach::after(cx.now.since(self.in_touch(cx)))));
     }
 
     fn register(&self, cx: &mut Context, at: usize, child: ReferenceId) {

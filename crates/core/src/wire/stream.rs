@@ -109,6 +109,8 @@ pub(crate) enum ToInbox {
     /// A closed writer's node is draining. Answered by `Evicted`, once what it wrote has another
     /// second copy than its outbox.
     Retire,
+    /// The writer gave its join up before it heard of its seat, so no process ever had it.
+    Withdraw,
     /// The reader lies in a message, and this many must be read before any process can have it.
     Nested {
         depth: u8,
@@ -270,6 +272,7 @@ impl ToInbox {
             Self::Leave { .. } => "leave",
             Self::Abandon => "abandon",
             Self::Retire => "retire",
+            Self::Withdraw => "withdraw",
             Self::Nested { .. } => "nested",
         }
     }

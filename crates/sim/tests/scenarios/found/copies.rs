@@ -70,3 +70,40 @@ fn a_mirror_whose_holder_never_learnt_of_its_demotion_goes_in_the_end() {
     s.run(LONG);
     s.finish();
 }
+
+#[test]
+fn a_roster_that_the_arbiter_lost_leaves_every_node_a_possible_mirror() {
+    for survivor in 1..6 {
+        let mut s = Scenario::new(6);
+        let (writer, _) = s.pipe(0, 0);
+        (1..6).for_each(|machine| _ = s.strike(Fault::ArbiterCut(machine)));
+        s.strike(Fault::ArbiterForgets);
+        s.run(LONG);
+        for machine in (1..6).filter(|&machine| machine != survivor) {
+            s.strike(Fault::PowerLoss(machine));
+        }
+        let write = s.start_write(writer, 24);
+        s.within(PROMISED, write).unwrap();
+    }
+}
+
+#[test]
+fn a_write_that_is_dropped_unread_before_it_has_a_second_copy_is_refused() {
+    let mut s = Scenario::new(2);
+    let (writer, reader) = s.pipe(0, 0);
+    let write = s.start_write(writer, 24);
+    s.close(reader).unwrap();
+    assert_eq!(s.result(write), Err(CallError::BrokenPipe));
+    s.finish();
+}
+
+#[test]
+fn a_mirror_is_sought_nearby_when_the_whole_other_zone_is_lost() {
+    let zones = [0, 0].into_iter().chain([1; 14]).collect();
+    let mut s = Scenario::with(Setup { zones, ..Setup::plain(16) });
+    let (writer, _) = s.pipe(0, 0);
+    (2..16).for_each(|machine| _ = s.strike(Fault::PowerLoss(machine)));
+    let write = s.start_write(writer, 24);
+    s.within(2 * SECOND, write).unwrap();
+    s.finish();
+}

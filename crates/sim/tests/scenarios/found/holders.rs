@@ -1,6 +1,6 @@
 //! Holders that gave a wrong answer, or none, when their standby or their seats were in doubt.
 
-use super::shared_at_home;
+use super::{fifo, shared_at_home};
 use crate::support::*;
 
 #[test]
@@ -66,6 +66,7 @@ fn a_write_stops_waiting_for_a_mirror_once_its_reader_is_gone() {
     let (writer, reader) = s.pipe(0, 0);
     s.strike(Fault::Partition(vec![0]));
     let write = s.start_write(writer, 24);
+    assert_eq!(s.read(reader, 8), Ok(8));
     s.close(reader).unwrap();
     assert_eq!(s.within(PROMISED, write), Err(CallError::Unknown));
     s.finish();
@@ -74,8 +75,8 @@ fn a_write_stops_waiting_for_a_mirror_once_its_reader_is_gone() {
 #[test]
 fn a_reference_finds_an_inbox_that_has_come_to_its_own_node() {
     // Some of these are not shards of the directory.
-    for target in 1..8 {
-        let mut s = lossless(8);
+    for target in 1..12 {
+        let mut s = lossless(12);
         let (writer, reader) = s.pipe(0, 0);
         for kind in ["attach", "moved", "redirect", "publish", "lookup"] {
             s.lose(frames(kind));
@@ -93,7 +94,6 @@ fn a_reference_finds_an_inbox_that_has_come_to_its_own_node() {
 #[test]
 fn a_writer_that_closes_beside_a_deposed_holder_is_not_reported_lost() {
     let mut s = lossless(4);
-    let fifo = |end| Request::OpenFifo { name: "jobs".into(), end };
     let reader = s.open(0, fifo(Direction::Read));
     let writer = s.open(0, fifo(Direction::Write));
     let second = s.share(reader, 0);
@@ -164,4 +164,65 @@ fn a_writer_that_has_left_is_not_reported_lost_by_a_deposed_holder() {
     let status = s.call(process, Request::Status(descriptor));
     assert_eq!(status, Ok(Reply::Status(Status::default())));
     s.finish();
+}
+
+#[test]
+fn a_writer_hears_of_a_broken_pipe_though_its_holder_fails_at_that_moment() {
+    let mut s = Scenario::new(4);
+    let reader = s.open(0, fifo(Direction::Read));
+    let writer = s.open(1, fifo(Direction::Write));
+    s.run(PROMPT);
+    s.start_close(reader);
+    s.stop_before(frames("fed"));
+    s.run(10 * MS);
+    s.strike(Fault::PowerLoss(0));
+    s.release_all();
+    assert_eq!(s.write(writer, 24), Err(CallError::BrokenPipe));
+    s.finish();
+}
+
+#[test]
+fn a_new_fifo_has_a_standby_before_anyone_has_it_on_another_node() {
+    for moves in [false, true] {
+        let mut s = Scenario::new(4);
+        s.hold(frames("seed"));
+        let founder = s.open(0, fifo(Direction::Write));
+        let other = s.spawn(1);
+        if moves {
+            s.start_move(founder.process, 1);
+            s.run(PROMPT);
+            assert_eq!(s.machine_of(founder.process), 0);
+        } else {
+            let opening = s.start(other, fifo(Direction::Read));
+            s.assert_waits(PROMPT, opening);
+        }
+        s.release_all();
+        s.finish();
+    }
+}
+
+#[test]
+fn a_fifo_without_a_reader_follows_its_writer() {
+    let mut s = Scenario::new(4);
+    let writer = s.open(0, fifo(Direction::Write));
+    assert_eq!(s.move_to(writer.process, 1), MoveOutcome::Completed);
+    s.run(LONG);
+    s.endure(Fault::cut(0, 1), LONG);
+    assert_eq!(s.status(writer), Status::default());
+    s.finish();
+}
+
+#[test]
+fn word_of_a_successor_does_not_restart_the_countdown_beside_a_deposed_holder() {
+    // The seed decides whether the link still brings that word.
+    for seed in 0..20 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
+        let pipe = s.shared_pipe();
+        let writer = s.share(pipe.writer, 0);
+        s.run(seed * 13 * MS);
+        let (from, to) = (vec![0], vec![1, 2, 3, 4]);
+        s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::All });
+        let write = s.start_write(writer, 24);
+        s.within(PROMISED, write).unwrap_err();
+    }
 }

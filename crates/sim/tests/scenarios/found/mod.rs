@@ -3,6 +3,7 @@
 mod calls;
 mod copies;
 mod holders;
+mod moves;
 mod openings;
 mod parcels;
 
@@ -13,6 +14,10 @@ fn shared_at_home(s: &mut Scenario) -> (End, End, End) {
     let (writer, first) = s.pipe(0, 0);
     let second = s.share(first, 0);
     (writer, first, second)
+}
+
+fn fifo(end: Direction) -> Request {
+    Request::OpenFifo { name: "jobs".into(), end }
 }
 
 /// Gives the process of `carrier` a new pipe. Returns the writing end and the reading end.

@@ -2,6 +2,7 @@
 
 use driftline_sim::Conditions;
 
+use super::fifo;
 use crate::support::*;
 
 #[test]
@@ -160,7 +161,7 @@ fn a_station_that_was_fading_signs_in_afresh_for_a_new_sharer() {
 #[test]
 fn a_name_that_another_has_is_in_use_though_one_answer_was_lost() {
     let listen = || Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
-    // Either the other had it first, or it joins what the unanswered try has left.
+    // Either the other had it first, or it joins what the unanswered try made, which is no other's.
     for joins in [false, true] {
         let mut s = Scenario::new(3);
         let (late, other) = (s.spawn(1), s.spawn(2));
@@ -172,9 +173,115 @@ fn a_name_that_another_has_is_in_use_though_one_answer_was_lost() {
         s.run(PROMPT);
         s.heal(mute);
         if joins {
-            s.call(other, Request::JoinListener { name: "web".into() }).unwrap();
+            let joined = s.call(other, Request::JoinListener { name: "web".into() });
+            assert_eq!(s.result(call), joined);
+        } else {
+            assert_eq!(s.result(call), Err(CallError::NameInUse("web".into())));
         }
-        assert_eq!(s.result(call), Err(CallError::NameInUse("web".into())), "{joins}");
         s.finish();
     }
+}
+
+#[test]
+fn a_listen_whose_answer_was_lost_makes_one_listener() {
+    let mut s = Scenario::new(3);
+    let late = s.spawn(1);
+    let mute = s.strike(Fault::ArbiterMute);
+    let listen = Request::Listen { name: "web".into(), framing: Framing::Messages, backlog: 8 };
+    let call = s.start(late, listen);
+    s.run(PROMPT);
+    s.heal(mute);
+    let other = s.spawn(2);
+    let joined = s.call(other, Request::JoinListener { name: "web".into() });
+    s.call(other, Request::Exit).unwrap();
+    assert_eq!(s.result(call), joined);
+    s.finish();
+}
+
+#[test]
+fn a_process_that_keeps_moving_is_not_refused_by_a_listener_that_had_the_name_before() {
+    let mut s = Scenario::new(4);
+    let old = s.listen(0, 8);
+    for machine in [1, 2] {
+        s.start_accept(old);
+        let (_, connect) = s.start_connect(machine);
+        s.result(connect).unwrap();
+    }
+    s.close(old).unwrap();
+    s.run(PROMPT);
+    let new = s.listen(3, 8);
+    s.start_accept(new);
+    let (client, connect) = s.start_connect(1);
+    for machine in [2, 1].into_iter().cycle().take(32) {
+        s.run(PROMPT);
+        assert_eq!(s.move_to(client, machine), MoveOutcome::Completed);
+    }
+    s.within(SECOND, connect).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_connector_does_not_leave_before_its_sharer_has_heard_of_the_grant() {
+    let mut s = Scenario::new(3);
+    let worker = s.listen(0, 8);
+    s.start_accept(worker);
+    let (client, connect) = s.start_connect(1);
+    s.stop_after(frames("connection-claim"));
+    let cut = s.strike(Fault::cut(0, 1));
+    let socket = s.opened(client, connect);
+    let tag = s.start_move(client, 2);
+    s.run(3 * SECOND);
+    // On machine 2, which is cut from nobody, it would be lost to a fault that it has left behind.
+    assert_eq!(s.machine_of(client), 1);
+    s.heal(cut);
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    s.write(socket, 24).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_desk_that_missed_a_sharers_leaving_does_not_hide_the_names_next_listener() {
+    let mut s = Scenario::new(3);
+    let old = s.listen(0, 8);
+    s.start_accept(old);
+    let (_, connect) = s.start_connect(1);
+    s.result(connect).unwrap();
+    s.lose(frames("sign-out"));
+    s.lose(frames("wake-sharer"));
+    s.close(old).unwrap();
+    s.run(PROMPT);
+    let new = s.listen(1, 8);
+    s.start_accept(new);
+    let (_, connect) = s.start_connect(1);
+    s.within(PROMISED, connect).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_name_has_a_keeper_all_through_a_swap_however_slow_the_arbiter() {
+    let mut s = Scenario::new(4);
+    let socket = s.open(0, Request::BindDatagram { name: "web".into() });
+    let second = s.share(socket, 0);
+    let target = s.other_than(&[0, s.mirrors()[0]]);
+    s.strike(Fault::ArbiterCut(target));
+    assert_eq!(s.move_to(socket.process, target), MoveOutcome::Completed);
+    s.close(second).unwrap();
+    s.run(PROMPT / 2);
+    s.open(0, Request::Connect { name: "web".into() });
+    s.finish();
+}
+
+#[test]
+fn a_writer_whose_opening_never_returned_is_no_loss() {
+    let mut s = Scenario::new(3);
+    let reader = s.open(0, fifo(Direction::Read));
+    let opener = s.spawn(1);
+    s.start(opener, fifo(Direction::Write));
+    s.stop_before(frames("attached"));
+    s.strike(Fault::Kill(opener));
+    s.release_all();
+    let read = s.start_read(reader, 64);
+    s.assert_waits(LONG, read);
+    assert_eq!(s.status(reader), Status::default());
+    s.finish();
 }

@@ -1,0 +1,73 @@
+//! Moves that were misreported, or that lost a process or its peers, or put off an error.
+
+use super::pipe_beside;
+use crate::support::*;
+
+#[test]
+fn two_deadlines_in_a_row_do_not_leave_a_move_unconfirmed() {
+    let mut s = Scenario::new(4);
+    let (writer, _) = s.pipe(0, 1);
+    let (passed, _) = pipe_beside(&mut s, writer);
+    s.strike(Fault::PowerLoss(1));
+    // When this write fails, nobody is left to speak for the seat of what it passes.
+    s.start_pass(writer, 24, vec![passed.descriptor]);
+    s.run(2_700 * MS);
+    assert_eq!(s.move_to(writer.process, 2), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
+fn a_source_that_wakes_does_not_seal_for_a_target_that_died_meanwhile() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn(0);
+    let tag = s.start_move(process, 1);
+    s.stop_after(frames("state"));
+    let pause = s.strike(Fault::Pause(0));
+    s.run(PROMPT);
+    s.strike(Fault::Crash(1));
+    // So no verdict could bring a sealed process back.
+    s.strike(Fault::ArbiterDown);
+    s.run(LONG);
+    s.heal(pause);
+    assert!(matches!(s.outcome(tag), MoveOutcome::Refused(_)));
+    s.finish();
+}
+
+#[test]
+fn a_sign_that_sat_out_a_pause_does_not_put_off_the_countdown_of_what_arrives() {
+    let mut s = Scenario::new(3);
+    let (writer, _) = s.pipe(0, 1);
+    s.strike(Fault::PowerLoss(1));
+    let due = s.now() + PROMISED;
+    let write = s.start_write(writer, 24);
+    s.run(2_700 * MS);
+    let pause = s.strike(Fault::Pause(2));
+    s.start_move(writer.process, 2);
+    let (from, to) = (vec![0], vec![2]);
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Signs });
+    s.run(1_200 * MS);
+    s.heal(pause);
+    s.stop_after(frames("sign").to(2));
+    s.lose(frames("sign").to(2));
+    s.within(due - s.now(), write).unwrap_err();
+    s.finish();
+}
+
+#[test]
+fn ends_that_have_both_moved_meet_though_their_old_node_and_most_others_fail() {
+    for targets in [[1, 2], [3, 4], [5, 6], [2, 7]] {
+        let mut s = lossless(8);
+        let (writer, reader) = s.pipe(0, 0);
+        ["attach", "moved", "redirect"].into_iter().for_each(|kind| s.lose(frames(kind)));
+        for (end, target) in [writer, reader].into_iter().zip(targets) {
+            s.start_move(end.process, target);
+            s.stop_after(frames("commit"));
+        }
+        for machine in (0..8).filter(|machine| !targets.contains(machine)) {
+            s.strike(Fault::PowerLoss(machine));
+        }
+        s.release_all();
+        s.write(writer, 24).unwrap();
+        s.finish();
+    }
+}
