@@ -154,7 +154,8 @@ fn a_process_outlives_its_target_only_until_it_is_sealed() {
         moving.on_source(s, MoveStep::Begun { target: Node(2) });
         moving.on_source(s, MoveStep::Frozen { state: STATE });
         s.strike(Fault::ArbiterOut(Nodes::All));
-        s.crash(2);
+        let crash = s.crash(2);
+        s.heal(crash);
         if !bug {
             s.write(writer);
         }
