@@ -168,9 +168,13 @@ impl Endpoints {
     ) {
         match (parcel, custody) {
             (Parcel::Stream(halves), _) => {
-                halves
-                    .into_iter()
-                    .for_each(|passed| self.references.on_custody(cx, passed, keeper, custody));
+                for mut passed in halves {
+                    // Its hint may lead to the holder that this node has just deposed.
+                    let held = self.inboxes.address(passed.inbox);
+                    let newer = held.filter(|held| held.rank() > passed.hint.rank());
+                    passed.hint = newer.unwrap_or(passed.hint);
+                    self.references.on_custody(cx, passed, keeper, custody);
+                }
             }
             (Parcel::Listener(listener), Custody::Begins) => self.listeners.share(cx, listener),
             (Parcel::Listener(listener), Custody::Passes | Custody::Lost) => {

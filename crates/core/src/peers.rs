@@ -212,10 +212,11 @@ impl Peers {
     }
 
     pub fn chase(&mut self, now: Time, to: NodeId, out: &mut Vec<Effect>) {
+        let mut post = Post { now, own: self.own, out };
         let peer = self.entry(now, to);
         if now.since(peer.chased) >= PROBE_PERIOD {
             peer.chased = now;
-            peer.sign_on_link(now, to, true, out);
+            peer.sign_on_link(to, true, &mut post);
         }
     }
 

@@ -13,7 +13,7 @@ use crate::call::Direction;
 use crate::context::{Context, Custody, Event};
 use crate::directory::Reach;
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{AILING, DEADLINE, SUSPECT_UNHEARD, ms};
+use crate::limits::{AILING, DEADLINE, SUSPECT_UNHEARD, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
 use crate::time::Time;
 use crate::wire::*;
@@ -323,7 +323,9 @@ impl Holder {
         seat.attach(in_touch);
         let appended = seat.writing().map(|writing| writing.appended);
         // Signs that start only now take two periods to prove anything, and one may be lost.
-        if cx.now.since(seat.in_touch(cx)) >= SUSPECT_UNHEARD {
+        let busy = cx.peers.is_congested(cx.now, node);
+        if cx.now.since(seat.in_touch(cx)) >= if busy { SUSPECT_UNPROVEN } else { SUSPECT_UNHEARD }
+        {
             cx.chase(node);
         }
         self.shared |= self.must_be_shared(cx);

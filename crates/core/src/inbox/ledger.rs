@@ -250,7 +250,9 @@ impl Ledger {
             Command::Remove { reference, lost } => self.remove(reference, lost, after),
             Command::Withdraw { writer } => {
                 if let Some(writing) = self.seats.get_mut(writer).and_then(Seat::writing_mut) {
-                    (writing.closed, self.writers) = (true, self.writers.saturating_sub(1));
+                    // Readers may have been given the end of the stream for its close.
+                    self.writers = self.writers.saturating_sub((!writing.closed).into());
+                    writing.closed = true;
                     self.remove(writer, false, after);
                 }
             }

@@ -9,13 +9,17 @@ use super::Listener;
 use crate::call::CallError;
 use crate::context::{Caller, Context, Event};
 use crate::id::{InboxId, NodeId};
-use crate::limits::{DESKS, HURRY, RETRY, ms};
+use crate::limits::{DEADLINE, DESKS, HURRY, RETRY, ms};
 use crate::marks::Mark;
 use crate::time::Time;
 use crate::wire::{Matching, Message, Report, ToDesk};
 
 /// Covers a sign-in that is still on its way.
 const NOBODY_PATIENCE: Duration = ms(300);
+/// A remembered listener that shows no sign of a sharer for this long has its name resolved afresh.
+pub(crate) const REMEMBERED_PATIENCE: Duration = ms(700);
+/// A sign-in this old is no such sign. Its desk may have missed the sharer's leaving.
+const REMEMBERED_SILENCE: Duration = ms(1_800);
 /// What it has learnt of the desks is kept this long for the next connection.
 const IDLE_LIFE: Duration = ms(30_000);
 
@@ -40,8 +44,8 @@ pub(crate) struct Waiting {
     pub since: Time,
     /// The start of its countdown, which it may have brought from another node.
     pub hope: Time,
-    /// The length of that countdown.
-    pub patience: Duration,
+    /// The listener was remembered, and may have lost its name since.
+    pub doubtful: bool,
 }
 
 impl Backlog {
@@ -126,12 +130,16 @@ impl Backlog {
     /// Returns false once it is not needed.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let denied = self.denied();
-        self.waiting.retain(|&Waiting { caller, since, hope, patience }| {
+        self.waiting.retain(|&Waiting { caller, since, hope, doubtful }| {
             let nobody =
                 denied.is_some_and(|(from, to)| to.since(from.max(since)) >= NOBODY_PATIENCE);
             // What was heard before it came may be of a listener that has since lost its name.
-            let hope = if self.hope_renewed >= since { hope.max(self.hope) } else { hope };
-            let refused = nobody || cx.now.since(hope) >= patience;
+            let seen = if self.hope_renewed >= since { self.hope } else { Time::LONG_AGO };
+            let hope = hope.max(seen);
+            let outdated = doubtful
+                && cx.now.since(since) >= REMEMBERED_PATIENCE
+                && cx.now.since(seen) >= REMEMBERED_SILENCE;
+            let refused = nobody || outdated || cx.now.since(hope) >= DEADLINE;
             if refused {
                 cx.mark(Mark::ConnectionRefused);
                 cx.raise(Event::ConnectionRefused(caller, hope));

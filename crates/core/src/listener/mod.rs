@@ -15,7 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
-pub(crate) use self::backlog::Waiting;
+pub(crate) use self::backlog::{REMEMBERED_PATIENCE, Waiting};
 use self::desk::Desk;
 use self::station::Station;
 use crate::arbiter::Binding;

@@ -12,7 +12,7 @@ use crate::endpoints::Description;
 use crate::id::{InboxId, NodeId};
 use crate::inbox::Ledger;
 use crate::limits::{DEADLINE, HURRY, NAME_BYTES_MAX, RETRY, ms};
-use crate::listener::{Listener, Waiting};
+use crate::listener::{Listener, REMEMBERED_PATIENCE, Waiting};
 use crate::names::Name;
 use crate::reference::{Reference, Tether};
 use crate::time::Time;
@@ -23,10 +23,6 @@ const PATIENCE: Duration = ms(3_000);
 /// A name is released in the background, so one that was just closed may seem in use for a moment.
 const IN_USE_PATIENCE: Duration = ms(200);
 const TRY_MIN: Duration = ms(300);
-/// A remembered listener that shows no sign of a sharer for this long has its name resolved afresh.
-const REMEMBERED_PATIENCE: Duration = ms(700);
-/// So has one whose sharers have not signed in for this long, as at a desk that missed their leaving.
-const REMEMBERED_SILENCE: Duration = ms(1_800);
 const RESOLVED_LIFE: Duration = ms(30_000);
 /// An arbiter that has forgotten holds names back for 4 s. Then it denies them, until their keepers next try.
 const RECLAIM_PATIENCE: Duration = ms(6_000);
@@ -173,8 +169,11 @@ pub(super) fn on_refused(calls: &mut Calls, call: CallId, hope: Time) {
     let Some(Opening { request, stage, started, .. }) = opening(calls, call).cloned() else {
         return;
     };
-    if let Stage::Connecting { doubtful: true, .. } = stage {
-        restart(calls, call, hope.max(started));
+    let started = started.max(hope);
+    if matches!(stage, Stage::Connecting { doubtful: true, .. })
+        && calls.cx.now.since(started) < PATIENCE
+    {
+        restart(calls, call, started);
         // The name may stand for a new listener by now.
         return query(calls, call, name_of(&request).to_owned(), None);
     }
@@ -293,7 +292,8 @@ fn share(calls: &mut Calls, call: CallId, listener: Listener) {
 }
 
 fn join_listener(calls: &mut Calls, call: CallId, listener: Listener) {
-    let descriptor = calls.process.add(calls.endpoints.share(calls.cx, calls.process.account, listener));
+    let descriptor =
+        calls.process.add(calls.endpoints.share(calls.cx, calls.process.account, listener));
     advance(calls, call, Stage::Joining(descriptor));
 }
 
@@ -348,11 +348,8 @@ fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) 
         return advance(calls, call, Stage::Due(calls.cx.now));
     }
     let stage = Stage::Connecting { listener: listener.id, doubtful };
-    let (hope, patience) = match doubtful {
-        true => (calls.cx.now - (REMEMBERED_SILENCE - REMEMBERED_PATIENCE), REMEMBERED_SILENCE),
-        false => (countdown(calls, call), DEADLINE),
-    };
-    let waiting = Waiting { caller: calls.caller(call), since: calls.cx.now, hope, patience };
+    let hope = countdown(calls, call);
+    let waiting = Waiting { caller: calls.caller(call), since: calls.cx.now, hope, doubtful };
     match calls.endpoints.listeners.connect(calls.cx, listener, waiting) {
         Ok(()) => advance(calls, call, stage),
         Err(error) => calls.complete(call, Err(error)),

@@ -309,7 +309,7 @@ impl Reference {
             ToReference::Redirect(address) => self.on_redirect(cx, address),
             ToReference::NotHere => {
                 cx.mark(Mark::NotHere);
-                self.tether.on_turned_away();
+                self.tether.on_turned_away(cx);
                 self.on_dead_end(cx);
             }
             ToReference::Unsettled { since } => {
@@ -361,7 +361,7 @@ impl Reference {
         if let Side::Writer(outbox) = &mut self.side {
             outbox.note_redirect();
         }
-        self.tether.on_turned_away();
+        self.tether.on_turned_away(cx);
         if address == self.tether.hint() || !self.follow(cx, address, cx.now) {
             self.on_dead_end(cx);
         }

@@ -195,7 +195,8 @@ impl Tether {
         }
     }
 
-    pub fn on_turned_away(&mut self) {
+    pub fn on_turned_away(&mut self, cx: &Context) {
+        self.detach(cx, cx.now);
         if let Bond::Seeking { .. } = self.bond {
             self.bond = Bond::Adrift;
         }
