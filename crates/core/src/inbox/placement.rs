@@ -24,7 +24,8 @@ pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Mem
     let attached = || ledger.seats.values().filter(|seat| seat.is_attached());
     // Until a FIFO has a reader its writers stand in, or a node that they all have left could be
     // cut from them and take it along.
-    let end = if ledger.readers().next().is_some() { Direction::Read } else { Direction::Write };
+    let unread = ledger.is_open_fifo() && ledger.readers().next().is_none();
+    let end = if unread { Direction::Write } else { Direction::Read };
     let all_readers = || attached().filter(|seat| seat.direction() == end);
     // A reader in a message may lie in this very inbox, and would keep it on a draining node for ever.
     let has_refuge = all_readers().any(|seat| !cx.roster.is_leaving(seat.node));
