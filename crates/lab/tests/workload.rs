@@ -21,6 +21,10 @@ fn every_standard_workload_parses() {
     for name in campaigns.into_iter().chain(["soak", "zone-loss", "peak-kills"]) {
         standard(&format!("faults/{name}.toml"));
     }
+    assert_eq!(
+        standard("scaling/nodes-200.toml").nodes * 10,
+        standard("scaling/nodes-2000.toml").nodes
+    );
     let moves = standard("rebalance.toml").moves;
     assert_eq!(moves[1].to, Destination::Range(NodeRange { first: 200, last: 399 }));
     let peak = standard("tessel-peak.toml");

@@ -7,6 +7,7 @@
 
 #![forbid(unsafe_code)]
 
+mod crowd;
 mod failure;
 mod finale;
 mod random;
@@ -15,11 +16,13 @@ mod sweep;
 mod time;
 mod world;
 
+pub use crowd::{CrowdPlan, CrowdReport, run_crowd};
 pub use failure::{Checked, Failure};
 pub use random::{Outcome, Weather, run_seed};
 pub use scenario::{End, Scenario, frames};
 pub use sweep::{Summary, replay_command, sweep};
 pub use time::{MS, Micros, SECOND};
 pub use world::{
-    Conditions, Fault, FaultId, Frames, Machine, Notice, Setup, Stage, Trace, Traffic, World,
+    Conditions, Counts, Fault, FaultId, Frames, Machine, Notice, Setup, Stage, Trace, Traffic,
+    World,
 };

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
-use driftline_sim::{Summary, Trace, run_seed, sweep};
+use driftline_sim::{CrowdPlan, SECOND, Summary, Trace, run_crowd, run_seed, sweep};
 
 /// How many seeds run between two reports of progress.
 const BATCH: u64 = 50_000;
@@ -18,6 +18,8 @@ const BATCH: u64 = 50_000;
 enum Command {
     /// Runs the deterministic simulator, and prints how often each rare path ran.
     Sim(Sim),
+    /// Simulates a large cluster under load, and prints what its busiest node receives.
+    Crowd(Crowd),
     /// Plants bugs in a copy of the core, one at a time, and requires the tests to catch each.
     Planted(planted::Planted),
 }
@@ -41,9 +43,24 @@ struct Sim {
     trace: bool,
 }
 
+#[derive(Args)]
+struct Crowd {
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u16).range(129..))]
+    nodes: u16,
+    /// How many pipes there are for each node.
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..))]
+    pipes: u16,
+    /// For how long to measure, in simulated seconds.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
+    seconds: u16,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
 fn main() -> ExitCode {
     match Command::parse() {
         Command::Sim(sim) => sim.run(),
+        Command::Crowd(crowd) => crowd.run(),
         Command::Planted(planted) => match planted.run() {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
@@ -51,6 +68,23 @@ fn main() -> ExitCode {
                 ExitCode::FAILURE
             }
         },
+    }
+}
+
+impl Crowd {
+    fn run(&self) -> ExitCode {
+        let (nodes, pipes_per_node) = (self.nodes.into(), self.pipes.into());
+        let measured = u64::from(self.seconds) * SECOND;
+        match run_crowd(CrowdPlan { seed: self.seed, nodes, pipes_per_node, measured }) {
+            Ok(report) => {
+                print_line(report.to_string().trim_end());
+                ExitCode::SUCCESS
+            }
+            Err(failure) => {
+                eprintln!("error: {failure}");
+                ExitCode::FAILURE
+            }
+        }
     }
 }
 

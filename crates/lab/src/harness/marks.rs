@@ -11,6 +11,8 @@ use super::rig::Rig;
 pub struct Counts {
     pub directory_lookups: u64,
     pub desk_messages: u64,
+    /// At the latest reading.
+    pub peers: u64,
 }
 
 /// A node that is killed takes with it what it counted since the last reading.
@@ -42,10 +44,11 @@ impl Marks {
         };
         let directory_lookups = count(Mark::DirectoryLookup);
         let desk_messages = count(Mark::DeskMessage);
-        let reading = Counts { directory_lookups, desk_messages };
+        let reading = Counts { directory_lookups, desk_messages, peers: usage.core.peers };
         if let Some(before) = self.latest[node as usize].replace(reading) {
             let total = &mut self.totals[node as usize];
             total.directory_lookups += directory_lookups.saturating_sub(before.directory_lookups);
+            total.peers = reading.peers;
             total.desk_messages += desk_messages.saturating_sub(before.desk_messages);
         }
     }

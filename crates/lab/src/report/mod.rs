@@ -97,6 +97,8 @@ pub struct Cost {
     #[serde(flatten)]
     pub cluster: Expense,
     pub harness: Expense,
+    /// How many others a node was exchanging signs of life with at the end, on average.
+    pub peers: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -162,6 +164,8 @@ impl Report {
             cost: Cost {
                 cluster: expense(run, &run.readings.cluster),
                 harness: expense(run, &run.readings.harness),
+                peers: ledger.counts.iter().map(|it| it.peers as f64).sum::<f64>()
+                    / f64::from(workload.nodes),
             },
             machines: run.survey.as_ref().map(|it| machines::figures(it, run.timeline)),
             groups,

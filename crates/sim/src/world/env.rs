@@ -102,7 +102,8 @@ impl Env {
 
     /// The host that a node's id names, if there ever was one.
     pub fn host_of(&self, node: NodeId) -> Option<HostId> {
-        let host = usize::from(node.0.to_le_bytes()[0]);
+        let [low, _salt, high, ..] = node.0.to_le_bytes();
+        let host = usize::from(u16::from_le_bytes([low, high]));
         self.hosts.get(host).is_some_and(|presence| presence.id == node).then_some(host)
     }
 

@@ -11,7 +11,7 @@ use driftline_transcript as transcript;
 
 use super::env::{Event, HostId, Life, Machine, Presence};
 use super::processes::Stage;
-use super::rules::Cause;
+use super::rules::{self, Cause};
 use super::{Notice, World, recording};
 use crate::failure::{Checked, ensure};
 use crate::time::{MS, Micros, SECOND, spread};
@@ -25,12 +25,32 @@ pub(super) struct Host {
     pub core: Node,
     /// What came for the node while it was paused.
     pub backlog: Vec<Event>,
+    pub counts: Counts,
     clock: Clock,
     /// The deadline that the next tick is for, and when it comes.
     tick: Option<(Time, Micros)>,
     signs: Vec<(NodeId, Sign)>,
     /// The hosts to which the last sign was lost.
     unlucky: Vec<HostId>,
+}
+
+/// What a core has received, and what it has asked of the arbiter.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub frames: u64,
+    pub signs: u64,
+    pub queries: u64,
+}
+
+impl Counts {
+    pub fn since(self, earlier: Self) -> Self {
+        let Self { frames, signs, queries } = earlier;
+        Self {
+            frames: self.frames - frames,
+            signs: self.signs - signs,
+            queries: self.queries - queries,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -66,9 +86,10 @@ impl World {
         let first = self.hosts.len();
         for machine in machines {
             let host = self.env.hosts.len();
-            assert!(host < 128, "a run starts at most 128 nodes");
+            assert!(host < rules::HOSTS_MAX || self.is_crowd(), "this run starts too many nodes");
             let salt = if self.setup.random_ids { self.env.rng.u8(16..) } else { 0 };
-            let id = NodeId(u16::from_le_bytes([host as u8, salt]).into());
+            let [low, high] = u16::try_from(host).expect("ids have room").to_le_bytes();
+            let id = NodeId(u32::from_le_bytes([low, salt, high, 0]).into());
             self.env.hosts.push(Presence { id, machine, life: Life::Up });
             self.arbiter.enrol(&self.env, host);
             self.tenants[machine] = host;
@@ -81,8 +102,8 @@ impl World {
             let config =
                 Config { id: self.env.hosts[host].id, limits: self.setup.limits, era, roster };
             let core = Node::new(clock.read(self.env.now), config);
-            let (backlog, signs, unlucky) = Default::default();
-            self.hosts.push(Host { core, backlog, clock, tick: None, signs, unlucky });
+            let (backlog, counts, signs, unlucky) = Default::default();
+            self.hosts.push(Host { core, backlog, counts, clock, tick: None, signs, unlucky });
             self.plan_tick(host);
         }
         self.arbiter.tell_all(&mut self.env);
@@ -129,7 +150,7 @@ impl World {
     pub(super) fn feed(&mut self, host: HostId, input: Input) -> Checked {
         let Presence { id, machine, .. } = self.env.hosts[host];
         self.steps += 1;
-        ensure!(self.steps < STEPS_MAX, "bounded", "the run goes on and on");
+        ensure!(self.steps < STEPS_MAX || self.is_crowd(), "bounded", "the run goes on and on");
         self.trace.input(self.env.now, id, &input);
         if let Input::Frame { from, frame } = &input {
             let from = self.env.hosts[self.host_of(*from)?].machine;
@@ -141,13 +162,17 @@ impl World {
         let cause = Cause::of(&input);
         let mut effects = Vec::new();
         let driver = &mut self.hosts[host];
+        driver.counts.frames += u64::from(matches!(input, Input::Frame { .. }));
+        driver.counts.signs += u64::from(matches!(input, Input::Sign { .. }));
         driver.core.handle(driver.time(self.env.now), input, &mut effects);
         for effect in &effects {
             self.trace.effect(self.env.now, id, effect);
         }
         let cause = self.rules.judge_effects(cause, &effects)?;
         effects.into_iter().try_for_each(|effect| self.carry_out(host, effect))?;
-        self.rules.judge_state(&self.env, host, &self.hosts[host], cause)?;
+        if !self.is_crowd() {
+            self.rules.judge_state(&self.env, host, &self.hosts[host], cause)?;
+        }
         self.plan_tick(host);
         self.check_drained(host)
     }
@@ -209,6 +234,7 @@ impl World {
                 self.network.revive(&mut self.env, host, peer);
             }
             Effect::Query { id, query } => {
+                self.hosts[host].counts.queries += 1;
                 if let Query::Propose(_) = query {
                     self.notices.push_back(Notice::Proposed(self.env.hosts[host].machine));
                 }
@@ -320,7 +346,9 @@ impl World {
         let (process, prepared) = (attempt.process, attempt.prepared);
         let other = if on_source { attempt.target } else { attempt.source };
         self.recording.move_step(&self.env, host, process, id, step);
-        if self.mourn().is_some() {
+        // A crowd has too many processes to look at them all, and no fault that could cost another.
+        let kept = self.is_crowd() && self.processes.survives(self.process(process), |_| true);
+        if !kept && self.mourn().is_some() {
             ensure!(
                 !self.env.is_alive(other),
                 "whole or nothing",

@@ -30,6 +30,7 @@ use self::arbiter::Arbiter;
 use self::env::{Env, Event, HostId, Life};
 pub use self::env::{Machine, Traffic};
 pub use self::faults::{Fault, FaultId};
+pub use self::host::Counts;
 use self::host::Host;
 pub use self::network::Frames;
 use self::network::Network;
@@ -206,6 +207,16 @@ impl World {
         let mut marks = Marks::default();
         self.hosts.iter().for_each(|host| marks.add(host.core.marks()));
         marks
+    }
+
+    /// For each core that has run.
+    pub fn counts(&self) -> Vec<Counts> {
+        self.hosts.iter().map(|host| host.counts).collect()
+    }
+
+    /// With this many nodes, their effects and the history are still checked, but not their state.
+    fn is_crowd(&self) -> bool {
+        self.machines() > rules::HOSTS_MAX
     }
 
     pub fn start_process(&mut self, machine: Machine) -> ProcessId {
@@ -398,6 +409,11 @@ impl World {
 
     /// Holds the history against the promises.
     pub(crate) fn check_history(&mut self) -> Checked {
-        self.recording.check(self.env.now)
+        self.recording.check(self.env.now, true)
+    }
+
+    /// The same, for a run whose streams are still open.
+    pub(crate) fn check_history_so_far(&mut self) -> Checked {
+        self.recording.check(self.env.now, false)
     }
 }

@@ -17,6 +17,8 @@ use crate::failure::{Checked, ensure};
 use crate::time::Micros;
 
 const NANOS: u64 = 1_000;
+/// Only a crowd writes more.
+const RECORDS_USUAL: u64 = 1 << 16;
 
 pub(super) struct Recording {
     events: Vec<history::Event>,
@@ -37,11 +39,15 @@ pub(super) struct Recording {
 
 /// The record that `bytes` are part of, if they hold one of its words.
 pub(super) fn identify(records: Records, bytes: &[u8]) -> Option<RecordId> {
+    identify_below(records, bytes, RECORDS_USUAL)
+}
+
+fn identify_below(records: Records, bytes: &[u8], bound: u64) -> Option<RecordId> {
     let mut pieces = Vec::new();
     bytes.windows(8).take(8).find_map(|word| {
         Parser::default().feed(records, word, &mut pieces, |_| ());
         // Eight bytes that are no word name a record at random, among millions of millions.
-        pieces.pop().map(|piece| piece.record).filter(|record| record.0 < 1 << 16)
+        pieces.pop().map(|piece| piece.record).filter(|record| record.0 < bound)
     })
 }
 
@@ -82,7 +88,8 @@ impl Recording {
 
     pub fn call(&mut self, env: &Env, host: HostId, process: ProcessId, call: &Call) {
         let written = if let Request::Write { data, .. } = &call.request {
-            let id = identify(self.records, data).filter(|_| data.len() <= WRITE_BYTES_MAX);
+            let id = identify_below(self.records, data, RECORDS_USUAL.max(self.written + 1))
+                .filter(|_| data.len() <= WRITE_BYTES_MAX);
             let record =
                 Record { id: id.unwrap_or_else(|| self.fresh_record()), len: data.len() as u32 };
             Some(Written { record, due: env.now * NANOS, tag: 0 })
@@ -214,8 +221,8 @@ impl Recording {
         }
     }
 
-    pub fn check(&mut self, now: Micros) -> Checked {
-        self.push_outside(now, What::Finished { drained: true });
+    pub fn check(&mut self, now: Micros, drained: bool) -> Checked {
+        self.push_outside(now, What::Finished { drained });
         let report = history::check(&self.events);
         let first = report.violations.first();
         ensure!(

@@ -50,6 +50,7 @@ struct Picture {
 
 /// A set of hosts, one bit each.
 type Hosts = u128;
+pub(super) const HOSTS_MAX: usize = Hosts::BITS as usize;
 
 #[derive(Default, Debug)]
 struct Write {
