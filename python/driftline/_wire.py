@@ -85,11 +85,18 @@ def dial(path):
 
 def _in_cluster_directory():
     ours = os.path.join(os.environ.get("TMPDIR", "/tmp"), f"driftline-{os.geteuid()}")
-    sockets = os.path.join(os.environ.get("DRIFTLINE_DIR", ours), "sockets")
-    found = os.listdir(sockets) if os.path.isdir(sockets) else []
-    names = [name.removesuffix(_SUFFIX) for name in found if name.endswith(_SUFFIX)]
-    name = os.environ.get("DRIFTLINE_NODE") or min(names, default="n0")
-    return os.path.join(sockets, name + _SUFFIX)
+    in_use = next(filter(_nodes_in, [ours, "/run/driftline"]), ours)
+    directory = os.environ.get("DRIFTLINE_DIR", in_use)
+    name = os.environ.get("DRIFTLINE_NODE") or min(_nodes_in(directory), default="n0")
+    return os.path.join(directory, "sockets", name + _SUFFIX)
+
+
+def _nodes_in(directory):
+    try:
+        found = os.listdir(os.path.join(directory, "sockets"))
+    except OSError:
+        return []
+    return [name.removesuffix(_SUFFIX) for name in found if name.endswith(_SUFFIX)]
 
 
 def _handed_over():

@@ -5,7 +5,9 @@
 
 mod commands;
 mod crew;
+mod logging;
 mod maintenance;
+mod monitor;
 mod options;
 mod output;
 mod picture;
@@ -13,6 +15,7 @@ mod settings;
 mod shown_id;
 mod survey;
 mod users;
+mod web;
 
 use std::process::ExitCode;
 
@@ -20,7 +23,7 @@ use clap::{CommandFactory, Parser};
 
 /// Moves processes between machines while their pipes, sockets and connections keep working.
 #[derive(Parser)]
-#[command(version, max_term_width = 100)]
+#[command(name = "driftline", version, max_term_width = 100)]
 #[command(after_help = "Examples:
   driftline demo                     Watch pipelines keep flowing while their stages move
   driftline up --nodes 8 --detach    Start a cluster on this machine
@@ -52,7 +55,7 @@ fn main() -> ExitCode {
     };
     driftline_cluster::allow_many_files();
     let tied = supervisor.map_or(Ok(()), driftline_cluster::die_with_supervisor);
-    match tied.map_err(Into::into).and_then(|()| command.run(&cluster.dir())) {
+    match tied.map_err(Into::into).and_then(|()| command.run(&cluster)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::error(&error);

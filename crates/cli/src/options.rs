@@ -9,7 +9,8 @@ use driftline_pki::{CredentialPaths, Credentials};
 
 #[derive(Args)]
 pub struct WhichCluster {
-    /// The directory of the cluster on this machine [default: $TMPDIR/driftline-UID]
+    /// The directory of the cluster on this machine [default: $TMPDIR/driftline-UID, or else
+    /// /run/driftline if a node is there]
     #[arg(long, env = "DRIFTLINE_DIR", global = true, display_order = 100)]
     dir: Option<PathBuf>,
 }
@@ -17,6 +18,13 @@ pub struct WhichCluster {
 impl WhichCluster {
     pub fn dir(&self) -> ClusterDir {
         self.dir.as_deref().map_or_else(ClusterDir::of_this_user, ClusterDir::new)
+    }
+
+    /// For commands that need a cluster to be there: the user's own, or else the machine's.
+    pub fn running(&self) -> ClusterDir {
+        let (own, system) = (self.dir(), ClusterDir::new(driftline_local::SYSTEM_DIR.as_ref()));
+        let is_system = self.dir.is_none() && own.names().is_empty() && !system.names().is_empty();
+        if is_system { system } else { own }
     }
 }
 
@@ -36,7 +44,7 @@ pub struct Listing {
     pub format: Format,
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Certificates (`driftline certs` makes them)")]
 pub struct Certificates {
     /// The cluster's certificate authority, in PEM

@@ -8,7 +8,6 @@ use bytesize::ByteSize;
 use comfy_table::Table;
 use console::style;
 use serde::Serialize;
-use tracing_subscriber::EnvFilter;
 
 use crate::options::{Format, Listing};
 
@@ -91,17 +90,6 @@ pub fn error(error: &anyhow::Error) {
         }
     }
     note(format_args!("{} {text}", style("error:").for_stderr().red().bold()));
-}
-
-/// Sends a daemon's log to stderr, filtered by `RUST_LOG`.
-pub fn start_logging() {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
-    let colour = io::stderr().is_terminal() && console::colors_enabled_stderr();
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(colour)
-        .init();
 }
 
 fn json(value: &impl Serialize) -> Result<()> {

@@ -22,11 +22,13 @@ pub fn members(dir: &ClusterDir, only: &[String]) -> Result<Vec<Member>> {
     let mut members = dir.members(TIMEOUT)?;
     members.retain(|member| only.is_empty() || only.contains(&member.name));
     match only.iter().find(|&name| !members.iter().any(|member| member.name == *name)) {
-        Some(name) => {
-            bail!("there is no node `{name}` in the cluster; `driftline nodes` lists them")
-        }
+        Some(name) => Err(no_such_node(name)),
         None => Ok(members),
     }
+}
+
+pub fn no_such_node(name: &str) -> anyhow::Error {
+    anyhow::anyhow!("there is no node `{name}` in the cluster; `driftline nodes` lists them")
 }
 
 pub fn names(members: &[Member]) -> Vec<String> {

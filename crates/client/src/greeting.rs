@@ -111,13 +111,22 @@ fn dial_default() -> Result<UnixStream> {
     let us = geteuid();
     let given = env::var_os("DRIFTLINE_DIR").map(PathBuf::from);
     let ours = || env::temp_dir().join(format!("driftline-{}", us.as_raw()));
-    let sockets = given.clone().unwrap_or_else(ours).join("sockets");
-    let first = || {
-        let names =
-            fs::read_dir(&sockets).ok()?.flatten().flat_map(|it| it.file_name().into_string());
+    let first_in = |dir: &Path| {
+        let names = fs::read_dir(dir.join("sockets"))
+            .ok()?
+            .flatten()
+            .flat_map(|it| it.file_name().into_string());
         names.filter_map(|name| Some(name.strip_suffix(SOCKET_SUFFIX)?.to_owned())).min()
     };
-    let name = env::var("DRIFTLINE_NODE").ok().or_else(first).unwrap_or_else(|| "n0".to_owned());
+    let in_use = || {
+        [ours(), driftline_local::SYSTEM_DIR.into()].into_iter().find(|dir| first_in(dir).is_some())
+    };
+    let dir = given.clone().or_else(in_use).unwrap_or_else(ours);
+    let name = env::var("DRIFTLINE_NODE")
+        .ok()
+        .or_else(|| first_in(&dir))
+        .unwrap_or_else(|| "n0".to_owned());
+    let sockets = dir.join("sockets");
     let socket = dial(&driftline_local::socket_beside(&sockets.join(name)))?;
     // Under a shared `/tmp`, someone else may have made the directory first.
     if given.is_none() && !socket_peercred(&socket).is_ok_and(|it| it.uid == us || it.uid.is_root())

@@ -27,6 +27,8 @@ pub const DATA_BYTES_MAX: usize = 4 << 20;
 
 /// What a node's socket for clients has after the name of its control socket.
 pub const SOCKET_SUFFIX: &str = ".clients";
+/// The directory of a node that runs as a service of its machine.
+pub const SYSTEM_DIR: &str = "/run/driftline";
 /// Names the socket that a client is to use.
 pub const SOCKET_VARIABLE: &str = "DRIFTLINE_SOCKET";
 /// Holds the node's pid in a process that the node started. Its standard input is its connection.

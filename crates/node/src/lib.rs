@@ -19,6 +19,7 @@ mod rota;
 mod signs;
 #[allow(unsafe_code)]
 mod sys;
+mod systemd;
 mod tcp;
 mod token;
 mod unix;

@@ -7,8 +7,8 @@ use anyhow::Result;
 use driftline_arbiter::{MemberConfig, run_member};
 
 use crate::options::Certificates;
-use crate::output;
 use crate::settings::FromFile;
+use crate::{logging, monitor};
 
 /// Run one member of the arbiter in the foreground, for a cluster of real machines
 ///
@@ -40,12 +40,17 @@ pub struct Args {
     #[arg(long, env = "DRIFTLINE_ETCD", default_value = "etcd", value_name = "PROGRAM")]
     etcd: PathBuf,
     #[command(flatten)]
+    monitor: monitor::Options,
+    #[command(flatten)]
+    logging: logging::Options,
+    #[command(flatten)]
     certificates: Certificates,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        output::start_logging();
+        self.logging.start();
+        self.monitor.start(monitor::arbiter::watch(self.listen, self.certificates.clone()))?;
         Ok(run_member(self.config()?)?)
     }
 

@@ -12,9 +12,11 @@ mod down;
 mod drain;
 mod kill;
 mod machine;
+mod manual;
 mod r#move;
 mod node;
 mod nodes;
+mod page;
 mod plot;
 mod ps;
 mod run;
@@ -28,7 +30,8 @@ mod up;
 
 use anyhow::Result;
 use clap::Subcommand;
-use driftline_cluster::ClusterDir;
+
+use crate::options::WhichCluster;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -40,6 +43,7 @@ pub enum Command {
     Nodes(nodes::Args),
     Ps(ps::Args),
     Streams(streams::Args),
+    Page(page::Args),
     Run(run::Args),
     Serve(serve::Args),
     Spawn(spawn::Args),
@@ -59,22 +63,26 @@ pub enum Command {
     Arbiter(arbiter::Args),
     Certs(certs::Args),
     Config(config::Args),
+    Completions(manual::Completions),
+    Manual(manual::Pages),
     /// What a node starts as the parent of each unmodified program
     #[command(name = driftline_stage::WARDEN_ARGUMENT, hide = true)]
     Warden,
 }
 
 impl Command {
-    pub fn run(self, dir: &ClusterDir) -> Result<()> {
+    pub fn run(self, cluster: &WhichCluster) -> Result<()> {
+        let (own, dir) = (&cluster.dir(), &cluster.running());
         match self {
             Self::Demo(args) => args.run(),
-            Self::Up(args) => args.run(dir),
-            Self::Down(args) => args.run(dir),
+            Self::Up(args) => args.run(own),
+            Self::Down(args) => args.run(own),
             Self::Status(args) => args.run(dir),
             Self::Top(args) => args.run(dir),
             Self::Nodes(args) => args.run(dir),
             Self::Ps(args) => args.run(dir),
             Self::Streams(args) => args.run(dir),
+            Self::Page(args) => args.run(dir),
             Self::Run(args) => args.run(dir),
             Self::Serve(args) => args.run(dir),
             Self::Spawn(args) => args.run(dir),
@@ -87,13 +95,15 @@ impl Command {
             Self::Leave(args) => args.run(dir),
             Self::Door(args) => args.run(dir),
             Self::Bench(args) => args.run(),
-            Self::Machine(args) => args.run(dir),
+            Self::Machine(args) => args.run(own),
             Self::Plot(args) => args.run(),
             Self::Check(args) => args.run(),
-            Self::Node(args) => args.run(dir),
+            Self::Node(args) => args.run(own),
             Self::Arbiter(args) => args.run(),
             Self::Certs(args) => args.run(),
             Self::Config(args) => args.run(),
+            Self::Completions(args) => args.run(),
+            Self::Manual(args) => args.run(),
             Self::Warden => Ok(driftline_stage::attend()?),
         }
     }

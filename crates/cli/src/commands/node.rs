@@ -13,11 +13,11 @@ use driftline_node::program::Programs;
 use super::Command;
 use crate::options::Certificates;
 use crate::settings::{self, FromFile};
-use crate::{Cli, output, users};
+use crate::{Cli, logging, monitor, users};
 
 /// Run one node in the foreground, for a cluster of real machines
 ///
-/// Commands on this machine find it through --dir. It logs to stderr, filtered by RUST_LOG.
+/// Commands on this machine find it through --dir. It logs to stderr.
 /// SIGHUP makes it read its file and its certificates again. SIGTERM closes its doors, drains it and
 /// then stops it; a second SIGTERM, or SIGINT, stops it at once.
 #[derive(clap::Args)]
@@ -59,6 +59,10 @@ pub struct Args {
     #[arg(long, hide = true)]
     simulated_only: bool,
     #[command(flatten)]
+    monitor: monitor::Options,
+    #[command(flatten)]
+    logging: logging::Options,
+    #[command(flatten)]
     users: users::Options,
     #[command(flatten)]
     certificates: Certificates,
@@ -66,7 +70,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        output::start_logging();
+        let log = self.logging.start();
         dir.create()?;
         if self.users.names_others() {
             dir.open_to_all()?;
@@ -76,7 +80,9 @@ impl Args {
         if !self.simulated_only {
             driftline_stage::register(&mut programs);
         }
-        let reread = Box::new(|| reread().map_err(|error| format!("{error:#}")));
+        self.monitor.start(monitor::node::watch(dir.socket(&self.name)))?;
+        let fixed = (self.monitor.clone(), self.logging.log_format);
+        let reread = Box::new(move || reread(&log, &fixed).map_err(|error| format!("{error:#}")));
         Ok(driftline_node::serve(self.config(dir)?, programs, reread)?)
     }
 
@@ -95,9 +101,16 @@ impl Args {
     }
 }
 
-fn reread() -> Result<Config> {
+fn reread(log: &logging::Log, fixed: &(monitor::Options, logging::Format)) -> Result<Config> {
     let parsed = Cli::try_parse_from(settings::arguments()?);
     let Cli { cluster, command, .. } = parsed.map_err(|error| anyhow!(settings::gist(&error)))?;
     let Some(Command::Node(args)) = command else { unreachable!("our arguments have not changed") };
-    args.config(&cluster.dir())
+    if (args.monitor.clone(), args.logging.log_format) != *fixed {
+        tracing::warn!("`metrics` and `log-format` take effect only when the node restarts");
+    }
+    let logging = args.logging.clone();
+    let config = args.config(&cluster.dir())?;
+    config.check()?;
+    log.refilter(&logging);
+    Ok(config)
 }

@@ -1,13 +1,10 @@
 //! `driftline streams`.
 
-use std::cmp::Reverse;
-
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
 
 use crate::options::Listing;
 use crate::picture::streams::{self, Stream};
-use crate::survey;
 
 /// List the streams: their ends, the bytes that wait in them, and why any is blocked
 ///
@@ -32,7 +29,7 @@ pub struct Args {
     /// Only those whose writers have to wait
     #[arg(long)]
     blocked: bool,
-    /// Only those with an end or a copy on this node
+    /// Only those with an end or their queue on this node; much quicker on a large cluster
     #[arg(long)]
     node: Option<String>,
     /// Only those of which this process has an end
@@ -44,12 +41,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        if let Some(node) = &self.node {
-            survey::members(dir, std::slice::from_ref(node))?;
-        }
-        let mut streams = streams::take(dir)?;
+        let mut streams = streams::take(dir, self.node.as_deref())?;
         streams.retain(|stream| self.wants(stream));
-        streams.sort_by_key(|stream| Reverse(stream.queued_bytes));
         self.listing.print(&streams)
     }
 
@@ -60,7 +53,6 @@ impl Args {
             |id: &String| stream.ends().filter_map(|end| end.process).any(|it| it.answers_to(id));
         (!self.blocked || stream.blocked.is_some())
             && self.stream.as_ref().is_none_or(is_called)
-            && self.node.as_ref().is_none_or(|node| stream.touches(node))
             && self.process.as_ref().is_none_or(is_of)
     }
 }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
+use driftline_core::Duty;
 use driftline_node::control::{MemberHealth, Request, Response};
 use serde::Serialize;
 
@@ -22,6 +23,7 @@ pub struct Status {
     problems: Vec<String>,
     nodes: usize,
     nodes_by_state: BTreeMap<&'static str, usize>,
+    cordoned: usize,
     arbiter: Vec<Member>,
     processes: u64,
     streams: u64,
@@ -69,6 +71,7 @@ impl Status {
             problems,
             nodes: nodes.len(),
             nodes_by_state,
+            cordoned: nodes.iter().filter(|node| node.duty == Some(Duty::Cordoned)).count(),
             arbiter,
             processes: sum(|node| node.processes),
             streams: sum(|node| node.streams),
@@ -106,6 +109,10 @@ fn node_problems(nodes: &[Node]) -> Vec<String> {
         those("down", &|node| node.state == State::Down),
         those("silent", &|node| node.state == State::Silent),
         those("out of touch with the arbiter", &|node| node.state == State::Adrift),
+        // So that a rolling restart does not go on before a drained node has come back.
+        those("draining or drained", &|node| {
+            node.pid.is_some() && node.duty.is_some_and(Duty::is_leaving)
+        }),
         those("near the end of their memory budget", &is_tight),
         is_alone.then(|| "only one node is up, and a write needs two".to_owned()),
     ];
@@ -116,6 +123,8 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let states =
             self.nodes_by_state.iter().rev().map(|(state, count)| format!("{count} {state}"));
+        let states = states
+            .chain((self.cordoned > 0).then(|| format!("{} of them cordoned", self.cordoned)));
         let serving = self.arbiter.iter().filter(|member| member.serving).count();
         writeln!(f, "cluster    {}", if self.healthy { "healthy" } else { "NEEDS ATTENTION" })?;
         writeln!(f, "nodes      {}", states.collect::<Vec<_>>().join(", "))?;

@@ -1,5 +1,6 @@
 //! Every stream: what its holder knows, joined with what each of its ends does.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
@@ -16,12 +17,12 @@ pub struct Stream {
     pub id: ShownId,
     pub name: Option<String>,
     state: &'static str,
-    pub queued_bytes: u64,
+    queued_bytes: u64,
     outbox_bytes: u64,
     holder: String,
     mirrors: Vec<String>,
     /// The nodes on which its unread bytes are kept, the holder first.
-    pub copies: Vec<String>,
+    copies: Vec<String>,
     /// Why its writers have to wait.
     pub blocked: Option<&'static str>,
     writers: Vec<End>,
@@ -32,9 +33,12 @@ pub struct Stream {
 pub struct End {
     /// `None` if it is inside a message, or its node did not answer.
     pub process: Option<ShownId>,
-    pub node: String,
+    node: String,
     attached: bool,
 }
+
+/// A node's name, and what it has.
+type Answer = (String, (Vec<InboxView>, Vec<ReferenceView>));
 
 struct Nodes {
     names: HashMap<NodeId, String>,
@@ -49,15 +53,23 @@ struct Reports<'a> {
     references: Vec<(&'a str, &'a ReferenceView)>,
 }
 
-pub fn take(dir: &ClusterDir) -> Result<Vec<Stream>> {
+/// The fullest first. Given a node, those with an end or their queue on it, and then only the nodes
+/// that those lead to are asked.
+pub fn take(dir: &ClusterDir, node: Option<&str>) -> Result<Vec<Stream>> {
     let members = survey::members(dir, &[])?;
-    let asked = dir
-        .visit(survey::names(&members), |it| Ok((it.inboxes(TIMEOUT)?, it.references(TIMEOUT)?)));
-    let answers = survey::answered(asked);
-    let nodes = Nodes {
-        names: members.into_iter().filter_map(|it| Some((it.identity?.id, it.name))).collect(),
-        heard: answers.iter().map(|answer| answer.0.clone()).collect(),
+    let all = survey::names(&members);
+    let names = members.into_iter().filter_map(|it| Some((it.identity?.id, it.name))).collect();
+    let (answers, wanted) = match node {
+        None => (ask(dir, all), None),
+        Some(node) if !all.iter().any(|name| name == node) => {
+            return Err(survey::no_such_node(node));
+        }
+        Some(node) => {
+            let (answers, wanted) = ask_around(dir, node, &names);
+            (answers, Some(wanted))
+        }
     };
+    let nodes = Nodes { names, heard: answers.iter().map(|answer| answer.0.clone()).collect() };
     let mut streams = BTreeMap::<_, Reports>::new();
     for (node, (inboxes, references)) in &answers {
         for inbox in inboxes {
@@ -71,7 +83,41 @@ pub fn take(dir: &ClusterDir) -> Result<Vec<Stream>> {
             streams.entry(reference.inbox).or_default().references.push((node, reference));
         }
     }
-    Ok(streams.into_iter().filter_map(|(id, reports)| reports.join(id, &nodes)).collect())
+    streams.retain(|id, _| wanted.as_ref().is_none_or(|wanted| wanted.contains(id)));
+    let mut streams: Vec<_> =
+        streams.into_iter().filter_map(|(id, it)| it.join(id, &nodes)).collect();
+    streams.sort_by_cached_key(|stream| Reverse(stream.queued_bytes));
+    Ok(streams)
+}
+
+fn ask(dir: &ClusterDir, names: Vec<String>) -> Vec<Answer> {
+    survey::answered(dir.visit(names, |it| Ok((it.inboxes(TIMEOUT)?, it.references(TIMEOUT)?))))
+}
+
+/// Also says which streams `node` has a part in.
+fn ask_around(
+    dir: &ClusterDir,
+    node: &str,
+    names: &HashMap<NodeId, String>,
+) -> (Vec<Answer>, HashSet<InboxId>) {
+    let mut answers = ask(dir, vec![node.to_owned()]);
+    let mut wanted = HashSet::new();
+    for (_, (inboxes, references)) in &answers {
+        wanted.extend(inboxes.iter().map(|it| it.id).chain(references.iter().map(|it| it.inbox)));
+    }
+    let mut asked = HashSet::from([node]);
+    // Its ends lead to their holders, and those to the other ends.
+    for _ in 0..2 {
+        let leads = answers.iter().flat_map(|(_, (inboxes, references))| {
+            let ends = inboxes.iter().filter(|it| wanted.contains(&it.id)).flat_map(|it| &it.ends);
+            let references = references.iter().filter(|it| wanted.contains(&it.inbox));
+            ends.map(|end| end.node).chain(references.map(|it| it.holder))
+        });
+        let next = leads.filter_map(|id| names.get(&id)).filter(|name| asked.insert(name));
+        let more = ask(dir, next.cloned().collect());
+        answers.extend(more);
+    }
+    (answers, wanted)
 }
 
 impl Reports<'_> {
@@ -158,11 +204,6 @@ impl Nodes {
 impl Stream {
     pub fn ends(&self) -> impl Iterator<Item = &End> {
         self.writers.iter().chain(&self.readers)
-    }
-
-    pub fn touches(&self, node: &str) -> bool {
-        let mut nodes = self.ends().map(|end| &end.node).chain(&self.copies).chain([&self.holder]);
-        nodes.any(|it| it == node)
     }
 }
 

@@ -11,3 +11,4 @@ mod operating;
 mod programs;
 mod sandbox;
 mod seeing;
+mod serving;

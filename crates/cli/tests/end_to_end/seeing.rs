@@ -46,7 +46,7 @@ fn one_node_shows_and_steers_them_all() {
     assert!(sandbox.list(&format!("streams --node n2 {AFAR}")).is_empty());
     sandbox.fails(&format!("ps --node n9 {AFAR}"), 1, &["no node `n9`"]);
 
-    let status = sandbox.json(&format!("status --check {AFAR}"));
+    let status = sandbox.json(&format!("status --wait 60s {AFAR}"));
     assert_eq!(json!([status["processes"], status["streams"]]), json!([2, 1]));
     assert_eq!(status["arbiter"][0]["serving"], true);
     // 200 records of 4 KiB a second.
@@ -83,7 +83,7 @@ fn the_dead_and_the_silent_are_shown_and_hang_nothing() {
     });
     let nodes = sandbox.list(&format!("nodes {AFAR}"));
     assert_eq!(column(&nodes, "state"), json!(["up", "down", "silent", "up"]));
-    let status = sandbox.run(&format!("status --check {AFAR}"));
+    let status = sandbox.run(&format!("status --wait 0s {AFAR}"));
     assert_eq!(status.status.code(), Some(1));
     assert!(text(&status.stdout).contains("problem    down: n1\n"), "{status:?}");
 }

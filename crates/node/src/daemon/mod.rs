@@ -5,6 +5,7 @@
 
 mod drain;
 mod listings;
+mod news;
 mod requests;
 mod service;
 mod start;
@@ -59,6 +60,7 @@ pub(crate) struct Daemon {
     doors: Allowance,
     arbiter: driftline_arbiter::Client,
     arbiter_events: Receiver<driftline_arbiter::Event>,
+    losses_told: u64,
     awaiting_roll: Vec<Asker>,
     budget_bytes: u64,
     processes_max: usize,
@@ -132,6 +134,7 @@ impl Daemon {
         while let Ok(event) = self.arbiter_events.try_recv() {
             let input = match event {
                 Event::Roster { joined, left } => {
+                    self.log_departures(&left);
                     let update = |peers: &mut Peers| peers.update(joined, &left);
                     for node in self.signs.follow(&mut self.peers, update) {
                         self.give(Input::Superseded(node));
@@ -240,6 +243,7 @@ impl Daemon {
         if self.chores_at <= now {
             self.chores_at = now + CHORES_GAP;
             self.host.keep_books(now);
+            self.log_losses();
             (self.control.knocked, self.clients.knocked) = (true, true);
         }
         if self.core.next_deadline() <= self.clock.now() {
@@ -330,6 +334,7 @@ impl Daemon {
             Effect::Run { id, process } => self.host.on_run(id, process),
             Effect::Discard { id, process } => self.host.on_discard(id, process),
             Effect::MoveEnded { process, tag, outcome } => {
+                tracing::debug!(target: "driftline::moves", %process, ?outcome, "a move has ended");
                 self.turnstile.on_ended(tag);
                 self.host.on_move_ended(process, tag, outcome);
             }

@@ -1,4 +1,5 @@
-//! The daemon as a service of its machine: the signals that it obeys, and reloading its settings.
+//! The daemon as a service of its machine: the signals that it obeys, reloading its settings,
+//! and what it tells systemd.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use signal_hook::consts::{SIGHUP, SIGTERM};
 use tracing::{error, info, warn};
 
 use super::Daemon;
+use crate::systemd::Systemd;
 use crate::token::Source;
 use crate::{Config, Reread};
 
@@ -19,6 +21,7 @@ pub(crate) struct Service {
     reread: Reread,
     hangup: Signal,
     terminate: Signal,
+    systemd: Option<Systemd>,
 }
 
 /// A signal that wakes the loop, and is then remembered until it is taken.
@@ -31,13 +34,14 @@ impl Service {
     pub fn new(config: Config, reread: Reread, registry: &Registry) -> io::Result<Self> {
         let (hangup, terminate) =
             (Signal::catch(SIGHUP, registry)?, Signal::catch(SIGTERM, registry)?);
-        Ok(Self { config, reread, hangup, terminate })
+        Ok(Self { config, reread, hangup, terminate, systemd: Systemd::find() })
     }
 }
 
 impl Daemon {
     pub(super) fn attend_service(&mut self) {
         let Some(mut service) = self.service.take() else { return };
+        service.systemd.iter_mut().for_each(Systemd::on_turn);
         if service.hangup.take() {
             match self.reload(&mut service) {
                 Ok(()) => info!("reloaded the settings"),

@@ -80,7 +80,7 @@ impl Daemon {
         let client = ClientConfig { arbiter: members.clone(), me, credentials };
         let (arbiter, arbiter_events) = Client::start(client, move || drop(waker.wake()))?;
         let era = join(&arbiter_events, &mut peers, &members)?;
-        info!("{} runs at {address} as node {id}", identity.name);
+        info!(node = identity.name, %id, %address, "joined the cluster");
 
         let clock = Clock::new(poll.registry())?;
         let limits = Limits { budget_bytes, ..Limits::default() };
@@ -95,6 +95,7 @@ impl Daemon {
             links: Links::new(us, listener, registry()?, bounds.reassembly_bytes)?,
             host: Host::new(identity, programs, registry()?, bounds.parked_bytes, users),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
+            losses_told: 0,
             awaiting_roll: Vec::new(),
             budget_bytes,
             processes_max: bounds.processes,

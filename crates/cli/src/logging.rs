@@ -1,0 +1,50 @@
+//! A daemon's log, on stderr.
+
+use std::io::{self, IsTerminal};
+
+use tracing_subscriber::prelude::*;
+use tracing_subscriber::{EnvFilter, Registry, fmt, reload};
+
+#[derive(clap::Args, Clone)]
+#[group(id = "logging")]
+pub struct Options {
+    /// What to log: a level, or a list such as `info,driftline_node::link=debug`
+    #[arg(long, env = "RUST_LOG", default_value = "info", value_name = "FILTER", value_parser = filter)]
+    log: String,
+    /// How to log it
+    #[arg(long, env = "DRIFTLINE_LOG_FORMAT", value_enum, default_value_t = Format::Text)]
+    pub log_format: Format,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    Text,
+    /// An object a line
+    Json,
+}
+
+pub struct Log(reload::Handle<EnvFilter, Registry>);
+
+impl Options {
+    pub fn start(&self) -> Log {
+        let (filter, handle) = reload::Layer::new(EnvFilter::new(&self.log));
+        let colour = io::stderr().is_terminal() && console::colors_enabled_stderr();
+        let layer = fmt::layer().with_writer(io::stderr);
+        let layer = match self.log_format {
+            Format::Text => layer.with_ansi(colour).boxed(),
+            Format::Json => layer.json().flatten_event(true).boxed(),
+        };
+        tracing_subscriber::registry().with(filter).with(layer).init();
+        Log(handle)
+    }
+}
+
+impl Log {
+    pub fn refilter(&self, options: &Options) {
+        self.0.reload(EnvFilter::new(&options.log)).expect("the log lasts as long as the process");
+    }
+}
+
+fn filter(text: &str) -> Result<String, String> {
+    EnvFilter::try_new(text).map(|_| text.to_owned()).map_err(|error| error.to_string())
+}

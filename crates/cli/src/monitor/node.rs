@@ -1,0 +1,114 @@
+//! A node's health and metrics. None is labelled by stream, process or peer: there are too many.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use driftline_core::Duty;
+use driftline_node::control::{Client, ClientError, Info, NodeUsage};
+
+use super::Reading;
+use super::exposition::{Exposition, seconds};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub fn watch(socket: PathBuf) -> impl FnMut() -> Reading {
+    // Kept, so that a crowd of other clients cannot make a healthy node look dead.
+    let mut line = None;
+    let mut has_joined = false;
+    move || {
+        let mut ask = || {
+            let mut client = line.take().map_or_else(|| Client::connect(&socket), Ok)?;
+            let answers = (client.info(PATIENCE)?, client.usage(PATIENCE)?);
+            line = Some(client);
+            Ok::<_, ClientError>(answers)
+        };
+        let answer = ask();
+        has_joined |= answer.is_ok();
+        match answer {
+            Ok((info, usage)) => {
+                Reading { live: Ok(()), ready: readiness(&info), metrics: metrics(&info, &usage) }
+            }
+            // Restarting a node that waits for the arbiter would help nobody.
+            Err(error) => Reading {
+                live: if has_joined { Err(error.to_string()) } else { Ok(()) },
+                ready: Err("it has not yet reached the arbiter".into()),
+                metrics: Exposition::default(),
+            },
+        }
+    }
+}
+
+fn readiness(info: &Info) -> Result<(), String> {
+    if info.identity.duty.is_leaving() {
+        Err(format!("it is {}", info.identity.duty.name()))
+    } else if info.roster_size < 2 {
+        Err("it knows no other node, and a write needs two".into())
+    } else {
+        Ok(())
+    }
+}
+
+fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
+    let NodeUsage { core, marks, links, host, budget_bytes, uptime, .. } = usage;
+    let cost = host.load.cost.unwrap_or_default();
+    let mut all = Exposition::default();
+    for (name, help, value) in [
+        (
+            "roster_nodes",
+            "Nodes that this one knows to be in the cluster.",
+            info.roster_size.into(),
+        ),
+        ("processes", "Processes on this node.", core.processes),
+        ("streams", "Streams whose queues this node holds.", core.inboxes),
+        ("stream_ends", "Reading and writing ends on this node.", core.references),
+        ("mirrors", "Second copies that it keeps of other nodes' queues.", core.mirrors),
+        ("listeners", "Listeners in which it has a part.", core.listeners),
+        ("moves_under_way", "Moves from it and to it that have not ended.", core.moves),
+        ("arbiter_queries", "Questions that the arbiter has yet to answer.", core.queries),
+        ("buffered_bytes", "What it holds for streams and moves.", core.buffered_bytes),
+        ("budget_bytes", "The bound on that.", *budget_bytes),
+        ("resident_memory_bytes", "The daemon's own memory.", cost.memory_bytes),
+        ("writes_total", "Writes that its processes have made.", host.writes),
+        ("written_bytes_total", "The bytes in those.", host.load.written_bytes.total),
+        ("read_bytes_total", "Bytes that its processes have read.", host.load.read_bytes.total),
+        ("links", "Open connections to other nodes.", links.open),
+        ("link_queued_bytes", "Bytes that wait to be sent on them.", links.queued_bytes),
+        ("link_resets_total", "Links that broke or were replaced.", links.resets),
+        (
+            "link_rejections_total",
+            "Connections turned away, as for a bad certificate.",
+            links.rejected,
+        ),
+    ] {
+        all.one(name, help, value);
+    }
+    let duties = [Duty::Open, Duty::Cordoned, Duty::Draining, Duty::Drained];
+    let duties = duties.map(|duty| (duty.name(), u64::from(duty == info.identity.duty)));
+    all.family("duty", "1 for its present state of maintenance.", "duty", duties);
+    all.one("cpu_seconds_total", "The daemon's own CPU time.", seconds(cost.cpu_us.total));
+    all.one("uptime_seconds", "Since it joined the cluster.", uptime.as_secs());
+    let events = marks.iter().map(|(name, count)| (snake_case(name), *count));
+    all.family(
+        "events_total",
+        "Notable steps of the protocol, moves and losses among them.",
+        "event",
+        events,
+    );
+    let help = "From call to return, for a sample of the writes that began and ended here.";
+    all.histogram("write_duration_seconds", help, &host.write_time);
+    all.histogram(
+        "move_frozen_seconds",
+        "How long each move from here stopped its process.",
+        &host.frozen_time,
+    );
+    all
+}
+
+fn snake_case(name: &str) -> String {
+    let mut snake = String::new();
+    for letter in name.chars() {
+        snake.extend((letter.is_uppercase() && !snake.is_empty()).then_some('_'));
+        snake.push(letter.to_ascii_lowercase());
+    }
+    snake
+}
