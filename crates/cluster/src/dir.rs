@@ -95,7 +95,7 @@ impl ClusterDir {
         let entries = fs::read_dir(self.0.join(SOCKETS)).into_iter().flatten().flatten();
         let mut names: Vec<_> = entries.filter_map(|e| e.file_name().into_string().ok()).collect();
         names.retain(|name| !name.ends_with(driftline_local::SOCKET_SUFFIX));
-        names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+        names.sort_by_cached_key(|name| rank(name));
         names
     }
 
@@ -203,6 +203,11 @@ impl Drop for Tenancy {
             let _ = janitor.wait();
         }
     }
+}
+
+/// Sorts names by the alphabet, and then by the numbers at their ends.
+pub(crate) fn rank(name: &str) -> (String, usize, String) {
+    (name.trim_end_matches(|it: char| it.is_ascii_digit()).into(), name.len(), name.into())
 }
 
 fn make_private(path: &Path) -> Result<(), ClusterError> {

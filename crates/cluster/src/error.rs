@@ -13,7 +13,10 @@ pub enum ClusterError {
         "a cluster is already running in {0}; stop it with `driftline down`, or choose another --dir"
     )]
     AlreadyRunning(PathBuf),
-    #[error("no cluster is running in {0}; start one with `driftline up`, or give its --dir")]
+    #[error(
+        "no cluster is running in {0}; start one with `driftline up`, give its --dir, \
+         or see whether this machine's node runs and admits you"
+    )]
     NotRunning(PathBuf),
     #[error("{0}; a node answers once it has reached the arbiter, and its log says if it cannot")]
     NoAnswer(driftline_node::control::ClientError),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use driftline_node::Identity;
 use driftline_node::control::{Client, ClientError, Request, Response};
 
-use crate::dir::ClusterDir;
+use crate::dir::{ClusterDir, rank};
 use crate::error::ClusterError;
 
 /// How many nodes are asked at once...
@@ -66,8 +66,7 @@ impl ClusterDir {
         let unknown = |name| Member { name, identity: None, departed: false };
         // The last of one name stays.
         let all = here.into_iter().map(unknown).chain(known);
-        let by_name: BTreeMap<_, _> =
-            all.map(|it| ((it.name.len(), it.name.clone()), it)).collect();
+        let by_name: BTreeMap<_, _> = all.map(|it| (rank(&it.name), it)).collect();
         Ok(by_name.into_values().collect())
     }
 

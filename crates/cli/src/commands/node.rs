@@ -108,9 +108,12 @@ fn reread(log: &logging::Log, fixed: &(monitor::Options, logging::Format)) -> Re
     if (args.monitor.clone(), args.logging.log_format) != *fixed {
         tracing::warn!("`metrics` and `log-format` take effect only when the node restarts");
     }
-    let logging = args.logging.clone();
+    let (logging, names_others) = (args.logging.clone(), args.users.names_others());
     let config = args.config(&cluster.dir())?;
     config.check()?;
+    if names_others {
+        cluster.dir().open_to_all()?;
+    }
     log.refilter(&logging);
     Ok(config)
 }

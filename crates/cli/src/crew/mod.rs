@@ -8,6 +8,7 @@ pub mod stdio;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::num::NonZeroU32;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -90,11 +91,9 @@ impl Crew {
         noun: &'static str,
         options: Options,
     ) -> Result<Self> {
-        let socket = |name: &String| driftline_local::socket_beside(&dir.socket(name));
         let node = match env::var_os(driftline_local::SOCKET_VARIABLE) {
             Some(socket) => Node::connect_at(socket)?,
-            None => (names.iter().find_map(|name| Node::connect_at(socket(name)).ok()))
-                .ok_or_else(|| ClusterError::NotRunning(dir.path().into()))?,
+            None => connect_to_any(dir, names)?,
         };
         let (post, events) = mpsc::channel();
         let (members, refusals, churn) = (Vec::new(), BTreeSet::new(), Churn::new(options.churn));
@@ -267,6 +266,19 @@ impl Crew {
         member.line = None;
         Some(News::Ended(index, status))
     }
+}
+
+/// If a node is there and turns us away, its reason is the error.
+fn connect_to_any(dir: &ClusterDir, names: &[String]) -> Result<Node> {
+    let mut failure = ClusterError::NotRunning(dir.path().into()).into();
+    for socket in names.iter().map(|name| driftline_local::socket_beside(&dir.socket(name))) {
+        match Node::connect_at(&socket) {
+            Ok(node) => return Ok(node),
+            Err(error) if UnixStream::connect(&socket).is_ok() => failure = error.into(),
+            Err(_) => {}
+        }
+    }
+    Err(failure)
 }
 
 impl Member {
