@@ -46,6 +46,8 @@ pub(crate) struct Context {
     askers: BTreeMap<QueryId, Asker>,
     /// When this node last came out of a pause.
     awake_since: Time,
+    /// The first and the latest of the last run of `Input::Behind`.
+    behind: (Time, Time),
 }
 
 /// A call in progress.
@@ -107,7 +109,7 @@ pub(crate) enum Custody {
     Passes,
     /// The message was dropped, so they close.
     Ends,
-    /// The message went to a reader that was lost. So are they, unless that one has attached them.
+    /// The message went, or may have gone, to a node that was lost. So are they, unless it has attached them.
     Lost,
 }
 
@@ -148,6 +150,7 @@ impl Context {
             ticked: now,
             askers: BTreeMap::new(),
             awake_since: Time::LONG_AGO,
+            behind: (Time::LONG_AGO, Time::LONG_AGO),
         }
     }
 
@@ -167,6 +170,17 @@ impl Context {
     /// this node handed to another would look as if it were still in touch.
     pub fn has_caught_up(&self) -> bool {
         self.ticked >= self.awake_since
+    }
+
+    /// A node wakes from every pause to a queue. Only one that stays behind has countdowns wait for
+    /// it, since each that does starts afresh.
+    pub fn note_behind(&mut self) {
+        let (first, latest) = self.behind;
+        let first = if self.now.since(latest) < ms(1_400) { first } else { self.now };
+        self.behind = (first, self.now);
+        if self.now.since(first) >= ms(300) {
+            self.peers.note_behind(self.now);
+        }
     }
 
     pub fn tick_by(&mut self, time: Time) {

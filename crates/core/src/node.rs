@@ -211,7 +211,7 @@ impl Node {
                 }
                 self.on_reset(node);
             }
-            Input::Behind => cx.peers.note_behind(cx.now),
+            Input::Behind => cx.note_behind(),
             Input::Tick => self.tick(),
             Input::Roster(roster) => self.on_roster(roster),
             Input::Superseded(node) => moves.on_superseded(node),

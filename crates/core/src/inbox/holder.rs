@@ -35,6 +35,8 @@ pub(crate) struct Holder {
     pub(super) receipts: Vec<ReferenceId>,
     /// When the detached seats were last told, through the directory too, where the inbox is.
     announced: Time,
+    /// When the references were last forewarned, unless that has been taken back.
+    pub(super) forewarned: Option<Time>,
     pub(super) arrived: Time,
     /// When the last reader went.
     pub(super) deserted: Option<Time>,
@@ -59,6 +61,7 @@ impl Holder {
             turned_down: Turns::default(),
             receipts: Vec::new(),
             announced: cx.now,
+            forewarned: None,
             arrived: cx.now,
             deserted: None,
         };
@@ -99,6 +102,7 @@ impl Holder {
                 self.remove(cx, id, false)
             }
             _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
+            ToInbox::Condemn { writer } => self.on_condemned(cx, writer),
             ToInbox::Nested { depth } => self.on_nested(cx, id, depth),
             ToInbox::Register { number, child } => self.on_register(cx, id, number, child),
             ToInbox::Write { number, item, tight } => self.on_write(cx, id, number, item, tight),
@@ -217,11 +221,10 @@ impl Holder {
             // A holder that may have been deposed cannot tell a lost reference from one that has gone
             // over to its successor. Its own references are counting down anyway.
             if age >= DEADLINE && !self.replication.unsettled {
-                cx.mark(Mark::SeatLost);
-                cx.raise(Event::SeatGone(id));
-                self.lose(cx, id);
+                self.evict(cx, id);
             }
         }
+        self.forewarn(cx);
         if let Some(retry) = retry {
             cx.hurry();
             if cx.now.since(self.announced) >= retry {
@@ -414,6 +417,12 @@ impl Holder {
         {
             self.apply(cx, Command::Confirm { reader });
         }
+    }
+
+    pub(super) fn evict(&mut self, cx: &mut Context, id: ReferenceId) {
+        cx.mark(Mark::SeatLost);
+        cx.raise(Event::SeatGone(id));
+        self.lose(cx, id);
     }
 
     fn lose(&mut self, cx: &mut Context, id: ReferenceId) {

@@ -3,6 +3,7 @@
 mod absent;
 mod appending;
 mod candidacy;
+mod forewarning;
 mod holder;
 mod keeping;
 mod ledger;
@@ -487,6 +488,14 @@ impl SealedInbox {
             let body = body(sealed.min(seat.in_touch(cx)));
             cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
         }
+    }
+
+    /// When each writer that could be lost was last in touch.
+    pub fn countdowns(&self, cx: &Context) -> impl Iterator<Item = Time> {
+        let seats = self.ledger.seats.values();
+        seats
+            .filter(|seat| seat.writing().is_some_and(|it| !it.closed))
+            .map(|seat| seat.in_touch(cx))
     }
 
     pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {

@@ -19,6 +19,8 @@ use crate::wire::*;
 
 /// Later than the source asks; see there.
 const ASK_AFTER: Duration = ms(1_250);
+/// With a loss due, likewise.
+const ASK_URGENTLY: Duration = ms(300);
 /// A target whose question has gone unanswered this long gives way to a source that it can hear.
 const YIELD_AFTER: Duration = ms(300);
 /// Outlasts the source's own limit on saving and copying.
@@ -252,10 +254,12 @@ impl Arrival {
             }
             Phase::Prepared { seal, doubt, yielded } => {
                 cx.hurry();
-                if doubt.is_none()
-                    && waited >= if cx.suspects(self.source) { ASK_SUSPECTED } else { ASK_AFTER }
-                    && cx.may_suspect()
-                {
+                let overdue = || {
+                    waited >= if cx.suspects(self.source) { ASK_SUSPECTED } else { ASK_AFTER }
+                        || waited >= ASK_URGENTLY
+                            && (seal.urgent || seal.cargo.has_loss_due(cx, self.source))
+                };
+                if doubt.is_none() && overdue() && cx.may_suspect() {
                     cx.mark(Mark::TargetAsked);
                     cx.effects.push(Effect::MoveStep {
                         id: self.id,

@@ -10,7 +10,7 @@ use crate::context::{Context, Parting};
 use crate::endpoints::{Description, Endpoints};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::inbox::SealedInbox;
-use crate::limits::SUSPECT_UNPROVEN;
+use crate::limits::{DEADLINE, RETRY, SUSPECT_UNPROVEN};
 use crate::listener::Listener;
 use crate::process::{Process, Processes};
 use crate::reference::Reference;
@@ -126,7 +126,7 @@ impl Cargo {
             .map(|inbox| (inbox.id, inboxes.install(cx, source, inbox, announce)))
             .collect();
         for mut reference in self.references {
-            reference.tether.arrive(cx, source, addresses.get(&reference.tether.inbox).copied());
+            reference.arrive(cx, source, addresses.get(&reference.tether.inbox).copied());
             references.insert(cx, reference);
         }
         processes.install(cx, source, id, self.process);
@@ -136,6 +136,14 @@ impl Cargo {
     /// On the source's clock.
     pub(super) fn sealed_at(&self) -> Option<Time> {
         self.process.sealed
+    }
+
+    /// Whether a loss is due, which the process cannot be told of until it runs. `source` sealed it.
+    pub(super) fn has_loss_due(&self, cx: &Context, source: NodeId) -> bool {
+        let seats = self.inboxes.iter().flat_map(|inbox| inbox.countdowns(cx));
+        let references = self.references.iter().filter_map(|reference| reference.countdown(cx));
+        let earliest = references.chain(seats).min();
+        earliest.is_some_and(|since| cx.now.since(cx.local(source, since)) >= DEADLINE - RETRY)
     }
 
     pub fn bytes(&self) -> u64 {

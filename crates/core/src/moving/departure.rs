@@ -22,6 +22,8 @@ use crate::wire::*;
 /// Sooner than the target asks, so that a cut between the two leaves the process where it was.
 /// Any sooner, and a target that is only short of CPU loses moves; an election at the arbiter is over by then.
 const ASK_AFTER: Duration = ms(1_000);
+/// A frozen process hears of no loss. So while it has one waiting, its move may stall only this long.
+const URGENT_PATIENCE: Duration = ms(200);
 /// From here on, peers are told to count down from the seal.
 const WARN_AFTER: Duration = ms(300);
 const QUIETING_MAX: Duration = ms(200);
@@ -47,6 +49,9 @@ pub(super) struct Departure {
     quieting: Quieting,
     /// The peers have been told to count down.
     warned: bool,
+    /// How many losses the process knew of when it was frozen, and since when there is another.
+    losses: u64,
+    urgent: Option<Time>,
 }
 
 /// Whether new calls are being parked, so that those in progress can drain.
@@ -97,6 +102,8 @@ impl Departure {
             killed: false,
             quieting: Quieting::NotYet,
             warned: false,
+            losses: 0,
+            urgent: None,
         };
         departure.step(cx, MoveStep::Begun { target });
         departure.repeat(cx, processes);
@@ -240,14 +247,19 @@ impl Departure {
                 }
                 processes.quiet(cx, self.process);
                 processes.freeze(cx, self.process);
+                self.losses = processes.losses(self.process);
                 cx.effects.push(Effect::Freeze { id: self.id, process: self.process });
                 self.enter(cx, Phase::Freezing(ticket));
             }
             Phase::Sealing(ticket) if self.may_seal(cx, processes) => {
+                let urgent = processes.losses(self.process) > self.losses;
                 let Some(cargo) = Cargo::seal(cx, processes, self.process) else { return };
                 self.step(cx, MoveStep::Sealed { buffered: cargo.bytes() });
                 let question = Question { era: cx.era, subject: self.id.0 };
-                self.enter(cx, Phase::Sealed(Box::new(Seal { ticket, question, cargo }), None));
+                self.enter(
+                    cx,
+                    Phase::Sealed(Box::new(Seal { ticket, question, cargo, urgent }), None),
+                );
                 self.repeat(cx, processes);
             }
             _ => {}
@@ -261,13 +273,18 @@ impl Departure {
         if waited >= WARN_AFTER {
             self.warn(cx);
         }
+        if let Some(refusal) = self.holds_up_news(cx, processes) {
+            return self.call_off(cx, processes, refusal);
+        }
         match &mut self.phase {
             Phase::Sealed(seal, doubt) => {
                 cx.hurry();
-                if doubt.is_none()
-                    && waited >= if suspected { ASK_SUSPECTED } else { ASK_AFTER }
-                    && cx.may_suspect()
-                {
+                let overdue = || {
+                    waited >= if suspected { ASK_SUSPECTED } else { ASK_AFTER }
+                        || waited >= URGENT_PATIENCE
+                            && (seal.urgent || seal.cargo.has_loss_due(cx, cx.id))
+                };
+                if doubt.is_none() && overdue() && cx.may_suspect() {
                     cx.mark(Mark::SourceAsked);
                     cx.effects.push(Effect::MoveStep {
                         id: self.id,
@@ -303,12 +320,6 @@ impl Departure {
             Phase::Reserving if waited >= RESERVE_PATIENCE + ms(1_000) => {
                 self.call_off(cx, processes, MoveRefusal::TargetSilent)
             }
-            // A frozen process hears of no loss, so it must not wait long for a target that has died.
-            Phase::Freezing(_) | Phase::Copying(..) | Phase::Sealing(_)
-                if cx.peers.has_hung_up(self.target) =>
-            {
-                self.call_off(cx, processes, MoveRefusal::TargetSilent);
-            }
             _ if waited >= COPY_MAX
                 || (suspected
                     && cx.now.since(cx.in_touch(self.target).max(self.since))
@@ -327,6 +338,34 @@ impl Departure {
             && Cargo::may_seal(&processes.endpoints, self.process)
     }
 
+    /// Says why the move has stalled, if it keeps a frozen process from news of a loss. A move that
+    /// is only slow goes on, or a large process whose peers come and go could never move.
+    fn holds_up_news(&mut self, cx: &mut Context, processes: &Processes) -> Option<MoveRefusal> {
+        if !self.is_frozen() {
+            return None;
+        }
+        if cx.peers.has_hung_up(self.target) {
+            return Some(MoveRefusal::TargetSilent);
+        }
+        cx.hurry();
+        if processes.losses(self.process) <= self.losses || !cx.may_suspect() {
+            return None;
+        }
+        cx.probe(self.target);
+        let urgent = *self.urgent.get_or_insert(cx.now);
+        let stalled = |since: Time| cx.now.since(since.max(urgent)) >= URGENT_PATIENCE;
+        if stalled(cx.in_touch(self.target)) {
+            return Some(MoveRefusal::TargetSilent);
+        }
+        let waits_for_standby = matches!(self.phase, Phase::Sealing(_)) && stalled(self.since);
+        waits_for_standby.then_some(MoveRefusal::NotQuiet)
+    }
+
+    /// Frozen, and not yet sealed.
+    fn is_frozen(&self) -> bool {
+        matches!(self.phase, Phase::Freezing(_) | Phase::Copying(..) | Phase::Sealing(_))
+    }
+
     /// This node's signs of life would go on vouching for what it has sealed.
     fn warn(&mut self, cx: &mut Context) {
         let Some(cargo) = self.cargo().filter(|_| !self.warned) else { return };
@@ -340,8 +379,7 @@ impl Departure {
     }
 
     fn call_off(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
-        let frozen =
-            matches!(self.phase, Phase::Freezing(_) | Phase::Copying(..) | Phase::Sealing(_));
+        let frozen = self.is_frozen();
         let held = frozen || matches!(self.phase, Phase::Quieting(_));
         self.send(cx, ToTarget::Abort);
         if frozen && !self.killed {

@@ -222,6 +222,11 @@ impl Processes {
             && !listeners.has_claim_for(id)
     }
 
+    /// How many losses its references know of.
+    pub fn losses(&self, id: ProcessId) -> u64 {
+        self.endpoints.references.owned_by(id).map(|reference| reference.losses()).sum()
+    }
+
     pub fn freeze(&mut self, cx: &mut Context, id: ProcessId) {
         self.with(cx, id, |calls| calls.process.hold = Hold::Frozen);
         self.pause_reads(cx, id, true);

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::forewarned::Forewarned;
 use super::intake::Intake;
 use super::outbox::{Line, Outbox};
 use super::tether::{Due, Tether};
@@ -28,6 +29,7 @@ pub(crate) struct Reference {
     watched: u8,
     /// How it gave up its seat, if the inbox may not have heard.
     farewell: Option<Farewell>,
+    forewarned: Option<Box<Forewarned>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,7 +73,7 @@ impl Reference {
             Direction::Read => Side::Reader(Intake::default()),
             Direction::Write => Side::Writer(Outbox::default()),
         };
-        Self { tether, owner, account, escorts: None, side, watched: 0, farewell: None }
+        Self { tether, owner, account, escorts: None, side, watched: 0, farewell: None, forewarned: None }
     }
 
     pub fn direction(&self) -> Direction {
@@ -125,6 +127,34 @@ impl Reference {
     pub fn is_only_a_copy(&self) -> bool {
         let closed = |outbox: &Outbox| outbox.is_closing() && !outbox.has_calls();
         self.owner.is_none() && self.outbox().is_some_and(closed)
+    }
+
+    pub(super) fn is_forewarned(&self) -> bool {
+        self.forewarned.as_ref().is_some_and(|forewarned| forewarned.since().is_some())
+    }
+
+    /// Whether it needs looking at on every tick.
+    pub(super) fn is_restless(&self, cx: &Context) -> bool {
+        self.tether.is_restless(cx) || self.is_forewarned()
+    }
+
+    /// The start of the earliest countdown that would end in news of a loss.
+    pub fn countdown(&self, cx: &Context) -> Option<Time> {
+        let own = self.tether.ending().is_none().then(|| self.tether.in_touch(cx));
+        own.into_iter().chain(self.forewarned.as_ref().and_then(|it| it.since())).min()
+    }
+
+    /// How many losses it knows of.
+    pub fn losses(&self) -> u64 {
+        let mut status = Status::default();
+        self.add_status(&mut status);
+        u64::from(status.writers_lost) + u64::from(status.reading_lost || status.writing_lost)
+    }
+
+    /// Takes up the countdowns that `source` kept. `came_along` is the address of an inbox that moved too.
+    pub fn arrive(&mut self, cx: &Context, source: NodeId, came_along: Option<Address>) {
+        self.tether.arrive(cx, source, came_along);
+        self.forewarned.iter_mut().for_each(|forewarned| forewarned.shift(cx, source));
     }
 
     pub fn add_status(&self, status: &mut Status) {
@@ -251,6 +281,9 @@ impl Reference {
 
     pub fn attach(&mut self, cx: &mut Context) {
         if self.tether.attach(cx) {
+            for &writer in self.forewarned.iter().flat_map(|forewarned| &forewarned.condemned) {
+                self.tether.send(cx, ToInbox::Condemn { writer });
+            }
             match self.split(cx) {
                 (_, Side::Writer(outbox)) => outbox.rewind(),
                 (mut line, Side::Reader(intake)) => intake.rewind(&mut line),
@@ -304,6 +337,7 @@ impl Reference {
         match body {
             ToReference::Attached { address, losses } => {
                 self.tether.on_attached(address);
+                self.forewarned = None;
                 self.on_answer(cx, ToReference::Notice(losses));
             }
             ToReference::Redirect(address) => self.on_redirect(cx, address),
@@ -316,6 +350,10 @@ impl Reference {
                 self.tether.unsettle(cx, cx.local(from, since));
                 self.attach(cx);
             }
+            ToReference::Forewarning(warning) => {
+                self.forewarned.get_or_insert_default().replace(cx, from, warning);
+                self.forewarned.take_if(|forewarned| forewarned.is_empty());
+            }
             ToReference::Evicted => self.end(cx, Ending::Lost),
             ToReference::Registered { number } => self.tether.on_registered(cx, number),
             body => self.on_answer(cx, body),
@@ -323,6 +361,7 @@ impl Reference {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.heed_forewarning(cx);
         match self.tether.tick(cx) {
             Due::Nothing => {}
             Due::Attach => self.attach(cx),
@@ -353,6 +392,17 @@ impl Reference {
                     self.leave(cx, Ending::Broken);
                 }
             }
+        }
+    }
+
+    fn heed_forewarning(&mut self, cx: &mut Context) {
+        let Some(forewarned) = &mut self.forewarned else { return };
+        cx.hurry();
+        while let Some((lost, writers)) = forewarned.next_due(cx, self.tether.hint().node) {
+            let Side::Reader(intake) = &mut self.side else { return self.abandon(cx) };
+            intake.on_notice(Losses { writers, set_aside: 0 });
+            forewarned.condemned.push(lost);
+            self.tether.send(cx, ToInbox::Condemn { writer: lost });
         }
     }
 
@@ -418,6 +468,7 @@ impl Reference {
         let ending =
             if self.is_closing() && !self.tether.is_seated() { Ending::Broken } else { ending };
         self.tether.end(cx, ending);
+        self.forewarned = None;
         match self.split(cx) {
             (mut line, Side::Writer(outbox)) => outbox.fail(&mut line, ending),
             (mut line, Side::Reader(intake)) => intake.fail(&mut line),

@@ -193,7 +193,7 @@ impl Intake {
         self.on_notice(losses);
         self.claiming = false;
         if self.stream == Stream::Open {
-            self.stream = if losses.writers > 0 { Stream::CutShort } else { Stream::Finished };
+            self.stream = if self.losses.writers > 0 { Stream::CutShort } else { Stream::Finished };
         }
     }
 

@@ -3,6 +3,7 @@
 //! Every change to one goes through `References::update`, which keeps the budget, the indexes and the
 //! owner's waits in step with it.
 
+mod forewarned;
 mod hold;
 mod intake;
 mod outbox;
@@ -119,9 +120,9 @@ impl References {
         }
         if reference.is_spent() {
             self.remove(cx, id);
-        } else if !reference.tether.is_attached() {
+        } else if !reference.tether.is_attached() || reference.is_forewarned() {
             self.restless.insert(id);
-        } else if !was_attached && !reference.tether.is_restless(cx) {
+        } else if !was_attached && !reference.is_restless(cx) {
             self.restless.remove(&id);
         }
         Some(result)
@@ -260,7 +261,7 @@ impl References {
             if blocked && let Some(owner) = reference.owner {
                 cx.stir(owner);
             }
-            if blocked || reference.tether.is_restless(cx) {
+            if blocked || reference.is_restless(cx) {
                 self.restless.insert(id);
             }
         }
@@ -269,7 +270,7 @@ impl References {
     pub fn tick(&mut self, cx: &mut Context) {
         for id in self.restless.clone() {
             self.update(cx, id, |reference, cx| reference.tick(cx));
-            if !self.get(id).is_some_and(|reference| reference.tether.is_restless(cx)) {
+            if !self.get(id).is_some_and(|reference| reference.is_restless(cx)) {
                 self.restless.remove(&id);
             }
         }

@@ -264,7 +264,7 @@ impl Outbox {
                 (Ending::Lost, _) if at >= self.exposed => (Err(CallError::Lost), Custody::Ends),
                 (Ending::Lost, _) => {
                     line.cx.mark(Mark::WriteUnknown);
-                    (Err(CallError::Unknown), Custody::Passes)
+                    (Err(CallError::Unknown), Custody::Lost)
                 }
             };
             write.conclude(line, result, custody);

@@ -34,6 +34,8 @@ pub(crate) struct Seal {
     pub ticket: Ticket,
     pub question: Question,
     pub cargo: Cargo,
+    /// The process has news of a loss waiting.
+    pub urgent: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -111,6 +111,10 @@ pub(crate) enum ToInbox {
     Retire,
     /// The writer gave its join up before it heard of its seat, so no process ever had it.
     Withdraw,
+    /// A reader has reported this writer as lost, on the strength of a forewarning.
+    Condemn {
+        writer: ReferenceId,
+    },
     /// The reader lies in a message, and this many must be read before any process can have it.
     Nested {
         depth: u8,
@@ -162,6 +166,8 @@ pub(crate) enum ToReference {
     /// Answers a claim at the end of the stream.
     Finished(Losses),
     Notice(Losses),
+    /// Replaces any earlier one.
+    Forewarning(Forewarning),
 }
 
 /// A close is a reference's last write, so it can neither overtake data nor be applied twice.
@@ -257,6 +263,15 @@ pub(crate) struct Losses {
     pub set_aside: u32,
 }
 
+/// The losses that are to come at a shared inbox, unless those concerned get back in touch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Forewarning {
+    /// So far.
+    pub writers_lost: u32,
+    /// Each with the start of its countdown.
+    pub ailing: Vec<(ReferenceId, Time)>,
+}
+
 impl ToInbox {
     pub(super) fn kind(&self) -> &'static str {
         match self {
@@ -273,6 +288,7 @@ impl ToInbox {
             Self::Abandon => "abandon",
             Self::Retire => "retire",
             Self::Withdraw => "withdraw",
+            Self::Condemn { .. } => "condemn",
             Self::Nested { .. } => "nested",
         }
     }
@@ -296,6 +312,7 @@ impl ToReference {
             Self::TurnedDown { .. } => "turned-down",
             Self::Finished(_) => "finished",
             Self::Notice(_) => "notice",
+            Self::Forewarning(_) => "forewarning",
         }
     }
 }

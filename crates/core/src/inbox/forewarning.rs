@@ -1,0 +1,57 @@
+//! The holder's side of forewarnings: telling one end of a shared stream of a loss that is to come.
+//!
+//! The holder alone reports losses, and its own node may fail just before one is due. A failover does
+//! not fit into what is then left of the five seconds. So the references count down too.
+
+use super::holder::Holder;
+use super::seat::Seat;
+use crate::call::Direction;
+use crate::context::Context;
+use crate::id::ReferenceId;
+use crate::limits::{RETRY, SUSPECT_UNPROVEN};
+use crate::wire::{Forewarning, ToReference};
+
+impl Holder {
+    /// Repeats the forewarnings for as long as they hold, and then takes them back.
+    pub(super) fn forewarn(&mut self, cx: &mut Context) {
+        // A holder that may have been deposed misses even those that are well.
+        let too_soon = self.forewarned.is_some_and(|last| cx.now.since(last) < RETRY);
+        if !self.shared && self.forewarned.is_none() || self.replication.unsettled || too_soon {
+            return;
+        }
+        let [of_writers, of_readers] =
+            [Direction::Write, Direction::Read].map(|end| self.forewarning(cx, end));
+        let holds = !(of_writers.ailing.is_empty() && of_readers.ailing.is_empty());
+        if holds || self.forewarned.is_some() {
+            for (id, seat) in self.ledger.seats.iter() {
+                let of = if seat.reading().is_some() { &of_writers } else { &of_readers };
+                self.tell(cx, id, ToReference::Forewarning(of.clone()));
+            }
+        }
+        self.forewarned = holds.then_some(cx.now);
+        if holds {
+            cx.tick_by(cx.now + RETRY);
+        }
+    }
+
+    /// A reader has reported this writer's loss, so it must come true.
+    pub(super) fn on_condemned(&mut self, cx: &mut Context, writer: ReferenceId) {
+        if self.ledger.seats.get(writer).and_then(Seat::writing).is_some_and(|it| !it.closed) {
+            self.evict(cx, writer);
+        }
+    }
+
+    /// The loss of any writer is news, and that of a reader only if it is the last.
+    fn forewarning(&self, cx: &Context, end: Direction) -> Forewarning {
+        let open =
+            |seat: &Seat| seat.direction() == end && !seat.writing().is_some_and(|it| it.closed);
+        let seats = self.ledger.seats.iter().filter(|(_, seat)| open(seat));
+        let seats = seats.map(|(id, seat)| (id, seat.in_touch(cx)));
+        let ails = |&(_, since): &_| cx.now.since(since) >= SUSPECT_UNPROVEN;
+        let ailing = match end {
+            Direction::Write => seats.filter(ails).collect(),
+            Direction::Read => Vec::from_iter(seats.max_by_key(|&(_, since)| since).filter(ails)),
+        };
+        Forewarning { writers_lost: self.ledger.losses().writers, ailing }
+    }
+}
