@@ -29,7 +29,7 @@ struct Sim {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1_000)]
     seeds: u64,
-    /// The first seed.
+    /// The first seed. Those from 1000000000 on are vigils, which aim at the five seconds.
     #[arg(long, default_value_t = 0, value_name = "SEED")]
     from: u64,
     /// How many threads to use [default: one for each core]

@@ -4,6 +4,7 @@ mod maintenance;
 mod nemesis;
 mod profile;
 mod program;
+mod vigil;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -12,7 +13,7 @@ use fastrand::Rng;
 
 use self::maintenance::{Next, Operator};
 use self::profile::Profile;
-pub use self::profile::Weather;
+pub use self::profile::{FIRST_VIGIL, Weather};
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
 use crate::finale;
@@ -90,6 +91,9 @@ enum Action {
     Heal(FaultId),
     /// The operator looks after the drain of this machine.
     Tend(Machine),
+    Ambush,
+    /// The node has woken to a queue, as a real one does.
+    Behind(Machine),
 }
 
 impl Run<'_> {
@@ -142,6 +146,11 @@ impl Run<'_> {
                 Next::Restart(delay, crash) => self.plan(delay, Action::Heal(crash)),
                 Next::Done => {}
             },
+            Action::Ambush => self.ambush()?,
+            Action::Behind(machine) if self.world.is_up(machine) => {
+                self.world.report_behind(machine)?
+            }
+            Action::Behind(_) => {}
         }
         Ok(())
     }
@@ -201,6 +210,9 @@ impl Run<'_> {
         let Profile { hazards, weather, setup, .. } = self.profile;
         let hazard = hazards[self.rng.usize(..hazards.len())];
         let length = hazard.length(&mut self.rng, *weather);
+        if self.profile.vigil {
+            self.keep_vigil(hazard, machines[0], length)?;
+        }
         for fault in hazard.faults(&mut self.rng, self.world, &setup.zones, machines) {
             if self.world.can_strike(&fault) {
                 let id = self.world.strike(fault)?;

@@ -11,6 +11,10 @@ use super::program::Op;
 use crate::time::{MS, Micros, SECOND, spread};
 use crate::world::{Conditions, Setup};
 
+/// The seeds from here on are *vigils*, which test the five seconds: at each fault every process
+/// starts to watch for a loss, and just before that is due, moves and further faults get in its way.
+pub const FIRST_VIGIL: u64 = 1_000_000_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
     /// No fault at all.
@@ -24,6 +28,7 @@ pub enum Weather {
 pub(super) struct Profile {
     pub setup: Setup,
     pub weather: Weather,
+    pub vigil: bool,
     /// Each as many times as its weight.
     pub ops: Vec<Op>,
     pub hazards: Vec<Hazard>,
@@ -44,7 +49,9 @@ pub(super) struct Profile {
 
 impl Profile {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
+        let vigil = seed >= FIRST_VIGIL;
         let weather = match rng.u8(..100) {
+            _ if vigil => Weather::Harsh,
             0..12 => Weather::Calm,
             12..32 => Weather::Brief,
             _ => Weather::Harsh,
@@ -65,6 +72,7 @@ impl Profile {
         Self {
             setup,
             weather,
+            vigil,
             ops,
             hazards: draw_hazards(rng, weather),
             actions: rng.u32(40..=260),

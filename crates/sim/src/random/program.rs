@@ -31,6 +31,7 @@ pub(super) enum Op {
     Close,
     Status,
     Wait,
+    WatchForLoss,
     OpenFifo,
     BindDatagram,
     /// Connects to a datagram socket.
@@ -186,6 +187,10 @@ impl Program<'_> {
             Op::Wait => Request::Wait(
                 (0..self.rng.u8(1..=3)).map(|_| self.interest(deed)).collect::<Option<_>>()?,
             ),
+            Op::WatchForLoss => Request::Wait(vec![(
+                self.pick(deed, |endpoint| !listens(endpoint))?,
+                Interest::Loss,
+            )]),
             Op::Spawn if self.has_room() => Request::Spawn { give: self.pick_some(deed)? },
             Op::Exit => Request::Exit,
             Op::Misuse => self.misuse(deed)?,

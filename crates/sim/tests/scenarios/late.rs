@@ -1,0 +1,116 @@
+//! Things that once kept news of a loss past the five seconds.
+
+use crate::support::*;
+
+/// Times for a second mishap, up to the deadline. Where that falls depends on the last sign of life.
+fn moments() -> impl Iterator<Item = Micros> {
+    (2_000..4_500).step_by(100).map(|millis| millis * MS)
+}
+
+/// A pipe from machine 0 to machine 1, whose ends have only just heard from each other.
+fn fresh_pipe() -> (Scenario, [End; 2]) {
+    let mut s = Scenario::new(4);
+    let ends = s.pipe(0, 1).into();
+    (s, ends)
+}
+
+#[test]
+fn waking_to_a_queue_restarts_no_countdown() {
+    let (mut s, [writer, reader]) = fresh_pipe();
+    let read = s.start_read(reader, 64);
+    s.start_move(writer.process, 2);
+    s.stop_before(frames("commit"));
+    s.strike(Fault::PowerLoss(2));
+    let limit = s.now() + PROMISED;
+    s.run(SECOND);
+    s.endure(Fault::Pause(1), 2 * SECOND);
+    s.run_behind(1, SECOND / 10);
+    assert_eq!(s.within(limit - s.now(), read), Err(CallError::WriterLost));
+}
+
+#[test]
+fn a_move_that_stalls_does_not_keep_a_loss_from_its_process() {
+    let (source, target) = (None, Some(2));
+    for (frame, victim) in [("state", target), ("seal", target), ("commit", source)] {
+        for (mover, moment) in moments().flat_map(|moment| [(0, moment), (1, moment)]) {
+            let (mut s, ends) = fresh_pipe();
+            let loss = s.watch_for_loss(ends[mover]);
+            s.strike(Fault::PowerLoss(1 - mover));
+            let limit = s.now() + PROMISED;
+            s.run(moment);
+            s.start_move(ends[mover].process, 2);
+            s.stop_before(frames(frame));
+            s.strike(Fault::PowerLoss(victim.unwrap_or(mover)));
+            s.within(limit - s.now(), loss).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_move_that_is_only_slow_is_not_called_off_for_a_loss() {
+    let conditions =
+        driftline_sim::Conditions { checkpoint: SECOND..=SECOND, ..Default::default() };
+    let mut s = Scenario::with(Setup { conditions, ..Setup::plain(3) });
+    let (writer, reader) = s.pipe(0, 1);
+    let tag = s.start_move(reader.process, 2);
+    s.run(PROMPT);
+    s.strike(Fault::Kill(writer.process));
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+}
+
+#[test]
+fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
+    for moment in moments() {
+        let mut s = Scenario::new(5);
+        let pipe = s.shared_pipe();
+        let losses = [pipe.at_standby, pipe.elsewhere].map(|end| s.watch_for_loss(end));
+        s.strike(Fault::PowerLoss(1));
+        let limit = s.now() + PROMISED;
+        s.run(moment);
+        s.strike(Fault::PowerLoss(0));
+        losses.into_iter().for_each(|loss| _ = s.within(limit - s.now(), loss).unwrap());
+        s.finish();
+    }
+}
+
+#[test]
+fn a_writer_that_is_back_in_time_is_not_reported_lost() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let loss = s.watch_for_loss(pipe.elsewhere);
+    let pause = s.strike(Fault::Pause(1));
+    s.stop_after(frames("forewarning"));
+    s.heal(pause);
+    s.assert_waits(LONG, loss);
+    s.write(pipe.writer, 24).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_writer_that_a_sharer_has_reported_lost_is_lost() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let (loss, sharer) = (s.watch_for_loss(pipe.elsewhere), s.machine_of(pipe.elsewhere.process));
+    let pause = s.strike(Fault::Pause(1));
+    s.stop_after(frames("forewarning").to(sharer));
+    s.hold(frames("forewarning").to(sharer));
+    s.heal(pause);
+    s.within(PROMISED, loss).unwrap();
+    s.release_all();
+    s.run(PROMPT);
+    assert_eq!(s.write(pipe.writer, 24), Err(CallError::Lost));
+    s.finish();
+}
+
+#[test]
+fn a_descriptor_whose_message_may_have_arrived_is_lost_with_the_receiver() {
+    let (mut s, [carrier, _]) = fresh_pipe();
+    let Ok(Reply::Pair(reader, writer)) = s.call(carrier.process, Request::Pipe) else { panic!() };
+    let [reader, writer] = [reader, writer].map(|it| End { descriptor: it.descriptor, ..carrier });
+    s.start_pass(carrier, 8, vec![writer.descriptor]);
+    s.stop_before(frames("write"));
+    s.strike(Fault::PowerLoss(1));
+    s.close(writer).unwrap();
+    let read = s.start_read(reader, 64);
+    assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
+}
