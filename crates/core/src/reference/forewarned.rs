@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::id::{NodeId, ReferenceId};
 use crate::limits::{DEADLINE, ms};
 use crate::time::Time;
-use crate::wire::Forewarning;
+use crate::wire::{Forewarning, Losses};
 
 /// How long the holder's own word is waited for, after the deadline.
 const PATIENCE: Duration = ms(200);
@@ -20,13 +20,23 @@ const PATIENCE: Duration = ms(200);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Forewarned {
     warning: Forewarning,
-    /// To be told to the next holder that is found, too.
-    pub condemned: Vec<ReferenceId>,
+    /// Said again in each attachment, until the inbox counts as many lost writers as was reported.
+    condemned: Vec<(ReferenceId, u32)>,
 }
 
 impl Forewarned {
     pub fn is_empty(&self) -> bool {
         self.warning.ailing.is_empty() && self.condemned.is_empty()
+    }
+
+    pub fn condemned(&self) -> impl Iterator<Item = ReferenceId> {
+        self.condemned.iter().map(|&(writer, _)| writer)
+    }
+
+    /// A holder has answered an attach, and will give its own forewarnings.
+    pub fn on_attached(&mut self, losses: Losses) {
+        self.warning.ailing.clear();
+        self.condemned.retain(|&(_, reported)| losses.writers < reported);
     }
 
     /// The start of the earliest countdown.
@@ -44,12 +54,13 @@ impl Forewarned {
         self.warning.ailing.iter_mut().for_each(|(_, since)| *since = cx.local(from, *since));
     }
 
-    /// Takes out one whose time has run out, with the count of lost writers that it makes.
+    /// Condemns one whose time has run out, with the count of lost writers that it makes.
     pub fn next_due(&mut self, cx: &Context, holder: NodeId) -> Option<(ReferenceId, u32)> {
         let Forewarning { writers_lost, ailing } = &mut self.warning;
         let due = |since| cx.now.since(cx.waiting_since(holder, since)) >= DEADLINE + PATIENCE;
         let (lost, _) = ailing.swap_remove(ailing.iter().position(|&(_, since)| due(since))?);
         *writers_lost = writers_lost.saturating_add(1);
-        Some((lost, *writers_lost))
+        self.condemned.push((lost, *writers_lost));
+        self.condemned.last().copied()
     }
 }

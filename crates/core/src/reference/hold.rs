@@ -264,7 +264,7 @@ impl Reference {
         self.owner = None;
     }
 
-    /// Its process has died.
+    /// Its process has died, or its message is lost.
     pub fn disown(&mut self, cx: &mut Context) {
         self.owner = None;
         self.abandon(cx);
@@ -281,7 +281,7 @@ impl Reference {
 
     pub fn attach(&mut self, cx: &mut Context) {
         if self.tether.attach(cx) {
-            for &writer in self.forewarned.iter().flat_map(|forewarned| &forewarned.condemned) {
+            for writer in self.forewarned.iter().flat_map(|forewarned| forewarned.condemned()) {
                 self.tether.send(cx, ToInbox::Condemn { writer });
             }
             match self.split(cx) {
@@ -337,7 +337,8 @@ impl Reference {
         match body {
             ToReference::Attached { address, losses } => {
                 self.tether.on_attached(address);
-                self.forewarned = None;
+                self.forewarned.iter_mut().for_each(|forewarned| forewarned.on_attached(losses));
+                self.forewarned.take_if(|forewarned| forewarned.is_empty());
                 self.on_answer(cx, ToReference::Notice(losses));
             }
             ToReference::Redirect(address) => self.on_redirect(cx, address),
@@ -396,12 +397,13 @@ impl Reference {
     }
 
     fn heed_forewarning(&mut self, cx: &mut Context) {
-        let Some(forewarned) = &mut self.forewarned else { return };
+        let Some(forewarned) = self.forewarned.as_mut().filter(|it| it.since().is_some()) else {
+            return;
+        };
         cx.hurry();
         while let Some((lost, writers)) = forewarned.next_due(cx, self.tether.hint().node) {
             let Side::Reader(intake) = &mut self.side else { return self.abandon(cx) };
             intake.on_notice(Losses { writers, set_aside: 0 });
-            forewarned.condemned.push(lost);
             self.tether.send(cx, ToInbox::Condemn { writer: lost });
         }
     }

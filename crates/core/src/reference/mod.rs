@@ -191,7 +191,7 @@ impl References {
                     reference.close(cx, None, true);
                 });
             }
-            Custody::Lost if kept => _ = self.update(cx, id, |reference, cx| reference.abandon(cx)),
+            Custody::Lost if kept => _ = self.update(cx, id, |reference, cx| reference.disown(cx)),
             Custody::Passes | Custody::Ends | Custody::Lost => {} // A later keeper is on this node too.
         }
     }
