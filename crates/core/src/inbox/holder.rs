@@ -93,6 +93,7 @@ impl Holder {
             _ if from.epoch < seat.epoch => cx.mark(Mark::StaleEpochIgnored),
             ToInbox::Detach { since } => {
                 seat.detach(cx, cx.local(node, since));
+                seat.has_left = true;
                 self.turned_down.remove(id);
             }
             ToInbox::Abandon => self.lose(cx, id),
@@ -212,7 +213,9 @@ impl Holder {
         let mut retry = None;
         for seat in self.ledger.seats.values_mut().filter(|seat| !seat.is_attached()) {
             cx.watch(seat.node, false);
-            seat.inherit(cx.waiting_since(seat.node, seat.in_touch(cx)));
+            if !seat.has_left {
+                seat.inherit(cx.waiting_since(seat.node, seat.in_touch(cx)));
+            }
             retry = Some(cx.retry_period(seat.node).min(retry.unwrap_or(Duration::MAX)));
         }
         let ages = self.ledger.seats.iter().map(|(id, seat)| (id, cx.now.since(seat.in_touch(cx))));

@@ -18,6 +18,8 @@ pub(crate) struct Seat {
     /// How deep in messages it last said that it lies, in this attachment.
     #[serde(skip)]
     pub depth: u8,
+    /// Its node has said that it is no longer there, so that node's signs say nothing of it.
+    pub has_left: bool,
     /// Only the holder's own attachments count, so every copy starts out detached.
     #[serde(skip)]
     attached: bool,
@@ -65,7 +67,16 @@ impl Seat {
             Direction::Write => Role::Writer(Writing::default()),
         };
         let epoch = Epoch::first(Keeper::Sender);
-        Self { epoch, node, registered: 0, role, depth: 0, attached: false, in_touch: now }
+        Self {
+            epoch,
+            node,
+            registered: 0,
+            role,
+            depth: 0,
+            has_left: false,
+            attached: false,
+            in_touch: now,
+        }
     }
 
     pub fn direction(&self) -> Direction {
@@ -107,7 +118,7 @@ impl Seat {
     /// instead of stopping this one. Otherwise a reference that kept moving could keep its seat.
     pub fn attach(&mut self, in_touch: Time) {
         self.catch_up(in_touch);
-        (self.attached, self.depth) = (true, 0);
+        (self.attached, self.has_left, self.depth) = (true, false, 0);
     }
 
     /// Takes the reference's word for how the countdown stands.

@@ -73,7 +73,16 @@ impl Reference {
             Direction::Read => Side::Reader(Intake::default()),
             Direction::Write => Side::Writer(Outbox::default()),
         };
-        Self { tether, owner, account, escorts: None, side, watched: 0, farewell: None, forewarned: None }
+        Self {
+            tether,
+            owner,
+            account,
+            escorts: None,
+            side,
+            watched: 0,
+            farewell: None,
+            forewarned: None,
+        }
     }
 
     pub fn direction(&self) -> Direction {

@@ -144,7 +144,10 @@ impl References {
         }
         // A late attach has seated one that is gone, or seeks elsewhere. Signs of life would vouch for it for ever.
         let here = self.get(to.reference).is_some_and(|known| known.tether.holder() == Some(from));
-        if !here && let ToReference::Attached { .. } = body {
+        // So would they, under congestion, for one that moved on while its inbox did.
+        let missed = matches!(body, ToReference::Moved { address, .. } if address.node == from)
+            && self.get(to.reference).is_none();
+        if missed || !here && matches!(body, ToReference::Attached { .. }) {
             let body = ToInbox::Detach { since: Time::LONG_AGO }; // The attach said all that is known.
             cx.send(from, Message::ToInbox { inbox, from: to, body });
         }

@@ -29,6 +29,18 @@ fn waking_to_a_queue_restarts_no_countdown() {
 }
 
 #[test]
+fn a_busy_node_does_not_count_on_the_node_that_a_lost_writer_had_left() {
+    let (mut s, [writer, reader]) = fresh_pipe();
+    let read = s.start_read(reader, 64);
+    s.start_move(writer.process, 2);
+    s.stop_before(frames("commit"));
+    s.strike(Fault::PowerLoss(2));
+    s.run(SECOND);
+    s.run_behind(1, PROMISED - SECOND);
+    assert_eq!(s.poll(read), Some(&Err(CallError::WriterLost)));
+}
+
+#[test]
 fn a_move_that_stalls_does_not_keep_a_loss_from_its_process() {
     let (source, target) = (None, Some(2));
     for (frame, victim) in [("state", target), ("seal", target), ("commit", source)] {
