@@ -22,6 +22,15 @@ pub(crate) fn keep_freed_memory(bytes: i32) {
     }
 }
 
+/// Gives the kernel back what `keep_freed_memory` has kept, and the holes that a burst has left.
+pub(crate) fn return_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this call takes and returns only numbers.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Asks to run sooner on waking, and for less long at a time. It gains no share of the CPU, needs no
 /// privilege, and is not inherited. Linux before 6.12 ignores it.
 pub(crate) fn prefer_short_slices(slice: Duration) -> io::Result<()> {

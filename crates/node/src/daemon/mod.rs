@@ -42,6 +42,8 @@ const CLOSED_FOR_MAX: Duration = Duration::from_millis(500);
 /// From here on its peers are told to be patient.
 const FAR_BEHIND: Duration = Duration::from_millis(150);
 const CHORES_GAP: Duration = Duration::from_secs(1);
+/// Without trimming, a node's memory would only ever rise, to that of its worst moment.
+const TRIM_GAP: Duration = Duration::from_secs(30);
 
 pub(crate) struct Daemon {
     core: Node,
@@ -69,6 +71,7 @@ pub(crate) struct Daemon {
     last_open: Instant,
     slice: Duration,
     chores_at: Instant,
+    trim_at: Instant,
     stopping: bool,
     /// `None` when the node is only a thread of some other program.
     service: Option<Service>,
@@ -245,6 +248,10 @@ impl Daemon {
             self.host.keep_books(now);
             self.log_losses();
             (self.control.knocked, self.clients.knocked) = (true, true);
+            if self.trim_at <= now {
+                self.trim_at = now + TRIM_GAP;
+                crate::sys::return_freed_memory();
+            }
         }
         if self.core.next_deadline() <= self.clock.now() {
             self.tick();

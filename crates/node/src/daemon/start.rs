@@ -103,6 +103,7 @@ impl Daemon {
             last_open: Instant::now(),
             slice: super::SLICE,
             chores_at: Instant::now(),
+            trim_at: Instant::now(),
             stopping: false,
             service,
             poll,
