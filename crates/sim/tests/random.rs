@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use driftline_core::Mark;
-use driftline_sim::{Trace, run_seed, sweep};
+use driftline_sim::{FIRST_VIGIL, Trace, run_seed, sweep};
 
 #[test]
 fn seeds_pass_and_take_every_rare_path() {
@@ -11,6 +11,12 @@ fn seeds_pass_and_take_every_rare_path() {
     assert!(summary.failures.is_empty(), "{summary}");
     let missed: Vec<_> = Mark::ALL.iter().filter(|&&mark| summary.marks.count(mark) == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn vigils_pass() {
+    let summary = sweep(FIRST_VIGIL..FIRST_VIGIL + 1_500, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]
