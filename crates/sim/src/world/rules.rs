@@ -31,6 +31,8 @@ pub(super) struct Rules {
     rebuilding: bool,
     /// What each host showed last. A dead one keeps what it had when it died.
     pictures: Vec<Picture>,
+    /// The latest term of each inbox. In the middle of a swap no host shows it.
+    terms: BTreeMap<InboxId, u32>,
     writes: BTreeMap<RecordId, Write>,
     /// Writes whose copies have changed, or that were saved, in this step.
     touched: Vec<RecordId>,
@@ -96,6 +98,7 @@ impl Rules {
             exited: false,
             rebuilding: false,
             pictures: Vec::new(),
+            terms: BTreeMap::new(),
             writes: BTreeMap::new(),
             touched: Vec::new(),
         }
@@ -204,7 +207,7 @@ impl Rules {
         let term = |picture: &Picture| {
             picture.inboxes.iter().find(|(id, _)| Some(*id) == write.inbox).map(|&(_, term)| term)
         };
-        let latest = self.pictures.iter().filter_map(term).max();
+        let latest = write.inbox.and_then(|inbox| self.terms.get(&inbox).copied());
         let mut holders =
             self.pictures.iter().enumerate().filter(|&(host, _)| write.queued >> host & 1 == 1);
         holders.all(|(_, picture)| term(picture) < latest)
@@ -251,6 +254,12 @@ impl Rules {
                 "{} and {rival:?} both hold {inbox:?}",
                 core.id()
             );
+        }
+        for &(inbox, term) in &held {
+            self.terms
+                .entry(inbox)
+                .and_modify(|latest| *latest = term.max(*latest))
+                .or_insert(term);
         }
         self.pictures[host].inboxes = held;
         Ok(())
