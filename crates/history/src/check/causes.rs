@@ -4,7 +4,7 @@
 //! for 1.5 s. The faults of other nodes do not count, nor those of a node that a process has left.
 
 use super::PROMISED;
-use super::reach::{maybe_apart, maybe_off_holder};
+use super::reach::{in_doubt, maybe_apart, maybe_off_holder};
 use crate::call::Direction;
 use crate::event::Fault;
 use crate::id::Nanos;
@@ -47,7 +47,11 @@ pub fn may_be_detached(model: &Model, hold: &Hold, at: Nanos) -> bool {
         return true;
     }
     let owner = model.owner(hold);
-    let apart = |reader: &Hold| maybe_apart(model, owner, model.place(reader), window);
+    let apart = |reader: &Hold| {
+        // A close that has not returned may be waiting in its process's move.
+        let sealed = in_doubt(model, model.owner(reader), window.within(span(0, reader.closed)));
+        maybe_apart(model, owner, model.place(reader), window).or(&sealed.collect())
+    };
     if !stream.is_shared() {
         let while_open = |reader| apart(reader).and(&Spans::of(exposure(reader)));
         return hold.direction == Direction::Write && readers.map(while_open).any(|s| lasts(&s));

@@ -71,7 +71,12 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
             &format!("stopped at {} and never ran again", Seconds(stopped.from)),
         );
     }
-    let sealed = stopped.within(span(attempt.sealed, NEVER));
+    // A copy that never runs again may have been undecidable since the first of the two crashes.
+    let crashes = [source, target].map(|node| model.faults.crash(node, attempt.begun));
+    let crashed = crashes.iter().flatten().map(|crash| crash.maybe.from).min();
+    let forgot = |node| !model.faults.arbiter_out(node, stopped.widened(ERA, 0)).is_empty();
+    let doomed = crashed.filter(|_| attempt.is_in_doubt() && (forgot(source) || forgot(target)));
+    let sealed = stopped.within(span(attempt.sealed, doomed.unwrap_or(NEVER)));
     let matters = |strike: &Strike| {
         concerns(strike, source, target)
             || !model

@@ -109,7 +109,7 @@ pub fn maybe_off_holder(model: &Model, one: &Process, reader: &Process, window: 
 }
 
 /// When a sealed move had lost one of its two nodes, or their link, and the arbiter was no help.
-fn in_doubt<'a>(
+pub fn in_doubt<'a>(
     model: &'a Model,
     process: &'a Process,
     window: Span,

@@ -91,9 +91,11 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
             }
             Request::OpenFifo { .. } => may_be_stale(model, call) || shaken(),
             _ => {
-                // It waited for the listener that had the name, and that one closed.
+                // It waited for the listener that had the name, and that one closed. A name is
+                // released in the background, so the close may have come first.
+                let named = during.widened(SECOND, 0);
                 let outlived = failure == Failure::ConnectionRefused
-                    && names.sharers(model, name).any(|s| during.meets(span(s.closing, s.closed)))
+                    && names.sharers(model, name).any(|s| named.meets(span(s.closing, s.closed)))
                     && may_be_displaced(model, names, name, lately);
                 outlived || may_be_reset(model, names, name, caller, during) || shaken()
             }

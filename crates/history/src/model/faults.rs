@@ -12,6 +12,9 @@ use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
 /// A pause or a cut that is shorter than this excuses no loss.
 pub const SHORT_FAULT: Nanos = 1_500 * MILLISECOND;
 
+/// How long a change of the roster takes to get round.
+const ROSTER_NEWS: Nanos = 1_000 * MILLISECOND;
+
 pub struct Strike {
     pub fault: Fault,
     pub maybe: Span,
@@ -105,19 +108,14 @@ impl Faults {
     pub fn alone(&self, node: Node, window: Span) -> Spans {
         let others = self.nodes.iter().filter(|&&other| other != node && other != Node::OUTSIDE);
         let mut alone = Spans::of(window);
-        // Only the arbiter tells of a node that has restarted, and only to one that is awake.
-        let paused = self.pauses(node).map(|pause| pause.maybe).collect();
-        let deaf = self.arbiter_out(node, span(0, window.to)).or(&paused);
+        let deaf = self.without_roster(node, window.to);
         for &other in others.clone() {
             let strikes =
                 self.of(other).chain(self.cuts(window).filter(|cut| cut.cuts(node, other)));
-            let gone = strikes.map(|strike| {
-                let crashed = matches!(strike.fault, Fault::Crash(_));
-                let restart = span(strike.maybe.to, strike.maybe.to);
-                let out = deaf.iter().find(|out| crashed && out.meets(restart));
-                span(strike.maybe.from, out.map_or(0, |out| out.to).max(strike.maybe.to))
-            });
-            alone = alone.and(&gone.collect());
+            // A node that starts knows only those that the arbiter has heard from.
+            let unlisted = self.unknown(node, &deaf.or(&self.without_roster(other, window.to)));
+            let gone: Spans = strikes.map(|strike| strike.maybe).collect();
+            alone = alone.and(&gone.or(&self.unknown(other, &deaf)).or(&unlisted));
             if alone.is_empty() {
                 break;
             }
@@ -150,6 +148,20 @@ impl Faults {
             _ => lacks_majority(strike.maybe.from),
         };
         self.during(window).filter(puts_out).map(|strike| strike.maybe).collect()
+    }
+
+    /// When a change of the roster may have failed to reach `node`, or to come from it.
+    fn without_roster(&self, node: Node, until: Nanos) -> Spans {
+        let out = self.arbiter_out(node, span(0, until));
+        let spans = out.iter().chain(self.pauses(node).map(|pause| pause.maybe));
+        spans.map(|span| span.widened(ROSTER_NEWS, 0)).collect()
+    }
+
+    /// From each restart of `node` to the end of the span of `deaf` in which it falls.
+    fn unknown(&self, node: Node, deaf: &Spans) -> Spans {
+        let crashes = self.of(node).filter(|strike| matches!(strike.fault, Fault::Crash(_)));
+        let unknown = |at| Some(span(at, deaf.iter().find(|deaf| deaf.meets(span(at, at)))?.to));
+        crashes.filter_map(|crash| unknown(crash.maybe.to)).collect()
     }
 
     fn of(&self, node: Node) -> impl Iterator<Item = &Strike> {

@@ -295,3 +295,16 @@ fn only_a_shared_datagram_socket_loses_its_name_to_another_nodes_outage() {
         s.call(caller, connect(), Err(Failure::NoSuchName));
     });
 }
+
+#[test]
+fn a_listener_that_closed_beside_a_namesake_refuses_only_for_a_second() {
+    planted(RefusalWithoutCause, |s, bug| {
+        listener(s, "api");
+        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
+        let (namesake, caller) = (listener(s, "api"), s.process(0));
+        s.wait(6_000);
+        namesake.into_iter().for_each(|sharer| s.close(sharer));
+        s.wait(if bug { 1_100 } else { 0 });
+        s.call(caller, connect(), Err(Failure::ConnectionRefused));
+    });
+}

@@ -368,7 +368,7 @@ fn a_node_is_alone_only_until_it_can_learn_that_the_other_has_restarted() {
             s.heal(crash);
             if bug {
                 s.heal(deaf);
-                s.wait(1_000);
+                s.wait(1_100);
             }
             s.strike(Fault::ArbiterOut(Nodes::All));
             if !bug {
@@ -395,4 +395,37 @@ fn a_shared_stream_is_lost_with_its_holder_only_if_a_standby_may_lack_the_arbite
             s.try_write(writer, Some(Failure::Lost));
         });
     }
+}
+
+#[test]
+fn a_node_is_alone_if_the_arbiter_goes_out_within_a_second_of_either_restart() {
+    for restarted in [0, 1] {
+        planted(ErrorWithoutCause, |s, bug| {
+            s.pipe(1, 1);
+            let crash = s.crash(restarted);
+            s.heal(crash);
+            s.wait(if bug { 1_100 } else { 900 });
+            s.strike(Fault::ArbiterOut(Nodes::All));
+            s.wait(6_000);
+            let (writer, _) = s.pipe(0, 0);
+            s.wait(4_000);
+            s.try_write(writer, Some(Failure::Unknown));
+        });
+    }
+}
+
+#[test]
+fn a_move_in_doubt_keeps_a_writer_from_a_reader_only_until_its_close_returns() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        let close = s.begin(reader.process, Request::Close(reader.descriptor));
+        if bug {
+            s.end(close, Ok(Reply::Done));
+        }
+        s.seal(reader.process, 2);
+        s.strike(cut(1, 2));
+        s.strike(Fault::ArbiterOut(Nodes::All));
+        s.wait(4_000);
+        s.try_write(writer, Some(Failure::Unknown));
+    });
 }

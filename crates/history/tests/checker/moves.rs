@@ -167,3 +167,18 @@ fn a_process_outlives_its_target_only_until_it_is_sealed() {
         moving.end(s, MoveOutcome::Unconfirmed);
     });
 }
+
+#[test]
+fn a_copy_stands_sealed_until_its_own_node_dies_only_if_the_verdict_may_be_forgotten() {
+    planted(Hang, |s, bug| {
+        let process = s.process(0);
+        let moving = s.seal(process, 1);
+        moving.on_target(s, MoveStep::Prepared);
+        s.crash(0);
+        if !bug {
+            s.suffer(Fault::ArbiterOut(Nodes::All), 0);
+        }
+        s.wait(8_000);
+        s.crash(1);
+    });
+}
