@@ -5,7 +5,7 @@ use std::mem::take;
 use super::holder::Holder;
 use super::ledger::Command;
 use super::replication::{Owed, Sequel};
-use super::seat::Seat;
+use super::seat::{Seat, Writing};
 use crate::context::Context;
 use crate::id::ReferenceId;
 use crate::limits::DEADLINE;
@@ -75,6 +75,33 @@ impl Holder {
         }
     }
 
+    /// For a writer that has attached, and may have missed any receipt.
+    pub(super) fn acknowledge_again(&mut self, cx: &Context, writer: ReferenceId) {
+        let seat = self.ledger.seats.get(writer).filter(|seat| seat.is_attached());
+        let Some(&Writing { appended, unread, .. }) = seat.and_then(Seat::writing) else { return };
+        let ended = self.ledger.ending().is_some();
+        if appended > 0 || ended {
+            self.receipts.push(writer);
+        }
+        // A standby that has taken over may be no reader's node, and then has to wait for one.
+        if ended || unread == 0 || self.has_reader_here(cx) {
+            self.acknowledge(cx, writer, appended, false);
+        }
+    }
+
+    /// For when a reader has come here, or the last has gone.
+    pub(super) fn acknowledge_all(&mut self, cx: &Context) {
+        let unsaved = |seat: &Seat| seat.writing().is_some_and(|it| it.saved < it.appended);
+        let writers = self.ledger.seats.iter().filter(|(_, seat)| unsaved(seat));
+        for writer in writers.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.acknowledge_again(cx, writer);
+        }
+    }
+
+    pub(super) fn has_reader_here(&self, cx: &Context) -> bool {
+        self.ledger.readers().any(|seat| seat.is_attached_at(cx.id))
+    }
+
     pub(super) fn save(&mut self, writer: ReferenceId, number: u64) {
         let ended = self.ledger.ending().is_some();
         if let Some(writing) = self.ledger.seats.get_mut(writer).and_then(Seat::writing_mut) {
@@ -118,7 +145,7 @@ impl Holder {
             Some(Blockage::NoSecondCopy)
         } else if !self.declined.has_waiting() {
             None
-        } else if !self.ledger.readers().any(|seat| seat.is_attached_at(cx.id)) {
+        } else if !self.has_reader_here(cx) {
             Some(Blockage::NoReader)
         } else if self.ledger.queued_bytes().saturating_add(self.declined.promised())
             >= cx.limits.inbox_bytes
@@ -131,8 +158,7 @@ impl Holder {
 
     /// A saved write is on a reader's node, so none is taken while no reader is here.
     fn can_take_any(&self, cx: &Context) -> bool {
-        self.ledger.readers().any(|seat| seat.is_attached_at(cx.id))
-            && !cx.budget.is_spent(self.ledger.account)
+        self.has_reader_here(cx) && !cx.budget.is_spent(self.ledger.account)
     }
 
     pub(super) fn send_receipts(&mut self, cx: &mut Context) {

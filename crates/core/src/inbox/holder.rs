@@ -300,7 +300,7 @@ impl Holder {
         in_touch: Time,
         join: Option<Direction>,
     ) {
-        let id = party.reference;
+        let (id, had_reader_here) = (party.reference, self.has_reader_here(cx));
         if let Some(direction) = join.filter(|&direction| self.ledger.may_join(id, direction))
             && self.ledger.seats.get(id).is_none()
         {
@@ -327,7 +327,7 @@ impl Holder {
         self.apply(cx, Command::Attach { party, node });
         let Some(seat) = self.ledger.seats.get_mut(id) else { return };
         seat.attach(in_touch);
-        let appended = seat.writing().map(|writing| writing.appended);
+        let reads_here = seat.reading().is_some() && node == cx.id;
         // Signs that start only now take two periods to prove anything, and one may be lost.
         let busy = cx.peers.is_congested(cx.now, node);
         if cx.now.since(seat.in_touch(cx)) >= if busy { SUSPECT_UNPROVEN } else { SUSPECT_UNHEARD }
@@ -342,11 +342,9 @@ impl Holder {
         } else {
             self.answer(cx, id, self.attached());
         }
-        if let Some(appended) =
-            appended.filter(|&appended| appended > 0 || self.ledger.ending().is_some())
-        {
-            self.receipts.push(id);
-            self.acknowledge(cx, id, appended, false);
+        self.acknowledge_again(cx, id);
+        if reads_here && !had_reader_here {
+            self.acknowledge_all(cx);
         }
     }
 
@@ -444,6 +442,9 @@ impl Holder {
         }
         if losses == before && self.ledger.ending() == ending {
             return;
+        }
+        if self.ledger.ending() != ending {
+            self.acknowledge_all(cx);
         }
         for (id, seat) in self.ledger.seats.iter() {
             match seat.direction() {

@@ -226,3 +226,17 @@ fn word_of_a_successor_does_not_restart_the_countdown_beside_a_deposed_holder() 
         s.within(PROMISED, write).unwrap_err();
     }
 }
+
+#[test]
+fn a_successor_that_no_reader_reaches_confirms_no_write() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(1, 0);
+    s.share(reader, 0);
+    s.run(PROMPT);
+    s.lose(frames("receipt").from(0));
+    let write = s.start_write(writer, 24);
+    s.run(PROMPT);
+    s.strike(Fault::PowerLoss(0));
+    assert_eq!(s.within(PROMISED, write), Err(CallError::Unknown));
+    s.finish();
+}
