@@ -148,7 +148,9 @@ fn check_copies(model: &Model, stream: &Stream, row: usize, alone: &Spans) -> Ve
             reader.adrift && span(reader.opened, reader.opened + PROMISED).meets(write.during)
         };
         let answered = |reader: &Hold| {
-            could_answer(&model.faults, owner, model.place(reader), write.during)
+            // An inbox whose reader has closed may go to any node, and confirm from there.
+            let relayed = reader.closing < write.during.to;
+            could_answer(&model.faults, owner, model.place(reader), write.during, relayed)
                 && gone(model, reader) > write.during.from
                 && reader.asked <= write.during.from
         };

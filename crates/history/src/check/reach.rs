@@ -29,8 +29,15 @@ pub fn surely_apart(faults: &Faults, one: &Process, other: &Process, window: Spa
     apart.into_iter().collect()
 }
 
-/// Whether what `asker` sent as `call` began could arrive, and an answer sent then be let through as it ended.
-pub fn could_answer(faults: &Faults, asker: &Process, other: &Process, call: Span) -> bool {
+/// Whether what `asker` sent as `call` began could arrive, and an answer sent then be let through as
+/// it ended. An answer that is `relayed` needs no way back from that node.
+pub fn could_answer(
+    faults: &Faults,
+    asker: &Process,
+    other: &Process,
+    call: Span,
+    relayed: bool,
+) -> bool {
     let blocked =
         |at: Nanos, from, to| faults.cuts(span(at, at + 1)).any(|cut| cut.blocks(from, to));
     let began = span(call.from, call.from + 1);
@@ -39,7 +46,7 @@ pub fn could_answer(faults: &Faults, asker: &Process, other: &Process, call: Spa
             let paused = faults.pauses(b).any(|pause| pause.maybe.meets(began));
             let dead =
                 faults.crash(b, its.during.from).is_some_and(|crash| crash.maybe.from <= call.from);
-            let heard_at = |node| node == b || !blocked(call.to, b, node);
+            let heard_at = |node| relayed || node == b || !blocked(call.to, b, node);
             let ended = span(call.to, call.to + 1);
             !(paused || dead || blocked(call.from, a, b)) && asker.nodes_in(ended).any(heard_at)
         })

@@ -4,6 +4,7 @@
 use rustc_hash::FxHashMap;
 
 use super::causes::may_be_lost;
+use super::reach::in_doubt;
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Failure, Request};
 use crate::event::{Fault, Nodes};
@@ -184,7 +185,8 @@ fn is_served(model: &Model, names: &Names, name: &str, caller: &Process, during:
             model.streams[sharer.stream].kind != Kind::Datagrams
                 || !may_be_lost(model, sharer, during.to)
         };
-        there.covers(during) && !is_parted(model, caller, owner, during) && bound()
+        let runs = in_doubt(model, owner, during).next().is_none();
+        there.covers(during) && runs && !is_parted(model, caller, owner, during) && bound()
     };
     desks_safe && caller.dying > during.to && names.sharers(model, name).any(ready)
 }
@@ -293,7 +295,7 @@ pub fn check_connected(model: &Model, names: &Names, stream: &Stream) -> Verdict
         return Ok(());
     };
     let (name, reader) = (model.streams[listener].name.as_deref(), &model.holds[reader]);
-    let in_doubt = |call: &Call| match (&call.request, call.failure) {
+    let is_open = |call: &Call| match (&call.request, call.failure) {
         (Request::Dial { .. }, _) => true,
         (Request::Connect { .. }, None) => call.during.to == NEVER,
         (Request::Connect { .. }, Some(failure)) => {
@@ -303,7 +305,7 @@ pub fn check_connected(model: &Model, names: &Names, stream: &Stream) -> Verdict
     };
     let mut calls = name.into_iter().flat_map(|name| names.calls(name));
     if !model.holds[writer].is_unseen()
-        || calls.any(|call| call.during.from < reader.opened && in_doubt(call))
+        || calls.any(|call| call.during.from < reader.opened && is_open(call))
     {
         return Ok(());
     }

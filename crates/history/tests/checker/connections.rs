@@ -308,3 +308,20 @@ fn a_listener_that_closed_beside_a_namesake_refuses_only_for_a_second() {
         s.call(caller, connect(), Err(Failure::ConnectionRefused));
     });
 }
+
+#[test]
+fn a_sharer_whose_source_died_in_its_move_is_out_of_service_only_without_the_arbiter() {
+    planted(RefusalWithoutCause, |s, bug| {
+        let ([sharer, other], caller) = (listener(s, "api"), s.process(0));
+        s.close(other);
+        s.wait(6_000);
+        let source = s.place(sharer.process).0;
+        let moving = s.seal(sharer.process, 3);
+        moving.on_target(s, MoveStep::Prepared);
+        s.crash(source);
+        if !bug {
+            s.strike(Fault::ArbiterOut(only(&[3])));
+        }
+        s.call(caller, connect(), Err(Failure::ConnectionRefused));
+    });
+}

@@ -429,3 +429,20 @@ fn a_move_in_doubt_keeps_a_writer_from_a_reader_only_until_its_close_returns() {
         s.try_write(writer, Some(Failure::Unknown));
     });
 }
+
+#[test]
+fn a_write_that_got_through_one_way_is_confirmed_from_elsewhere_only_once_its_reader_has_closed() {
+    // Either the write cannot have arrived, or its reader is still there.
+    for both_ways in [false, true] {
+        planted(SavedWithoutCopy, |s, bug| {
+            let (writer, reader) = s.pipe(0, 1);
+            s.strike(Fault::Cut { from: only(&[1]), to: only(&[0]), one_way: !(bug && both_ways) });
+            let record = s.record();
+            let write = s.begin_write(writer, record, &[]);
+            if !bug || both_ways {
+                s.close(reader);
+            }
+            s.end(write, Ok(Reply::Saved { redirects: 0 }));
+        });
+    }
+}
