@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crate::arbiter::{Answer, Query, Question};
 use crate::context::{Asker, Context};
-use crate::id::InboxId;
+use crate::id::{InboxId, NodeId};
 use crate::limits::{BEAT, HURRY, ms};
 use crate::marks::Mark;
 use crate::time::Time;
@@ -34,14 +34,16 @@ enum Bid {
     Unanswered,
     Refused,
     Won,
-    Lost,
+    /// To that node.
+    Lost(NodeId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Result {
     Open,
     Won,
-    Lost,
+    /// To that node.
+    Lost(NodeId),
 }
 
 impl Candidacy {
@@ -55,9 +57,9 @@ impl Candidacy {
             return;
         };
         *bid = match (*bid, answer) {
-            (Bid::Won | Bid::Lost, _) => *bid,
+            (Bid::Won | Bid::Lost(_), _) => *bid,
             (_, Answer::Verdict(winner)) if *winner == cx.id => Bid::Won,
-            (_, Answer::Verdict(_)) => Bid::Lost,
+            (_, Answer::Verdict(winner)) => Bid::Lost(*winner),
             (_, Answer::Refused) => {
                 cx.mark(Mark::QuestionRefused);
                 Bid::Refused
@@ -83,7 +85,7 @@ impl Candidacy {
             match self.bids.iter().position(|(asked, _)| *asked == question) {
                 Some(at) => match self.bids[at].1 {
                     Bid::Won => continue,
-                    Bid::Lost => return Result::Lost,
+                    Bid::Lost(winner) => return Result::Lost(winner),
                     Bid::Asking | Bid::Refused => return Result::Open,
                     Bid::Unanswered => self.bids[at].1 = Bid::Asking,
                 },

@@ -141,8 +141,10 @@ impl Holder {
         let overdue = candidacy::is_overdue(cx, since, BID_AFTER, suspected);
         match self.replication.candidacy.pursue(cx, self.id, self.ledger.questions(), overdue) {
             candidacy::Result::Won => self.go_on_alone(cx),
-            candidacy::Result::Lost => {
+            candidacy::Result::Lost(winner) => {
                 cx.mark(Mark::HolderDeposed);
+                // The others can only lose too, and until then would keep the name from its next use.
+                self.replication.dismiss(cx, self.id, |member| member.node != winner);
                 return Fate::Deposed(since);
             }
             candidacy::Result::Open if silence >= DEADLINE => {

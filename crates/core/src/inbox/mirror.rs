@@ -174,7 +174,7 @@ impl Mirror {
         let overdue = candidacy::is_overdue(cx, self.in_touch, BID_AFTER, urgent);
         match candidacy.pursue(cx, inbox, self.ledger.questions(), overdue) {
             candidacy::Result::Won => Fate::TakesOver,
-            candidacy::Result::Lost => {
+            candidacy::Result::Lost(_) => {
                 cx.mark(Mark::StandbyLost);
                 Fate::Goes
             }

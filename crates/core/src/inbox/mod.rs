@@ -133,7 +133,11 @@ impl Inboxes {
             return cx.tell(node, inbox, from, ToReference::Evicted);
         }
         // Whatever waits for an answer gets one, so that the push only saves time.
-        if let ToInbox::Attach { .. } | ToInbox::Write { .. } | ToInbox::Claim { .. } = body {
+        if let ToInbox::Attach { .. }
+        | ToInbox::Write { .. }
+        | ToInbox::Claim { .. }
+        | ToInbox::Leave { .. } = body
+        {
             let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
             let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
             cx.tell(node, inbox, from, newest.map_or(ToReference::NotHere, ToReference::Redirect));
