@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 
 use super::losses::may_drop_grant;
 use super::{Breach, PROMISED, Verdict, breach};
-use crate::call::{Direction, Failure};
+use crate::call::Failure;
 use crate::event::Seconds;
 use crate::id::Nanos;
 use crate::model::{Asks, Chunk, Got, Kind, Model, Read, SHORT_FAULT, Stream, Write};
@@ -90,7 +90,7 @@ impl<'a> Delivery<'a> {
             let (Got::Data(chunk) | Got::SetAside { chunk, .. }) = read.got else { continue };
             for &piece in stream.pieces_of(chunk) {
                 if !rows.contains_key(&piece.record)
-                    && self.model.has_blind_end(stream, Direction::Write, read.during.to)
+                    && self.model.may_lack_write(stream, read.during.to)
                 {
                     self.unwritten.get_or_insert(read.during.to);
                     continue;

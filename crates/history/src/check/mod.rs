@@ -96,15 +96,17 @@ fn judge(builder: Builder, streams: impl FnOnce(&Model, &[Stream]) -> Vec<Part>)
         file(check_call(&model, &names, call), &|breach| doubts::of_call(&model, call, breach));
     }
     for stream in &model.streams {
-        file(refusals::check_connected(&model, &names, stream), &|_| model.is_obscured(stream));
+        file(refusals::check_connected(&model, &names, stream), &|_| false);
     }
     for attempt in &model.processes.attempts {
-        file(moves::check_attempt(&model, attempt), &|_| {
-            doubts::of_process(&model, attempt.process)
+        file(moves::check_attempt(&model, attempt), &|breach| {
+            doubts::of_process(&model, attempt.process, breach)
         });
     }
     for ask in &model.processes.asks {
-        file(moves::check_ask(&model, &names, ask), &|_| doubts::of_process(&model, ask.process));
+        file(moves::check_ask(&model, &names, ask), &|breach| {
+            doubts::of_process(&model, ask.process, breach)
+        });
     }
     let (mut writes, mut errors) = (Vec::new(), Vec::new());
     for part in streams(&model, &model.streams) {

@@ -104,10 +104,10 @@ impl Builder {
         }
         self.model.processes.finish(&self.model.faults);
         let Model { processes, gaps, .. } = &mut self.model;
-        for attempt in processes.attempts.iter().filter(|attempt| attempt.frozen != NEVER) {
-            let during = span(attempt.begun, attempt.running.min(attempt.thawed));
+        for attempt in processes.attempts.iter().filter(|attempt| attempt.is_in_doubt()) {
+            let during = span(attempt.begun, attempt.settled);
             let process = processes.all[attempt.process].id;
-            gaps.note_move(process, [attempt.source, attempt.target], during);
+            gaps.note_move(process, attempt.target, during);
         }
         for process in &mut self.model.processes.all {
             process.label = self.labels.get(&process.id).copied().unwrap_or(0);
@@ -125,7 +125,7 @@ impl Builder {
     fn step(&mut self, process: ProcessId, id: MoveId, step: MoveStep, node: Node) {
         let Model { processes, gaps, end: at, .. } = &mut self.model;
         match processes.attempt(id) {
-            Some(it) => gaps.note_move(process, [it.source, it.target], span(it.begun, *at)),
+            Some(it) => gaps.note_move(process, it.source, span(it.begun, *at)),
             None => gaps.note_stray_step(process, *at),
         }
         processes.step(id, step, *at, node, self.found.of(gaps.has_moved_unseen(process)));

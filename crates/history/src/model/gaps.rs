@@ -34,10 +34,6 @@ impl Gaps {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
-    }
-
     pub fn any_before(&self, at: Nanos) -> bool {
         self.all.first().is_some_and(|first| first.from < at)
     }
@@ -46,9 +42,9 @@ impl Gaps {
         self.parents.insert(parent, at);
     }
 
-    /// The process was in a move between `nodes` for that time.
-    pub fn note_move(&mut self, process: ProcessId, nodes: [Node; 2], during: Span) {
-        if nodes.into_iter().any(|node| self.of(node, during).is_some()) {
+    /// The process was in a move to or from `node` for that time.
+    pub fn note_move(&mut self, process: ProcessId, node: Node, during: Span) {
+        if self.of(node, during).is_some() {
             self.obscured.insert(process);
         }
     }
@@ -88,22 +84,28 @@ impl Gaps {
 impl Model {
     /// Whether one of the holds at that end may have been used, or closed, off the record by `at`.
     pub fn has_blind_end(&self, stream: &Stream, end: Direction, at: Nanos) -> bool {
-        let rows = if end == Direction::Read { &stream.readers } else { &stream.writers };
         let blind = |hold: &Hold| {
             let gap = self.gaps.blinding(self.owner(hold));
             !hold.outside && gap.is_some_and(|gap| gap.from < hold.closing.min(at))
         };
-        !self.gaps.is_empty() && self.holds_of(rows).any(blind)
+        self.gaps.any_before(at) && self.holds_of(stream.end(end)).any(blind)
     }
 
-    /// Whether the history may not show who held the stream's ends, or where.
-    pub fn is_obscured(&self, stream: &Stream) -> bool {
-        let accepted_unseen = |hold: &Hold| {
-            let waiting = span(hold.asked, hold.asked + LATE_ACCEPT);
-            hold.is_unseen() && self.gaps.all.iter().any(|gap| gap.meets(waiting))
-        };
-        let mut holds = self.holds_of(&stream.readers).chain(self.holds_of(&stream.writers));
-        !self.gaps.is_empty()
-            && holds.any(|hold| self.gaps.obscures(self.owner(hold)) || accepted_unseen(hold))
+    /// Whether by `at` the history may not show who held that end, or where.
+    pub fn has_obscured_end(&self, stream: &Stream, end: Direction, at: Nanos) -> bool {
+        let obscured = |hold| self.gaps.obscures(self.owner(hold)) || self.accepted_unseen(hold);
+        self.gaps.any_before(at) && self.holds_of(stream.end(end)).any(obscured)
+    }
+
+    /// Whether a write to the stream may be missing from the history by `at`.
+    pub fn may_lack_write(&self, stream: &Stream, at: Nanos) -> bool {
+        self.has_blind_end(stream, Direction::Write, at)
+            || self.holds_of(&stream.writers).any(|hold| self.accepted_unseen(hold))
+    }
+
+    /// It stands for the other end of a connection whose acceptance may be among the lost records.
+    fn accepted_unseen(&self, hold: &Hold) -> bool {
+        let waiting = span(hold.asked, hold.asked + LATE_ACCEPT);
+        hold.is_unseen() && self.gaps.all.iter().any(|gap| gap.meets(waiting))
     }
 }

@@ -241,6 +241,13 @@ impl Stream {
         &self.pieces[chunk.first as usize..][..chunk.count as usize]
     }
 
+    pub fn end(&self, direction: Direction) -> &[usize] {
+        match direction {
+            Direction::Read => &self.readers,
+            Direction::Write => &self.writers,
+        }
+    }
+
     pub fn end_mut(&mut self, direction: Direction) -> &mut Vec<usize> {
         match direction {
             Direction::Read => &mut self.readers,

@@ -92,3 +92,23 @@ fn a_process_may_leave_or_arrive_off_the_record() {
         assert!(report.doubt_count > 0);
     }
 }
+
+#[test]
+fn a_move_off_the_record_excuses_no_wrong_byte() {
+    for broken in [Duplicate, Reordered, SavedButLost] {
+        planted(broken, |s, bug| {
+            let (writer, reader) = s.pipe(0, 1);
+            lose_power(s, |s| s.migrate(writer.process, 2));
+            let [first, second] = [s.write(writer), s.write(writer)];
+            s.close(writer);
+            let read: &[Record] = match broken {
+                Duplicate if bug => &[first, first, second],
+                Reordered if bug => &[second, first],
+                SavedButLost if bug => &[first],
+                _ => &[first, second],
+            };
+            s.read(reader, read);
+            s.gets(reader, Ok(Reply::End));
+        });
+    }
+}
