@@ -126,6 +126,8 @@ fn failover_may_fail(model: &Model, stream: &Stream, window: Span) -> bool {
             .filter(move |(host, until)| span(host.lineage, until + PROMISED).meets(during));
         hosts.flat_map(move |(host, _)| model.place(host).nodes_in(during.widened(PROMISED, 0)))
     };
+    // All the crashes of one machine have the same span, and there may be hundreds.
+    let mut asked = None;
     faults.during(window).filter(|first| first.is_severe()).any(|first| {
         let near = first.disturbance().widened(PROMISED, PROMISED).within(span(0, window.to));
         let on_reader =
@@ -143,6 +145,7 @@ fn failover_may_fail(model: &Model, stream: &Stream, window: Span) -> bool {
         near.meets(window)
             && (seconds.any(|second| on_reader(first) || on_reader(second))
                 || on_reader(first) && faults.during(bidding).any(mutes_standby)
-                || reader_nodes(near).any(|node| !faults.arbiter_out(node, near).is_empty()))
+                || asked.replace(near) != Some(near)
+                    && reader_nodes(near).any(|node| !faults.arbiter_out(node, near).is_empty()))
     })
 }

@@ -139,7 +139,9 @@ impl Faults {
     pub fn arbiter_out(&self, node: Node, window: Span) -> Spans {
         let lacks_majority = |at: Nanos| {
             let silent = |&&member: &&Node| {
-                self.during(span(at, at)).any(|s| s.stops(member) || s.cuts(member, node))
+                let then = span(at, at);
+                self.of(member).any(|stop| stop.maybe.meets(then))
+                    || self.cuts(then).any(|cut| cut.cuts(member, node))
             };
             self.arbiter.iter().filter(silent).count() * 2 > self.arbiter.len()
         };
@@ -236,9 +238,5 @@ impl Strike {
             Fault::MovesRefused(_) => span(self.maybe.from, self.maybe.from),
             _ => self.maybe,
         }
-    }
-
-    fn stops(&self, node: Node) -> bool {
-        matches!(self.fault, Fault::Crash(victim) | Fault::Pause(victim) if victim == node)
     }
 }
