@@ -13,6 +13,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::io::{poll_read_buf, poll_write_buf};
 
+use crate::keys::Standing;
+
 /// What the arbiter accepts in one message: a query, or a node's entry.
 pub const REQUEST_BYTES_MAX: usize = 16 << 10;
 /// What it may send in one, and may have unsent: the whole roster, or the whole ledger.
@@ -24,14 +26,21 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 /// Every wait on it may be cancelled without losing anything.
 pub struct Channel {
     stream: TlsStream<TcpStream>,
+    pub standing: Standing,
     incoming: BytesMut,
     incoming_bytes_max: usize,
     outgoing: BytesMut,
 }
 
 impl Channel {
-    pub fn new(stream: TlsStream<TcpStream>, incoming_bytes_max: usize) -> Self {
-        Self { stream, incoming: BytesMut::new(), incoming_bytes_max, outgoing: BytesMut::new() }
+    pub fn new(
+        stream: TlsStream<TcpStream>,
+        standing: Standing,
+        incoming_bytes_max: usize,
+    ) -> io::Result<Self> {
+        let (standing, (incoming, outgoing)) =
+            (standing.of(stream.get_ref().1)?, Default::default());
+        Ok(Self { stream, standing, incoming, incoming_bytes_max, outgoing })
     }
 
     /// Only queues the message. It leaves during `receive` or `flush`.
@@ -47,6 +56,7 @@ impl Channel {
 
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         poll_fn(|context| {
+            self.standing.check()?;
             if let Poll::Ready(Err(error)) = self.poll_flush(context) {
                 return Poll::Ready(Err(error));
             }
@@ -66,8 +76,7 @@ impl Channel {
 
     /// Whether the other end showed a certificate that was issued for `name`.
     pub fn is_with(&self, name: &str) -> bool {
-        let chain = self.stream.get_ref().1.peer_certificates().unwrap_or_default();
-        chain.first().is_some_and(|certificate| driftline_pki::certifies(certificate, name))
+        self.standing.is_with(name)
     }
 
     /// For a protocol in which nothing more has been sent yet, in either direction.

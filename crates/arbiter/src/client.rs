@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use driftline_core::{Answer, Duty, Era, NodeId, Query, QueryId};
-use driftline_pki::Credentials;
+use driftline_pki::{Credentials, Revoked};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::background::{Background, client_runtime};
+use crate::keys::Keys;
 use crate::survey::{MemberHealth, take_rolls};
 use crate::tls::{Dialer, require_name};
 use crate::wire::Entry;
@@ -51,6 +52,8 @@ pub enum Event {
         query: QueryId,
         answer: Answer,
     },
+    /// The arbiter knows of certificates that are revoked, and this client did not.
+    Revoked(Revoked),
     /// See `Client::call_roll`.
     Roll(Vec<MemberHealth>),
 }
@@ -61,6 +64,7 @@ pub struct Client {
     errands: UnboundedSender<Errand>,
     _thread: Background,
     roll: Arc<Notify>,
+    keys: Keys,
 }
 
 enum Errand {
@@ -81,6 +85,7 @@ impl Client {
         require_name(&config.credentials, &config.me.name)?;
         let dialer = Dialer::new(&config.credentials, Some(config.me.address.ip()))?;
         let (errands, asked) = unbounded_channel();
+        let keys = dialer.keys.clone();
         let (sender, events) = mpsc::channel();
         let outlet = Outlet { sender, wake: Arc::new(wake) };
         let roll = Arc::new(Notify::new());
@@ -94,7 +99,12 @@ impl Client {
             }
         };
         let thread = Background::spawn("arbiter-client", client_runtime()?, work)?;
-        Ok((Self { errands, _thread: thread, roll }, events))
+        Ok((Self { errands, _thread: thread, keys, roll }, events))
+    }
+
+    /// The credentials must be for the same name as before.
+    pub fn reload(&self, credentials: &Credentials) -> Result<(), Error> {
+        self.keys.reload(credentials)
     }
 
     /// Asks each member whether it serves. An `Event::Roll` follows within three seconds.

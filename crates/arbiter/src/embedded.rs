@@ -8,15 +8,17 @@ use driftline_pki::Credentials;
 use tokio::sync::oneshot;
 
 use crate::background::{Background, server_runtime};
+use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::service::Service;
-use crate::tls::Listener;
+use crate::tls::{Listener, require_name};
 use crate::wire::Hello;
-use crate::{Error, nonce, session};
+use crate::{CERTIFICATE_NAME, Error, nonce, session};
 
 /// Serves until it is dropped. Each start is a new generation.
 pub struct Embedded {
     address: SocketAddr,
+    keys: Keys,
     // Dropped in this order: the first ends the thread, and the second waits for it.
     _stop: oneshot::Sender<()>,
     _thread: Background,
@@ -39,9 +41,15 @@ impl Embedded {
                 return Err(error);
             }
         };
-        let address = listener.address;
+        let (address, keys) = (listener.address, listener.keys.clone());
         let thread = Background::spawn("arbiter", runtime, serve(listener, stopped))?;
-        Ok(Self { address, _stop: stop, _thread: thread })
+        Ok(Self { address, keys, _stop: stop, _thread: thread })
+    }
+
+    /// Hangs up on every node whose certificate is now revoked, and tells the others of those.
+    pub fn reload(&self, credentials: &Credentials) -> Result<(), Error> {
+        require_name(credentials, CERTIFICATE_NAME)?;
+        self.keys.reload(credentials)
     }
 
     pub fn address(&self) -> SocketAddr {

@@ -12,6 +12,7 @@ mod client;
 mod embedded;
 #[doc(hidden)]
 pub mod fuzzing;
+mod keys;
 mod ledger;
 mod member;
 mod service;

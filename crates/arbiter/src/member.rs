@@ -27,15 +27,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftline_pki::Credentials;
-use tokio::signal::unix::{SignalKind, signal};
+use driftline_pki::{CredentialPaths, Credentials};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::background::server_runtime;
 use crate::channel::Channel;
+use crate::keys::Keys;
 use crate::service::Service;
-use crate::tls::{Dialer, Listener};
+use crate::tls::{Dialer, Listener, require_name};
 use crate::wire::Hello;
 use crate::{CERTIFICATE_NAME, Error, session};
 use etcd::Installation;
@@ -57,13 +58,14 @@ pub struct MemberConfig {
     pub data_dir: PathBuf,
     /// The etcd program: a path, or a name to look for on `PATH`.
     pub etcd: PathBuf,
-    /// Issued for [`CERTIFICATE_NAME`].
-    pub credentials: Credentials,
+    /// Issued for [`CERTIFICATE_NAME`], and read again at each SIGHUP.
+    pub credentials: CredentialPaths,
 }
 
 impl MemberConfig {
-    /// Finds what is wrong with the list of members.
+    /// Finds what is wrong with the credentials or the list of members.
     pub fn check(&self) -> Result<(), Error> {
+        load(&self.credentials)?;
         self.seating().map(drop)
     }
 
@@ -84,12 +86,15 @@ impl MemberConfig {
 /// Runs one member until SIGTERM or SIGINT. Its etcd dies with the calling thread, however that ends.
 pub fn run_member(config: MemberConfig) -> Result<(), Error> {
     let (members, seat) = config.seating()?;
-    let MemberConfig { listen, data_dir, etcd, credentials, .. } = config;
-    let dialer = Dialer::new(&credentials, Some(listen.ip()))?;
+    let MemberConfig { listen, data_dir, etcd, credentials: paths, .. } = config;
+    let credentials = load(&paths)?;
     server_runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(Error::Thread)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::Thread)?;
         let listener = Listener::bind(listen, &credentials)?;
+        let dialer = Dialer::with(listener.keys.clone(), Some(listen.ip()))?;
+        let hangups = signal(SignalKind::hangup()).map_err(Error::Thread)?;
+        tokio::spawn(reload_at_each(hangups, paths, listener.keys.clone()));
         let installation = Installation::claim(etcd, data_dir)?;
         let (offers, offered) = mpsc::channel(members.len());
         let member = Arc::new(Member {
@@ -107,6 +112,20 @@ pub fn run_member(config: MemberConfig) -> Result<(), Error> {
             _ = interrupt.recv() => Ok(()),
         }
     })
+}
+
+fn load(paths: &CredentialPaths) -> Result<Credentials, Error> {
+    let credentials = Credentials::load(paths)?;
+    require_name(&credentials, CERTIFICATE_NAME).map(|()| credentials)
+}
+
+async fn reload_at_each(mut hangups: Signal, paths: CredentialPaths, keys: Keys) {
+    while hangups.recv().await.is_some() {
+        match load(&paths).and_then(|credentials| keys.reload(&credentials)) {
+            Ok(()) => tracing::info!("reloaded the certificates"),
+            Err(error) => tracing::error!("the certificates stay as they were: {error}"),
+        }
+    }
 }
 
 /// What the supervisor shares with the tasks that answer callers.

@@ -36,6 +36,7 @@ pub async fn serve_node(
     }
     let (reply_to, mut replies) = mpsc::unbounded_channel();
     let mut news = service.news();
+    let mut revocations = channel.standing.revocations();
     let mut told = Told { version: seen, quiet_until: Instant::now() };
     let mut heard = Instant::now();
     // Until the node's registration has been applied, this ledger may be behind what the node has
@@ -53,6 +54,7 @@ pub async fn serve_node(
                 has_news = false;
                 channel.send(&told.catch_up(service));
             }
+            revoked = revocations.next() => channel.send(&ToNode::Revoked(revoked)),
             _ = news.changed(), if !has_news => has_news = true,
             message = channel.receive() => {
                 heard = Instant::now();

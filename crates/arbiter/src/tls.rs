@@ -1,19 +1,23 @@
 //! Opening and accepting the arbiter's connections, with a certificate on both sides.
 
+use std::collections::VecDeque;
+use std::fmt;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use driftline_core::PROTOCOL_VERSION;
 use driftline_pki::Credentials;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::TlsStream;
 
 use crate::channel::{Channel, REPLY_BYTES_MAX, REQUEST_BYTES_MAX};
+use crate::keys::Keys;
 use crate::wire::Hello;
 use crate::{CERTIFICATE_NAME, Error, Mismatch};
 
@@ -22,10 +26,13 @@ const HELLO_PATIENCE: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// A whole cluster may dial at once.
 const BACKLOG: u32 = 4096;
+/// A caller must have said hello by the time that so many more have come.
+const CALLERS_MAX: usize = BACKLOG as usize;
+const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Dialer {
-    connector: TlsConnector,
+    pub keys: Keys,
     arbiter: ServerName<'static>,
     source: Option<IpAddr>,
 }
@@ -33,10 +40,11 @@ pub struct Dialer {
 impl Dialer {
     /// Connections come from `source`, so that they share the fate of the host that has it.
     pub fn new(credentials: &Credentials, source: Option<IpAddr>) -> Result<Self, Error> {
-        let mut config = credentials.client_config()?;
-        config.alpn_protocols = vec![PROTOCOL.to_vec()];
-        let arbiter = driftline_pki::server_name(CERTIFICATE_NAME)?;
-        Ok(Self { connector: Arc::new(config).into(), arbiter, source })
+        Self::with(Keys::new(credentials, PROTOCOL)?, source)
+    }
+
+    pub fn with(keys: Keys, source: Option<IpAddr>) -> Result<Self, Error> {
+        Ok(Self { keys, arbiter: driftline_pki::server_name(CERTIFICATE_NAME)?, source })
     }
 
     pub async fn dial(&self, address: SocketAddr) -> io::Result<Channel> {
@@ -46,14 +54,15 @@ impl Dialer {
         }
         let stream = socket.connect(address).await?;
         stream.set_nodelay(true)?;
-        let stream = self.connector.connect(self.arbiter.clone(), stream).await?;
-        Ok(Channel::new(compare_versions(stream.into()).await?, REPLY_BYTES_MAX))
+        let standing = self.keys.standing();
+        let stream = self.keys.connector().connect(self.arbiter.clone(), stream).await?;
+        Channel::new(compare_versions(stream.into()).await?, standing, REPLY_BYTES_MAX)
     }
 }
 
 pub struct Listener {
     socket: TcpListener,
-    acceptor: TlsAcceptor,
+    pub keys: Keys,
     pub address: SocketAddr,
 }
 
@@ -61,8 +70,7 @@ impl Listener {
     /// Must be called within a runtime.
     pub fn bind(address: SocketAddr, credentials: &Credentials) -> Result<Self, Error> {
         require_name(credentials, CERTIFICATE_NAME)?;
-        let mut config = credentials.server_config()?;
-        config.alpn_protocols = vec![PROTOCOL.to_vec()];
+        let keys = Keys::new(credentials, PROTOCOL)?;
         let listen = || {
             let socket = socket_for(address)?;
             socket.set_reuseaddr(true)?;
@@ -70,7 +78,7 @@ impl Listener {
             Ok((socket.local_addr()?, socket.listen(BACKLOG)?))
         };
         let (address, socket) = listen().map_err(|source| Error::Listen { address, source })?;
-        Ok(Self { socket, acceptor: Arc::new(config).into(), address })
+        Ok(Self { socket, keys, address })
     }
 
     /// Runs `handle` in a task of its own for each caller who says hello. Never returns.
@@ -79,25 +87,37 @@ impl Listener {
         H: FnOnce(Channel, Hello) -> F + Clone + Send + 'static,
         F: Future<Output = io::Result<()>> + Send,
     {
+        let (mut porch, complaints) = (VecDeque::new(), Arc::new(Complaints::default()));
         loop {
             let (stream, caller) = match self.socket.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
-                    tracing::warn!(%error, "the arbiter cannot accept a connection");
+                    complaints.make(format_args!("cannot accept a connection: {error}"));
                     sleep(ACCEPT_RETRY).await;
                     continue;
                 }
             };
-            let (acceptor, handle) = (self.acceptor.clone(), handle.clone());
+            // Making room, where refusing would let idle connections lock the real ones out.
+            let (place, evicted) = oneshot::channel::<()>();
+            porch.push_front(place);
+            porch.truncate(CALLERS_MAX);
+            let (keys, handle, complaints) =
+                (self.keys.clone(), handle.clone(), complaints.clone());
             tokio::spawn(async move {
                 let outcome = async {
-                    let (channel, hello) =
-                        timeout(HELLO_PATIENCE, greet(acceptor, stream)).await??;
-                    handle(channel, hello).await
+                    let (channel, hello) = tokio::select! {
+                        greeted = timeout(HELLO_PATIENCE, greet(&keys, stream)) => greeted??,
+                        _ = evicted => return Err(ErrorKind::TimedOut.into()),
+                    };
+                    tokio::select! {
+                        biased;
+                        error = channel.standing.clone().until_lost() => Err(error),
+                        outcome = handle(channel, hello) => outcome,
+                    }
                 };
                 match outcome.await {
                     Err(error) if is_misconduct(&error) => {
-                        tracing::warn!(%caller, %error, "the arbiter turned a caller away");
+                        complaints.make(format_args!("turned {caller} away: {error}"));
                     }
                     outcome => tracing::trace!(%caller, ?outcome, "a connection ended"),
                 }
@@ -106,14 +126,29 @@ impl Listener {
     }
 }
 
+/// Strangers must not be able to fill the log. Holds when the last complaint was made.
+#[derive(Default)]
+struct Complaints(Mutex<Option<Instant>>);
+
+impl Complaints {
+    fn make(&self, complaint: fmt::Arguments) {
+        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if last.is_none_or(|last| last.elapsed() > COMPLAINT_GAP) {
+            *last = Some(Instant::now());
+            tracing::warn!("the arbiter {complaint}");
+        }
+    }
+}
+
 pub fn require_name(credentials: &Credentials, name: &str) -> Result<(), Error> {
     credentials.is_for(name)?.then_some(()).ok_or_else(|| Error::WrongCertificate(name.to_owned()))
 }
 
-async fn greet(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<(Channel, Hello)> {
+async fn greet(keys: &Keys, stream: TcpStream) -> io::Result<(Channel, Hello)> {
+    let (standing, acceptor) = (keys.standing(), keys.acceptor()?);
     stream.set_nodelay(true)?;
     let stream = compare_versions(acceptor.accept(stream).await?.into()).await?;
-    let mut channel = Channel::new(stream, REQUEST_BYTES_MAX);
+    let mut channel = Channel::new(stream, standing, REQUEST_BYTES_MAX)?;
     let hello = channel.receive().await?;
     Ok((channel, hello))
 }

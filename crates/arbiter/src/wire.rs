@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 
 use driftline_core::{Answer, Duty, Era, NodeId, Query};
+use driftline_pki::Revoked;
 use serde::{Deserialize, Serialize};
 
 use crate::member;
@@ -88,6 +89,8 @@ pub enum ToNode {
         version: Version,
         roster: Update,
     },
+    /// All that this member knows to be revoked.
+    Revoked(Revoked),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,7 +47,7 @@ pub struct Listing {
 #[derive(Args, Clone)]
 #[command(next_help_heading = "Certificates (`driftline certs` makes them)")]
 pub struct Certificates {
-    /// The cluster's certificate authority, in PEM
+    /// The cluster's certificate authorities and their revocation lists, in PEM
     #[arg(long, env = "DRIFTLINE_CACERT", value_name = "FILE")]
     cacert: PathBuf,
     /// Our own certificate, in PEM
@@ -60,8 +60,11 @@ pub struct Certificates {
 
 impl Certificates {
     pub fn load(self) -> Result<Credentials> {
-        let Self { cacert, cert, key } = self;
-        Ok(Credentials::load(&CredentialPaths { cacert, cert, key })?)
+        Ok(Credentials::load(&self.paths())?)
+    }
+
+    pub fn paths(self) -> CredentialPaths {
+        CredentialPaths { cacert: self.cacert, cert: self.cert, key: self.key }
     }
 }
 

@@ -91,6 +91,13 @@ impl Child {
         }
     }
 
+    /// Sends SIGHUP to the process alone, since its descendants would die of it.
+    pub fn hang_up(&self) {
+        if !self.reaped {
+            let _ = rustix::process::kill_process(Pid::from_child(&self.process), Signal::HUP);
+        }
+    }
+
     /// Waits until the process has stopped or ended.
     pub fn await_stop(&self) {
         let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;

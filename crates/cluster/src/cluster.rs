@@ -8,9 +8,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use driftline_arbiter::{Embedded, survey};
+use driftline_arbiter::{CERTIFICATE_NAME, Embedded, survey};
 use driftline_node::control::{Client, Request, Response};
-use driftline_pki::Credentials;
+use driftline_pki::{CredentialPaths, Credentials};
 use rustix::process::{Resource, Rlimit, Signal};
 
 use crate::block::{Block, NODES_MAX};
@@ -29,7 +29,7 @@ pub struct Cluster {
     // The order of these fields is the order in which the cluster is taken down.
     machines: Vec<Mutex<Machine>>,
     launcher: Launcher,
-    _embedded: Option<Embedded>,
+    embedded: Option<Embedded>,
     filter: Option<Mutex<Filter>>,
     crashes: Mutex<Vec<ClusterError>>,
     credentials: Credentials,
@@ -78,7 +78,7 @@ impl Cluster {
         let cluster = Self {
             machines: (0..layout.plan.nodes).map(|_| Mutex::default()).collect(),
             launcher: Launcher::new()?,
-            _embedded: embedded,
+            embedded,
             filter: filter.map(Mutex::new),
             crashes: Mutex::default(),
             credentials,
@@ -174,6 +174,21 @@ impl Cluster {
     /// How many verdicts the arbiter keeps. `None` if it does not answer within two seconds.
     pub fn verdicts(&self) -> Option<usize> {
         survey(&self.layout.arbiter_addresses(), &self.credentials).ok().map(|it| it.verdicts)
+    }
+
+    /// Has every node and the arbiter read their certificates again.
+    pub fn reload(&self) -> Result<(), ClusterError> {
+        (0..self.size()).for_each(|node| self.machine(node).daemon.iter().for_each(Child::hang_up));
+        self.reload_arbiter()
+    }
+
+    pub fn reload_arbiter(&self) -> Result<(), ClusterError> {
+        self.member_nodes()
+            .for_each(|node| self.machine(node).member.iter().for_each(Child::hang_up));
+        let Some(embedded) = &self.embedded else { return Ok(()) };
+        let paths = CredentialPaths::in_directory(&self.layout.dir.pki(), CERTIFICATE_NAME);
+        let credentials = Credentials::load(&paths).doing("read the arbiter's certificate")?;
+        embedded.reload(&credentials).doing("reload the arbiter")
     }
 
     /// Sends SIGSTOP, and returns once the daemon stands still.

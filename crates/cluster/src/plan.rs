@@ -96,14 +96,14 @@ impl Layout {
     pub fn issue_certificates(&self) -> Result<Credentials, ClusterError> {
         let issue_all = || {
             let authority = Authority::generate()?;
-            authority.save(&self.dir.pki())?;
             let issue = |name: &str| {
                 let credentials = authority.issue(name, &[])?;
                 credentials.save(&CredentialPaths::in_directory(&self.dir.pki(), name))?;
                 Ok::<_, driftline_pki::Error>(credentials)
             };
             (0..self.plan.nodes).try_for_each(|node| issue(&Self::name(node)).map(drop))?;
-            issue(CERTIFICATE_NAME)
+            let arbiter = issue(CERTIFICATE_NAME)?;
+            authority.save(&self.dir.pki()).map(|()| arbiter)
         };
         issue_all().doing("make certificates")
     }

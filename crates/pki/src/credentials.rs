@@ -8,15 +8,17 @@ use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::authority::CERTIFICATE_FILE;
-use crate::{Error, PUBLIC, SECRET, read, write};
+use crate::{Error, PUBLIC, Revoked, SECRET, Trust, read, write};
 
 #[derive(Clone)]
 pub struct Credentials {
+    /// One or more authorities, and their revocation lists.
     pub ca_pem: String,
     pub certificate_pem: String,
     pub key_pem: String,
@@ -43,15 +45,17 @@ impl CredentialPaths {
 
 impl Credentials {
     pub fn load(paths: &CredentialPaths) -> Result<Self, Error> {
-        Ok(Self {
+        let loaded = Self {
             ca_pem: read(&paths.cacert)?,
             certificate_pem: read(&paths.cert)?,
             key_pem: read(&paths.key)?,
-        })
+        };
+        let is_revoked = Revoked::listed_in(&loaded.ca_pem)?.covers(&loaded.chain()?);
+        if is_revoked { Err(Error::Revoked) } else { Ok(loaded) }
     }
 
     pub fn save(&self, paths: &CredentialPaths) -> Result<(), Error> {
-        // Members share this file, and running ones may be reading it.
+        // Members share this file.
         if read(&paths.cacert).ok().as_ref() != Some(&self.ca_pem) {
             write(&paths.cacert, &self.ca_pem, PUBLIC)?;
         }
@@ -62,6 +66,11 @@ impl Credentials {
     /// Whether the certificate was issued for `name`.
     pub fn is_for(&self, name: &str) -> Result<bool, Error> {
         Ok(self.chain()?.first().is_some_and(|certificate| certifies(certificate, name)))
+    }
+
+    pub fn trust(&self) -> Result<Trust, Error> {
+        let (verifier, revoked) = (self.verifier()?, Revoked::listed_in(&self.ca_pem)?);
+        Ok(Trust { verifier, authorities: self.authorities()?.into(), revoked })
     }
 
     pub fn client_config(&self) -> Result<ClientConfig, Error> {
@@ -75,13 +84,13 @@ impl Credentials {
         Ok(config)
     }
 
-    /// Demands a certificate of the client. Whose it is, is for the caller to check: see `certifies`.
+    /// Demands a certificate of the client. Whose it is, and whether it is revoked, is for the caller
+    /// to check: see `certifies` and `Trust`.
     pub fn server_config(&self) -> Result<ServerConfig, Error> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
             .map_err(unusable)?
-            .with_client_cert_verifier(verifier.build().map_err(unusable)?)
+            .with_client_cert_verifier(self.verifier()?)
             .with_single_cert(self.chain()?, self.key()?)
             .map_err(unusable)?;
         config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -89,9 +98,19 @@ impl Credentials {
         Ok(config)
     }
 
+    fn verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, Error> {
+        WebPkiClientVerifier::builder_with_provider(self.roots()?, provider())
+            .build()
+            .map_err(unusable)
+    }
+
+    fn authorities(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
+        certificates(&self.ca_pem, "authority's certificate")
+    }
+
     fn roots(&self) -> Result<Arc<RootCertStore>, Error> {
         let mut roots = RootCertStore::empty();
-        for certificate in certificates(&self.ca_pem, "authority's certificate")? {
+        for certificate in self.authorities()? {
             roots.add(certificate).map_err(unusable)?;
         }
         Ok(Arc::new(roots))

@@ -5,6 +5,8 @@
 
 mod authority;
 mod credentials;
+mod register;
+mod trust;
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
@@ -13,6 +15,8 @@ use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
 pub use credentials::{CredentialPaths, Credentials, certifies, server_name};
+pub use register::Which;
+pub use trust::{Revoked, Trust};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -26,6 +30,12 @@ pub enum Error {
     Pem { what: &'static str, reason: String },
     #[error("the credentials are unusable ({0}); the key and certificate must be issued together")]
     Unusable(String),
+    #[error("the certificate has been revoked; issue a new one")]
+    Revoked,
+    #[error("this authority has issued no certificate for `{0}`")]
+    NeverIssued(String),
+    #[error("the authority's register is damaged at the line `{0}`; restore it from a backup")]
+    Register(String),
     #[error("cannot make a certificate: {0}")]
     Issue(#[from] rcgen::Error),
 }
@@ -42,11 +52,13 @@ fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
         if let Some(directory) = path.parent() {
             fs::create_dir_all(directory)?;
         }
-        let mut file =
-            OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
-        // A file that already existed would otherwise keep its old mode.
+        // A running member may be reading the old one.
+        let draft = path.with_added_extension("new");
+        fs::remove_file(&draft).ok();
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         file.set_permissions(fs::Permissions::from_mode(mode))?;
-        file.write_all(text.as_bytes())
+        file.write_all(text.as_bytes())?;
+        fs::rename(draft, path)
     };
     attempt().map_err(|source| Error::Write { path: path.to_owned(), source })
 }

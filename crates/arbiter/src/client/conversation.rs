@@ -176,6 +176,11 @@ impl Conversation {
                     self.outlet.emit(Event::Answer { query, answer });
                 }
             }
+            ToNode::Revoked(revoked) => {
+                if self.dialer.keys.learn(&revoked) {
+                    self.outlet.emit(Event::Revoked(revoked));
+                }
+            }
             ToNode::News { era, version, roster } => {
                 self.seen = Some(version);
                 let change = self.view.apply(roster);

@@ -13,7 +13,8 @@ use crate::{logging, monitor};
 /// Run one member of the arbiter in the foreground, for a cluster of real machines
 ///
 /// Run three or five, in different zones and in any order. Each runs an etcd of its own, which needs
-/// no further port. Restart a member with the same command, whatever became of its disk.
+/// no further port. Restart a member with the same command, whatever became of its disk. SIGHUP makes
+/// it read its certificates again, and tell every node of those that are revoked.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   driftline arbiter --listen 10.0.0.1:7401 --members 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401 \\
@@ -56,6 +57,6 @@ impl Args {
 
     pub fn config(self) -> Result<MemberConfig> {
         let Self { listen, members, data_dir, etcd, certificates, .. } = self;
-        Ok(MemberConfig { listen, members, data_dir, etcd, credentials: certificates.load()? })
+        Ok(MemberConfig { listen, members, data_dir, etcd, credentials: certificates.paths() })
     }
 }

@@ -1,21 +1,26 @@
 //! `driftline certs`.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use driftline_pki::{Authority, CredentialPaths};
+use driftline_pki::{Authority, CredentialPaths, Which};
 
 use crate::output;
 
-/// Make certificates for nodes and the arbiter on real machines
+/// Make, replace and revoke the certificates of nodes and the arbiter on real machines
 ///
 /// The first use of a directory makes the cluster's authority in it. Give each machine ca.pem and its
 /// own NAME.pem and NAME.key. Keep ca.key to yourself: it lets anyone into the cluster.
+///
+/// To rotate a certificate, make it again, copy it over the old one and send SIGHUP; then revoke the
+/// old one with --revoke-old. A revocation goes into ca.pem. Copy that to each member of the arbiter
+/// and send SIGHUP, and they tell every node. Nothing needs a restart.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline certs --out pki arbiter alpha beta gamma
-  driftline certs --out pki delta")]
+  driftline certs --out pki --revoke-old alpha
+  driftline certs --out pki --revoke gamma")]
 pub struct Args {
     /// A node's name, or `arbiter` for the one that all the arbiter's members use
     #[arg(required = true, value_name = "NAME")]
@@ -23,27 +28,62 @@ pub struct Args {
     /// Where the authority is kept, and the certificates go
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Revoke every certificate that these names have had
+    #[arg(long, conflicts_with = "revoke_old")]
+    revoke: bool,
+    /// Revoke all but the latest of each name
+    #[arg(long)]
+    revoke_old: bool,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { names, out } = self;
+        let out = &self.out;
+        fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+        // Two at once would each write the register without the other's entries.
+        let _lock = File::open(out).and_then(|directory| directory.lock().map(|()| directory))?;
+        match (self.revoke, self.revoke_old) {
+            (true, _) => self.revoke(Which::All),
+            (_, true) => self.revoke(Which::AllButLatest),
+            _ => self.issue(),
+        }
+    }
+
+    fn issue(self) -> Result<()> {
+        let Self { names, out, .. } = self;
         anyhow::ensure!(
             !names.iter().any(|name| name == "ca"),
             "`ca` is the authority's own name; choose another"
         );
-        fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
-        if !CredentialPaths::in_directory(&out, "").cacert.exists() {
-            Authority::generate()?.save(&out)?;
-        }
-        let authority = Authority::load(&out)?;
-        for name in names {
-            let paths = CredentialPaths::in_directory(&out, &name);
-            authority.issue(&name, &[])?.save(&paths)?;
+        let is_new = !CredentialPaths::in_directory(&out, "").cacert.exists();
+        let authority = if is_new { Authority::generate()? } else { Authority::load(&out)? };
+        let issued = names.iter().map(|name| authority.issue(name, &[]));
+        let issued = issued.collect::<Result<Vec<_>, _>>()?;
+        // First, so that no certificate exists which could not be revoked.
+        authority.save(&out)?;
+        for (name, credentials) in names.iter().zip(issued) {
+            let paths = CredentialPaths::in_directory(&out, name);
+            credentials.save(&paths)?;
             let [cacert, cert, key] =
                 [&paths.cacert, &paths.cert, &paths.key].map(|path| path.display());
             output::line(format_args!("{name}: --cacert {cacert} --cert {cert} --key {key}"))?;
         }
+        Ok(())
+    }
+
+    fn revoke(self, which: Which) -> Result<()> {
+        let mut authority = Authority::load(&self.out)?;
+        let counts = self.names.iter().map(|name| authority.revoke(name, which));
+        let counts = counts.collect::<Result<Vec<_>, _>>()?;
+        authority.save(&self.out)?;
+        for (name, count) in self.names.iter().zip(counts) {
+            output::line(format_args!("{name}: {count} revoked"))?;
+        }
+        let file = CredentialPaths::in_directory(&self.out, "").cacert;
+        output::note(format_args!(
+            "now copy {} to each member of the arbiter, and send each SIGHUP",
+            file.display()
+        ));
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::value_parser;
 use driftline_cluster::{Cluster, ClusterDir, PORT_DEFAULT, Plan};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::options::{Arbiter, this_binary};
@@ -20,7 +20,7 @@ const WATCH_PERIOD: Duration = Duration::from_millis(100);
 /// Start a cluster on this machine, one process a node
 ///
 /// Prints a line that starts with "ready" once every node sees all the others. The cluster ends with
-/// this command, or with `driftline down`.
+/// this command, or with `driftline down`. If it is detached, SIGHUP reloads its certificates.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline up
@@ -63,6 +63,8 @@ impl Args {
         })?;
         // Until here a signal simply kills us, and the nodes die with us.
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
+        // In the foreground it means that the terminal has gone.
+        let mut hangups = Signals::new(self.detached.then_some(SIGHUP))?;
 
         let (nodes, path, took) = (self.nodes, dir.path().display(), began.elapsed().as_secs_f64());
         if !output::line_if_read(format_args!("ready: {nodes} nodes in {path}, after {took:.1} s"))?
@@ -73,6 +75,7 @@ impl Args {
             advise(dir, "Ctrl-C");
         }
         while signals.pending().next().is_none() {
+            hangups.pending().filter_map(|_| cluster.reload().err()).for_each(output::warning);
             cluster.crashed().into_iter().for_each(output::warning);
             thread::sleep(WATCH_PERIOD);
         }

@@ -148,6 +148,11 @@ impl Daemon {
                 Event::Era(era) => Input::Era(era),
                 Event::Reregistered => Input::Reregistered,
                 Event::Answer { query, answer } => Input::Answer { query, answer },
+                Event::Revoked(revoked) => {
+                    self.links.on_revoked(&revoked);
+                    self.give_from_links();
+                    continue;
+                }
                 Event::Roll(roll) => {
                     self.on_roll(&roll);
                     continue;
@@ -263,6 +268,7 @@ impl Daemon {
         self.signs.drain(&mut self.peers, |from, bytes| {
             signs.extend(Sign::decode(bytes).map(|sign| (from, sign)));
         });
+        signs.retain(|&(from, _)| !self.links.shuns(from));
         signs.into_iter().for_each(|(from, sign)| self.give(Input::Sign { from, sign }));
         self.give(Input::Tick);
         // On a starved node, the rest of the turn can take longer than a sign may be late.

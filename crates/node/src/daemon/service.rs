@@ -66,6 +66,12 @@ impl Daemon {
 
     /// Applies the settings that can change while the node runs. On an error, applies none.
     fn reconfigure(&mut self, config: &Config) -> Result<(), crate::Error> {
+        if !config.credentials.is_for(&self.host.identity().name)? {
+            return Err(crate::Error::WrongName(self.host.identity().name.clone()));
+        }
+        self.links.reload(&config.credentials)?;
+        self.give_from_links();
+        self.arbiter.reload(&config.credentials)?;
         self.core.set_quota(config.users.quota.into());
         self.clients.set_quota(config.users.quota);
         self.host.set_users(config.users.clone());

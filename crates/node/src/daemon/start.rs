@@ -74,12 +74,12 @@ impl Daemon {
         let (address, sign_key) = (listener.local_addr()?, signs.public_key());
         let me = Entry { id, name, zone, address, sign_key, duty: Duty::Open };
         let identity = Identity::from(&me);
-        let us = Introduction::new(me.clone(), &credentials)?;
+        let mut us = Introduction::new(me.clone(), &credentials)?;
 
         let waker = Waker::new(poll.registry(), Source::Wake.into())?;
         let client = ClientConfig { arbiter: members.clone(), me, credentials };
         let (arbiter, arbiter_events) = Client::start(client, move || drop(waker.wake()))?;
-        let era = join(&arbiter_events, &mut peers, &members)?;
+        let era = join(&arbiter_events, &mut peers, &mut us, &members)?;
         info!(node = identity.name, %id, %address, "joined the cluster");
 
         let clock = Clock::new(poll.registry())?;
@@ -129,10 +129,16 @@ fn listen(id: NodeId, address: SocketAddr) -> io::Result<(TcpListener, Signs)> {
     }
 }
 
-fn join(events: &Receiver<Event>, peers: &mut Peers, members: &[SocketAddr]) -> Result<Era, Error> {
+fn join(
+    events: &Receiver<Event>,
+    peers: &mut Peers,
+    us: &mut Introduction,
+    members: &[SocketAddr],
+) -> Result<Era, Error> {
     loop {
         match events.recv_timeout(JOIN_COMPLAINT_GAP) {
             Ok(Event::Roster { joined, left }) => drop(peers.update(joined, &left)),
+            Ok(Event::Revoked(revoked)) => drop(us.trust.revoked.add(&revoked)),
             Ok(Event::Era(era)) => return Ok(era),
             Ok(Event::Reregistered | Event::Answer { .. } | Event::Roll(_)) => {}
             Ok(Event::Mismatch(it)) => return Err(driftline_arbiter::Error::Mismatch(it).into()),

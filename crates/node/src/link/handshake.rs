@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
-use driftline_pki::Credentials;
+use driftline_pki::{Credentials, Trust};
 use mio::net::TcpStream;
 use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
@@ -29,6 +29,7 @@ pub(crate) struct Introduction {
     pub me: Entry,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    pub trust: Trust,
     serial: u64,
     visitor: Option<Owner>,
 }
@@ -36,7 +37,15 @@ pub(crate) struct Introduction {
 impl Introduction {
     pub fn new(me: Entry, credentials: &Credentials) -> Result<Self, driftline_pki::Error> {
         let (client, server) = (credentials.client_config()?, credentials.server_config()?);
-        Ok(Self { me, client: client.into(), server: server.into(), serial: 0, visitor: None })
+        let (client, server, trust) = (client.into(), server.into(), credentials.trust()?);
+        Ok(Self { me, client, server, trust, serial: 0, visitor: None })
+    }
+
+    /// Says whether some that were trusted may be so no longer.
+    pub(super) fn take_credentials_of(&mut self, mut next: Self) -> bool {
+        let stricter = next.trust.succeed(&self.trust);
+        *self = Self { serial: self.serial, ..next };
+        stricter
     }
 
     /// The same, for dialling a tunnel.
@@ -167,6 +176,9 @@ impl Handshake {
                 let early = &mut |_: &[u8]| Err(Fault::Malformed("a frame before our hello"));
                 received = connection.receive(scratch, early)?;
                 match self.dialled {
+                    _ if us.trust.revoked.covers(connection.session.peer_chain()) => {
+                        return Err(Fault::Revoked);
+                    }
                     Some(peer) if !connection.session.is_handshaking() => {
                         connection.session.send(&us.hello(peer).to_piece(), scratch)?;
                         Stage::Listening(connection)
@@ -181,6 +193,9 @@ impl Handshake {
                     frames.push(frame.to_vec());
                     Ok(())
                 })?;
+                if us.trust.revoked.covers(connection.session.peer_chain()) {
+                    return Err(Fault::Revoked);
+                }
                 if !frames.is_empty() {
                     let greeted = match self.dialled {
                         Some(peer) => on_answer(connection, peer, frames),

@@ -13,9 +13,10 @@ mod porch;
 mod queue;
 mod room;
 mod session;
+mod trust;
 mod tunnel;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -69,6 +70,8 @@ pub(crate) struct Links {
     resets: u64,
     inspect_at: Instant,
     tunnels: Tunnels,
+    /// Peers whose last link was made with a certificate that is no longer trusted.
+    shunned: BTreeSet<NodeId>,
     /// Control clients that have come by tunnels, and their users.
     pub visitors: Vec<(UnixStream, Owner)>,
 }
@@ -111,6 +114,7 @@ impl Links {
             resets: 0,
             inspect_at: Instant::now(),
             tunnels: Tunnels::default(),
+            shunned: BTreeSet::new(),
             visitors: Vec::new(),
         })
     }
@@ -346,6 +350,7 @@ impl Links {
         self.links.entry(peer).or_default().open =
             Some(Open { number, connection, serial, idle_inspections: 0 });
         self.owners.insert(number, peer);
+        self.shunned.remove(&peer);
         self.writable.push(peer);
         match frames.iter().map(|bytes| decode(peer, bytes)).collect::<Result<Vec<_>, _>>() {
             Ok(inputs) => self.inputs.extend(inputs),

@@ -111,6 +111,13 @@ impl Porch {
         }
     }
 
+    /// Each was begun with credentials that have changed since. Our own dials start again.
+    pub fn drop_handshakes(&mut self) {
+        for number in self.handshakes.keys().copied().collect::<Vec<_>>() {
+            self.give_up(number, &Fault::Closed);
+        }
+    }
+
     pub fn on_listener_event(&mut self) {
         self.accept_at = Some(Instant::now());
     }
@@ -229,7 +236,10 @@ impl Porch {
         self.callers.remove(&number);
         if let Some(dial) = dialled.and_then(|peer| self.dials.get_mut(&peer)) {
             dial.attempts.retain(|&other| other != number);
-            if matches!(fault, Fault::Restarted(_) | Fault::Tls(_) | Fault::Version(_)) {
+            if matches!(
+                fault,
+                Fault::Restarted(_) | Fault::Tls(_) | Fault::Revoked | Fault::Version(_)
+            ) {
                 dial.again_at = Instant::now() + REDIAL_AFTER_REFUSAL;
             }
         }

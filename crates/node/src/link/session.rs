@@ -5,6 +5,7 @@ use std::mem;
 
 use mio::net::TcpStream;
 use rustls::client::UnbufferedClientConnection;
+use rustls::pki_types::CertificateDer;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus, WriteTraffic};
 
@@ -61,8 +62,11 @@ impl Session {
     }
 
     pub fn peer_is(&self, name: &str) -> bool {
-        let certificate = self.common().peer_certificates().and_then(<[_]>::first);
-        certificate.is_some_and(|certificate| driftline_pki::certifies(certificate, name))
+        self.peer_chain().first().is_some_and(|own| driftline_pki::certifies(own, name))
+    }
+
+    pub fn peer_chain(&self) -> &[CertificateDer<'static>] {
+        self.common().peer_certificates().unwrap_or_default()
     }
 
     /// Reads once, and says how that went.

@@ -44,7 +44,7 @@ pub fn become_member_if_asked() {
         members,
         data_dir: Path::new(directory).join(seat),
         etcd: "etcd".into(),
-        credentials: Credentials::load(&paths).unwrap(),
+        credentials: paths,
     });
     std::process::exit(result.inspect_err(|error| eprintln!("{error}")).is_err().into());
 }

@@ -87,7 +87,7 @@ impl Node {
 
     fn note(&mut self, event: Event) {
         match event {
-            Event::Roll(_) => {}
+            Event::Roll(_) | Event::Revoked(_) => {}
             Event::Mismatch(mismatch) => panic!("{mismatch}"),
             Event::Roster { joined, left } => {
                 for node in left {

@@ -1,0 +1,45 @@
+//! What becomes of links when the node's credentials change, or a certificate is revoked.
+
+use driftline_core::NodeId;
+use driftline_pki::{Credentials, Revoked};
+
+use super::fault::Fault;
+use super::{Introduction, Link, Links};
+
+impl Links {
+    /// For connections from now on. Open links stay, unless their peers are no longer trusted.
+    pub fn reload(&mut self, credentials: &Credentials) -> Result<(), driftline_pki::Error> {
+        let next = Introduction::new(self.porch.us.me.clone(), credentials)?;
+        if self.porch.us.take_credentials_of(next) {
+            self.drop_distrusted();
+        }
+        Ok(())
+    }
+
+    pub fn on_revoked(&mut self, revoked: &Revoked) {
+        if self.porch.us.trust.revoked.add(revoked) {
+            self.drop_distrusted();
+        }
+    }
+
+    /// Signs of life need no link, and would keep a revoked node's streams waiting for ever. They
+    /// count again once it has shown a good certificate, as it does at once after a rotation.
+    pub fn shuns(&self, peer: NodeId) -> bool {
+        self.shunned.contains(&peer)
+    }
+
+    fn drop_distrusted(&mut self) {
+        // Each belongs to one command, which can be given again.
+        self.tunnels = Default::default();
+        self.porch.drop_handshakes();
+        let is_trusted = |link: &Link| {
+            let chain = link.open.as_ref().map(|open| open.connection.session.peer_chain());
+            chain.is_none_or(|chain| self.porch.us.trust.still_accepts(chain))
+        };
+        let distrusted = self.links.iter().filter(|(_, link)| !is_trusted(link));
+        for peer in distrusted.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            self.shunned.insert(peer);
+            self.reset(peer, &Fault::Revoked);
+        }
+    }
+}
