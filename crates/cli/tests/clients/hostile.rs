@@ -20,13 +20,13 @@ crate::tests! {
     clients_are_bounded,
 }
 
-fn frame(kind: Kind, numbers: &[u64], data: &[u8]) -> Vec<u8> {
+pub fn frame(kind: Kind, numbers: &[u64], data: &[u8]) -> Vec<u8> {
     let mut frame = Vec::new();
     driftline_local::head(kind, numbers, data.len(), &mut frame);
     [&frame, data].concat()
 }
 
-fn hello() -> Vec<u8> {
+pub fn hello() -> Vec<u8> {
     frame(Kind::Hello, &[VERSION, 0, 0], b"/\0hostile\0")
 }
 
@@ -47,17 +47,8 @@ fn is_unharmed(rig: &Rig) {
             assert!(from.receive(1).unwrap().unwrap().data == all);
         });
     }
-    let status = std::fs::read_to_string(format!("/proc/{}/status", rig.0.node(0).pid.unwrap()));
-    let peak = status
-        .unwrap()
-        .split("VmHWM:")
-        .nth(1)
-        .unwrap()
-        .split_whitespace()
-        .next()
-        .unwrap()
-        .to_owned();
-    assert!(peak.parse::<u64>().unwrap() << 10 < 2 * Config::BUDGET_BYTES_DEFAULT, "{peak} KiB");
+    let peak = rig.peak_bytes(0);
+    assert!(peak < 2 * Config::BUDGET_BYTES_DEFAULT, "{peak} bytes");
 }
 
 fn malformed_clients_are_told_why_and_dropped() {

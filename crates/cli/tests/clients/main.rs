@@ -19,6 +19,7 @@ mod moves;
 mod programs;
 mod python;
 mod rig;
+mod security;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -50,6 +51,10 @@ fn main() -> std::io::Result<()> {
         losses::TESTS,
         moves::TESTS,
         python::TESTS,
+        security::certificates::TESTS,
+        security::quotas::TESTS,
+        security::siege::TESTS,
+        security::users::TESTS,
     ];
     let trial = |(name, test): (&'static str, fn())| {
         Trial::test(name.trim_start_matches("clients::"), move || {

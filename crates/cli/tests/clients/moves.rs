@@ -29,26 +29,30 @@ crate::tests! {
     one_without_hooks_refuses_with_the_reason,
 }
 
-struct Relay {
-    id: ProcessId,
+pub struct Relay {
+    pub id: ProcessId,
     into: Stream,
-    out_of: Stream,
+    pub out_of: Stream,
 }
 
 impl Relay {
     fn start(node: &Node, command: &Command) -> Self {
-        let ((from, into), (out_of, to)) = (node.pipe().unwrap(), node.pipe().unwrap());
-        Self { id: node.spawn(command, vec![from.into(), to.into()], None).unwrap(), into, out_of }
+        Self::start_on(node, command, None)
     }
 
-    fn passes_a_record(&self) {
+    pub fn start_on(node: &Node, command: &Command, on: Option<&str>) -> Self {
+        let ((from, into), (out_of, to)) = (node.pipe().unwrap(), node.pipe().unwrap());
+        Self { id: node.spawn(command, vec![from.into(), to.into()], on).unwrap(), into, out_of }
+    }
+
+    pub fn passes_a_record(&self) {
         let (record, mut read) = (pattern(RECORD_BYTES as usize), vec![0; RECORD_BYTES as usize]);
         self.into.send(&record).unwrap();
         (&self.out_of).read_exact(&mut read).unwrap();
         assert!(read == record);
     }
 
-    fn ends_having_copied(self, bytes: u64) {
+    pub fn ends_having_copied(self, bytes: u64) {
         self.into.close().unwrap();
         assert_eq!(io::read_to_string(self.out_of).unwrap(), bytes.to_string());
     }

@@ -9,14 +9,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use driftline_client::{Cause, Error, Framing, Node, Stream};
-use driftline_cluster::{Cluster, ClusterDir, Plan};
+use driftline_cluster::{ArbiterKind, Cluster, ClusterDir, Plan};
 use driftline_core::{MoveOutcome, MoveRefusal, ProcessId};
 use driftline_node::control::{Client, ProcessInfo, Request, Response};
 
 pub const ROLE: &str = "DRIFTLINE_TEST_ROLE";
 pub const NODES: usize = 3;
 /// Only a hang should ever use this up.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Rig(pub Cluster);
 
@@ -29,9 +29,17 @@ impl Rig {
     }
 
     pub fn with(node_flags: &str) -> Self {
+        Self::on(ArbiterKind::Embedded, node_flags)
+    }
+
+    pub fn on_etcd(node_flags: &str) -> Self {
+        Self::on(ArbiterKind::Etcd, node_flags)
+    }
+
+    fn on(arbiter: ArbiterKind, node_flags: &str) -> Self {
         let node_flags = node_flags.split_whitespace().map(String::from).collect();
         let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
-        Self(Cluster::start(Plan { node_flags, ..plan }).unwrap())
+        Self(Cluster::start(Plan { arbiter, node_flags, ..plan }).unwrap())
     }
 
     pub fn socket(&self, node: usize) -> PathBuf {
@@ -95,6 +103,14 @@ impl Rig {
     pub fn refuses(&self, process: impl ToString, phrase: &str) {
         let refusal = self.try_move(process).unwrap_err().to_string();
         assert!(refusal.contains(phrase), "{refusal}");
+    }
+
+    /// The most memory that the node has ever had.
+    pub fn peak_bytes(&self, node: usize) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.0.node(node).pid.unwrap()));
+        let status = status.unwrap();
+        let kibibytes = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next();
+        kibibytes.unwrap().parse::<u64>().unwrap() << 10
     }
 
     pub fn open_door(&self, name: &str) {

@@ -1,0 +1,187 @@
+//! What `SECURITY.md` promises, tried by other Unix users and by strangers. These tests need root.
+//!
+//! The users are only numbers. A thread takes one on to connect, since that is when the kernel notes it.
+
+pub mod certificates;
+pub mod quotas;
+pub mod siege;
+pub mod users;
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use driftline_client::{Node, ProcessId};
+use driftline_core::NodeId;
+use driftline_node::control::{Client, ClientError, Refusal, Request, Response};
+use rustix::process::{Gid, Uid};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+
+use crate::moves::Relay;
+use crate::programs::RECORD_BYTES;
+use crate::rig::{PATIENCE, ROLE, Rig, eventually};
+
+const DRIFTLINE: &str = env!("CARGO_BIN_EXE_driftline");
+
+/// Each has its own number as its primary group, and is in one more.
+#[derive(Clone, Copy)]
+struct User {
+    uid: u32,
+    group: u32,
+}
+
+const ROOT: User = User { uid: 0, group: 0 };
+const ANN: User = User { uid: 61_001, group: 62_001 };
+const BOB: User = User { uid: 61_002, group: 62_002 };
+const ADMIN: User = User { uid: 61_003, group: 62_003 };
+/// No node admits this one.
+const STRANGER: User = User { uid: 61_004, group: 62_004 };
+const USERS: &str = "--users 61001,@62002 --admins @62003";
+
+impl User {
+    fn assume(self) -> std::io::Result<()> {
+        set_thread_groups(&[Gid::from_raw(self.group)])?;
+        set_thread_gid(Gid::from_raw(self.uid))?;
+        Ok(set_thread_uid(Uid::from_raw(self.uid))?)
+    }
+
+    fn does<T: Send>(self, act: impl FnOnce() -> T + Send) -> T {
+        let as_user = || {
+            self.assume().expect("these tests need root");
+            act()
+        };
+        let done = thread::scope(|scope| scope.spawn(as_user).join());
+        done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    fn node(self, rig: &Rig, node: usize) -> Node {
+        self.does(|| rig.node(node))
+    }
+
+    fn control(self, rig: &Rig, node: usize) -> Client {
+        self.does(|| Client::connect(&rig.0.node(node).socket).unwrap())
+    }
+
+    /// `driftline`, with these arguments.
+    fn command(self, rig: &Rig, arguments: &[&str]) -> Command {
+        let mut command = Command::new(within_reach(rig, DRIFTLINE.as_ref()));
+        command.args(arguments).current_dir("/").env("DRIFTLINE_DIR", rig.0.dir());
+        // SAFETY: the child only makes system calls.
+        unsafe { command.pre_exec(move || self.assume()) };
+        command
+    }
+
+    /// Returns what it printed: on stdout if it succeeded, and otherwise on stderr.
+    fn runs(self, rig: &Rig, arguments: &[&str]) -> Result<String, String> {
+        let Output { status, stdout, stderr } = self.command(rig, arguments).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if status.success() { Ok(text(stdout)) } else { Err(text(stderr)) }
+    }
+}
+
+/// Other users may not be able to reach the build directory.
+fn within_reach(rig: &Rig, program: &Path) -> PathBuf {
+    let copy = rig.0.dir().join(program.file_name().unwrap());
+    if !copy.exists() && std::fs::hard_link(program, &copy).is_err() {
+        // Were it open for writing here, another test's child could inherit that.
+        assert!(Command::new("cp").arg(program).arg(&copy).status().unwrap().success());
+    }
+    copy
+}
+
+/// A program that can move, for any user to spawn.
+fn relay(rig: &Rig) -> Command {
+    let mut command = Command::new(within_reach(rig, &std::env::current_exe().unwrap()));
+    command.env(ROLE, "relay").current_dir("/");
+    command
+}
+
+fn id_of(rig: &Rig, node: usize) -> NodeId {
+    ROOT.control(rig, node).info(PATIENCE).unwrap().identity.id
+}
+
+fn in_core(process: ProcessId) -> driftline_core::ProcessId {
+    process.to_string().parse().unwrap()
+}
+
+fn ask(client: &mut Client, request: Request) -> Result<Response, Refusal> {
+    client.call(request, PATIENCE).map_err(|error| match error {
+        ClientError::Refused(refusal) => refusal,
+        other => panic!("{other}"),
+    })
+}
+
+#[track_caller]
+fn assert_says(error: impl ToString, phrase: &str) {
+    assert!(error.to_string().contains(phrase), "no `{phrase}` in: {}", error.to_string());
+}
+
+fn arbiter_of(rig: &Rig) -> Vec<std::net::SocketAddr> {
+    let Response::Arbiter(roll) = rig.ask(0, Request::Arbiter) else { panic!() };
+    roll.iter().map(|member| member.address).collect()
+}
+
+/// A node that an operator starts by hand, with the certificate for `name` in `pki`.
+fn by_hand(rig: &Rig, name: &str, pki: &Path, flags: &str) -> Command {
+    let mut node = Command::new(DRIFTLINE);
+    node.args(["node", "--name", name, "--listen", "127.0.0.1:0"]).args(flags.split_whitespace());
+    node.args(arbiter_of(rig).iter().map(|member| format!("--arbiter={member}")));
+    node.arg("--cacert").arg(pki.join("ca.pem"));
+    node.arg("--cert").arg(pki.join(format!("{name}.pem")));
+    node.arg("--key").arg(pki.join(format!("{name}.key")));
+    node
+}
+
+/// Ann's pipeline from n0 through a program on n1 and back, which checks each byte until it is ended.
+struct Witness {
+    relay: ProcessId,
+    records: Arc<AtomicU64>,
+    ending: Arc<AtomicBool>,
+    thread: JoinHandle<Duration>,
+}
+
+impl Witness {
+    fn start(rig: &Rig) -> Self {
+        let node = ANN.node(rig, 0);
+        let relay = Relay::start_on(&node, &relay(rig), Some("n1"));
+        let (id, records, ending) = (relay.id, Arc::<AtomicU64>::default(), Arc::default());
+        let (count, end) = (records.clone(), Arc::<AtomicBool>::clone(&ending));
+        let thread = thread::spawn(move || {
+            relay.passes_a_record();
+            let mut longest = Duration::ZERO;
+            while !end.load(Ordering::Relaxed) {
+                let began = Instant::now();
+                relay.passes_a_record();
+                longest = longest.max(began.elapsed());
+                count.fetch_add(1, Ordering::Relaxed);
+                thread::sleep(Duration::from_millis(2));
+            }
+            relay.ends_having_copied((count.load(Ordering::Relaxed) + 1) * RECORD_BYTES);
+            longest
+        });
+        let witness = Self { relay: id, records, ending, thread };
+        witness.goes_on();
+        witness
+    }
+
+    #[track_caller]
+    fn goes_on(&self) {
+        let target = self.records.load(Ordering::Relaxed) + 10;
+        eventually("the pipeline goes on", || {
+            assert!(!self.thread.is_finished(), "the pipeline has failed");
+            (self.records.load(Ordering::Relaxed) >= target).then_some(())
+        });
+    }
+
+    /// Returns the longest that a record took.
+    #[track_caller]
+    fn ends_whole(self) -> Duration {
+        self.goes_on();
+        self.ending.store(true, Ordering::Relaxed);
+        self.thread.join().unwrap()
+    }
+}
