@@ -15,6 +15,7 @@ pub mod fuzzing;
 mod keys;
 mod ledger;
 mod member;
+mod ration;
 mod service;
 mod session;
 mod survey;
@@ -28,6 +29,7 @@ use std::path::PathBuf;
 pub use client::{Client, ClientConfig, Event};
 pub use embedded::Embedded;
 pub use member::{MemberConfig, run_member};
+pub use ration::Ration;
 pub use survey::{MemberHealth, survey};
 pub use wire::{Entry, Survey};
 

@@ -1,11 +1,9 @@
 //! Opening and accepting the arbiter's connections, with a certificate on both sides.
 
 use std::collections::VecDeque;
-use std::fmt;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use driftline_core::PROTOCOL_VERSION;
 use driftline_pki::Credentials;
@@ -19,7 +17,7 @@ use tokio_rustls::TlsStream;
 use crate::channel::{Channel, REPLY_BYTES_MAX, REQUEST_BYTES_MAX};
 use crate::keys::Keys;
 use crate::wire::Hello;
-use crate::{CERTIFICATE_NAME, Error, Mismatch};
+use crate::{CERTIFICATE_NAME, Error, Mismatch, complain};
 
 const PROTOCOL: &[u8] = b"driftline-arbiter";
 const HELLO_PATIENCE: Duration = Duration::from_secs(10);
@@ -28,7 +26,6 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const BACKLOG: u32 = 4096;
 /// A caller must have said hello by the time that so many more have come.
 const CALLERS_MAX: usize = BACKLOG as usize;
-const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -87,12 +84,12 @@ impl Listener {
         H: FnOnce(Channel, Hello) -> F + Clone + Send + 'static,
         F: Future<Output = io::Result<()>> + Send,
     {
-        let (mut porch, complaints) = (VecDeque::new(), Arc::new(Complaints::default()));
+        let mut porch = VecDeque::new();
         loop {
             let (stream, caller) = match self.socket.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
-                    complaints.make(format_args!("cannot accept a connection: {error}"));
+                    complain!(%error, "the arbiter cannot accept a connection");
                     sleep(ACCEPT_RETRY).await;
                     continue;
                 }
@@ -101,8 +98,7 @@ impl Listener {
             let (place, evicted) = oneshot::channel::<()>();
             porch.push_front(place);
             porch.truncate(CALLERS_MAX);
-            let (keys, handle, complaints) =
-                (self.keys.clone(), handle.clone(), complaints.clone());
+            let (keys, handle) = (self.keys.clone(), handle.clone());
             tokio::spawn(async move {
                 let outcome = async {
                     let (channel, hello) = tokio::select! {
@@ -117,25 +113,11 @@ impl Listener {
                 };
                 match outcome.await {
                     Err(error) if is_misconduct(&error) => {
-                        complaints.make(format_args!("turned {caller} away: {error}"));
+                        complain!(%caller, %error, "the arbiter turned a caller away");
                     }
                     outcome => tracing::trace!(%caller, ?outcome, "a connection ended"),
                 }
             });
-        }
-    }
-}
-
-/// Strangers must not be able to fill the log. Holds when the last complaint was made.
-#[derive(Default)]
-struct Complaints(Mutex<Option<Instant>>);
-
-impl Complaints {
-    fn make(&self, complaint: fmt::Arguments) {
-        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if last.is_none_or(|last| last.elapsed() > COMPLAINT_GAP) {
-            *last = Some(Instant::now());
-            tracing::warn!("the arbiter {complaint}");
         }
     }
 }

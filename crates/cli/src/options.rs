@@ -21,10 +21,19 @@ impl WhichCluster {
     }
 
     /// For commands that need a cluster to be there: the user's own, or else the machine's.
-    pub fn running(&self) -> ClusterDir {
+    pub fn running(&self) -> Result<ClusterDir> {
         let (own, system) = (self.dir(), ClusterDir::new(driftline_local::SYSTEM_DIR.as_ref()));
-        let is_system = self.dir.is_none() && own.names().is_empty() && !system.names().is_empty();
-        if is_system { system } else { own }
+        let has_nodes = |dir: &ClusterDir| !dir.names().is_empty();
+        if self.dir.is_some() {
+            return Ok(own);
+        }
+        // Under a shared `/tmp`, someone else may have made it, to be sent our environment.
+        match has_nodes(&own).then(|| own.check_owner()) {
+            Some(Ok(())) => Ok(own),
+            _ if has_nodes(&system) => Ok(system),
+            Some(Err(error)) => Err(error.into()),
+            None => Ok(own),
+        }
     }
 }
 

@@ -249,7 +249,7 @@ impl Context<'_> {
 
     /// For starting a program of the operating system as this process's user.
     pub fn warrant(&self) -> Warrant {
-        Warrant { owner: self.owner.clone(), quota: self.tenants.users.quota_of(self.owner) }
+        self.tenants.users.warrant_for(self.owner)
     }
 
     /// A process's calls are numbered 0, 1, 2... through all its moves.

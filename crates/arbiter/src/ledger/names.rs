@@ -6,11 +6,15 @@ use driftline_core::{Answer, Binding, NodeId};
 use serde::{Deserialize, Serialize};
 
 const NAMES_MAX: usize = 500_000;
+/// For each user but root, so that none can take them all.
+const NAMES_OF_A_USER_MAX: usize = 20_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Names {
     bound: BTreeMap<String, Bound>,
     kept: BTreeMap<NodeId, BTreeSet<String>>,
+    /// How many are bound, by `user_of`.
+    counts: BTreeMap<u32, usize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +44,7 @@ impl Names {
     }
 
     pub fn keep(&mut self, name: String, binding: Binding, node: NodeId) -> Answer {
-        if self.bound.len() >= NAMES_MAX && !self.bound.contains_key(&name) {
+        if !self.bound.contains_key(&name) && !self.count_new(&name) {
             return Answer::Unavailable;
         }
         let bound = self.bound.entry(name.clone()).or_insert(Bound { binding, keepers: vec![] });
@@ -66,11 +70,56 @@ impl Names {
         }
     }
 
+    /// Says whether there is room for it.
+    fn count_new(&mut self, name: &str) -> bool {
+        if self.bound.len() >= NAMES_MAX {
+            return false;
+        }
+        let Some(user) = user_of(name) else { return true };
+        let count = self.counts.entry(user).or_default();
+        let has_room = *count < NAMES_OF_A_USER_MAX;
+        *count += usize::from(has_room);
+        has_room
+    }
+
     fn drop_keeper(&mut self, name: &str, node: NodeId) {
         let bound = self.bound.get_mut(name).expect("a kept name is bound");
         bound.keepers.retain(|&keeper| keeper != node);
         if bound.keepers.is_empty() {
             self.bound.remove(name);
+            if let Some(user) = user_of(name)
+                && let Some(count @ 2..) = self.counts.remove(&user)
+            {
+                self.counts.insert(user, count - 1);
+            }
         }
+    }
+}
+
+/// Nodes put `~UID/` before the names of each user but root.
+fn user_of(name: &str) -> Option<u32> {
+    name.strip_prefix('~')?.split_once('/')?.0.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use driftline_core::{Id, InboxId};
+
+    use super::*;
+
+    #[test]
+    fn a_user_who_has_too_many_names_stops_nobody_else() {
+        let (mut names, node) = (Names::default(), NodeId(1));
+        let binding = Binding::Fifo(InboxId(Id { birth: node, serial: 1 }));
+        let keeps = |names: &mut Names, name: &str| {
+            names.keep(name.into(), binding, node) != Answer::Unavailable
+        };
+        assert!((0..NAMES_OF_A_USER_MAX).all(|index| keeps(&mut names, &format!("~7/{index}"))));
+        let kept = ["~7/more", "~7/0", "~70/more", "more"].map(|name| keeps(&mut names, name));
+        assert_eq!(kept, [false, true, true, true]);
+        names.release("~7/0", binding, node);
+        assert!(keeps(&mut names, "~7/more"));
+        names.release_all(node);
+        assert!(names.counts.is_empty());
     }
 }

@@ -72,7 +72,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, cluster: &WhichCluster) -> Result<()> {
-        let (own, dir) = (&cluster.dir(), &cluster.running());
+        let (own, dir) = (&cluster.dir(), &cluster.running()?);
         match self {
             Self::Demo(args) => args.run(),
             Self::Up(args) => args.run(own),

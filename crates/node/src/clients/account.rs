@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use driftline_core::{Account, CallError, CallId, PARKED_MAX, Reply, Request};
@@ -14,6 +15,7 @@ use driftline_local::Cause;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::child::Permit;
 use super::reply::Failure;
 use crate::users::Quota;
 
@@ -24,6 +26,12 @@ const CALL_BYTES: usize = 512;
 const CALL_BYTES_ASSURED: usize = 64 << 10;
 /// Refusals are calls too, and pile up while a process is frozen.
 const CALLS_MAX: usize = PARKED_MAX;
+/// A running child holds three, and one that is being killed four.
+const PERMITS_PER_PROCESS: usize = 6;
+/// The core looks over all that a process waits for at each change, and serves nobody meanwhile. So
+/// a user's calls, and the interests of their waits, are bounded by their quota of streams.
+const ITEMS_PER_STREAM: usize = 2;
+const ITEMS_MIN: usize = 1024;
 /// A client has stalled if it holds a frame this long without moving so many bytes.
 const STALL: Duration = Duration::from_secs(2);
 const PROGRESS_BYTES: usize = 256 << 10;
@@ -39,6 +47,7 @@ pub(super) struct Accounts {
     opened: u64,
     pub quota: Quota,
     tabs: FxHashMap<Account, Tab>,
+    permits: FxHashMap<Account, Permit>,
 }
 
 /// What the clients of one user with a quota hold between them.
@@ -48,6 +57,7 @@ struct Tab {
     frame_bytes: usize,
     /// The descriptors that calls in progress may bring, which the core has yet to count.
     opening: usize,
+    items: usize,
 }
 
 struct Holder {
@@ -62,8 +72,18 @@ struct Holder {
 
 impl Accounts {
     pub fn new(bytes_max: usize, holders_max: usize, quota: Quota) -> Self {
-        let (holders, tabs, call_bytes, frame_bytes, opened) = Default::default();
-        Self { bytes_max, call_bytes, frame_bytes, holders, holders_max, opened, quota, tabs }
+        let (holders, tabs, permits, call_bytes, frame_bytes, opened) = Default::default();
+        Self {
+            bytes_max,
+            call_bytes,
+            frame_bytes,
+            holders,
+            holders_max,
+            opened,
+            quota,
+            tabs,
+            permits,
+        }
     }
 
     /// No one user can take every place.
@@ -75,6 +95,17 @@ impl Accounts {
                 Err(format!("the node has {all} clients already, {theirs} of them this user's"))
             }
         }
+    }
+
+    /// A program that has left Driftline, or is being killed, is no process but still costs threads.
+    pub fn permit(&mut self, payer: Account) -> std::io::Result<Permit> {
+        self.permits.retain(|_, permit| Arc::strong_count(permit) > 1);
+        let permit = self.permits.entry(payer).or_default();
+        let max = self.quota.processes.saturating_mul(PERMITS_PER_PROCESS);
+        if payer != Account::UNLIMITED && Arc::strong_count(permit) > max {
+            return Err(std::io::Error::other("too many of its user's programs have yet to end"));
+        }
+        Ok(Arc::clone(permit))
     }
 
     pub fn state_bytes_max(&self, payer: Account) -> usize {
@@ -166,6 +197,11 @@ impl Accounts {
         (self.tabs.get(&payer).copied().unwrap_or_default(), max)
     }
 
+    fn items_max(&self, payer: Account) -> usize {
+        let theirs = self.quota.streams.saturating_mul(ITEMS_PER_STREAM).max(ITEMS_MIN);
+        if payer == Account::UNLIMITED { usize::MAX } else { theirs }
+    }
+
     fn count_frames(&mut self, payer: Account, before: usize, after: usize) {
         self.frame_bytes = self.frame_bytes - before + after;
         self.change_tab(payer, |tab| tab.frame_bytes = tab.frame_bytes - before + after);
@@ -176,6 +212,7 @@ impl Accounts {
         self.change_tab(payer, |tab| {
             tab.call_bytes = sign(tab.call_bytes, charge.bytes);
             tab.opening = sign(tab.opening, charge.takes);
+            tab.items = sign(tab.items, 1 + charge.interests);
         });
     }
 
@@ -201,13 +238,14 @@ pub(super) struct Calls {
     payer: Option<Account>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Charge {
     bytes: usize,
     /// How many descriptors the call may bring.
     takes: usize,
     /// How many it parts with.
     gives: usize,
+    interests: usize,
     /// The reply that the client is to get, whatever the core says.
     pub refusal: Option<Failure>,
     lists_nodes: bool,
@@ -221,7 +259,9 @@ impl Calls {
     /// Whether what a peer sent as a client's calls can be worked with.
     pub fn is_sound(&self) -> bool {
         let small = |count: usize| count <= u32::MAX as usize;
-        let sound = |it: &Charge| small(it.bytes) && small(it.takes) && small(it.gives);
+        let sound = |it: &Charge| {
+            small(it.bytes) && small(it.takes) && small(it.gives) && small(it.interests)
+        };
         self.open.values().all(sound)
             && small(self.descriptors)
             && self.bytes == self.open.values().map(|charge| charge.bytes).sum::<usize>()
@@ -233,7 +273,8 @@ impl Calls {
 
     pub fn is_flooded(&self, all: &Accounts) -> bool {
         let (tab, max) = all.tab(self.payer());
-        self.open.len() >= CALLS_MAX || (tab.call_bytes > max && self.bytes > CALL_BYTES_ASSURED)
+        let is_over = tab.call_bytes > max || tab.items / 2 > all.items_max(self.payer());
+        self.open.len() >= CALLS_MAX || (is_over && self.bytes > CALL_BYTES_ASSURED)
     }
 
     /// `extra_bytes` is what the host keeps for the call, besides the request.
@@ -258,8 +299,10 @@ impl Calls {
         let queues = matches!(request, Request::Write { chained: true, .. });
         let room = all.bytes_max / if queues { 4 } else { 2 };
         let crowded = self.bytes + bytes > room / 2 || all.call_bytes > room;
+        let interests = if let Request::Wait(interests) = request { interests.len() } else { 0 };
         let (tab, max) = all.tab(self.payer());
-        let over_quota = tab.call_bytes + bytes > max / if queues { 4 } else { 2 };
+        let over_quota = tab.call_bytes + bytes > max / if queues { 4 } else { 2 }
+            || tab.items + interests > all.items_max(self.payer()) / if queues { 2 } else { 1 };
         // Were reads refused for the writes that wait, a client could never drain its own pipe.
         let frees = matches!(request, Request::Close(_) | Request::Shutdown(..) | Request::Exit)
             || (contents + extra_bytes == 0 && self.open.len() < CALLS_MAX / 8);
@@ -272,11 +315,11 @@ impl Calls {
             CallError::OverQuota(all.quota.streams as u64).into()
         } else if !frees
             && ((crowded && self.bytes > CALL_BYTES_ASSURED)
-                || (over_quota && self.bytes + bytes > CALL_BYTES_ASSURED))
+                || (over_quota && self.bytes + bytes + interests * CALL_BYTES > CALL_BYTES_ASSURED))
         {
             CallError::Overloaded.into()
         } else {
-            return Charge { bytes, takes, gives, refusal: None, lists_nodes: false };
+            return Charge { bytes, takes, gives, interests, ..Charge::default() };
         };
         Charge::refused(failure)
     }
@@ -316,10 +359,10 @@ impl Calls {
 
 impl Charge {
     pub fn refused(failure: Failure) -> Self {
-        Self { bytes: CALL_BYTES, takes: 0, gives: 0, refusal: Some(failure), lists_nodes: false }
+        Self { bytes: CALL_BYTES, refusal: Some(failure), ..Self::default() }
     }
 
     pub fn listing() -> Self {
-        Self { bytes: CALL_BYTES, takes: 0, gives: 0, refusal: None, lists_nodes: true }
+        Self { bytes: CALL_BYTES, lists_nodes: true, ..Self::default() }
     }
 }

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
+use driftline_arbiter::Ration;
 use driftline_local::{Command, SOCKET_VARIABLE, STARTED_VARIABLE};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process_group, waitid};
@@ -25,15 +26,18 @@ use crate::users::Warrant;
 /// How long a program has to end by itself, once its node has hung up on it.
 const GRACE: Duration = Duration::from_secs(2);
 const STACK_BYTES: usize = 128 << 10;
-/// Of the output of another user's program, during one stay on this node.
-const LOGGED_BYTES_MAX: usize = 256 << 10;
-const LINE_BYTES_MAX: u64 = 4 << 10;
-const LINE_OVERHEAD_BYTES: usize = 100;
+/// For the output of all other users' programs.
+static LOGGED_LINES: Ration = Ration::new(1000, Duration::from_millis(50));
+const LINE_BYTES_MAX: u64 = 1 << 10;
+
+/// Each thread that a child costs the node holds a copy, so that they can be counted.
+pub(super) type Permit = Arc<()>;
 
 /// Kills the program when dropped, unless it has been released.
 pub(super) struct Child {
     fate: Arc<Mutex<Fate>>,
     released: bool,
+    permit: Permit,
 }
 
 enum Fate {
@@ -49,15 +53,15 @@ impl Child {
         command: &Command,
         warrant: &Warrant,
         socket: &Path,
+        permit: Permit,
     ) -> io::Result<(Self, UnixStream)> {
         let (ours, theirs) = UnixStream::pair()?;
         let directory = command.directory.clone();
-        let mut command = prepare(command, warrant, socket)?;
+        let mut command = prepare(command, warrant, socket, &permit)?;
         command.stdin(OwnedFd::from(theirs));
-        let child = Self { fate: Arc::new(Mutex::new(Fate::Starting)), released: false };
+        let child = Self { fate: Arc::new(Mutex::new(Fate::Starting)), released: false, permit };
         let fate = child.fate.clone();
-        let attend = move || attend(command, directory.as_ref(), &fate);
-        thread::Builder::new().stack_size(STACK_BYTES).spawn(attend)?;
+        in_background(&child.permit, move || attend(command, directory.as_ref(), &fate))?;
         Ok((child, ours))
     }
 
@@ -88,7 +92,7 @@ impl Drop for Child {
             return;
         }
         let fate = self.fate.clone();
-        let later = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
+        let later = in_background(&self.permit, move || {
             thread::sleep(GRACE);
             kill(&fate);
         });
@@ -98,7 +102,12 @@ impl Drop for Child {
     }
 }
 
-fn prepare(command: &Command, warrant: &Warrant, socket: &Path) -> io::Result<process::Command> {
+fn prepare(
+    command: &Command,
+    warrant: &Warrant,
+    socket: &Path,
+    permit: &Permit,
+) -> io::Result<process::Command> {
     let mut prepared = process::Command::new(&command.program);
     prepared.args(&command.arguments).env_clear();
     for pair in command.environment.iter().map(|pair| pair.as_bytes()) {
@@ -116,16 +125,24 @@ fn prepare(command: &Command, warrant: &Warrant, socket: &Path) -> io::Result<pr
     // The node's own output may be root's terminal, or a file that could be truncated.
     let (output, log) = io::pipe()?;
     prepared.stdout(log.try_clone()?).stderr(log);
-    thread::Builder::new().stack_size(STACK_BYTES).spawn(move || relay(uid, output))?;
+    in_background(permit, move || relay(uid, output))?;
     Ok(prepared)
+}
+
+fn in_background(permit: &Permit, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let permit = Arc::clone(permit);
+    let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
+        work();
+        drop(permit);
+    });
+    thread.map(drop)
 }
 
 /// Another user's program can neither forge the node's own lines nor fill its log.
 fn relay(uid: u32, output: io::PipeReader) {
-    let (mut output, mut line, mut bytes) = (BufReader::new(output), Vec::new(), 0);
-    while let Ok(count @ 1..) = (&mut output).take(LINE_BYTES_MAX).read_until(b'\n', &mut line) {
-        bytes += count + LINE_OVERHEAD_BYTES;
-        if bytes <= LOGGED_BYTES_MAX {
+    let (mut output, mut line) = (BufReader::new(output), Vec::new());
+    while let Ok(1..) = (&mut output).take(LINE_BYTES_MAX).read_until(b'\n', &mut line) {
+        if LOGGED_LINES.allows_one() {
             info!(user = uid, "{:?}", String::from_utf8_lossy(line.trim_ascii_end()));
         }
         line.clear();

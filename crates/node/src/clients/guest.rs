@@ -10,10 +10,10 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use driftline_arbiter::complain;
 use driftline_core::{Account, CallError, CallId, Descriptor, NodeId, Reply, Request};
 use driftline_local::{Cause, Command, Frame, Kind, Malformed, VERSION};
 use serde::{Deserialize, Serialize};
-use tracing::warn;
 
 use super::account::{Calls, Charge};
 use super::child::Child;
@@ -21,6 +21,7 @@ use super::reply::{self, Failure};
 use super::wire::{Received, Trouble, Wire};
 use super::{Commons, KIND, Message, naming};
 use crate::program::{Anchor, Context, Launch, Pace, Program};
+use crate::users::{REASON_CHARS_MAX, visible};
 
 /// A frozen process gets no replies, so one that does not save itself is let go.
 const SAVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -31,6 +32,7 @@ const BYTES_PER_GO: usize = 1 << 20;
 const TITLE_CHARS_MAX: usize = 200;
 /// For a user with a quota.
 const COMMAND_BYTES_MAX: usize = 256 << 10;
+const GIVEN_MAX: usize = 256;
 const WORD_BYTES: usize = 32;
 
 const RESUME: u64 = 0;
@@ -121,7 +123,9 @@ impl Guest {
         if let Some(command) = &self.papers.command {
             let uid = cx.owner.uid;
             self.commons.accounts.borrow().check_place(uid).map_err(std::io::Error::other)?;
-            let (child, socket) = Child::start(command, &cx.warrant(), &self.commons.socket)?;
+            let permit = self.commons.accounts.borrow_mut().permit(self.papers.calls.payer())?;
+            let (child, socket) =
+                Child::start(command, &cx.warrant(), &self.commons.socket, permit)?;
             let wire = Wire::new(self.commons.clone(), socket, uid, self.papers.calls.payer());
             (self.child, self.wire) = (Some(child), Some(wire));
         }
@@ -192,7 +196,7 @@ impl Guest {
             Message::Abandon(it) => self.call(cx, Request::Spawn { give: vec![it] }, None),
             Message::Spawn { give, on, command } => self.spawn(cx, give, on, command),
             Message::Launch { give, on, kind, title, arguments } => {
-                let child = Launch::offered(&kind, visible(&title), arguments);
+                let child = Launch::offered(&kind, visible(&title, TITLE_CHARS_MAX), arguments);
                 self.bear(cx, give, child, Ok(Some(on)));
             }
             Message::Nodes => self.list_nodes(cx),
@@ -317,7 +321,7 @@ impl Guest {
             return self.wire = None;
         }
         if let (Some(reason), Some(mut wire)) = (reason, self.wire.take()) {
-            warn!("client {} is lost: {reason}", cx.process());
+            complain!("client {} is lost: {}", cx.process(), visible(&reason, REASON_CHARS_MAX));
             wire.send_last(Kind::Goodbye, reason.into());
         }
         cx.abort();
@@ -330,7 +334,7 @@ impl Program for Guest {
     fn start(&mut self, cx: &mut Context) {
         self.enrol(cx);
         if let Err(error) = self.welcome(cx) {
-            warn!("cannot start client {}: {error}", cx.process());
+            complain!("cannot start client {}: {error}", cx.process());
             cx.abort();
         }
     }
@@ -443,6 +447,9 @@ impl Drop for Guest {
 
 /// The node keeps a command for as long as its process runs, and each word costs more than its bytes.
 fn check_command_size(frame: &Frame) -> Result<(), Trouble> {
+    if frame.numbers.len() > 1 + GIVEN_MAX {
+        return Err(Trouble::Misbehaved(format!("it gave a child over {GIVEN_MAX} descriptors")));
+    }
     let words = frame.data.iter().filter(|&&byte| byte == 0).count();
     if frame.data.len() + words * WORD_BYTES > COMMAND_BYTES_MAX {
         let problem = format!("its arguments and environment are over {COMMAND_BYTES_MAX} bytes");
@@ -456,10 +463,5 @@ fn title(command: &Command) -> String {
     let program = Path::new(&command.program).file_name().unwrap_or_default();
     let words = [program].into_iter().chain(command.arguments.iter().map(AsRef::as_ref));
     let words: Vec<_> = words.take(TITLE_CHARS_MAX).map(|word| word.to_string_lossy()).collect();
-    visible(&words.join(" "))
-}
-
-/// A title goes to a terminal, so it has no control characters.
-fn visible(title: &str) -> String {
-    title.chars().take(TITLE_CHARS_MAX).map(|it| if it.is_control() { ' ' } else { it }).collect()
+    visible(&words.join(" "), TITLE_CHARS_MAX)
 }

@@ -8,10 +8,11 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::rc::Rc;
 
+use driftline_arbiter::complain;
 use driftline_core::ProcessId;
 use mio::net::UnixStream;
 use mio::{Interest, Registry};
-use tracing::{debug, warn};
+use tracing::debug;
 
 use super::pipe::Pipe;
 use super::{Event, Incoming, Refusal, Request, RequestId, Response};
@@ -237,7 +238,7 @@ impl Server {
         self.held_bytes += pipe.held_bytes();
         if let Err(error) = &result {
             match error.kind() {
-                ErrorKind::InvalidData => warn!("dropped a control client: it sent {error}"),
+                ErrorKind::InvalidData => complain!("dropped a control client: it sent {error}"),
                 _ => debug!("a control client has gone: {error}"),
             }
             self.remove(client);
@@ -250,7 +251,7 @@ impl Server {
         if self.held_bytes > self.held_bytes_max
             && let Some((&worst, pipe)) = self.clients.iter().max_by_key(blame)
         {
-            warn!("dropped a control client that was {} bytes behind", pipe.held_bytes());
+            complain!("dropped a control client that was {} bytes behind", pipe.held_bytes());
             self.remove(worst);
         }
         result.ok()

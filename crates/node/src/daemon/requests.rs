@@ -63,7 +63,7 @@ impl Daemon {
             }),
             Request::Roster => Response::Roster(self.peers.listed().collect()),
             Request::Departed => Response::Roster(self.peers.departed().map(Into::into).collect()),
-            Request::Arbiter => return self.call_roll(asker).map(|()| None),
+            Request::Arbiter => return self.call_roll(asker, &caller).map(|()| None),
             Request::Reach(name) => {
                 self.reach(asker, &caller, &name);
                 return Ok(None);
@@ -142,8 +142,9 @@ impl Daemon {
         }
     }
 
-    fn call_roll(&mut self, asker: Asker) -> Result<(), Refusal> {
-        if self.awaiting_roll.len() >= AWAITING_ROLL_MAX {
+    fn call_roll(&mut self, asker: Asker, caller: &Owner) -> Result<(), Refusal> {
+        let share = if self.host.users().is_admin(caller) { 1 } else { 2 };
+        if self.awaiting_roll.len() >= AWAITING_ROLL_MAX / share {
             return Err(Refusal::Overloaded);
         }
         self.awaiting_roll.push(asker);

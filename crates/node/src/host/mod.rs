@@ -14,12 +14,12 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use driftline_arbiter::complain;
 use driftline_core::{
     Account, CallError, CallId, Input, MoveOutcome, NodeId, ProcessId, Reply, Request,
 };
 use mio::Registry;
 use rustc_hash::FxHashMap;
-use tracing::warn;
 
 use self::books::Books;
 use self::moves::Moves;
@@ -32,6 +32,8 @@ use crate::users::{Owner, Users};
 
 /// With this many calls waiting for the core, timers and clients get only one go in each turn.
 const BACKLOG_MAX: usize = 256;
+/// Requests that wait for one moving process of a user with a quota.
+const TENANT_PARKED_MAX: usize = 64;
 
 pub(crate) struct Host {
     identity: Identity,
@@ -229,7 +231,7 @@ impl Host {
     fn start(&mut self, id: ProcessId) {
         let Some(process) = self.processes.get_mut(&id) else { return };
         if let Err(reason) = process.bear(&self.programs) {
-            warn!("cannot start `{}`: {reason}", process.passport.command);
+            complain!("cannot start `{}`: {reason}", process.passport.command);
             return self.abort(id);
         }
         process.passport.started = true;
@@ -261,7 +263,11 @@ impl Host {
         let process = self.processes.get_mut(&id).or_else(|| self.moves.arriving(id));
         match (process, wake.asker()) {
             (None, _) => self.turn_away(id, &wake, None),
-            (Some(_), Some(asker)) if full => self.reply(asker, Err(Refusal::Overloaded)),
+            (Some(process), Some(asker))
+                if full || (process.has_place && process.parked.len() >= TENANT_PARKED_MAX) =>
+            {
+                self.reply(asker, Err(Refusal::Overloaded))
+            }
             (Some(process), _) => {
                 self.parked_bytes += wake.bytes();
                 process.parked.push(wake);

@@ -15,7 +15,7 @@ use crate::Identity;
 use crate::control::{Asker, EARLIER_MOVE_UNENDED, Event, Refusal, Response};
 use crate::peers::Peers;
 use crate::program::{Pace, Step};
-use crate::users::Owner;
+use crate::users::{Owner, REASON_CHARS_MAX, visible};
 
 #[derive(Default)]
 pub(super) struct Moves {
@@ -113,7 +113,7 @@ impl Host {
     pub(super) fn on_saved(&mut self, id: ProcessId, result: Result<(), String>) {
         let Some(process) = self.processes.get_mut(&id) else { return };
         let Some(attempt) = process.owes.take() else { return };
-        let state = result.and_then(|()| process.save());
+        let state = result.and_then(|()| process.save()).map_err(fit_to_show);
         self.report(id, Step::Frozen(attempt, state.as_deref().map_or(0, xxh3_64)));
         self.inputs.push_back(Input::Frozen { id: attempt, state });
     }
@@ -178,7 +178,7 @@ impl Host {
         } else if let Some(arrival) = self.moves.take_arrival(attempt, id) {
             self.dispose(id, arrival.process, None);
         }
-        self.inputs.push_back(Input::Restored { id: attempt, result });
+        self.inputs.push_back(Input::Restored { id: attempt, result: result.map_err(fit_to_show) });
     }
 
     pub fn on_run(&mut self, attempt: MoveId, id: ProcessId) {
@@ -245,4 +245,8 @@ impl Host {
             _ => {}
         }
     }
+}
+
+fn fit_to_show(reason: String) -> String {
+    visible(&reason, REASON_CHARS_MAX)
 }

@@ -7,10 +7,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use driftline_arbiter::complain;
 use driftline_core::NodeId;
 use mio::net::TcpListener;
 use mio::{Interest, Registry};
-use tracing::{debug, warn};
+use tracing::debug;
 
 use super::fault::Fault;
 use super::handshake::{Greeted, Handshake, Introduction, Progress};
@@ -28,7 +29,6 @@ const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 const CALLERS_MAX: usize = 512;
 const ACCEPTS_PER_TURN: usize = 16;
 const SWEEP: Duration = Duration::from_millis(50);
-const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
 pub(super) struct Porch {
     pub us: Introduction,
@@ -42,7 +42,6 @@ pub(super) struct Porch {
     /// When to look at the listener without being told to.
     accept_at: Option<Instant>,
     sweep_at: Instant,
-    complain_at: Instant,
     pub rejected: u64,
 }
 
@@ -69,7 +68,6 @@ impl Porch {
             callers: BTreeSet::new(),
             accept_at: None,
             sweep_at: now,
-            complain_at: now,
             rejected: 0,
         })
     }
@@ -200,7 +198,7 @@ impl Porch {
                 Ok(Some(accepted)) => accepted,
                 Ok(None) => return self.accept_at = None,
                 Err(error) => {
-                    self.complain(format_args!("cannot accept a connection: {error}"));
+                    complain!("cannot accept a connection: {error}");
                     return self.accept_at = Some(now + SWEEP);
                 }
             };
@@ -248,18 +246,7 @@ impl Porch {
             debug!("dropped the connection {direction} {at}: {fault}");
         } else {
             self.rejected += 1;
-            self.complain(format_args!("dropped the connection {direction} {at}: {fault}"));
-        }
-    }
-
-    /// Strangers must not be able to fill the log.
-    fn complain(&mut self, complaint: std::fmt::Arguments) {
-        let now = Instant::now();
-        if now < self.complain_at {
-            debug!("{complaint}");
-        } else {
-            self.complain_at = now + COMPLAINT_GAP;
-            warn!(rejected = self.rejected, "{complaint}");
+            complain!(rejected = self.rejected, "dropped the connection {direction} {at}: {fault}");
         }
     }
 }

@@ -43,6 +43,8 @@ pub struct Users {
     pub admins: Vec<Who>,
     /// Whether programs may run as root.
     pub allow_root: bool,
+    /// Whose unmodified programs may move, besides root's.
+    pub trusted: Vec<Who>,
     pub quota: Quota,
 }
 
@@ -108,6 +110,11 @@ impl Users {
         (!self.is_admin(user)).then_some(self.quota)
     }
 
+    pub(crate) fn warrant_for(&self, user: &Owner) -> Warrant {
+        let is_trusted = user.uid == 0 || user.is_among(&self.trusted);
+        Warrant { owner: user.clone(), is_trusted, quota: self.quota_of(user) }
+    }
+
     pub(crate) fn account_of(&self, user: &Owner) -> Account {
         if self.is_admin(user) { Account::UNLIMITED } else { Account(user.uid) }
     }
@@ -150,4 +157,11 @@ impl fmt::Display for Who {
             Self::Group(gid) => write!(f, "@{gid}"),
         }
     }
+}
+
+pub(crate) const REASON_CHARS_MAX: usize = 1000;
+
+/// A user's words go to the log and to administrators' terminals, so they lose their control characters.
+pub(crate) fn visible(text: &str, chars_max: usize) -> String {
+    text.chars().take(chars_max).map(|it| if it.is_control() { ' ' } else { it }).collect()
 }

@@ -12,7 +12,9 @@ use super::{Owner, Quota};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Warrant {
     pub owner: Owner,
-    pub(crate) quota: Option<Quota>,
+    /// With root's files, that is.
+    pub is_trusted: bool,
+    pub(super) quota: Option<Quota>,
 }
 
 impl Warrant {

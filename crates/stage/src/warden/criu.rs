@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 
 use bytes::{Buf, BufMut, Bytes};
+use driftline_node::users::Warrant;
 use prost::Message;
 use rustix::fs::{MemfdFlags, fstatvfs, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
@@ -17,8 +18,6 @@ use crate::leash::Tree;
 
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
-/// In the node's environment, the uids besides root's whose programs may move, with commas between.
-const TRUSTED: &str = "DRIFTLINE_TRUSTED_USERS";
 const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
 /// A node serves nothing else while it copies an image, and must not be taken for dead.
 const IMAGE_MIB_MAX: u32 = 192;
@@ -26,13 +25,14 @@ const MAGIC_BYTES: usize = 8;
 
 /// CRIU reopens a program's files by their paths, as root, and the program's user can change where
 /// a path leads. So to move a user's programs is to trust that user with root's files.
-fn check_trusted(uid: u32) -> io::Result<()> {
-    let trusted = std::env::var(TRUSTED).unwrap_or_default();
-    if uid == 0 || trusted.split(',').any(|listed| listed.trim().parse() == Ok(uid)) {
+fn check_trusted(warrant: &Warrant) -> io::Result<()> {
+    if warrant.is_trusted {
         return Ok(());
     }
     Err(io::Error::other(format!(
-        "CRIU would reopen its files as root, and user {uid} is not in the node's {TRUSTED}"
+        "CRIU would reopen its files as root, and user {} is not in the node's --trusted-users \
+         (DRIFTLINE_TRUSTED_USERS)",
+        warrant.owner.uid
     )))
 }
 
@@ -43,8 +43,8 @@ pub(super) struct Criu {
 }
 
 impl Criu {
-    pub fn new(uid: u32) -> io::Result<Self> {
-        check_trusted(uid)?;
+    pub fn new(warrant: &Warrant) -> io::Result<Self> {
+        check_trusted(warrant)?;
         let places: Vec<PathBuf> = match std::env::var_os(VARIABLE) {
             Some(path) => vec![path.into()],
             None => PLACES.map(PathBuf::from).into(),

@@ -43,7 +43,7 @@ pub fn attend() -> io::Result<()> {
     signal_hook::low_level::pipe::register(libc::SIGCHLD, bell)?;
     let (threads, orders, plumbing) = Default::default();
     let mut warden =
-        Warden { leash, cell, alarm, threads, orders, plumbing, uid: None, root: None };
+        Warden { leash, cell, alarm, threads, orders, plumbing, warrant: None, root: None };
     let ended = warden.serve();
     // Before the plumbing closes, which the program would take for the end of its input.
     warden.cell.kill_all();
@@ -63,8 +63,7 @@ struct Warden {
     threads: Threads,
     orders: VecDeque<(ToWarden, Option<File>)>,
     plumbing: Plumbing,
-    /// The user that the program runs for.
-    uid: Option<u32>,
+    warrant: Option<Warrant>,
     root: Option<Root>,
 }
 
@@ -151,7 +150,7 @@ impl Warden {
 
     fn begin(&mut self, plan: &Plan, warrant: &Warrant, image: Option<File>) -> io::Result<()> {
         let owner = &warrant.owner;
-        self.uid = Some(owner.uid);
+        self.warrant = Some(warrant.clone());
         let Image { tree, piped } = match image {
             Some(mut file) => {
                 let mut bytes = Vec::new();
@@ -169,7 +168,7 @@ impl Warden {
         let streams = self.plumb(plan, owner, piped)?;
         let Some(tree) = tree else { return Ok(()) };
         self.cell.check_movable()?;
-        let criu = Criu::new(owner.uid)?;
+        let criu = Criu::new(warrant)?;
         let status = self.run(criu.restore(&tree, &streams)?)?;
         criu.check(status)?;
         self.cell.set_last_pid(tree.last_pid);
@@ -190,7 +189,8 @@ impl Warden {
 
     fn dump(&mut self) -> io::Result<File> {
         self.cell.check_movable()?;
-        let criu = Criu::new(self.uid.ok_or_else(|| io::Error::other("it has not begun"))?)?;
+        let criu =
+            Criu::new(self.warrant.as_ref().ok_or_else(|| io::Error::other("it has not begun"))?)?;
         self.threads.stopping = true;
         let stopped = self.stop_all();
         self.threads.stopping = false;

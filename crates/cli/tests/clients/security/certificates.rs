@@ -154,5 +154,5 @@ fn is_kept_out(rig: &Rig, name: &str, pki: &Path) {
     let said = || fs::read_to_string(&log).unwrap();
     eventually("its refusal", || said().contains("out of touch with the arbiter").then_some(()));
     assert_eq!(rig.ask(0, Request::Roster), before);
-    assert!(!said().contains("runs at"), "{}", said());
+    assert!(!said().contains("joined the cluster"), "{}", said());
 }

@@ -7,6 +7,7 @@ pub mod quotas;
 pub mod siege;
 pub mod users;
 
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -23,7 +24,7 @@ use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
 use crate::moves::Relay;
 use crate::programs::RECORD_BYTES;
-use crate::rig::{PATIENCE, ROLE, Rig, eventually};
+use crate::rig::{NODES, PATIENCE, ROLE, Rig, eventually};
 
 const DRIFTLINE: &str = env!("CARGO_BIN_EXE_driftline");
 
@@ -120,9 +121,19 @@ fn assert_says(error: impl ToString, phrase: &str) {
     assert!(error.to_string().contains(phrase), "no `{phrase}` in: {}", error.to_string());
 }
 
-fn arbiter_of(rig: &Rig) -> Vec<std::net::SocketAddr> {
+fn arbiter_of(rig: &Rig) -> Vec<SocketAddr> {
     let Response::Arbiter(roll) = rig.ask(0, Request::Arbiter) else { panic!() };
     roll.iter().map(|member| member.address).collect()
+}
+
+/// Every port that the kernel says a node or a member of the arbiter listens on.
+fn ports(rig: &Rig, protocol: &str) -> Vec<SocketAddr> {
+    let nodes = (0..NODES).map(|node| rig.0.node(node).pid.unwrap());
+    let ours: Vec<_> = nodes.chain(rig.0.arbiter_pids()).map(|pid| format!("pid={pid},")).collect();
+    let listing = Command::new("ss").args(["-Hlnp", protocol]).output().unwrap().stdout;
+    let listing = String::from_utf8(listing).unwrap();
+    let lines = listing.lines().filter(|line| ours.iter().any(|pid| line.contains(pid)));
+    lines.map(|line| line.split_whitespace().nth(3).unwrap().parse().unwrap()).collect()
 }
 
 /// A node that an operator starts by hand, with the certificate for `name` in `pki`.

@@ -20,6 +20,7 @@ crate::tests! {
     memory_outside_streams,
     connections_at_doors,
     turns_to_move,
+    programs_that_have_left,
 }
 
 const MEMORY: usize = 16 << 20;
@@ -99,7 +100,7 @@ fn processes() {
 fn memory() {
     let rig = small();
     let mut heavy = relay(&rig);
-    let visitor = Relay::start_on(&BOB.node(&rig, 2), heavy.env("BALLAST", "2000000"), None);
+    let visitor = Relay::start_on(&BOB.node(&rig, 2), heavy.env("BALLAST", "4300000"), None);
     visitor.passes_a_record();
     let (here, data) = (BOB.node(&rig, 0), vec![1; 1 << 20]);
     let mut kept = Vec::new();
@@ -202,4 +203,25 @@ fn turns_to_move() {
     eventually("his moves begin", || (frozen() >= 2).then_some(()));
     ann_has_all_her_room(&rig);
     assert!(frozen() <= 2);
+}
+
+/// Each says hello and exits Driftline, but goes on running, and the node must go on attending it.
+fn programs_that_have_left() {
+    let rig = small();
+    let words = [hello(), frame(Kind::Exit, &[], b"")].concat();
+    let words: String = words.iter().map(|byte| format!("\\{byte:03o}")).collect();
+    let mut command = Command::new("/bin/sh");
+    // It lasts as long as the node reads its output.
+    let script = format!("printf '{words}' >&0; while echo; do sleep 1; done");
+    let bob = BOB.node(&rig, 0);
+    for _ in 0..100 {
+        let child =
+            bob.spawn(command.args(["-c", &script]).current_dir("/"), vec![], None).unwrap();
+        eventually("it leaves", || {
+            rig.look_for(|it| it.id == in_core(child)).is_none().then_some(())
+        });
+    }
+    let threads = std::fs::read_dir(format!("/proc/{}/task", rig.0.node(0).pid.unwrap()));
+    assert!((16..64).contains(&threads.unwrap().count()));
+    ann_has_all_her_room(&rig);
 }

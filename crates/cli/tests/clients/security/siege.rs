@@ -53,14 +53,16 @@ impl Place {
 }
 
 fn a_pipeline_outlasts_a_siege_of_every_port_and_socket() {
-    let rig = Rig::on_etcd(USERS);
+    let rig = Rig::on_etcd(&format!("{USERS} --metrics 127.0.0.1:0"));
     let witness = Witness::start(&rig);
-    let (_listener, door) = bobs_door(&rig);
+    let _listener = bobs_door(&rig);
     let address = |node| ROOT.control(&rig, node).info(PATIENCE).unwrap().identity.address;
     let nodes: Vec<_> = (0..NODES).map(address).collect();
-    let ports = nodes.iter().copied().chain(arbiter_of(&rig)).chain([door]).map(Place::Port);
+    let ports = ports(&rig, "--tcp");
+    assert_eq!(ports.len(), 3 * NODES + 1, "links, metrics, the arbiter and the door");
     let sockets = (0..NODES).flat_map(|node| [rig.socket(node), rig.0.node(node).socket]);
-    let places: Vec<_> = ports.chain(sockets.map(Place::Socket)).collect();
+    let places: Vec<_> =
+        ports.into_iter().map(Place::Port).chain(sockets.map(Place::Socket)).collect();
     let (payloads, foreign) = (payloads(), foreign(&rig));
 
     let over = AtomicBool::new(false);
@@ -168,6 +170,8 @@ fn payloads() -> Vec<Vec<u8>> {
     vec![
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         Vec::new(),
+        b"GET /metrics HTTP/1.1\r\nHost: x\r\n\r\n".repeat(1000),
+        [&b"GET /livez HTTP/1.1\r\nX: "[..], &[b'x'; 1 << 20]].concat(),
         vec![0; 1 << 20],
         vec![0xff; 1 << 20],
         pattern(1 << 20),
@@ -192,11 +196,9 @@ fn foreign(rig: &Rig) -> Credentials {
 }
 
 /// Nobody accepts what comes through it.
-fn bobs_door(rig: &Rig) -> (driftline_client::Listener, SocketAddr) {
+fn bobs_door(rig: &Rig) -> driftline_client::Listener {
     let listener = BOB.node(rig, 1).listen("door", Framing::Bytes, 64).unwrap();
     let (listen, name) = ((rig.0.node(0).ip, 0).into(), "door".into());
-    match ask(&mut BOB.control(rig, 0), Request::OpenInboundDoor { listen, name }) {
-        Ok(Response::Door { address, .. }) => (listener, address),
-        other => panic!("{other:?}"),
-    }
+    ask(&mut BOB.control(rig, 0), Request::OpenInboundDoor { listen, name }).unwrap();
+    listener
 }

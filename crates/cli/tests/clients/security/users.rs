@@ -29,6 +29,8 @@ crate::tests! {
     a_stage_runs_as_its_user_and_its_streams_and_memory_are_private,
     a_user_serves_on_a_port_that_is_not_roots,
     a_program_cannot_write_the_nodes_log,
+    a_users_words_cannot_drive_an_administrators_terminal,
+    a_default_directory_that_another_has_made_is_not_trusted,
     nothing_listens_beyond_loopback,
 }
 
@@ -313,15 +315,34 @@ fn a_program_cannot_write_the_nodes_log() {
     assert!(!log.contains('\x1b') && log.len() < 1 << 20, "{} bytes", log.len());
 }
 
+fn a_users_words_cannot_drive_an_administrators_terminal() {
+    let rig = Rig::with(USERS);
+    let mut socket = BOB.does(|| UnixStream::connect(rig.socket(0))).unwrap();
+    let hello = frame(Kind::Hello, &[driftline_local::VERSION, 1, 0], b"/\0sly\x1b[2J\0");
+    socket.write_all(&hello).unwrap();
+    let (_, sly) = rig.find("sly [2J");
+    thread::scope(|scope| {
+        scope.spawn(|| rig.refuses(sly.id, "no  [2J way"));
+        eventually("its freeze", || rig.look_for(|it| it.frozen));
+        socket.write_all(&frame(Kind::NotSaved, &[1], b"no\n\x1b[2J way")).unwrap();
+    });
+}
+
+fn a_default_directory_that_another_has_made_is_not_trusted() {
+    let rig = Rig::with(USERS);
+    let trap = rig.0.dir().join(format!("driftline-{}", ANN.uid));
+    fs::create_dir(&trap).unwrap();
+    std::os::unix::fs::symlink(rig.0.dir().join("sockets"), trap.join("sockets")).unwrap();
+    std::os::unix::fs::chown(&trap, Some(BOB.uid), None).unwrap();
+    let mut run = ANN.command(&rig, &["run", "true"]);
+    let output = run.env_remove("DRIFTLINE_DIR").env("TMPDIR", rig.0.dir()).output().unwrap();
+    assert_says(String::from_utf8_lossy(&output.stderr), "belongs to another user");
+}
+
 fn nothing_listens_beyond_loopback() {
     let rig = Rig::on_etcd("");
-    let nodes = (0..NODES).map(|node| rig.0.node(node).pid.unwrap());
-    let ours: Vec<_> = nodes.chain(rig.0.arbiter_pids()).map(|pid| format!("pid={pid},")).collect();
-    let listing = Command::new("ss").arg("-Hlntup").output().unwrap().stdout;
-    let listing = String::from_utf8(listing).unwrap();
-    let lines = listing.lines().filter(|line| ours.iter().any(|pid| line.contains(pid)));
-    let addresses: Vec<_> = lines.map(|line| line.split_whitespace().nth(4).unwrap()).collect();
+    let addresses = [ports(&rig, "--tcp"), ports(&rig, "--udp")].concat();
     // Each node's two, and each member's one.
     assert_eq!(addresses.len(), 3 * NODES, "{addresses:?}");
-    assert!(addresses.iter().all(|address| address.starts_with("127.")), "{addresses:?}");
+    assert!(addresses.iter().all(|address| address.ip().is_loopback()), "{addresses:?}");
 }

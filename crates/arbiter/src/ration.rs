@@ -1,0 +1,38 @@
+//! Keeps what strangers and users can provoke from filling a daemon's log.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+/// Allows a burst of lines, and after that one in each `gap`.
+pub struct Ration {
+    burst: u32,
+    gap: Duration,
+    /// When the whole burst will be allowed again.
+    whole_at: Mutex<Option<Instant>>,
+}
+
+impl Ration {
+    pub const fn new(burst: u32, gap: Duration) -> Self {
+        Self { burst, gap, whole_at: Mutex::new(None) }
+    }
+
+    pub fn allows_one(&self) -> bool {
+        let (now, mut whole_at) =
+            (Instant::now(), self.whole_at.lock().unwrap_or_else(PoisonError::into_inner));
+        let next = whole_at.map_or(now, |at| at.max(now)) + self.gap;
+        let allows = next <= now + self.gap * self.burst;
+        if allows {
+            *whole_at = Some(next);
+        }
+        allows
+    }
+}
+
+/// As `tracing::warn!`, within a ration for each place that it is used. The rest are for debugging.
+#[macro_export]
+macro_rules! complain {
+    ($($line:tt)*) => {{
+        static RATION: $crate::Ration = $crate::Ration::new(20, std::time::Duration::from_secs(1));
+        if RATION.allows_one() { tracing::warn!($($line)*) } else { tracing::debug!($($line)*) }
+    }};
+}
