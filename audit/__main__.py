@@ -10,10 +10,9 @@ import sys
 import tempfile
 
 from . import planted, record, rules
-from .faults import PLOTS
 from .machines import Machines
 from .model import DEADLINE, Round
-from .rounds import play
+from .rounds import PLOTS, play
 from .rules.failures import error_delays
 
 _SHOWN_MAX = 12
@@ -49,7 +48,10 @@ def main():
 
 
 def _play_all(options, directory):
-    machines, dice = Machines(options.binary, f"{directory}/cluster"), random.Random(options.seed)
+    machines, dice = (
+        Machines(os.path.abspath(options.binary), f"{directory}/cluster"),
+        random.Random(options.seed),
+    )
     for number, plot in enumerate(dice.sample(options.plots, len(options.plots))):
         play(machines, f"{directory}/{number:02}-{plot}", plot, dice.getrandbits(64))
         yield f"{directory}/{number:02}-{plot}"
@@ -70,10 +72,11 @@ def _judge(directories):
         )
         for at, finding in enumerate(findings):
             starved = played.starvation(finding.t - DEADLINE, finding.t)
-            explained = starved > finding.stall
-            totals["findings while starved" if explained else "findings"] += 1
+            kind = "findings while starved" if starved > finding.stall else "findings"
+            totals["misses within a stated limit" if finding.limit else kind] += 1
             if at < _SHOWN_MAX:
-                print(f"    {finding.rule}: {finding.text} [a node waited {starved:.2f} s for a processor]")
+                note = "a stated limit" if finding.limit else f"longest wait for a processor {starved:.2f} s"
+                print(f"    {finding.rule}: {finding.text} [{note}]")
         for fault in played.faults if findings else ():
             print(f"    fault: {fault}")
         plants.try_on(events, findings)
@@ -87,9 +90,16 @@ def _figures(played):
     outcomes = collections.Counter((call.op, call.outcome) for call in played.calls)
     return {
         "writes": outcomes["write", "OK"],
+        "by Rust": sum(
+            (call.op, call.outcome) == ("write", "OK") and played.actors[call.actor].library != "python"
+            for call in played.calls
+            if not played.actors[call.actor].outside
+        ),
         "accepts": outcomes["accept", "OK"],
         "moves": sum(move.outcome == "Completed" for move in played.moves),
         "stage moves": sum("moved from" in line for it in played.pipelines.values() for _, line in it.said),
+        "visits": sum(visit.outcome == "END" for visit in played.service.visits),
+        "drained": sum(len(drain.nodes) for drain in played.drains if drain.status == 0),
         "deaths": sum(actor.fate == "dead" for actor in played.actors.values()),
     }
 

@@ -4,6 +4,7 @@ Each step makes one call of the library. A step is run again on a move's target,
 recorded twice; its `end` is recorded once, unless the process acts in two places.
 """
 
+import errno
 import json
 import os
 import random
@@ -21,7 +22,7 @@ _record = Record(_part["directory"])
 class Actor(driftline.Movable):
     def __init__(self, node):
         self.name, self.steps, self.lanes = _part["name"], 0, 0
-        self.stopping = self.closing = False
+        self.stopping = self.closing = self.flooding = self.ebbing = False
         self.todo = tasks.ROLES[_part["role"]](self, *node.inherited(), **_part["details"])
         _record.add("born", actor=self.name, process=node.process, node=node.name)
         _record.raise_flag(f"born-{self.name}")
@@ -32,6 +33,8 @@ class Actor(driftline.Movable):
         # Only after the call may a step look at the world.
         self.stopping = self.stopping or _record.flag("stop")
         self.closing = self.stopping and _record.flag("close")
+        if _part["role"] in ("hoarder", "flooder"):
+            self.flooding, self.ebbing = _record.flag("flood"), _record.flag("ebb")
         if self.steps == 1:
             _record.raise_flag(f"started-{self.name}")
         if not self.todo:
@@ -45,6 +48,7 @@ class Actor(driftline.Movable):
         if _record.flag("gate") and _record.flag(f"gated-{_part['name']}"):
             _record.raise_flag(f"waiting-{_part['name']}")
             wait_until(lambda: not _record.flag("gate"), 15, 0.002)
+        _record.add("restored", actor=_part["name"], daemon=os.environ["DRIFTLINE_STARTED_BY"])
         return super().restore(saved)
 
     def dice(self):
@@ -71,8 +75,10 @@ class Actor(driftline.Movable):
             if node._session.gone:
                 _record.add("orphaned", why=node._session.gone, **where)
                 os._exit(1)
-            _record.add("end", outcome=error.cause.name, **where)
-            return error.cause.name, None
+            # A door passes on the server's errors as they are.
+            outcome = error.cause.name if hasattr(error, "cause") else errno.errorcode[error.errno]
+            _record.add("end", outcome=outcome, **where)
+            return outcome, None
         result = {"outcome": "OK", **describe(value)}
         _record.add("end", **result, **where)
         return result["outcome"], value

@@ -7,20 +7,41 @@ import sys
 import driftline
 
 from .machines import NODES, ip
-from .outside import Outsider
+from .outside import Client, Server
 from .pipeline import Pipeline
 from .record import wait_until
+from .service import Service
 
 _PROGRAM = [sys.executable, "-S", "-c", "import audit.actor; audit.actor.main()"]
+#: The roles that crates/audit can play too.
+_IN_RUST = {
+    "writer",
+    "idle writer",
+    "reader",
+    "stalled reader",
+    "asker",
+    "answerer",
+    "fifo",
+    "caller",
+    "worker",
+}
+#: Each has more room for unread bytes than a node with a small budget has in all.
+_HOARDS, _PIPES_IN_A_HOARD = 4, 24
 
 
 class Cast:
-    def __init__(self, machines, record, dice, tag):
+    def __init__(self, machines, record, dice, tag, floods):
         self._machines, self._record, self._dice = machines, record, dice
-        #: Each movable actor's process.
-        self.processes = {}
-        self.outsiders, self.workers, self.doors = [], [], []
-        homes = dice.sample(NODES, 3)
+        #: Each actor's process, and the actors that cannot move.
+        self.processes, self.anchored = {}, set()
+        #: What cannot move keeps off these, so that they can be drained. One has a door, which a drain closes.
+        self.unanchored = dice.sample(NODES, 4)
+        self._moorings = [node for node in NODES if node not in self.unanchored]
+        self.outsiders, self.doors = [], []
+        #: Those that others come to, and that so leave last.
+        self.workers = []
+        self.service = Service(machines, record, sorted(dice.sample(self._moorings, 2), key=NODES.index))
+        homes = dice.sample(self._moorings, 3)
         self.pipelines = [Pipeline(machines, record, *it) for it in enumerate(homes)]
         for pipeline in self.pipelines:
             pipeline.start()
@@ -29,8 +50,13 @@ class Cast:
             self._pipes()
             self._sockets()
             self._listener(f"listener-{tag}")
+            self._datagrams(f"mailbox-{tag}")
+            self._outbound_door(f"exit-{tag}")
+            for number in range(_HOARDS if floods else 0):
+                self._hoard(f"hoard{number}")
         everyone = [*self.processes, *(it.name for it in self.pipelines)]
         wait_until(lambda: all(record.flag(f"born-{name}") for name in everyone), 30)
+        self.service.open()
         for outsider in self.outsiders:
             outsider.start()
 
@@ -49,6 +75,11 @@ class Cast:
         for endpoint, roles, details in zip(self._node.pipe(), (readers, writers), (reading, writing)):
             for role, copy in zip(roles, [endpoint] + [endpoint.dup() for _ in roles[1:]]):
                 self._start(stream, role, [copy], on, stream=stream, **(details or {}))
+
+    def _hoard(self, stream):
+        ends = zip(*(self._node.pipe() for _ in range(_PIPES_IN_A_HOARD)))
+        for role, endpoints in zip(("hoarder", "flooder"), ends):
+            self._start(stream, role, list(endpoints), stream=stream)
 
     def _sockets(self):
         # One is half-closed at the end of the round, and the other from the start.
@@ -76,10 +107,23 @@ class Cast:
             self.workers.append(self._start("listener", "worker", given, name=name))
         for _ in range(2):
             self._start("listener", "caller", [], name=name)
-        for number, node in enumerate(self._dice.sample(NODES, 2), start=1000):
+        for number, node in enumerate([self._dice.choice(self._moorings), self.unanchored[0]], start=1000):
             door, address = self._machines.control(node).open_door(ip(node), name)
             self.doors.append((node, door))
-            self.outsiders.append(Outsider(self._record, number, node, address, name))
+            self.outsiders.append(Client(self._record, number, node, name, address))
+
+    def _datagrams(self, name):
+        self.workers.append(self._start("datagrams", "mailbox", [self._node.bind_datagram(name)], name=name))
+        for _ in range(2):
+            self._start("datagrams", "writer", [self._node.connect(name)], stream=name)
+
+    def _outbound_door(self, name):
+        node = self._dice.choice(self._moorings)
+        self.doors.append((node, self._machines.control(node).open_outbound_door(name)))
+        server = Server(self._record, 2000, node, name)
+        self.outsiders.append(server)
+        self.workers.append(server.name)
+        self._start("exit", "dialler", [], name=name, server=server.address)
 
     def _start(self, group, role, give, on=None, **details):
         return self._spawn(f"{group}/{role}", role, give, on, details)
@@ -87,10 +131,16 @@ class Cast:
     def _spawn(self, title, role, give, on, details):
         number = len(self.processes) + 1
         name = f"{title.replace('/', '.').replace(' ', '-')}{number}"
+        in_rust = role in _IN_RUST and details.get("role") != "visitor"
+        library = self._dice.choices(["python", "rust", "tokio"], [4, 4 * in_rust, in_rust and not on])[0]
         part = {"directory": self._record.directory, "seed": self._dice.getrandbits(32)}
-        part |= {"name": name, "number": number, "role": role, "details": details}
+        part |= {"name": name, "number": number, "role": role, "details": details, "library": library}
         environment = {key: it for key, it in os.environ.items() if key.startswith("PYTHON")}
-        argv, on = [*_PROGRAM, json.dumps(part)], on or self._dice.choice(NODES)
+        program = _PROGRAM if library == "python" else [self._machines.helper, "act"]
+        if library == "tokio":
+            self.anchored.add(name)
+            on = self._dice.choice(self._moorings)
+        argv, on = [*program, json.dumps(part)], on or self._dice.choice(NODES)
         self.processes[name] = self._node.spawn(argv, give, on=on, env=environment)
-        self._record.add("cast", actor=name)
+        self._record.add("cast", actor=name, library=library)
         return name

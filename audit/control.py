@@ -1,18 +1,10 @@
-"""The few requests of a node's control socket that the audit needs, in postcard's encoding.
+"""The few requests of a node's control socket that the audit needs, made through `driftline-audit ask`.
 
 The commands of `driftline` ask every node first, and so would wait for a paused one.
 """
 
-import io
-import socket
-import struct
-
-_ROSTER, _PROCESSES, _MOVE, _KILL, _OPEN_INBOUND_DOOR = 1, 2, 7, 8, 10
-_OUTCOMES = ("Completed", "Refused", "Unconfirmed")
-_REFUSALS = (
-    "NoSuchProcess AlreadyThere AlreadyMoving NoSuchNode TargetFull TargetSilent PeerUnreachable "
-    "NotQuiet SaveFailed RestoreFailed"
-).split()
+import json
+import subprocess
 
 
 class Refused(OSError):
@@ -20,86 +12,65 @@ class Refused(OSError):
 
 
 class Control:
-    def __init__(self, path):
-        self.path = path
+    def __init__(self, helper, path):
+        self._helper, self._path = helper, path
 
     def roster(self):
         """Each node's id, by name."""
-        reply, ids = self._ask(_number(_ROSTER)), {}
-        for _ in range(reply.number()):
-            node, name, _zone, _address = reply.number(), reply.text(), reply.text(), reply.address()
-            ids[name] = node
-        return ids
+        return {node["name"]: node["id"] for node in self._ask("Roster")["Roster"]}
 
     def processes(self):
-        reply, found = self._ask(_number(_PROCESSES)), []
-        for _ in range(reply.number()):
-            found.append(reply.process())
-            _command, _moves, _frozen = reply.text(), reply.number(), reply.number()
-            _owner = reply.number() and reply.number()
+        found, page = [], None
+        while not page or page["next"]:
+            page = self._ask({"Processes": {"after": page and page["next"]}})["Processes"]
+            found += [_shown(row["id"]) for row in page["rows"]]
         return found
+
+    def memory(self):
+        """The bytes that the node holds in streams, and its budget."""
+        usage = self._ask("Usage")["Usage"]
+        return usage["core"]["buffered_bytes"], usage["budget_bytes"]
 
     def move(self, process, target):
         """The outcome, and the reason for a refusal."""
         try:
-            reply = self._ask(_number(_MOVE) + _process(process) + _number(target), timeout=40)
+            reply = self._ask({"Move": {"process": _id(process), "target": target}}, timeout=40)
         except Refused:
             return "Refused", "NoSuchProcess"
-        outcome = _OUTCOMES[reply.number()]
+        outcome, reason = _variant(reply["Moved"])
         if outcome != "Refused":
             return outcome, ""
-        why = _REFUSALS[reply.number()]
-        return outcome, f"{why}: {reply.text()}" if why.endswith("Failed") else why
+        why, text = _variant(reason)
+        return outcome, f"{why}: {text}" if why.endswith("Failed") else why
 
     def kill(self, process):
-        self._ask(_number(_KILL) + _process(process))
+        self._ask({"Kill": _id(process)})
 
     def open_door(self, ip, name):
         """The door's process, and its TCP address."""
-        any_port = b"\0" + socket.inet_aton(ip) + b"\0"
-        request = _number(_OPEN_INBOUND_DOOR) + any_port + _number(len(name)) + name.encode()
-        reply = self._ask(request, timeout=10)
-        return reply.process(), reply.address()
+        door = self._ask({"OpenInboundDoor": {"listen": f"{ip}:0", "name": name}}, timeout=10)["Door"]
+        return _shown(door["process"]), (ip, int(door["address"].split(":")[1]))
+
+    def open_outbound_door(self, name):
+        return _shown(self._ask({"OpenOutboundDoor": {"name": name}}, timeout=10)["Launched"])
 
     def _ask(self, request, timeout=2):
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.settimeout(timeout)
-            connection.connect(self.path)
-            connection.sendall(struct.pack("<IB", len(request) + 1, 0) + request)
-            with connection.makefile("rb") as incoming:
-                head = incoming.read(4)
-                if len(head) < 4:
-                    raise ConnectionResetError("the node has gone")
-                reply = _Reply(incoming.read(*struct.unpack("<I", head)))
-        _reply, _request, failed, _kind = (reply.number() for _ in range(4))
-        if failed:
-            raise Refused(reply.getvalue())
-        return reply
+        command = [self._helper, "ask", self._path, str(timeout), json.dumps(request)]
+        kind, answer = _variant(json.loads(subprocess.check_output(command)))
+        if kind != "reply":
+            raise {"refused": Refused, "late": TimeoutError, "gone": ConnectionResetError}[kind](answer)
+        return answer
 
 
-class _Reply(io.BytesIO):
-    def number(self):
-        value = shift = 0
-        while (byte := self.read(1)[0]) & 0x80:
-            value |= (byte & 0x7F) << shift
-            shift += 7
-        return value | byte << shift
-
-    def text(self):
-        return self.read(self.number()).decode()
-
-    def address(self):
-        _version, ip = self.number(), socket.inet_ntoa(self.read(4))
-        return ip, self.number()
-
-    def process(self):
-        return f"{self.number():x}-{self.number()}"
+def _variant(value):
+    """The name and the contents of one of Rust's enums."""
+    return (value, None) if isinstance(value, str) else next(iter(value.items()))
 
 
-def _number(value):
-    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _number(value >> 7)
+def _shown(process):
+    return f"{process['birth']:x}-{process['serial']}"
 
 
-def _process(process):
+def _id(process):
     birth, serial = process.split("-")
-    return _number(int(birth, 16)) + _number(int(serial))
+    return {"birth": int(birth, 16), "serial": int(serial)}

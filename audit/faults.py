@@ -21,8 +21,10 @@ _BYTES_A_TURN = 60_000
 
 
 class Nemesis:
-    def __init__(self, machines, record, dice, mover):
+    def __init__(self, machines, record, dice, mover, unanchored):
         self.machines, self.record, self.dice, self.mover = machines, record, dice, mover
+        #: The nodes on which everything can move.
+        self.unanchored = unanchored
 
     @contextlib.contextmanager
     def fault(self, dead=(), paused=(), drops=(), only=None, **traits):
@@ -157,7 +159,7 @@ def _mid_move(*ways):
         move, stopped = _advance_moves(it, source, target, phase)
         with it.fault(**harm, move=move):
             if stopped not in harm.get("paused", ()):
-                it.machines.resume([stopped])
+                _let_run(it, stopped)
             time.sleep(LONG)
 
     return plot
@@ -168,7 +170,7 @@ def _advance_moves(it, source, target, phase):
 
     Returns the moves as the record has them, and which of the two is left stopped.
     """
-    elsewhere = [(actor, node) for node in NODES for actor in it.mover.actors_on(node)]
+    elsewhere = [(actor, node) for node in NODES for actor in it.mover.movable_on(node)]
     chosen = [pair for pair in dict(it.dice.sample(elsewhere, 5)).items() if it.mover.reserve(pair[0])]
     for actor, node in chosen:
         if node != source:
@@ -187,27 +189,32 @@ def _advance_moves(it, source, target, phase):
     running, stopped = target, source
     for turn in PHASES[1 : PHASES.index(phase) + 1]:
         if turn == "prepared":
-            move["lags"] = not _finish_sealing(it.machines, source, target)
+            move["lags"] = not _finish_sealing(it, source, target)
         running, stopped = stopped, running
-        _give_turn(it.machines, running, stopped)
+        _give_turn(it, running, stopped)
     return move, stopped
 
 
-def _finish_sealing(machines, source, target):
+def _finish_sealing(it, source, target):
     """A large seal crosses in several turns. Returns whether all of it has left the source."""
     for _ in range(5):
-        if machines.bytes_unread(source, target) < _BYTES_A_TURN:
+        if it.machines.bytes_unread(source, target) < _BYTES_A_TURN:
             return True
-        _give_turn(machines, target, source)
-        _give_turn(machines, source, target)
+        _give_turn(it, target, source)
+        _give_turn(it, source, target)
     return False
 
 
-def _give_turn(machines, node, other):
-    machines.pause([other])
-    machines.resume([node])
+def _give_turn(it, node, other):
+    it.machines.pause([other])
+    _let_run(it, node)
     time.sleep(0.03)
-    machines.await_idle(node)
+    it.machines.await_idle(node)
+
+
+def _let_run(it, node):
+    """On a busy machine a turn can take seconds, in which the audit itself keeps a node from running."""
+    it.record.add("load", average=0, waits=it.machines.resume([node]))
 
 
 PLOTS = {

@@ -11,7 +11,7 @@ import signal
 import subprocess
 
 from .control import Control
-from .record import wait_until
+from .record import now, wait_until
 
 NODES = [f"n{index}" for index in range(12)]
 MEMBERS = [f"a{index}" for index in range(3)]
@@ -37,7 +37,11 @@ def zone(node):
 class Machines:
     def __init__(self, binary, directory):
         self.binary, self._directory = binary, directory
-        self._running = {}
+        self.helper = f"{binary}-audit"
+        self._running, self._flags = {}, []
+        #: The name of every daemon that was ever started, by its pid.
+        self.daemons = {}
+        self._stopped = {}
         os.makedirs(f"{directory}/logs")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         _nft("add table ip audit; add chain ip audit cuts { type filter hook input priority 0; }")
@@ -46,10 +50,31 @@ class Machines:
         self.start()
 
     def control(self, node):
-        return Control(f"{self._directory}/sockets/{node}")
+        return Control(self.helper, f"{self._directory}/sockets/{node}")
 
     def client_socket(self, node):
         return f"{self._directory}/sockets/{node}.clients"
+
+    def view_of(self, nodes):
+        """A cluster's directory as a machine with just these nodes would have it."""
+        view = f"{self._directory}/view"
+        shutil.rmtree(view, ignore_errors=True)
+        os.makedirs(f"{view}/sockets")
+        for name in (node + suffix for node in nodes for suffix in ("", ".clients")):
+            os.symlink(f"{self._directory}/sockets/{name}", f"{view}/sockets/{name}")
+        return view
+
+    def command(self, *words):
+        """The exit status of a `driftline` command, and what it said."""
+        done = subprocess.run([self.binary, *words, "--dir", self._directory], capture_output=True, text=True)
+        return done.returncode, done.stderr + done.stdout
+
+    def set_flags(self, flags):
+        """Restarts the nodes, if they have others."""
+        if flags != self._flags:
+            self._flags = flags
+            self.kill(NODES)
+            self.start()
 
     def await_roster(self, seconds):
         """Each node's id, once all agree on all of them; or `None`."""
@@ -76,19 +101,33 @@ class Machines:
                     self._running[name] = subprocess.Popen(
                         self._command(name), stdout=log, stderr=log, process_group=0
                     )
+                self.daemons[self._running[name].pid] = name
 
     def kill(self, names):
         self._signal(names, signal.SIGKILL)
         for name in names:
-            if name in self._running:
-                self._running.pop(name).wait()
+            if process := self._running.pop(name, None):
+                process.wait()
+
+    def terminate(self, names, seconds):
+        """Zero if each has ended in good order on SIGTERM, in time."""
+        self._signal(names, signal.SIGTERM)
+        statuses = lambda: [self._running[name].poll() for name in names]
+        return int(not wait_until(lambda: None not in statuses(), seconds) or any(statuses()))
+
+    def stop(self, names):
+        self._signal(names, signal.SIGSTOP)
 
     def pause(self, names):
-        self._signal(names, signal.SIGSTOP)
+        """Returns once they have stopped."""
+        self.stop(names)
+        self._stopped = dict.fromkeys(names, now()) | self._stopped
         wait_until(lambda: all(self._state(name) in "TZ" for name in names), 5, 0.0005)
 
     def resume(self, names):
+        """Returns how long each had been paused."""
         self._signal(names, signal.SIGCONT)
+        return {name: now() - self._stopped.pop(name) for name in names if name in self._stopped}
 
     def await_idle(self, node):
         wait_until(lambda: self._state(node) == "S", 0.2, 0.0005)
@@ -121,14 +160,13 @@ class Machines:
         return waited
 
     def _state(self, name):
-        if name not in self._running:
-            return "Z"
-        with open(f"/proc/{self._running[name].pid}/stat") as figures:
+        with contextlib.suppress(KeyError, OSError), open(f"/proc/{self._running[name].pid}/stat") as figures:
             return figures.read().rpartition(")")[2].split()[0]
+        return "Z"
 
     def _signal(self, names, number):
         for name in names:
-            if name in self._running:
+            with contextlib.suppress(KeyError, ProcessLookupError):
                 os.killpg(self._running[name].pid, number)
 
     def _command(self, name):
@@ -138,7 +176,7 @@ class Machines:
             role += ["--data-dir", f"{self._directory}/{name}"]
         else:
             role = ["node", "--name", name, "--zone", zone(name), "--listen", f"{ip(name)}:7400"]
-            role += ["--arbiter", members, "--dir", self._directory, "--allow-root"]
+            role += ["--arbiter", members, "--dir", self._directory, "--allow-root", *self._flags]
         own = f"{pki}/{name if name in NODES else 'arbiter'}"
         keys = ["--cacert", f"{pki}/ca.pem", "--cert", f"{own}.pem", "--key", f"{own}.key"]
         return [self.binary, *role, *keys]

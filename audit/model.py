@@ -11,11 +11,14 @@ from .machines import EVERYONE, MEMBERS, NODES
 HARMLESS = 1.5
 #: The promised bound on every error, and on the return of service.
 DEADLINE = 5.0
-#: A node that waits this long for a processor within one deadline is as good as paused.
+#: A node that waits this long for a processor at a stretch is paused.
 STANDSTILL = 3.0
+#: The audit's own races: it asked to move a process that had just left, or was ending.
+RACES = ("NoSuchProcess", "AlreadyMoving", "AlreadyThere", "SaveFailed: it is exiting")
 
-#: `stall` is how long a node would have to be kept from running, to cause it without being wrong.
-Finding = collections.namedtuple("Finding", "rule t text stall", defaults=[math.inf])
+#: `stall` is how long a node would have to be kept from running, to cause it without being wrong. `limit` means
+#: that it misses the promise in a way that docs/guarantees.md states.
+Finding = collections.namedtuple("Finding", "rule t text stall limit", defaults=[math.inf, False])
 
 
 class Call(SimpleNamespace):
@@ -32,6 +35,7 @@ class Hold(SimpleNamespace):
     """One direction of one descriptor. `waits` means that it is idle or stalled on purpose."""
 
     listener, accepted, named, visitor, waits, carrier = None, False, False, False, False, False
+    messages = False
     __hash__, __eq__ = object.__hash__, object.__eq__
 
     def first(self, op):
@@ -41,7 +45,9 @@ class Hold(SimpleNamespace):
 class Actor:
     def __init__(self, name):
         self.name, self.outside, self.fate = name, False, "dead"
-        self.calls, self.moves = [], []
+        self.library, self.calls, self.moves = None, [], []
+        #: When it was restored for a move, and by which daemon.
+        self.restored = []
         #: When it was seen running, and where.
         self.seen = []
         #: When it was told that its node had died, and where.
@@ -77,6 +83,8 @@ class Fault(SimpleNamespace):
         self.leaky = self.only is not None
         #: The nodes that can talk with no other node.
         self.alone = {a for a in NODES if all(self.parts(a, b) for b in NODES if a != b)}
+        #: Those too that are cut from a node that is not alone.
+        self.hit = self.alone | {a for a in NODES for b in set(NODES) - self.alone if self.parts(a, b)}
 
     def __str__(self):
         short = lambda names: "all others" if len(names) == len(EVERYONE) - 1 else " ".join(names)
@@ -103,7 +111,8 @@ class Fault(SimpleNamespace):
 class Round:
     def __init__(self, events):
         self.actors, self.holds, self.faults, self.load, self.crashed = {}, {}, [], [], []
-        self.pipelines, self.whole = {}, True
+        self.pipelines, self.whole, self.service = {}, True, SimpleNamespace(said=[], visits=[])
+        self.strains, self.drains, self.memory, self._daemons = [], [], [], {}
         self.ends, self.stopped, self.over = [], math.inf, math.inf
         self._calls, self._moves = {}, {}
         for event in events:
@@ -113,6 +122,8 @@ class Round:
         self.moves = list(self._moves.values())
         for move in self.moves:
             self.actors[move.actor].moves.append(move)
+        for actor in self.actors.values() if self.drains else ():
+            self._add_moves_of_drains(actor)
         self.streams = collections.defaultdict(list)
         for hold in self.holds.values():
             hold.calls, hold.firsts = [], {}
@@ -127,13 +138,44 @@ class Round:
     def opposite(self, hold):
         return [it for it in self.streams[hold.stream] if it.writes != hold.writes]
 
+    def relieved(self, began, ended):
+        """From when a wait counts: overload may delay a call for as long as it lasts."""
+        return max([began, *(it.t for it in self.strains if it.began < ended)])
+
+    def is_strained(self, began, ended):
+        """Whether overload may refuse a call."""
+        return any(it.began < ended and began < it.t + DEADLINE for it in self.strains)
+
     def starvation(self, since, until):
-        """The longest that any one node was kept from running in that time, in all."""
-        waits = collections.Counter()
-        for sample in self.load:
-            if since <= sample["t"] <= until + 0.25:
-                waits.update(sample["waits"])
-        return max(waits.values(), default=0)
+        """The longest that any one node was kept from running in that time, at a stretch.
+
+        The kernel counts a wait when it ends, so all of one wait is in one sample.
+        """
+        samples = (it for it in self.load if since <= it["t"] <= until + 1)
+        return max((wait for it in samples for wait in it["waits"].values()), default=0)
+
+    def _add_moves_of_drains(self, actor):
+        """These are known by a restore that the audit did not ask for, and by where the actor was next."""
+        asked = [it for it in actor.moves if it.why not in RACES]
+        restores = [(t, self._daemons[daemon]) for t, daemon in actor.restored]
+        unasked = [
+            (t, node)
+            for t, node in restores
+            if not any(it.target == node and it.began < t < it.ended for it in asked)
+        ]
+        for t, target in unasked:
+            news = [it for it in actor.seen if it[0] > t][:1]
+            news += [(it.began, it.source) for it in asked if it.began > t]
+            news += [(it.t, target) for it in self.drains if it.began < t < it.t and it.status == 0]
+            # If it was restored again first, this move was refused or was followed by another.
+            news += [(later, None) for later, _ in unasked if later > t]
+            ended, place = min(news, key=lambda it: it[0], default=(math.inf, None))
+            outcome = {target: "Completed", None: "Pending"}.get(place, "Refused")
+            source = min(actor.places(t, t))
+            actor.moves.append(
+                SimpleNamespace(source=source, target=target, began=t, ended=ended, outcome=outcome)
+            )
+            actor.moves.sort(key=lambda move: move.began)
 
     def _take(self, event):
         t, name = event["t"], event.get("actor")
@@ -142,6 +184,10 @@ class Round:
             case "born":
                 actor.outside = event.get("outside", False)
                 actor.seen.append((t, event["node"]))
+            case "cast":
+                actor.library = event["library"]
+            case "restored":
+                actor.restored.append((t, event["daemon"]))
             case "done":
                 actor.fate = "done"
             case "stuck":
@@ -164,7 +210,17 @@ class Round:
                     event
                 )
             case "said":
-                self.pipelines[event["name"]].said.append((t, event["line"]))
+                self.pipelines.get(event["name"], self.service).said.append((t, event["line"]))
+            case "service":
+                vars(self.service).update(event)
+            case "visit":
+                self.service.visits.append(SimpleNamespace(**event))
+            case "strain":
+                self.strains.append(SimpleNamespace(**event))
+            case "drain":
+                self.drains.append(SimpleNamespace(**event))
+            case "memory":
+                self.memory.append(event)
             case "fault":
                 self.faults.append(Fault(**event))
             case "load":
@@ -173,3 +229,4 @@ class Round:
                 self.stopped = t
             case "over":
                 self.over, self.crashed, self.whole = t, event["crashed"], event["whole"]
+                self._daemons = event["daemons"]

@@ -11,13 +11,13 @@ _MOVES_A_SECOND = 12
 
 
 class Mover(threading.Thread):
-    def __init__(self, machines, record, dice, processes, ids):
+    def __init__(self, machines, record, dice, cast, ids):
         super().__init__(daemon=True)
         self._machines, self._record, self._dice = machines, record, dice
-        self._processes, self._ids = processes, ids
-        self._actors = {process: actor for actor, process in processes.items()}
+        self._processes, self._anchored, self._ids = cast.processes, cast.anchored, ids
+        self._actors = {process: actor for actor, process in cast.processes.items()}
         #: One move of an actor at a time, so that the record shows their order.
-        self._busy = {actor: threading.Lock() for actor in processes}
+        self._busy = {actor: threading.Lock() for actor in cast.processes}
 
     def run(self):
         while not self._record.flag("close"):
@@ -38,6 +38,9 @@ class Mover(threading.Thread):
             return [self._actors[it] for it in self._machines.control(node).processes() if it in self._actors]
         return []
 
+    def movable_on(self, node):
+        return [actor for actor in self.actors_on(node) if actor not in self._anchored]
+
     def move(self, actor, source, target):
         move = {"actor": actor, "source": source, "target": target, "began": now()}
         self._record.add("move", outcome="Pending", why="", **move)
@@ -50,7 +53,7 @@ class Mover(threading.Thread):
         self._record.add("move", outcome=outcome, why=why, **move)
 
     def _move_any(self, source, target, pick):
-        if actors := self.actors_on(source):
+        if actors := self.movable_on(source):
             actor = actors[int(pick * len(actors))]
             if self._busy[actor].acquire(blocking=False):
                 self.move(actor, source, target)

@@ -1,4 +1,4 @@
-"""A plain TCP client, which knows nothing of Driftline and reaches a listener through a door."""
+"""Plain TCP programs, which know nothing of Driftline: a client at an inbound door, and a server behind an outbound one."""
 
 import errno
 import functools
@@ -10,47 +10,50 @@ from .cells import parse, payload
 from .tasks import declare_call
 
 
-class Outsider(threading.Thread):
+class _Outsider(threading.Thread):
     """In the record it is an actor that lives on its door's node."""
 
-    def __init__(self, record, number, node, address, listener):
+    def __init__(self, record, number, node, listener, leaves_at):
         super().__init__(name=f"outsider{number}", daemon=True)
-        self._record, self._node, self._address, self._listener = record, node, address, listener
+        self._record, self._node, self._listener, self._leaves_at = record, node, listener, leaves_at
         self._lane, self._steps = number << 16, 0
         record.add("born", actor=self.name, node=node, outside=True)
 
     def run(self):
-        while not self._record.flag("stop"):
-            with socket.socket() as connection:
-                self._converse(connection)
-            time.sleep(0.1)
+        while not self._record.flag(self._leaves_at):
+            self._lane += 1
+            self._converse()
         self._record.add("done", actor=self.name)
         self._record.raise_flag(f"done-{self.name}")
 
-    def _converse(self, connection):
-        self._lane += 1
-        if self._call("dial", None, lambda: connection.connect(self._address)) != "OK":
-            return
-        declare = lambda hold, stream, **traits: self._record.add("hold", hold=hold, stream=stream, **traits)
-        reading, writing = declare_call(declare, self._lane, self._listener, actor=self.name)
+    def _declare(self, hold, stream, **traits):
+        self._record.add("hold", hold=hold, stream=stream, actor=self.name, **traits)
+
+    def _say(self, connection):
+        """Whether all went well, the half-close too."""
+        writing = f"{self._lane}w"
         for number in range(3):
             write = [self._lane, number, 1 + 97 * number]
             send = functools.partial(connection.sendall, payload(*write))
             if self._call("write", writing, send, writes=[write]) != "OK":
-                return
+                return False
             time.sleep(0.01)
-        if self._call("close", writing, lambda: connection.shutdown(socket.SHUT_WR)) != "OK":
-            return
-        rest = b""
+        return self._call("close", writing, lambda: connection.shutdown(socket.SHUT_WR)) == "OK"
+
+    def _hear(self, connection, on_runs=lambda runs: None):
+        """Whether it ended well."""
+        rest, outcome = b"", "OK"
 
         def receive():
             nonlocal rest
             data = connection.recv(1 << 16)
             runs, rest = parse(rest + data)
+            on_runs(runs)
             return {"runs": runs} if data else {"outcome": "END"}
 
-        while self._call("read", reading, receive, cells=4096) == "OK":
-            pass
+        while outcome == "OK":
+            outcome = self._call("read", f"{self._lane}r", receive, cells=4096)
+        return outcome == "END"
 
     def _call(self, op, hold, function, **arguments):
         self._steps += 1
@@ -59,6 +62,49 @@ class Outsider(threading.Thread):
         try:
             result = {"outcome": "OK", **(function() or {})}
         except OSError as error:
-            result = {"outcome": errno.errorcode[error.errno]}
+            result = {"outcome": errno.errorcode.get(error.errno, "TIMED_OUT")}
         self._record.add("end", **result, **where)
         return result["outcome"]
+
+
+class Client(_Outsider):
+    def __init__(self, record, number, node, listener, address):
+        super().__init__(record, number, node, listener, "stop")
+        self._address = address
+
+    def _converse(self):
+        with socket.socket() as connection:
+            if self._call("dial", None, lambda: connection.connect(self._address)) == "OK":
+                declare_call(self._declare, self._lane, self._listener)
+                if self._say(connection):
+                    self._hear(connection)
+        time.sleep(0.1)
+
+
+class Server(_Outsider):
+    """It takes one connection at a time, as a worker does."""
+
+    def __init__(self, record, number, node, door):
+        super().__init__(record, number, node, door, "close")
+        self._port = socket.create_server(("127.0.0.1", 0))
+        self._port.settimeout(0.3)
+        self.address = self._port.getsockname()
+
+    def _converse(self):
+        taken, callers = [], []
+        self._call("accept", None, lambda: taken.append(self._port.accept()[0]), name=self._listener)
+
+        def declare(caller):
+            self._declare(f"{self._lane}r", f"{caller}>", writes=False, accepted=True)
+            self._declare(f"{self._lane}w", f"{caller}<", writes=True, accepted=True)
+
+        def recognise(runs):
+            if runs and not callers:
+                callers.append(runs[0][0])
+                declare(*callers)
+
+        for connection in taken:
+            with connection:
+                declare(f"{self._lane}?")
+                if self._hear(connection, recognise) and callers:
+                    self._say(connection)

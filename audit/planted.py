@@ -98,6 +98,21 @@ def _interleave(site):
     return None
 
 
+def _datagrams(site):
+    mailbox = next(it for it in site.played.holds.values() if it.messages and not it.carrier)
+    return site.early_reads(mailbox.stream)
+
+
+def _merge_datagrams(site):
+    one, other = _datagrams(site)[:2]
+    return site.change(other, events=site.change(one, runs=[]), runs=one.runs + other.runs)
+
+
+def _drop_the_last_datagram(site):
+    calm = not site.played.severe and site.calls("read", "DRY")
+    return calm and site.change(_datagrams(site)[-1], runs=[])
+
+
 def _accept_twice(site):
     one, other = [it for it in site.played.holds.values() if it.accepted and it.stream.endswith(">")][:2]
     return site.add(
@@ -176,7 +191,8 @@ def _stall(site):
     hold = site.played.streams["plain"][0]
     calm = not any(site.harm.may_fail(it) for it in site.played.streams[hold.stream])
     call = site.calls("write", "OK", "plain")[0]
-    return calm and site.change(call, "begin", t=call.began - 2 * DEADLINE)
+    early = all(call.ended < it.began for it in site.played.strains)
+    return calm and early and site.change(call, "begin", t=call.ended - DEADLINE - 0.01)
 
 
 def _run_twice(site):
@@ -225,8 +241,48 @@ def _spoil_a_pipeline(field, spoil):
     return plant
 
 
-def _a_survivors_opening(site):
-    return next(it for it in site.calls("open", "OK") if site.played.actors[it.actor].fate == "done")
+def _spoil_event(kind, fits=lambda site, event: True, **fields):
+    """Changes the first event of that kind that fits. A field's value may be a function of the event."""
+
+    def plant(site):
+        event = next((it for it in site.events if it["event"] == kind and fits(site, it)), None)
+        changes = event and {key: it(event) if callable(it) else it for key, it in fields.items()}
+        return event and [it | changes if it is event else it for it in site.events]
+
+    return plant
+
+
+def _is_calm(site, event):
+    troubles = site.played.faults + site.played.strains
+    return all(event["t"] < it.began for it in troubles)
+
+
+def _has_succeeded(site, drain):
+    return drain["status"] == 0 and not site.played.severe
+
+
+def _leave_a_process_behind(site):
+    drain = next((it for it in site.played.drains if _has_succeeded(site, vars(it))), None)
+    return drain and site.add(t=drain.began, event="born", actor="straggler", node=drain.nodes[0])
+
+
+def _during(kind, outcome):
+    """The write fails that meets the end of an overload or of a drain."""
+
+    def plant(site):
+        spans = getattr(site.played, kind) if not site.played.severe else []
+        calls = site.calls("write", "OK", "plain")
+        call = spans and next((it for it in calls if it.ended > spans[0].t), None)
+        return call and site.change(call, outcome=outcome)
+
+    return plant
+
+
+def _recover_slowly(site):
+    strain = site.played.strains[0] if site.played.strains and not site.played.severe else None
+    call = strain and [it for it in site.calls("write", "OK", "plain") if it.began < strain.t][-1]
+    late = strain and strain.t + DEADLINE + 0.01
+    return call and late < site.played.over and site.change(call, t=late)
 
 
 def _first(op, stream):
@@ -245,6 +301,8 @@ _PLANTS = {
     "bytes to no sharer": ("lost", _drop_from_sharers),
     "swapped writes": ("reordered", _swap),
     "interleaved writes": ("torn", _interleave),
+    "two datagrams in one read": ("torn", _merge_datagrams),
+    "a lost last datagram": ("lost", _drop_the_last_datagram),
     "corruption": ("corrupt", _spoil(_first("read", "plain"), runs=None)),
     "another stream's bytes": (
         "misrouted",
@@ -264,7 +322,7 @@ _PLANTS = {
     "an error without a fault": ("needless-error", _spoil(_first("write", "plain"), outcome="UNKNOWN")),
     "a connection refused without a fault": (
         "needless-error",
-        _spoil(_a_survivors_opening, outcome="CONNECTION_REFUSED"),
+        _spoil(_first("open", None), outcome="CONNECTION_REFUSED"),
     ),
     "a hang": ("hang", _hang),
     "a stall": ("stall", _stall),
@@ -279,4 +337,32 @@ _PLANTS = {
     "a pipeline that skips a line": ("corrupt", _spoil_a_pipeline("output", lambda it: it[2:])),
     "a pipeline that succeeds with no output": ("false-end", _spoil_a_pipeline("output", lambda it: "")),
     "a stage that acts twice": ("two-places", _spoil_a_pipeline("saved", lambda it: "1\n" + it)),
+    "a door that is shut without a fault": (
+        "needless-error",
+        _spoil(_first("dial", None), outcome="ECONNREFUSED"),
+    ),
+    "a wrong echo": ("corrupt", _spoil_event("visit", same=False)),
+    "a short echo that ends well": ("false-end", _spoil_event("visit", _is_calm, got=0)),
+    "a reset without a fault": ("needless-error", _spoil_event("visit", _is_calm, outcome="ECONNRESET")),
+    "a slow echo": (
+        "stall",
+        _spoil_event("visit", _is_calm, wait=lambda it: [it["t"] - DEADLINE - 0.01, it["t"]]),
+    ),
+    "a connection served twice": (
+        "accepted-twice",
+        _spoil_event("service", lambda _, it: "served" in it, served=lambda it: it["served"] * 2),
+    ),
+    "a worker that is not replaced": (
+        "needless-error",
+        _spoil_event("said", lambda site, it: not site.played.severe and it["name"] == "serve", line=""),
+    ),
+    "a node far past its budget": (
+        "over-budget",
+        _spoil_event("memory", held=lambda it: 2 * it["budget"] + 1),
+    ),
+    "an error from overload": ("needless-error", _during("strains", "LOST")),
+    "service 10 ms late after overload": ("stall", _recover_slowly),
+    "a drain that fails": ("drain-failed", _spoil_event("drain", _has_succeeded, status=1)),
+    "a drain that leaves a process": ("false-drain", _leave_a_process_behind),
+    "an error from switching off a drained node": ("needless-error", _during("drains", "LOST")),
 }

@@ -1,4 +1,4 @@
-"""One round: a fresh cast under load and moves, one plot of faults, and a drain."""
+"""One round: a fresh cast under load and moves, one plot, and an orderly finish."""
 
 import contextlib
 import os
@@ -6,12 +6,13 @@ import random
 import threading
 import time
 
+from . import drains, faults, overload
 from .cast import Cast
-from .faults import PLOTS, Nemesis
 from .machines import NODES
 from .mover import Mover
 from .record import Record, now, wait_until
 
+PLOTS = faults.PLOTS | overload.PLOTS | drains.PLOTS
 _WARM_UP = 1.5
 #: Service is promised again this long after healing, so the next round begins no later.
 _RECOVERY = 5
@@ -22,26 +23,30 @@ _LOAD_PERIOD = 0.25
 def play(machines, directory, plot, seed):
     os.makedirs(directory)
     record, dice = Record(directory), random.Random(seed)
+    floods = plot in overload.FLOODS
+    machines.set_flags([overload.SMALL_BUDGET] if floods else [])
     ids = machines.await_roster(60)
     if ids is None:
         raise SystemExit(f"the nodes do not agree on a roster; see the logs beside {directory}")
     threading.Thread(target=_watch_load, args=(machines, record), daemon=True).start()
-    cast = Cast(machines, record, dice, os.path.basename(directory))
-    mover = Mover(machines, record, random.Random(dice.random()), cast.processes, ids)
+    cast = Cast(machines, record, dice, os.path.basename(directory), floods)
+    mover = Mover(machines, record, random.Random(dice.random()), cast, ids)
     mover.start()
     time.sleep(_WARM_UP)
 
-    PLOTS[plot](Nemesis(machines, record, random.Random(dice.random()), mover))
+    PLOTS[plot](faults.Nemesis(machines, record, random.Random(dice.random()), mover, cast.unanchored))
     healed = now()
     time.sleep(2)
     record.add("stop")
     record.raise_flag("stop")
-    _drain(record, cast, mover)
+    _finish(record, cast, mover)
     for node, door in cast.doors:
         with contextlib.suppress(OSError):
             machines.control(node).kill(door)
     time.sleep(max(0, healed + _RECOVERY - now()))
-    record.add("over", crashed=machines.crashed(), whole=bool(machines.await_roster(0)))
+    whole = bool(machines.await_roster(0))
+    cast.service.close()
+    record.add("over", crashed=machines.crashed(), whole=whole, daemons=machines.daemons)
     record.raise_flag("over")
     for node in NODES:
         for actor in mover.actors_on(node):
@@ -50,7 +55,7 @@ def play(machines, directory, plot, seed):
     machines.start()
 
 
-def _drain(record, cast, mover):
+def _finish(record, cast, mover):
     """The workers leave last, so that every caller finds one."""
 
     def busy():

@@ -10,6 +10,7 @@ MIXED = SMALL * 6 + (4096, 20_000)
 LARGE = (4096, 8192)
 SIZES = {"small": SMALL, "mixed": MIXED, "large": LARGE}
 _READ_CELLS = (16, 300, 4096, 4096, 16_384)
+_FLOOD_CELLS = (1, 20_000, 65_536, 65_536, 262_144)
 _RETRYABLE = ("OVERLOADED", "TIMED_OUT")
 
 
@@ -43,12 +44,14 @@ class Port:
 
 
 class Nap:
-    def __init__(self, seconds=0.25, until_stop=False):
-        self.seconds, self.until_stop = seconds, until_stop
+    """Once, or until the actor is in the state `until`."""
+
+    def __init__(self, seconds=0.25, until=None):
+        self.seconds, self.until = seconds, until
 
     def run(self, me, node):
         me.call(node, "sleep", None, lambda: node.sleep(self.seconds))
-        return [self] if self.until_stop and not me.stopping else []
+        return [self] if self.until and not getattr(me, self.until) else []
 
 
 class Write:
@@ -68,6 +71,23 @@ class Write:
             return [] if failed_before else [Nap(0.1), Write(self.port, 1, "small")]
         self.count = self.count and self.count - 1
         return [Nap(dice.uniform(0, 2 * self.pace)), self] if self.pace else [self]
+
+
+class Flood:
+    """Writes to each pipe in turn and waits for none of them long, so that many writes are refused."""
+
+    def __init__(self, ports):
+        self.ports = ports
+
+    def run(self, me, node):
+        if me.ebbing or not self.ports:
+            return []
+        port = self.ports.pop(0)
+        port.endpoint.settimeout(0.02)
+        outcome = port.write(me, node, [me.dice().choice(_FLOOD_CELLS)])
+        port.failed = outcome not in ("OK", *_RETRYABLE)
+        self.ports += [] if port.failed else [port]
+        return [self]
 
 
 class Read:
@@ -100,6 +120,22 @@ class Read:
 
     def got(self, me, runs, passed):
         return []
+
+
+class Collect(Read):
+    """Datagrams never end. It stops when it finds none, though it had heard that every sender is done."""
+
+    def run(self, me, node):
+        def receive():
+            try:
+                return self.port.endpoint.receive()
+            except TimeoutError:
+                return "DRY" if me.closing else "TIMED_OUT"
+
+        describe = lambda got: {"outcome": got} if isinstance(got, str) else self.describe(got)
+        self.port.endpoint.settimeout(0.3)
+        outcome, _ = me.call(node, "read", self.port.reading, receive, describe, cells=0)
+        return [self] if outcome in ("OK", "TIMED_OUT") else []
 
 
 class Recover:
@@ -156,15 +192,16 @@ class OpenFifo:
 
 
 class Connect:
-    """Asks, half-closes and reads the answer, again and again."""
+    """Asks, half-closes and reads the answer, again and again. With a `server`, the name is a door's."""
 
-    def __init__(self, name):
-        self.name = name
+    def __init__(self, name, server=None):
+        self.name, self.server = name, server
 
     def run(self, me, node):
         if me.stopping:
             return []
-        _, stream = me.call(node, "open", None, lambda: node.connect(self.name), name=self.name)
+        connect = lambda: node.dial(self.name, self.server) if self.server else node.connect(self.name)
+        _, stream = me.call(node, "open", None, connect, name=self.name)
         if stream is None:
             return [Nap(), self]
         port = Port(me, stream)
@@ -173,10 +210,10 @@ class Connect:
         return [ask, HalfClose(port), Read(port), Close(port), Nap(0.05), self]
 
 
-def declare_call(declare, lane, listener, **traits):
+def declare_call(declare, lane, listener):
     """A connection's two streams are named after the caller's lane, which the acceptor reads."""
-    declare(f"{lane}r", f"{lane}<", writes=False, listener=listener, **traits)
-    declare(f"{lane}w", f"{lane}>", writes=True, listener=listener, **traits)
+    declare(f"{lane}r", f"{lane}<", writes=False, listener=listener)
+    declare(f"{lane}w", f"{lane}>", writes=True, listener=listener)
     return f"{lane}r", f"{lane}w"
 
 
@@ -270,7 +307,7 @@ def _writer(me, endpoint, stream, sizes="mixed", pace=0.03, **traits):
 
 def _idle_writer(me, endpoint, stream):
     port = Port(me, endpoint, writes=stream, waits=True)
-    return [Write(port, 2), Nap(until_stop=True), Write(port, 2), Close(port)]
+    return [Write(port, 2), Nap(until="stopping"), Write(port, 2), Close(port)]
 
 
 def _reader(me, endpoint, stream, pace=0.01, **traits):
@@ -280,7 +317,7 @@ def _reader(me, endpoint, stream, pace=0.01, **traits):
 
 def _stalled_reader(me, endpoint, stream):
     port = Port(me, endpoint, reads=stream, waits=True)
-    return [Read(port, 2), Nap(until_stop=True), Read(port), Recover(port), Close(port)]
+    return [Read(port, 2), Nap(until="stopping"), Read(port), Recover(port), Close(port)]
 
 
 def _asker(me, endpoint, stream, count):
@@ -300,11 +337,23 @@ def _giver(me, endpoint, stream, taker, late):
 
 def _taker(me, endpoint, stream, late):
     """One that is `late` leaves the descriptors in their messages all through the fault."""
-    port = Port(me, endpoint, reads=stream, carrier=True)
-    return [Nap(until_stop=late), TakeParcels(port), Close(port)]
+    port = Port(me, endpoint, reads=stream, carrier=True, messages=True)
+    return [Nap(until=late and "stopping"), TakeParcels(port), Close(port)]
+
+
+def _flooder(me, *endpoints, stream):
+    ports = [Port(me, it, writes=f"{stream}.{at}") for at, it in enumerate(endpoints)]
+    return [Nap(until="flooding"), Flood(list(ports)), *map(Close, ports)]
+
+
+def _hoarder(me, *endpoints, stream):
+    ports = [Port(me, it, reads=f"{stream}.{at}", waits=True) for at, it in enumerate(endpoints)]
+    return [Nap(0.1, until="ebbing"), *(task(it) for it in ports for task in (Read, Close))]
 
 
 ROLES = {
+    "flooder": _flooder,
+    "hoarder": _hoarder,
     "writer": _writer,
     "idle writer": _idle_writer,
     "reader": _reader,
@@ -315,5 +364,7 @@ ROLES = {
     "taker": _taker,
     "fifo": lambda me, name, mode, role: [OpenFifo(name, mode, role)],
     "caller": lambda me, name: [Connect(name)],
+    "dialler": lambda me, name, server: [Connect(name, server)],
+    "mailbox": lambda me, endpoint, name: [Collect(Port(me, endpoint, reads=name, messages=True))],
     "worker": lambda me, endpoint=None, *, name: [Accept(name, endpoint and endpoint.as_listener())],
 }

@@ -33,7 +33,8 @@ class Stream:
     def __init__(self, played, harm, name, holds, writes):
         self.played, self.harm, self.name, self.writes = played, harm, name, writes
         self.readers = [hold for hold in holds if not hold.writes]
-        self.reads = {it: [call for call in it.calls if call.op == "read"] for it in self.readers}
+        is_read = lambda call: call.op == "read" and call.outcome != "TIMED_OUT"
+        self.reads = {it: list(filter(is_read, it.calls)) for it in self.readers}
         self.recoveries = [call for it in self.readers for call in it.calls if call.op == "recover"]
         self.shared = len(self.readers) > 1 or any(hold.named for hold in holds)
 
@@ -44,6 +45,7 @@ class Stream:
             for rule in (
                 self._once,
                 self._order,
+                self._bounds,
                 self._order_among_readers,
                 self._completeness,
                 self._endings,
@@ -99,6 +101,13 @@ class Stream:
                         yield self._found("torn", call, f"write {unfinished} was broken off")
                     reached[lane], latest_began = (number, first + count), max(latest_began, write.call.began)
                     unfinished = (lane, number, first + count) if first + count < write.cells else None
+
+    def _bounds(self):
+        reads = (call for hold in self.readers if hold.messages for call in self.reads[hold])
+        for call in (it for it in reads if it.runs):
+            lane, number, *_ = call.runs[0]
+            if call.runs != [[lane, number, 0, self.writes[lane, number].cells]]:
+                yield self._found("torn", call, "a read that is not one whole message")
 
     def _order_among_readers(self):
         """A read that begins after another has returned gets later bytes."""

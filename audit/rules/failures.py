@@ -2,7 +2,9 @@
 
 from ..model import DEADLINE, STANDSTILL, Finding
 
-_BENIGN = (None, "OK", "END", "NONE", "TIMED_OUT")
+_BENIGN = (None, "OK", "END", "NONE", "DRY", "TIMED_OUT")
+#: All that overload may answer.
+_RETRYABLE = ("OVERLOADED", "BACKLOG_FULL", "ARBITER_UNAVAILABLE")
 #: What the protocol leaves of its five seconds for a busy node.
 _SLACK = 0.5
 #: Where signs of life pass, the countdown starts only when the link is given up.
@@ -18,6 +20,7 @@ def check(played, harm):
             yield from _deadline(played, harm, hold)
         yield from _stalls(played, harm, hold)
     yield from _openings(played, harm)
+    yield from _dials(played, harm)
     yield from _hangs(played)
 
 
@@ -25,15 +28,26 @@ def error_delays(played, harm):
     """How long after the fault each call that was waiting then, or soon after, got its error."""
     for hold in played.holds.values():
         for call in calls_owed_an_error(played, harm, hold):
-            if call.outcome not in _BENIGN and call.began < harm.fault.struck + 4:
+            if not _is_benign(played, call) and call.began < harm.fault.struck + 4:
                 yield call.ended - harm.fault.struck
+
+
+def stall(harm, due, ended, text):
+    leaky = bool(harm.fault and harm.fault.leaky) and ended < due - DEADLINE + _LEAKY_DEADLINE
+    return Finding("stall", due, text, ended - due + _SLACK, leaky)
+
+
+def _is_benign(played, call):
+    return call.outcome in _BENIGN or (
+        call.outcome in _RETRYABLE and played.is_strained(call.began, call.ended)
+    )
 
 
 def _needless_errors(played, harm, hold):
     first_fault = min((fault.began for fault in played.severe), default=played.over)
     for call in hold.calls:
         if (
-            call.outcome in _BENIGN
+            _is_benign(played, call)
             or call.hold != hold.hold
             or (hold.visitor and call.ended > played.stopped)
         ):
@@ -81,7 +95,7 @@ def calls_owed_an_error(played, harm, hold):
         or hold.t > fault.struck
     ):
         return []
-    if not harm.is_surely_parted(hold, due) or _is_frozen_in_doubt(played.actors[hold.actor], fault):
+    if not harm.is_surely_parted(hold, due):
         return []
     return [it for it in hold.calls if it.hold == hold.hold and it.ended > fault.struck and it.began < due]
 
@@ -98,7 +112,8 @@ def _deadline(played, harm, hold):
         due = max(harm.fault.struck + DEADLINE, call.began + 0.5)
         if call.ended > due:
             text = f"{hold.stream}: {call.ended - harm.fault.struck:.3f} s after the fault: {call}"
-            yield Finding("late-error", due, text, call.ended - due + _SLACK)
+            frozen = _is_frozen_in_doubt(played.actors[hold.actor], harm.fault)
+            yield Finding("late-error", due, text, call.ended - due + _SLACK, frozen)
 
 
 def _stalls(played, harm, hold):
@@ -108,10 +123,10 @@ def _stalls(played, harm, hold):
         return
     if any(it.waits for it in played.streams[hold.stream]):
         return
-    patience = _LEAKY_DEADLINE if leaky else DEADLINE
     for call in hold.calls:
-        if call.op == "write" and min(call.ended, played.over) > (due := call.began + patience):
-            yield Finding("stall", due, f"{hold.stream}: {call}", call.ended - due + _SLACK)
+        due = played.relieved(call.began, call.ended) + DEADLINE
+        if call.op == "write" and min(call.ended, played.over) > due:
+            yield stall(harm, due, call.ended, f"{hold.stream}: {call}")
 
 
 def _openings(played, harm):
@@ -120,9 +135,12 @@ def _openings(played, harm):
         name: harm.sharers(name) for name in {it.name for it in played.calls if it.op in ("open", "accept")}
     }
     for call in played.calls:
-        if call.op not in ("open", "accept") or played.actors[call.actor].fate == "dead" or harm.storm:
+        if call.op not in ("open", "accept") or harm.storm:
             continue
-        failed, slow = call.outcome not in _BENIGN, call.ended - call.began > DEADLINE
+        if call.outcome is None and played.actors[call.actor].fate == "dead":
+            continue
+        failed = not _is_benign(played, call)
+        slow = call.ended > played.relieved(call.began, call.ended) + DEADLINE
         if not (failed or slow) or call.ended > played.stopped:
             continue
         fault, others = harm.fault, sharers[call.name]
@@ -141,6 +159,15 @@ def _openings(played, harm):
         yield Finding(
             "slow-opening" if slow else "needless-error", call.ended, f"{call.name}: {call}", STANDSTILL
         )
+
+
+def _dials(played, harm):
+    """A door takes TCP connections for as long as its node lives, and is not drained."""
+    for call in played.calls:
+        if call.op == "dial" and call.outcome not in _BENIGN and not harm.storm:
+            hit = harm.fault and call.node in harm.fault.hit and harm.fault.began < call.ended
+            if not hit and not any(call.node in it.nodes and it.began < call.ended for it in played.drains):
+                yield Finding("needless-error", call.ended, str(call), STANDSTILL)
 
 
 def _is_without_arbiter(played, fault, call):

@@ -1,9 +1,7 @@
 """The rules about processes: they run in one place, die only with their node, and move when asked."""
 
-from ..model import DEADLINE, Finding
+from ..model import DEADLINE, RACES, Finding
 
-#: The audit's own races: it asked for a process that had just left, or was ending.
-_RACES = ("NoSuchProcess", "AlreadyMoving", "AlreadyThere", "SaveFailed: it is exiting")
 #: How long a source waits for a target that is only slow.
 _PATIENCE = 1.0
 #: In these phases a process must outlive its target's crash, and in the later ones its source's.
@@ -57,6 +55,11 @@ def _may_kill(fault, actor, harm):
     return actor.name in fault.killed or bool(places & set(fault.dead))
 
 
+def _is_leaving(drain, move):
+    gone = move.source in drain.nodes and move.outcome == "SourceGone"
+    return drain.began < move.ended and (move.target in drain.nodes or gone)
+
+
 def _outcomes(played):
     for move in played.moves:
         text = (
@@ -65,16 +68,13 @@ def _outcomes(played):
         faults = [it for it in played.faults if it.began < move.ended and move.began < it.ended + DEADLINE]
         # The mover goes on naming a restarted node by its old id.
         stale = any(move.target in it.dead and it.began < move.ended for it in played.faults)
-        if (
-            move.outcome not in ("Completed", "Pending")
-            and move.why not in _RACES
-            and not faults
-            and not stale
-        ):
+        stale |= any(_is_leaving(it, move) for it in played.drains)
+        excused = faults or stale or move.why in RACES or played.is_strained(move.began, move.ended)
+        if move.outcome not in ("Completed", "Pending") and not excused:
             yield Finding("needless-refusal", move.ended, text, _PATIENCE)
         actor = played.actors[move.actor]
         following = min((it.began for it in actor.moves if it.began > move.began), default=played.over)
-        if move.outcome == "Completed" or (move.outcome == "Refused" and move.why not in _RACES):
+        if move.outcome == "Completed" or (move.outcome == "Refused" and move.why not in RACES):
             expected = move.target if move.outcome == "Completed" else move.source
             if wrong := [node for t, node in actor.seen if move.ended < t < following and node != expected]:
                 yield Finding("false-outcome", move.ended, f"{text}, but it ran on {wrong[0]}")

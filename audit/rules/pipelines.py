@@ -5,7 +5,7 @@ import re
 
 from ..model import DEADLINE, STANDSTILL, Finding
 
-_PLACED = re.compile(r"stage (\d) .* (?:started on|moved from \w+ to) (\w+)")
+_PLACED = re.compile(r"(?:stage|worker) (\d+) .* (?:started on|moved from \w+ to) (\w+)")
 
 
 def check(played, harm):
@@ -32,21 +32,21 @@ def _output(played, harm, run):
     if run.status == 0 and (run.output != run.saved or run.t < played.stopped):
         yield Finding("false-end", run.t, summary)
     if run.status != 0 and harm.fault and not run.output.startswith(run.saved):
-        downstream = _places(run, "2", harm.fault) | {run.home}
-        if not _is_touched(harm.fault, downstream) and not _complaints(run, "stage 2", "while it moved"):
+        downstream = places_of(run, "2", harm.fault) | {run.home}
+        if not is_touched(harm.fault, downstream) and not _complaints(run, "stage 2", "while it moved"):
             yield Finding("lost", run.t, summary)
 
 
 def _failure(played, harm, run):
     fault, complaints = harm.fault, _complaints(run)
     if run.status != 0 and not harm.storm:
-        places = fault and _places(run, "1", fault) | _places(run, "2", fault) | {run.home}
+        places = fault and places_of(run, "1", fault) | places_of(run, "2", fault) | {run.home}
         # Where a stage was going when it was lost is not known.
-        if not fault or not (_is_touched(fault, places) or _complaints(run, "while it moved")):
+        if not fault or not (is_touched(fault, places) or _complaints(run, "while it moved")):
             yield Finding(
                 "needless-error", run.t, f"{run.name} exited {run.status}: {complaints}", STANDSTILL
             )
-    if fault and any(_places(run, stage, fault) <= set(fault.dead) for stage in "12"):
+    if fault and any(places_of(run, stage, fault) <= set(fault.dead) for stage in "12"):
         told = min((t for t, _ in complaints), default=math.inf) - fault.struck
         if told > DEADLINE:
             text = f"{run.name} told of a dead stage after {told:.3f} s"
@@ -57,7 +57,7 @@ def _complaints(run, *words):
     return [(t, line) for t, line in run.said if line.startswith("error") and all(it in line for it in words)]
 
 
-def _places(run, stage, fault):
+def places_of(run, stage, fault):
     """Where the stage was when the fault struck, and where it went during it."""
     places = set()
     for t, line in run.said:
@@ -66,5 +66,5 @@ def _places(run, stage, fault):
     return places
 
 
-def _is_touched(fault, places):
+def is_touched(fault, places):
     return bool(places & fault.alone) or any(fault.parts(a, b) for a in places for b in places)

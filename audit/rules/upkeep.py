@@ -1,0 +1,34 @@
+"""The rules about drains, and about a node's budget."""
+
+from ..model import Finding
+
+#: A flood that fills no node this far has tested nothing.
+_FULL = 0.75
+_WRITE_BYTES_MAX = 4 << 20
+
+
+def check(played, harm):
+    for drain in played.drains:
+        yield from _drain(played, drain)
+    # A full node still carries each write that is in progress, and a flooder makes one at a time.
+    flooders = sum(".flooder" in name for name in played.actors)
+    for sample in played.memory:
+        if sample["held"] > sample["budget"] + flooders * _WRITE_BYTES_MAX:
+            yield Finding("over-budget", sample["t"], f"{sample['node']} held {sample['held']} bytes")
+    if played.memory and not any(it["held"] > _FULL * it["budget"] for it in played.memory):
+        yield Finding("idle-plot", played.stopped, "the flood filled no node")
+
+
+def _drain(played, drain):
+    title = f"the {drain.how} of {' '.join(drain.nodes)} at {drain.began:.3f}"
+    if drain.status != 0:
+        # The command gives up on a node that does not answer. A fault of another only delays it.
+        if not any(set(drain.nodes) & fault.alone for fault in played.severe):
+            yield Finding("drain-failed", drain.t, f"{title} exited {drain.status}: {drain.said}")
+        return
+    for actor in played.actors.values():
+        if actor.seen and actor.fate == "dead" and actor.places(drain.t, drain.t) <= set(drain.nodes):
+            if not any(
+                set(drain.nodes) & set(fault.dead) and fault.began < drain.t for fault in played.faults
+            ):
+                yield Finding("false-drain", drain.t, f"{title} left {actor.name} there")
