@@ -178,6 +178,10 @@ impl Replication {
     }
 
     pub fn defer(&mut self, sequel: Sequel) {
+        // Every stream that is read has sequels, and most have one at a time.
+        if self.sequels.capacity() == 0 {
+            self.sequels.reserve_exact(1);
+        }
         self.sequels.push_back((self.index, sequel));
     }
 
@@ -204,6 +208,12 @@ impl Replication {
         while let Some((_, node, to, body)) = self.held.pop_front_if(|(index, ..)| *index <= agreed)
         {
             cx.tell(node, inbox, to, body);
+        }
+        // Most inboxes have a mirror only while they are being placed, and then idle for long.
+        if self.mirrors.is_empty() && self.owed.is_empty() {
+            self.held.shrink_to_fit();
+            self.owed.shrink_to_fit();
+            self.mirrors.shrink_to_fit();
         }
     }
 
