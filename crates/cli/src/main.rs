@@ -14,6 +14,7 @@ mod picture;
 mod settings;
 mod shown_id;
 mod survey;
+mod switchboard;
 mod users;
 mod web;
 

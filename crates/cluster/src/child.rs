@@ -108,13 +108,21 @@ impl Child {
         }
     }
 
-    /// Fails, once, when the process has ended.
+    /// As of the last `check`.
+    pub fn is_running(&self) -> bool {
+        !self.reaped
+    }
+
+    /// Fails, once, when the process has ended, unless it was asked to and did so in good order.
     pub fn check(&mut self) -> Result<(), ClusterError> {
         if self.reaped {
             return Ok(());
         }
         let Ok(Some(status)) = self.process.try_wait() else { return Ok(()) };
         self.reaped = true;
+        if status.success() {
+            return Ok(());
+        }
         Err(ClusterError::Crashed { name: self.name.clone(), status, log: log_tail(&self.log) })
     }
 }

@@ -154,6 +154,25 @@ impl Cluster {
         self.await_ready(node, 1)
     }
 
+    /// Starts a new node, or one whose daemon has ended. Returns its name once it is in the cluster.
+    pub fn join(&mut self, name: Option<&str>) -> Result<String, ClusterError> {
+        let node = match name {
+            Some(name) => (0..self.size())
+                .find(|&node| Layout::name(node) == name)
+                .ok_or_else(|| ClusterError::NoSuchNode(name.to_owned()))?,
+            None => self.add_machine()?,
+        };
+        let name = Layout::name(node);
+        let mut machine = self.machine(node);
+        lock(&self.crashes).extend(machine.check().err());
+        if machine.daemon.as_ref().is_some_and(Child::is_running) {
+            return Err(ClusterError::NodeRunning(name));
+        }
+        machine.daemon = Some(self.launch(name.clone(), self.layout.node_command(node))?);
+        drop(machine);
+        self.await_daemon(node, 1).map(|()| name)
+    }
+
     /// Sends SIGKILL to every etcd member, and spares the nodes that they sit with.
     pub fn kill_arbiter(&self) {
         for node in self.member_nodes() {
@@ -211,6 +230,16 @@ impl Cluster {
         self.filter()?.heal(cut, &self.layout.block)
     }
 
+    fn add_machine(&mut self) -> Result<usize, ClusterError> {
+        let node = self.size();
+        if node == NODES_MAX {
+            return Err(ClusterError::Size { nodes: node + 1, max: NODES_MAX });
+        }
+        self.layout.issue_certificate(&Layout::name(node))?;
+        self.machines.push(Mutex::default());
+        Ok(node)
+    }
+
     fn boot(&self, node: usize) -> Result<(), ClusterError> {
         let has_member = self.member_nodes().contains(&node);
         let member = has_member.then(|| self.launch_member(node)).transpose()?;
@@ -237,6 +266,10 @@ impl Cluster {
         if self.member_nodes().contains(&node) {
             self.await_member(node)?;
         }
+        self.await_daemon(node, nodes)
+    }
+
+    fn await_daemon(&self, node: usize, nodes: usize) -> Result<(), ClusterError> {
         self.wait(Layout::name(node), || {
             roster_size(&self.layout.dir, node).is_some_and(|size| size >= nodes)
         })

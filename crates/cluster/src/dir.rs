@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! supervisor.lock   locked by the running supervisor, and holds its pid
+//! supervisor.socket where it is asked for more nodes
 //! pki/              the authority, and each node's certificate and key
 //! sockets/NAME      a node's control socket, and beside it NAME.clients, its socket for programs
 //! logs/NAME.log

@@ -18,6 +18,14 @@ pub enum ClusterError {
          or see whether this machine's node runs and admits you"
     )]
     NotRunning(PathBuf),
+    #[error(
+        "`driftline up` runs no cluster in {0}; a real machine joins by running `driftline node`"
+    )]
+    NoSupervisor(PathBuf),
+    #[error("there never was a node `{0}`; give no name to get a new one")]
+    NoSuchNode(String),
+    #[error("{0} is running already")]
+    NodeRunning(String),
     #[error("{0}; a node answers once it has reached the arbiter, and its log says if it cannot")]
     NoAnswer(driftline_node::control::ClientError),
     #[error("cannot keep a cluster in {dir}: {why}; choose another --dir")]

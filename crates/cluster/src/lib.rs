@@ -12,6 +12,7 @@ mod error;
 mod network;
 mod plan;
 mod reach;
+mod reception;
 mod zone;
 
 pub use child::{cpu_time, die_with_supervisor};
@@ -21,4 +22,5 @@ pub use error::ClusterError;
 pub use network::{Cut, Network};
 pub use plan::{ArbiterKind, PORT_DEFAULT, Plan, ZONES};
 pub use reach::{Asked, Member};
+pub use reception::Reception;
 pub use zone::{Span, Zone};

@@ -108,6 +108,17 @@ impl Layout {
         issue_all().doing("make certificates")
     }
 
+    /// For a node that joins later.
+    pub fn issue_certificate(&self, name: &str) -> Result<(), ClusterError> {
+        let issue = || {
+            let authority = Authority::load(&self.dir.pki())?;
+            let credentials = authority.issue(name, &[])?;
+            authority.save(&self.dir.pki())?;
+            credentials.save(&CredentialPaths::in_directory(&self.dir.pki(), name))
+        };
+        issue().doing(format!("make a certificate for {name}"))
+    }
+
     pub fn node_command(&self, node: usize) -> Command {
         let listen = (self.block.node(node), self.plan.port).into();
         let mut command = self.commands().node(node, &Self::zone(node), listen);

@@ -10,6 +10,8 @@ mod demo;
 mod door;
 mod down;
 mod drain;
+mod events;
+mod join;
 mod kill;
 mod machine;
 mod manual;
@@ -44,6 +46,7 @@ pub enum Command {
     Ps(ps::Args),
     Streams(streams::Args),
     Page(page::Args),
+    Events(events::Args),
     Run(run::Args),
     Serve(serve::Args),
     Spawn(spawn::Args),
@@ -53,6 +56,7 @@ pub enum Command {
     Cordon(cordon::Cordon),
     Drain(drain::Drain),
     Uncordon(cordon::Uncordon),
+    Join(join::Args),
     Leave(drain::Leave),
     Door(door::Args),
     Bench(bench::Args),
@@ -83,6 +87,7 @@ impl Command {
             Self::Ps(args) => args.run(dir),
             Self::Streams(args) => args.run(dir),
             Self::Page(args) => args.run(dir),
+            Self::Events(args) => args.run(dir),
             Self::Run(args) => args.run(dir),
             Self::Serve(args) => args.run(dir),
             Self::Spawn(args) => args.run(dir),
@@ -92,6 +97,7 @@ impl Command {
             Self::Cordon(args) => args.run(dir),
             Self::Drain(args) => args.run(dir),
             Self::Uncordon(args) => args.run(dir),
+            Self::Join(args) => args.run(dir),
             Self::Leave(args) => args.run(dir),
             Self::Door(args) => args.run(dir),
             Self::Bench(args) => args.run(),

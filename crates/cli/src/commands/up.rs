@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::value_parser;
-use driftline_cluster::{Cluster, ClusterDir, PORT_DEFAULT, Plan};
+use driftline_cluster::{Cluster, ClusterDir, PORT_DEFAULT, Plan, Reception};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -54,13 +54,14 @@ impl Args {
     fn supervise(self, dir: &ClusterDir) -> Result<()> {
         let began = Instant::now();
         let plan = Plan::new(self.nodes.into(), this_binary()?);
-        let cluster = Cluster::start(Plan {
+        let mut cluster = Cluster::start(Plan {
             dir: Some(dir.path().into()),
             arbiter: self.arbiter.into(),
             port: self.port,
             node_flags: self.users.flags(),
             ..plan
         })?;
+        let reception = Reception::open(&cluster)?;
         // Until here a signal simply kills us, and the nodes die with us.
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
         // In the foreground it means that the terminal has gone.
@@ -77,6 +78,7 @@ impl Args {
         while signals.pending().next().is_none() {
             hangups.pending().filter_map(|_| cluster.reload().err()).for_each(output::warning);
             cluster.crashed().into_iter().for_each(output::warning);
+            reception.attend(&mut cluster);
             thread::sleep(WATCH_PERIOD);
         }
         Ok(())

@@ -13,12 +13,14 @@ mod shout;
 mod asynchronous;
 mod blocking;
 mod examples;
+mod hand;
 mod hostile;
 mod losses;
 mod moves;
 mod programs;
 mod python;
 mod rig;
+mod rolling;
 mod security;
 
 use libtest_mimic::{Arguments, Trial};
@@ -35,6 +37,7 @@ fn main() -> std::io::Result<()> {
     match std::env::var(rig::ROLE).as_deref() {
         Ok("echo") => return echo::main(),
         Ok("redis_counter") => return redis_counter::main(),
+        Ok("hand") => return hand::main(),
         Ok("shout") => return shout::main(),
         Ok(role) => return programs::run(role),
         Err(_) => {}
@@ -44,6 +47,7 @@ fn main() -> std::io::Result<()> {
     // Each test has a cluster of its own.
     arguments.test_threads.get_or_insert(6);
     let all = [
+        rolling::TESTS,
         asynchronous::TESTS,
         blocking::TESTS,
         examples::TESTS,
@@ -58,7 +62,7 @@ fn main() -> std::io::Result<()> {
     ];
     let trial = |(name, test): (&'static str, fn())| {
         Trial::test(name.trim_start_matches("clients::"), move || {
-            rig::within_patience(test);
+            rig::within_patience(if name.contains("rolling") { rolling::NODES } else { 1 }, test);
             Ok(())
         })
     };

@@ -177,13 +177,17 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// Makes a hang a failure.
-pub fn within_patience(test: fn()) {
+/// Makes a hang a failure, in a test of so many rounds.
+pub fn within_patience(rounds: usize, test: fn()) {
     let (alive, ended) = mpsc::channel::<()>();
     let running = thread::spawn(move || {
         let _alive = alive;
         test();
     });
-    assert_eq!(ended.recv_timeout(PATIENCE), Err(RecvTimeoutError::Disconnected), "it hangs");
+    assert_eq!(
+        ended.recv_timeout(PATIENCE * rounds as u32),
+        Err(RecvTimeoutError::Disconnected),
+        "it hangs"
+    );
     running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
 }

@@ -7,6 +7,7 @@ mod campaigns;
 mod cleanup;
 mod faults;
 mod machines;
+mod maintaining;
 mod operating;
 mod programs;
 mod sandbox;

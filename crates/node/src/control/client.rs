@@ -49,7 +49,8 @@ impl Client {
         let node = format!("the node at {}", path.display());
         match UnixStream::connect(path) {
             Ok(socket) => {
-                let pipe = Pipe::new(socket, REPLY_BYTES_MAX);
+                let mut pipe = Pipe::new(socket, REPLY_BYTES_MAX);
+                pipe.queue_version();
                 Ok(Self { node, pipe, requests_made: 0, set_aside: VecDeque::new() })
             }
             Err(source) => Err(ClientError::Unreachable { node, source }),

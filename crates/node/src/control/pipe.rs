@@ -1,12 +1,19 @@
 //! Messages over a non-blocking Unix socket: each a 32-bit length, then its postcard encoding.
+//!
+//! A client starts with its version in place of a length, and a node of another version answers with
+//! its own and hangs up. That is all that different releases need agree on.
 
 use std::io::{self, ErrorKind, Read, Write};
 
+use driftline_arbiter::Mismatch;
+use driftline_core::PROTOCOL_VERSION;
 use mio::net::UnixStream;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const HEADER_BYTES: usize = 4;
+/// The upper half of no length.
+const VERSION_MARK: u32 = 0xd71f;
 const READ_BYTES: usize = 16 << 10;
 
 /// Holds no buffer while idle.
@@ -39,6 +46,10 @@ impl Backlog {
 impl Pipe {
     pub fn new(socket: UnixStream, message_bytes_max: usize) -> Self {
         Self { socket, message_bytes_max, received: Backlog::default(), unsent: Backlog::default() }
+    }
+
+    pub fn queue_version(&mut self) {
+        self.unsent.bytes.extend((VERSION_MARK << 16 | PROTOCOL_VERSION).to_le_bytes());
     }
 
     pub fn queue(&mut self, message: &impl Serialize) {
@@ -96,17 +107,29 @@ impl Pipe {
 
     fn parse<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         let invalid = |reason: String| io::Error::new(ErrorKind::InvalidData, reason);
+        while let Some(word) = self.received.rest().first_chunk().copied().map(u32::from_le_bytes)
+            && word >> 16 == VERSION_MARK
+        {
+            let theirs = word & 0xffff;
+            if theirs != PROTOCOL_VERSION {
+                self.queue_version();
+                self.flush().ok();
+                return Err(io::Error::new(ErrorKind::InvalidData, Mismatch { theirs }));
+            }
+            self.received.consume(HEADER_BYTES);
+        }
         let Some((header, rest)) = self.received.rest().split_first_chunk() else {
             return Ok(None);
         };
         let (length, max) = (u32::from_le_bytes(*header) as usize, self.message_bytes_max);
         if length > max {
-            return Err(invalid(format!("a message of {length} bytes, where the limit is {max}")));
+            return Err(invalid(format!(
+                "it sent a message of {length} bytes, where the limit is {max}"
+            )));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
-        let message = postcard::from_bytes(body).map_err(|error| {
-            invalid(format!("a malformed message ({error}); do versions match?"))
-        })?;
+        let message = postcard::from_bytes(body)
+            .map_err(|error| invalid(format!("it sent a malformed message ({error})")))?;
         self.received.consume(HEADER_BYTES + length);
         Ok(Some(message))
     }

@@ -238,7 +238,7 @@ impl Server {
         self.held_bytes += pipe.held_bytes();
         if let Err(error) = &result {
             match error.kind() {
-                ErrorKind::InvalidData => complain!("dropped a control client: it sent {error}"),
+                ErrorKind::InvalidData => complain!("dropped a control client: {error}"),
                 _ => debug!("a control client has gone: {error}"),
             }
             self.remove(client);

@@ -1,12 +1,15 @@
 //! Bad input, from whoever starts a node and from its control clients.
 
 use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
-use driftline_core::{MoveOutcome, MoveRefusal, NodeId, Request as Call};
+use driftline_core::{MoveOutcome, MoveRefusal, NodeId, PROTOCOL_VERSION, Request as Call};
 use driftline_node::control::{ClientError, Refusal, Request};
 use driftline_node::program::Launch;
 use driftline_node::{Config, Error};
+use rustls::{ServerConnection, StreamOwned};
 
 use crate::cluster::{Cluster, PATIENCE};
 use crate::programs::{self, Command, Role};
@@ -32,6 +35,27 @@ fn a_node_that_cannot_start_says_why() {
         assert_eq!(client.read(&mut [0]).unwrap(), 0);
     }
     cluster.ask(0, Request::Info);
+}
+
+#[test]
+fn a_node_does_not_join_an_arbiter_of_another_release() {
+    let cluster = Cluster::start(1);
+    let mut tls = cluster.authority.issue("arbiter", &[]).unwrap().server_config().unwrap();
+    tls.alpn_protocols = vec![b"driftline-arbiter".to_vec()];
+    let (tls, listener) = (Arc::new(tls), TcpListener::bind("127.0.0.1:0").unwrap());
+    let arbiter = vec![listener.local_addr().unwrap()];
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let mut node = StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket);
+            node.write_all(&9999u32.to_be_bytes())
+                .and_then(|()| node.read_to_end(&mut vec![]))
+                .ok();
+        }
+    });
+    let config = Config { arbiter, ..cluster.config(1) };
+    let error = driftline_node::run(config, programs::all()).unwrap_err().to_string();
+    let versions = format!("protocol 9999 and this program {PROTOCOL_VERSION}");
+    assert!(error.contains("arbiter") && error.contains(&versions), "{error}");
 }
 
 #[test]

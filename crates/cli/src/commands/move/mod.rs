@@ -1,6 +1,9 @@
 //! `driftline move`.
 
+mod batch;
+
 use std::fmt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -21,13 +24,18 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline move 9f3a60c1-12 --to n3
-  driftline move 9f-12")]
+  driftline move 9f-12
+  driftline move --batch moves.jsonl --json")]
 pub struct Args {
     /// The process, as `driftline ps` shows it; fewer digits before the dash will do if they are unique
-    id: String,
+    #[arg(required_unless_present = "batch")]
+    id: Option<String>,
     /// The node to move it to [default: any other]
     #[arg(long, value_name = "NODE")]
     to: Option<String>,
+    /// Make many moves at once: a JSON object a line, with `id`, `to` and perhaps `from`. `-` is stdin
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["id", "to"])]
+    batch: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
 }
@@ -42,7 +50,10 @@ pub struct Moved {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let Located { node, process } = find(dir, &self.id)?;
+        if let Some(file) = self.batch {
+            return batch::run(dir, &file, &self.format);
+        }
+        let Located { node, process } = find(dir, &self.id.unwrap_or_default())?;
         self.format.print(&relocate(dir, process.id, &node, self.to.as_deref())?)
     }
 }
