@@ -1,12 +1,13 @@
 //! Read-only pictures of a node, for operators and for checking the rules.
 
-use std::ops::Bound;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Direction, Opened};
-use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
+use crate::id::{InboxId, NodeId, ProcessId, ReferenceId, Table};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessView {
@@ -109,6 +110,12 @@ pub struct Usage {
 }
 
 /// The keys that follow `after`, or all of them.
-pub(crate) fn beyond<K>(after: Option<K>) -> (Bound<K>, Bound<K>) {
-    (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+pub(crate) fn beyond<K: Copy + Ord, V>(
+    table: &Table<K, V>,
+    after: Option<K>,
+) -> impl Iterator<Item = (K, &V)> {
+    // A heap sorts only as many as are taken.
+    let keys = table.keys().enumerate().filter(|&(_, &key)| Some(key) > after);
+    let mut heap: BinaryHeap<_> = keys.map(|(place, &key)| Reverse((key, place))).collect();
+    std::iter::from_fn(move || heap.pop().map(|Reverse((key, place))| (key, &table[place])))
 }

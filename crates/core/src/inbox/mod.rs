@@ -15,7 +15,7 @@ mod replication;
 mod seat;
 mod turns;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
@@ -33,20 +33,23 @@ use crate::budget::{Account, Held};
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event, Parting};
 use crate::directory::Reach;
-use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::id::{InboxId, NodeId, ReferenceId, Table};
 use crate::marks::Mark;
 use crate::names::Name;
 use crate::time::Time;
 use crate::view::{EndView, InboxView, Place, Usage};
 use crate::wire::*;
 
+/// Saves most writes an allocation. Clearing a larger table would cost them more than that.
+const CHANGED_ROOM_KEPT: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct Inboxes {
-    holders: BTreeMap<InboxId, Box<Holder>>,
+    holders: Table<InboxId, Box<Holder>>,
     mirrors: Mirrors,
     absent: Absent,
     /// Holders that have changed since the last `flush`, and whether each is due a pulse.
-    changed: BTreeMap<InboxId, bool>,
+    changed: Table<InboxId, bool>,
     /// Holders that need looking at on every tick. The rest wait for a census.
     restless: BTreeSet<InboxId>,
 }
@@ -234,7 +237,8 @@ impl Inboxes {
 
     /// Receipts and feeds wait until here, so that a write which is read at once costs one of each.
     pub fn flush(&mut self, cx: &mut Context) {
-        for (id, pulse) in take(&mut self.changed) {
+        let mut changed = take(&mut self.changed);
+        for (id, pulse) in changed.drain(..) {
             let Some(holder) = self.holders.get_mut(&id) else { continue };
             let fate = holder.flush(cx, pulse);
             if holder.is_restless(cx) {
@@ -242,20 +246,23 @@ impl Inboxes {
             }
             self.meet(cx, id, fate);
         }
+        if self.changed.is_empty() && changed.capacity() <= CHANGED_ROOM_KEPT {
+            self.changed = changed;
+        }
     }
 
     pub fn census(&mut self, cx: &mut Context) {
         self.absent.census(cx.now);
         self.mirrors.census(cx);
+        // In a pass of its own, which is so short that the holders' cache misses overlap.
+        let mut peers = Vec::new();
+        for holder in self.holders.values() {
+            let seats = holder.ledger.seats.values().filter(|seat| seat.is_attached());
+            peers.extend(seats.map(|seat| (seat.node, holder.shared)));
+            peers.extend(holder.replication.mirrors.iter().map(|it| (it.node, holder.shared)));
+        }
+        peers.into_iter().for_each(|(node, keen)| cx.watch(node, keen));
         for (&id, holder) in &self.holders {
-            for seat in holder.ledger.seats.values().filter(|seat| seat.is_attached()) {
-                cx.watch(seat.node, holder.shared);
-            }
-            holder
-                .replication
-                .mirrors
-                .iter()
-                .for_each(|member| cx.watch(member.node, holder.shared));
             holder.report_nesting(cx);
             // Those who would join by name have no seat, so the holder cannot know that they seek it.
             if holder.ledger.name().is_some() {
@@ -411,7 +418,7 @@ impl Inboxes {
             })),
             blocked: holder.blockage(cx),
         };
-        self.holders.range(crate::view::beyond(after)).map(move |(_, holder)| view(holder))
+        crate::view::beyond(&self.holders, after).map(move |(_, holder)| view(holder))
     }
 
     /// Takes over from another holder, by a swap or a verdict.
@@ -460,7 +467,7 @@ impl Inboxes {
     }
 
     fn remove(&mut self, cx: &mut Context, id: InboxId, parting: Parting) -> Option<Holder> {
-        let holder = self.holders.remove(&id)?;
+        let holder = self.holders.swap_remove(&id)?;
         self.restless.remove(&id);
         Footprint::of(&holder).change_to(cx, Footprint::default(), parting);
         Some(*holder)

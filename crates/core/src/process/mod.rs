@@ -4,7 +4,7 @@ mod calls;
 mod opening;
 mod record;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use crate::call::{Call, CallError, Direction, Framing, Opened, Reply};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::{Description, Endpoints};
-use crate::id::{InboxId, NodeId, ProcessId};
+use crate::id::{InboxId, NodeId, ProcessId, Table};
 use crate::names::Name;
 use crate::time::{Skew, Time};
 use crate::view::ProcessView;
@@ -28,7 +28,7 @@ use crate::wire::Parcel;
 #[derive(Default)]
 pub(crate) struct Processes {
     pub endpoints: Endpoints,
-    processes: BTreeMap<ProcessId, Box<Process>>,
+    processes: Table<ProcessId, Box<Process>>,
     shared: Shared,
 }
 
@@ -256,7 +256,7 @@ impl Processes {
     }
 
     pub fn take(&mut self, cx: &mut Context, id: ProcessId) -> Option<Process> {
-        let mut process = self.processes.remove(&id)?;
+        let mut process = self.processes.swap_remove(&id)?;
         cx.budget.record(process.account, process.held(), Held::NOTHING);
         process.sealed = Some(cx.now);
         for (call, pending) in process.calls.iter() {
@@ -293,7 +293,7 @@ impl Processes {
     }
 
     pub fn ids_after(&self, after: Option<ProcessId>) -> impl Iterator<Item = ProcessId> {
-        self.processes.range(crate::view::beyond(after)).map(|(&id, _)| id)
+        crate::view::beyond(&self.processes, after).map(|(id, _)| id)
     }
 
     pub fn views(&self) -> Vec<ProcessView> {
@@ -328,7 +328,7 @@ impl Processes {
         if process.calls.is_empty()
             && let Some(exit) = process.exit.take()
         {
-            self.processes.remove(&id);
+            self.processes.swap_remove(&id);
             let result = exit.error.map_or(Ok(Reply::Done), Err);
             cx.effects.push(Effect::Complete { process: id, call: exit.call, result });
         }

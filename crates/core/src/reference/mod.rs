@@ -16,7 +16,7 @@ use self::hold::Farewell;
 pub(crate) use self::{hold::Reference, tether::Tether};
 use crate::budget::Held;
 use crate::context::{Context, Custody};
-use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId};
+use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId, Table};
 use crate::limits::DEADLINE;
 use crate::marks::Mark;
 use crate::time::Time;
@@ -24,7 +24,7 @@ use crate::wire::*;
 
 #[derive(Default)]
 pub(crate) struct References {
-    references: BTreeMap<ReferenceId, Box<Reference>>,
+    references: Table<ReferenceId, Box<Reference>>,
     owned: BTreeSet<(ProcessId, ReferenceId)>,
     /// Those that need looking at on every tick. The rest wait for a census.
     restless: BTreeSet<ReferenceId>,
@@ -50,7 +50,7 @@ impl References {
     }
 
     pub fn after(&self, after: Option<ReferenceId>) -> impl Iterator<Item = &Reference> {
-        self.references.range(crate::view::beyond(after)).map(|(_, reference)| reference.as_ref())
+        crate::view::beyond(&self.references, after).map(|(_, reference)| reference.as_ref())
     }
 
     pub fn owned_by(&self, process: ProcessId) -> impl Iterator<Item = &Reference> {
@@ -84,7 +84,7 @@ impl References {
     }
 
     pub fn remove(&mut self, cx: &mut Context, id: ReferenceId) -> Option<Reference> {
-        let reference = self.references.remove(&id)?;
+        let reference = self.references.swap_remove(&id)?;
         cx.budget.record(reference.account, reference.held(), Held::NOTHING);
         self.restless.remove(&id);
         if let Some(owner) = reference.owner {
@@ -252,10 +252,10 @@ impl References {
     pub fn census(&mut self, cx: &mut Context) {
         // For as long as what they last sent may lie parked.
         self.gone.retain(|_, (.., since)| cx.now.since(*since) < 3 * DEADLINE);
+        // In a pass of its own, which is so short that the references' cache misses overlap.
+        let holders: Vec<_> = self.iter().filter_map(|it| it.tether.holder()).collect();
+        holders.into_iter().for_each(|holder| cx.watch(holder, false));
         for (&id, reference) in &self.references {
-            if let Some(holder) = reference.tether.holder() {
-                cx.watch(holder, false);
-            }
             if cx.duty.is_leaving() && reference.is_only_a_copy() {
                 reference.tether.send(cx, ToInbox::Retire);
             }
