@@ -40,9 +40,14 @@ pub(crate) struct Launcher {
 }
 
 impl Launcher {
-    pub fn new() -> Result<Self, ClusterError> {
+    pub fn new(same_addresses: bool) -> Result<Self, ClusterError> {
         let (orders, received) = mpsc::channel::<Order>();
         let start_each = move || {
+            if same_addresses {
+                // SAFETY: it takes a number, and affects only what this thread goes on to execute.
+                // Where a sandbox forbids it, the nodes are merely slower.
+                unsafe { libc::personality(libc::ADDR_NO_RANDOMIZE as _) };
+            }
             for (mut command, reply) in received {
                 let _ = reply.send(command.spawn());
             }

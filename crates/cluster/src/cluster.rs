@@ -77,8 +77,8 @@ impl Cluster {
             .doing("start the arbiter")?;
         let cluster = Self {
             machines: (0..layout.plan.nodes).map(|_| Mutex::default()).collect(),
-            launcher: Launcher::new()?,
             embedded,
+            launcher: Launcher::new(layout.plan.same_addresses)?,
             filter: filter.map(Mutex::new),
             crashes: Mutex::default(),
             credentials,

@@ -32,6 +32,9 @@ pub struct Plan {
     pub port: u16,
     /// More flags for every node.
     pub node_flags: Vec<String>,
+    /// Puts the code of all nodes at the same addresses, so that the processor's branch predictors
+    /// serve them all. It gives up a defence against exploits, so it is only for throwaway clusters.
+    pub same_addresses: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +55,7 @@ impl Plan {
             network: None,
             port: PORT_DEFAULT,
             node_flags: Vec::new(),
+            same_addresses: false,
         }
     }
 }

@@ -69,6 +69,9 @@ impl Directory {
 
     /// Sends one frame to each shard for all that has gathered.
     pub fn flush(&mut self, cx: &mut Context) {
+        if self.to_publish.is_empty() && self.to_look_up.is_empty() {
+            return;
+        }
         let mut entries = BTreeMap::<_, Vec<_>>::new();
         for (inbox, (address, reach)) in take(&mut self.to_publish) {
             for shard in self.shards_of(inbox, reach) {

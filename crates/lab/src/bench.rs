@@ -114,7 +114,7 @@ fn start(
     let plan = Plan::new(workload.nodes as usize, options.binary.clone());
     let usual = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
     let arbiter = options.arbiter.unwrap_or(usual);
-    let cluster = Cluster::start(Plan { network, arbiter, ..plan })?;
+    let cluster = Cluster::start(Plan { network, arbiter, same_addresses: true, ..plan })?;
     let archive = Archive::create(cluster.dir())?;
     Ok((None, Site::Here(Arc::new(cluster)), archive))
 }

@@ -293,13 +293,17 @@ impl Daemon {
 
     /// Repeats `step` while it finds work, at most `times`, and for about one slice.
     fn for_a_slice(&mut self, times: usize, mut step: impl FnMut(&mut Self) -> bool) {
+        // Most turns have one step or none of each kind, and need not look at the clock.
+        if times == 0 || !step(self) || times == 1 {
+            return;
+        }
         let now = Instant::now();
         let mut until = now + SLICE;
         if self.slice > SLICE {
             // Signs of life come first. Work gets whatever CPU they leave.
             until = self.clock.instant(self.core.next_deadline()).clamp(until, now + self.slice);
         }
-        for _ in 0..times {
+        for _ in 1..times {
             if !step(self) || Instant::now() > until {
                 return;
             }

@@ -60,6 +60,8 @@ pub(crate) struct Links {
     /// Those among them whose other end has closed, which a short read does not reveal.
     closing: Vec<usize>,
     writable: Rota<NodeId>,
+    /// Connections whose sockets are full, with their peers.
+    blocked: FxHashMap<usize, NodeId>,
     /// Those written to since TCP last had nothing left to deliver.
     in_flight: FxHashSet<NodeId>,
     scratch: Scratch,
@@ -106,6 +108,7 @@ impl Links {
             readable: Rota::default(),
             closing: Vec::new(),
             writable: Rota::default(),
+            blocked: FxHashMap::default(),
             in_flight: FxHashSet::default(),
             scratch: Scratch::default(),
             room: Room::new(reassembly_bytes),
@@ -169,17 +172,15 @@ impl Links {
     }
 
     pub fn on_event(&mut self, number: usize, event: &Event) {
-        let owner = self.owners.get(&number);
         let closed = event.is_read_closed() || event.is_error();
         if closed && !self.closing.contains(&number) {
             self.closing.push(number);
         }
-        if closed || event.is_readable() || owner.is_none() {
+        if closed || event.is_readable() || !self.owners.contains_key(&number) {
             self.readable.push(number);
         }
-        if let Some(&peer) = owner
-            && event.is_writable()
-            && self.links[&peer].has_output()
+        if event.is_writable()
+            && let Some(peer) = self.blocked.remove(&number)
         {
             self.writable.push(peer);
         }
@@ -297,6 +298,10 @@ impl Links {
             self.inputs.push_back(decode(from, bytes)?);
             Ok(())
         })?;
+        // TLS may have had something to answer.
+        if open.connection.session.is_blocked() {
+            self.blocked.insert(open.number, from);
+        }
         for news in open.connection.reassembly.take_news() {
             match news {
                 News::Begun { lane, bytes } => self.room.ask(from, lane, bytes),
@@ -315,14 +320,15 @@ impl Links {
         self.in_flight.insert(peer);
         let session = &mut open.connection.session;
         session.flush()?;
-        if session.is_blocked() || !queue.has_output() {
-            return Ok(());
-        }
-        let sent = queue.pop(|plain| session.send(plain, &mut self.scratch));
         if !session.is_blocked() && queue.has_output() {
+            queue.pop(|plain| session.send(plain, &mut self.scratch))?;
+        }
+        if session.is_blocked() {
+            self.blocked.insert(open.number, peer);
+        } else if queue.has_output() {
             self.writable.push(peer);
         }
-        sent
+        Ok(())
     }
 
     fn on_greeted(&mut self, number: usize, greeted: Greeted, peers: &mut Peers) {
@@ -402,6 +408,7 @@ impl Links {
         self.give_room();
         if let Some(open) = link.open {
             self.owners.remove(&open.number);
+            self.blocked.remove(&open.number);
             // The kernel would otherwise go on trying to deliver what we have given up.
             tcp::set_reset_on_close(&open.connection.session.socket, true).ok();
         }
@@ -411,11 +418,6 @@ impl Links {
 impl Link {
     fn unanswered_retries(&mut self) -> Option<u8> {
         Some(self.open.as_mut()?.connection.unanswered_retries())
-    }
-
-    fn has_output(&self) -> bool {
-        let blocked = self.open.as_ref().is_some_and(|open| open.connection.session.is_blocked());
-        blocked || self.queue.has_output()
     }
 }
 
