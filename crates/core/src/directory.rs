@@ -16,6 +16,9 @@ use crate::roster::{Roster, Zone, affinity};
 use crate::time::Time;
 use crate::wire::{Address, Message};
 
+/// How long an attach may take, with no sign of a fault, before the directory is used. A cluster that
+/// is merely slow would otherwise have every node dial every shard, and be slower still.
+pub(crate) const PATIENCE: Duration = ms(700);
 const ENTRY_LIFE: Duration = ms(3_000);
 const ENTRIES_MAX: usize = 1 << 20;
 /// Each entry is on this many shards, in different zones if there are that many.

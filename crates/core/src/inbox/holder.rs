@@ -11,7 +11,7 @@ use super::seat::Seat;
 use super::turns::Turns;
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event};
-use crate::directory::Reach;
+use crate::directory::{self, Reach};
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{AILING, DEADLINE, SUSPECT_UNHEARD, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
@@ -65,6 +65,7 @@ impl Holder {
             arrived: cx.now,
             deserted: None,
         };
+        holder.ledger.seats.values_mut().for_each(|seat| seat.knows_address = false);
         holder.shared |= holder.must_be_shared(cx);
         holder.tell_custody(cx, Custody::Begins);
         holder
@@ -232,10 +233,19 @@ impl Holder {
             cx.hurry();
             if cx.now.since(self.announced) >= retry {
                 self.announce(cx);
-                let detached = self.ledger.seats.values().filter(|seat| !seat.is_attached());
-                let oldest = detached.map(|seat| seat.in_touch(cx)).min().unwrap_or(cx.now);
-                cx.raise(Event::Publish(self.id, self.address, Reach::after(cx.now.since(oldest))));
+                self.publish(cx);
             }
+        }
+    }
+
+    /// Tells the directory, if a reference may have no other way to find the inbox.
+    fn publish(&self, cx: &mut Context) {
+        let patient = cx.now.since(self.arrived) < directory::PATIENCE;
+        let astray = self.ledger.seats.values().filter(|seat| {
+            !seat.is_attached() && !seat.knows_address && (!patient || cx.suspects(seat.node))
+        });
+        if let Some(oldest) = astray.map(|seat| seat.in_touch(cx)).min() {
+            cx.raise(Event::Publish(self.id, self.address, Reach::after(cx.now.since(oldest))));
         }
     }
 
@@ -327,6 +337,8 @@ impl Holder {
         self.apply(cx, Command::Attach { party, node });
         let Some(seat) = self.ledger.seats.get_mut(id) else { return };
         seat.attach(in_touch);
+        // Whoever takes it out of a message has only the hint that it was sent with.
+        seat.knows_address = party.epoch.keeper == Keeper::Owner;
         let reads_here = seat.reading().is_some() && node == cx.id;
         // Signs that start only now take two periods to prove anything, and one may be lost.
         let busy = cx.peers.is_congested(cx.now, node);

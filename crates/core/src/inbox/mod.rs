@@ -154,6 +154,7 @@ impl Inboxes {
             && seat.epoch < party.epoch
         {
             seat.catch_up(cx.local(from, in_touch));
+            seat.knows_address = party.epoch.keeper == Keeper::Owner;
         }
     }
 

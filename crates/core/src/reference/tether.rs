@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
 use crate::context::{Context, Event};
-use crate::directory::Reach;
+use crate::directory::{self, Reach};
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{AILING, DEADLINE, RETRY, SUSPECT_UNPROVEN};
 use crate::time::Time;
@@ -290,20 +290,19 @@ impl Tether {
         }
         self.asked = cx.now;
         let Self { inbox, in_touch, hint: Address { node, .. }, .. } = *self;
-        if !self.is_attached() && cx.peers.is_congested(cx.now, node) {
+        let mut in_doubt = true;
+        if let Bond::Seeking { sent } = self.bond {
             let party = Party { reference: self.id, epoch: self.epoch };
-            cx.peers.tell_seeking(
-                cx.now,
-                node,
-                Seeking { inbox, party, in_touch },
-                &mut cx.effects,
-            );
-            // It is there and will answer, and a lookup could cost three more handshakes.
-            if cx.now.since(cx.in_touch(node)) < SUSPECT_UNPROVEN {
-                return Due::Nothing;
-            }
+            let seeking = Seeking { inbox, party, in_touch };
+            cx.peers.tell_seeking(cx.now, node, seeking, &mut cx.effects);
+            in_doubt = cx.suspects(node) || cx.now.since(sent) >= directory::PATIENCE;
         }
-        self.look_up(cx);
+        // A node that is only slow will answer, and a lookup could cost three more handshakes.
+        let only_slow = cx.peers.is_congested(cx.now, node)
+            && (self.is_attached() || cx.now.since(cx.in_touch(node)) < SUSPECT_UNPROVEN);
+        if in_doubt && !only_slow {
+            self.look_up(cx);
+        }
         Due::Nothing
     }
 

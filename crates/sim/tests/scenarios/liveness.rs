@@ -124,6 +124,19 @@ fn a_busy_stranger_that_dies_is_reported_in_time() {
     assert_told(&mut s, &losses[1..]);
 }
 
+/// Every node would dial every shard, just when none has the time.
+#[test]
+fn a_slow_attach_does_not_trouble_the_directory() {
+    for mover in [0, 1] {
+        let (mut s, ends, _) = idle_pipe();
+        s.hold(frames("attach"));
+        s.start_move(ends[mover].process, 2);
+        s.run(600 * MS);
+        s.run_behind(2, 3 * SECOND);
+        assert_eq!(s.delivered(frames("publish")) + s.delivered(frames("lookup")), 0);
+    }
+}
+
 /// It runs for a moment every 1.2 s, so its signs are always overdue.
 #[test]
 fn a_starved_node_keeps_its_streams_and_is_not_chased() {
