@@ -36,6 +36,8 @@ pub(super) struct Arrival {
     reserved: Held,
     phase: Phase,
     since: Time,
+    /// When it last asked whether the move is still on.
+    reminded: Time,
     /// What is to be remembered, for a source that may still be in doubt.
     pub winner: Option<Winner>,
 }
@@ -79,6 +81,7 @@ impl Arrival {
             reserved,
             phase,
             since: cx.now,
+            reminded: cx.now,
             winner: None,
         }
     }
@@ -245,6 +248,10 @@ impl Arrival {
                 {
                     self.winner = Some(Winner::Source);
                     self.refuse(cx, processes, MoveRefusal::TargetSilent);
+                } else if cx.now.since(self.reminded) >= DEADLINE {
+                    // A link that broke unnoticed would otherwise keep a whole state here for minutes.
+                    self.reminded = cx.now;
+                    self.send(cx, ToSource::Ticket(self.ticket));
                 }
             }
             Phase::Prepared { doubt, .. }
