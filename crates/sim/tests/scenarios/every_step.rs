@@ -42,7 +42,30 @@ fn of_a_move_that_is_in_doubt() {
         s.strike(Fault::cut(s.machine_of(process), 3));
         ended
     }
-    enumerate("doubt", &Play { script, features: &["unsettled", "publish"], calm: false });
+    enumerate("doubt", &Play { script, features: &["unsettled"], calm: false });
+}
+
+/// Both ends move at once, and the nodes that could tell either of the other's address die.
+#[test]
+fn of_a_search_through_the_directory() {
+    fn script(s: &mut Scenario) -> Done {
+        let (writer, reader) = s.pipe(0, 1);
+        s.write(writer, 24).unwrap();
+        watch(s, &[writer, reader]);
+        s.run(SECOND);
+        s.hold(frames("commit"));
+        s.start_move(reader.process, 2);
+        s.start_move(writer.process, 3);
+        s.stop_at(MoveStep::Committed);
+        s.stop_at(MoveStep::Committed);
+        s.release_all();
+        s.until("both run", |s| s.can_act(reader.process) && s.can_act(writer.process));
+        s.strike(Fault::PowerLoss(0));
+        s.strike(Fault::PowerLoss(1));
+        let write = s.start_write(writer, 16);
+        Box::new(move |s| s.poll(write).is_some())
+    }
+    enumerate("search", &Play { script, features: &["publish", "lookup", "found"], calm: false });
 }
 
 #[test]
