@@ -157,10 +157,15 @@ pub enum Fault {
     /// These nodes are pushed past their limits, or their traffic is slowed, on purpose. That
     /// excuses delay and retryable refusals, and no loss.
     Overload(Nodes),
-    /// The node was told to fail a save or a restore, or is cordoned. That excuses a refused move.
+    /// The node was told to fail a save or a restore. That excuses a refused move.
     MovesRefused(Nodes),
     /// Some of the traffic between them is lost. That excuses what a cut does, and demands no error.
     Flaky { from: Nodes, to: Nodes },
+    /// No fault: the node is cordoned or draining. That excuses only its refusal of a move.
+    Cordon(Node),
+    /// No fault: the node is drained, and may be switched off. That excuses only a move to it that
+    /// goes unanswered, and the wait of a node that has no other left to turn to.
+    Drained(Node),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -159,6 +159,11 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
         }
         MoveRefusal::AlreadyThere => process.nodes_in(during).any(|node| node == ask.target),
         MoveRefusal::AlreadyMoving => others.filter(|other| other.during.meets(during)).count() > 1,
+        MoveRefusal::NoSuchNode | MoveRefusal::TargetSilent
+            if model.faults.has_maintenance(&Fault::Drained(ask.target), lately) =>
+        {
+            true
+        }
         MoveRefusal::NoSuchNode | MoveRefusal::TargetSilent => {
             let shaken = |node| !model.faults.arbiter_shaken(node, lately).is_empty();
             faults.any(on_the_way) || shaken(ask.source) || shaken(ask.target)
@@ -181,9 +186,7 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
         }
         // The call in the way may wait on a desk or the arbiter, which can be anywhere.
         MoveRefusal::NotQuiet => faults.next().is_some(),
-        MoveRefusal::Cordoned => model.faults.during(during).any(|strike| {
-            matches!(&strike.fault, Fault::MovesRefused(nodes) if nodes.contains(ask.target))
-        }),
+        MoveRefusal::Cordoned => model.faults.has_maintenance(&Fault::Cordon(ask.target), during),
         MoveRefusal::RestoreFailed if may_hold_earlier_move(model, ask, lately) => true,
         MoveRefusal::TargetFull | MoveRefusal::SaveFailed | MoveRefusal::RestoreFailed => faults
             .any(|strike| match &strike.fault {

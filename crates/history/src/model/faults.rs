@@ -25,7 +25,7 @@ pub struct Strike {
 pub struct Faults {
     all: Vec<Strike>,
     unhealed: FxHashMap<u32, usize>,
-    /// The crashes and pauses of each node.
+    /// The crashes and pauses of each node, and the times when it was drained.
     by_node: FxHashMap<Node, Vec<usize>>,
     cuts: Vec<usize>,
     arbiter: Vec<Node>,
@@ -38,7 +38,7 @@ impl Faults {
     pub fn strike(&mut self, id: u32, fault: Fault, began: Nanos, at: Nanos) {
         let row = self.all.len();
         match fault {
-            Fault::Crash(node) | Fault::Pause(node) => {
+            Fault::Crash(node) | Fault::Pause(node) | Fault::Drained(node) => {
                 self.nodes.insert(node);
                 self.by_node.entry(node).or_default().push(row);
             }
@@ -50,7 +50,10 @@ impl Faults {
                 }
                 self.cuts.push(row);
             }
-            Fault::ArbiterOut(_) | Fault::Overload(_) | Fault::MovesRefused(_) => {}
+            Fault::ArbiterOut(_)
+            | Fault::Overload(_)
+            | Fault::MovesRefused(_)
+            | Fault::Cordon(_) => {}
         }
         self.unhealed.insert(id, row);
         let surely = span(if matches!(fault, Fault::Flaky { .. }) { NEVER } else { at }, NEVER);
@@ -83,12 +86,17 @@ impl Faults {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
+        self.all.iter().all(Strike::is_maintenance)
     }
 
     /// Those that may have been in force during `window`. A crashed node counts until it restarts.
     pub fn during(&self, window: Span) -> impl Iterator<Item = &Strike> + Clone {
-        self.all.iter().filter(move |strike| strike.maybe.meets(window))
+        self.all.iter().filter(move |strike| strike.maybe.meets(window) && !strike.is_maintenance())
+    }
+
+    /// Whether this cordon or this drained state may have held during `window`.
+    pub fn has_maintenance(&self, wanted: &Fault, window: Span) -> bool {
+        self.all.iter().any(|strike| strike.fault == *wanted && strike.maybe.meets(window))
     }
 
     /// The first crash of `node` that can have hit what was there at `since`.
@@ -161,7 +169,8 @@ impl Faults {
 
     /// From each restart of `node` to the end of the span of `deaf` in which it falls.
     fn unknown(&self, node: Node, deaf: &Spans) -> Spans {
-        let crashes = self.of(node).filter(|strike| matches!(strike.fault, Fault::Crash(_)));
+        let crashes =
+            self.of(node).filter(|it| matches!(it.fault, Fault::Crash(_) | Fault::Drained(_)));
         let unknown = |at| Some(span(at, deaf.iter().find(|deaf| deaf.meets(span(at, at)))?.to));
         crashes.filter_map(|crash| unknown(crash.maybe.to)).collect()
     }
@@ -172,6 +181,10 @@ impl Faults {
 }
 
 impl Strike {
+    fn is_maintenance(&self) -> bool {
+        matches!(self.fault, Fault::Cordon(_) | Fault::Drained(_))
+    }
+
     /// Whether it loses traffic between the two, in either direction.
     pub fn cuts(&self, a: Node, b: Node) -> bool {
         let (Fault::Cut { from, to, .. } | Fault::Flaky { from, to }) = &self.fault else {
@@ -210,7 +223,7 @@ impl Strike {
                 listed(from) || listed(to) || self.isolates(node)
             }
             Fault::ArbiterOut(nodes) | Fault::Overload(nodes) => nodes.contains(node),
-            Fault::MovesRefused(_) => false,
+            Fault::MovesRefused(_) | Fault::Cordon(_) | Fault::Drained(_) => false,
         }
     }
 

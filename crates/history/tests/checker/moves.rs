@@ -127,6 +127,8 @@ fn a_move_is_refused_for_a_fault_that_does_not_concern_it() {
         (TargetSilent, cut(0, 2)),
         (PeerUnreachable, cut(1, 2)),
         (TargetFull, Fault::Overload(only(&[2]))),
+        (Cordoned, Fault::Cordon(Node(2))),
+        (TargetSilent, Fault::Drained(Node(2))),
     ] {
         planted(RefusalWithoutCause, |s, bug| {
             let (writer, _) = s.pipe(0, 1);
@@ -134,6 +136,16 @@ fn a_move_is_refused_for_a_fault_that_does_not_concern_it() {
             s.ask(writer.process, 2).end(s, MoveOutcome::Refused(refusal));
         });
     }
+}
+
+#[test]
+fn a_drained_bystander_excuses_nothing_that_a_crashed_one_would() {
+    planted(RefusalWithoutCause, |s, bug| {
+        let (writer, _) = s.pipe(0, 1);
+        s.strike(Fault::Cordon(Node(3)));
+        s.strike(if bug { Fault::Drained(Node(3)) } else { Fault::Crash(Node(3)) });
+        s.ask(writer.process, 2).end(s, MoveOutcome::Refused(MoveRefusal::NotQuiet));
+    });
 }
 
 #[test]

@@ -35,7 +35,7 @@ impl World {
 
     pub(super) fn announce(&mut self, host: HostId, duty: Duty) {
         self.arbiter.announce(host, duty);
-        self.recording.cordon(self.env.now, self.env.hosts[host].machine, duty != Duty::Open);
+        self.recording.duty(self.env.now, self.env.hosts[host].machine, duty);
     }
 
     /// A drained node has no part in anything, whatever has come since.

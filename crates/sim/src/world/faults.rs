@@ -1,6 +1,6 @@
 //! Everything that can go wrong with a world, and its healing.
 
-use driftline_core::{Input, ProcessId};
+use driftline_core::{Duty, Input, ProcessId};
 
 use super::World;
 use super::env::{Event, Life, Machine, Traffic};
@@ -79,7 +79,10 @@ impl World {
         let id = FaultId(self.faults.len());
         self.faults.push((fault.clone(), true));
         self.recording.struck(self.env.now, &fault);
-        self.rules.struck(&fault);
+        let is_drained = |machine| self.node(machine).duty() == Duty::Drained;
+        if !matches!(fault, Fault::Crash(it) | Fault::PowerLoss(it) if is_drained(it)) {
+            self.rules.struck(&fault);
+        }
         match fault {
             Fault::Crash(machine) => self.bury(machine, Life::Killed),
             Fault::PowerLoss(machine) => self.bury(machine, Life::Dark),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftline_core::{
-    Call, CallError, CallId, Descriptor, Limits, MoveId, MoveOutcome, ProcessId, Reply, Request,
-    WRITE_BYTES_MAX,
+    Call, CallError, CallId, Descriptor, Duty, Limits, MoveId, MoveOutcome, ProcessId, Reply,
+    Request, WRITE_BYTES_MAX,
 };
 use driftline_history::{self as history, Nodes, Parser, Record, RecordId, Records, What};
 use driftline_transcript::{self as transcript, Written};
@@ -33,8 +33,9 @@ pub(super) struct Recording {
     crashes: BTreeMap<usize, Machine>,
     /// The history's number for the time in which no two machines are up.
     alone: Option<u32>,
-    /// And for each machine's cordon.
+    /// And for each machine's cordon, and for its being drained.
     cordons: BTreeMap<Machine, u32>,
+    drained: BTreeMap<Machine, u32>,
 }
 
 /// The record that `bytes` are part of, if they hold one of its words.
@@ -66,6 +67,7 @@ impl Recording {
             crashes: BTreeMap::new(),
             alone: None,
             cordons: BTreeMap::new(),
+            drained: BTreeMap::new(),
         };
         let (limits, ample) = (setup.limits, Limits::default());
         if limits.budget_bytes < ample.budget_bytes || limits.references_max < ample.references_max
@@ -181,13 +183,19 @@ impl Recording {
     }
 
     pub fn struck(&mut self, now: Micros, fault: &Fault) {
-        let first = self.struck;
-        translate(fault, self.machines).into_iter().for_each(|fault| self.strike(now, fault));
+        let mut switched_off = None;
         if let Fault::Crash(machine) | Fault::PowerLoss(machine) = *fault {
             self.crashes.insert(self.faults.len(), machine);
-            self.cordon(now, machine, false);
+            switched_off = self.drained.remove(&machine);
+            self.duty(now, machine, Duty::Open);
         }
-        self.faults.push(first..self.struck);
+        // The death of a drained node is no fault. It only stays drained until it has restarted.
+        let ids = switched_off.map(|id| id..id + 1).unwrap_or_else(|| {
+            let first = self.struck;
+            translate(fault, self.machines).into_iter().for_each(|fault| self.strike(now, fault));
+            first..self.struck
+        });
+        self.faults.push(ids);
         self.note_solitude(now);
     }
 
@@ -199,12 +207,18 @@ impl Recording {
         self.note_solitude(now);
     }
 
-    pub fn cordon(&mut self, now: Micros, machine: Machine, cordoned: bool) {
-        if !cordoned && let Some(id) = self.cordons.remove(&machine) {
+    pub fn duty(&mut self, now: Micros, machine: Machine, duty: Duty) {
+        let undrained = if duty == Duty::Drained { None } else { self.drained.remove(&machine) };
+        let uncordoned = if duty == Duty::Open { self.cordons.remove(&machine) } else { None };
+        for id in undrained.into_iter().chain(uncordoned) {
             self.push_outside(now, What::Healed { id, began: now * NANOS });
-        } else if cordoned && !self.cordons.contains_key(&machine) {
+        }
+        if duty == Duty::Drained {
+            self.drained.insert(machine, self.struck);
+            self.strike(now, history::Fault::Drained(node(machine)));
+        } else if duty != Duty::Open && !self.cordons.contains_key(&machine) {
             self.cordons.insert(machine, self.struck);
-            self.strike(now, history::Fault::MovesRefused(Nodes::Only(vec![node(machine)])));
+            self.strike(now, history::Fault::Cordon(node(machine)));
         }
     }
 
