@@ -45,13 +45,16 @@ class Cast:
         self.pipelines = [Pipeline(machines, record, *it) for it in enumerate(homes)]
         for pipeline in self.pipelines:
             pipeline.start()
+        self.names = fifo, listener, mailbox, door = [
+            f"{it}-{tag}" for it in ("fifo", "listener", "mailbox", "exit")
+        ]
         with driftline.connect(machines.client_socket(dice.choice(NODES))) as self._node:
-            self._fifo(f"fifo-{tag}")
+            self._fifo(fifo)
             self._pipes()
             self._sockets()
-            self._listener(f"listener-{tag}")
-            self._datagrams(f"mailbox-{tag}")
-            self._outbound_door(f"exit-{tag}")
+            self._listener(listener)
+            self._datagrams(mailbox)
+            self._outbound_door(door)
             for number in range(_HOARDS if floods else 0):
                 self._hoard(f"hoard{number}")
         everyone = [*self.processes, *(it.name for it in self.pipelines)]

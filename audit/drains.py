@@ -36,7 +36,7 @@ def _restart(it):
 
 def _drainable(it):
     """The busiest first, of the nodes that have nothing that cannot move or be closed."""
-    return sorted(it.unanchored, key=lambda node: -len(it.mover.actors_on(node)))
+    return sorted(it.cast.unanchored, key=lambda node: -len(it.mover.actors_on(node)))
 
 
 def _one_after_another(it):
@@ -51,6 +51,13 @@ def _one_after_another(it):
 def _several(it):
     _drain(it, _drainable(it)[:3])
     time.sleep(LONG)
+    _restart(it)
+
+
+def _then_crash(it):
+    """What the drained node had a copy of must have a second one again."""
+    _drain(it, _drainable(it)[:2])
+    it.hold(LONG, dead=[max(NODES, key=lambda node: len(it.mover.actors_on(node)))])
     _restart(it)
 
 
@@ -91,6 +98,7 @@ def _harmless(it, node):
 PLOTS = {
     "rolling-restart": _one_after_another,
     "drain-several": _several,
+    "drain-then-crash": _then_crash,
     "drain-struck": _meeting(_of_itself),
     "drain-bystander": _meeting(_of_another),
     "drain-harmless": _meeting(_harmless),

@@ -21,10 +21,9 @@ _BYTES_A_TURN = 60_000
 
 
 class Nemesis:
-    def __init__(self, machines, record, dice, mover, unanchored):
+    def __init__(self, machines, record, dice, mover, cast):
         self.machines, self.record, self.dice, self.mover = machines, record, dice, mover
-        #: The nodes on which everything can move.
-        self.unanchored = unanchored
+        self.cast = cast
 
     @contextlib.contextmanager
     def fault(self, dead=(), paused=(), drops=(), only=None, **traits):

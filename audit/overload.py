@@ -4,6 +4,8 @@ import contextlib
 import glob
 import itertools
 import os
+import subprocess
+import sys
 import threading
 import time
 
@@ -11,8 +13,8 @@ from .faults import LONG
 from .machines import NODES
 from .record import now
 
-#: The least that a node accepts.
-SMALL_BUDGET = "--budget=16MiB"
+#: The least budget and the least quota that a node accepts.
+_LEAST = 16 << 20
 _TURN = 0.02
 
 
@@ -26,18 +28,27 @@ def _strain(it, kind):
 @contextlib.contextmanager
 def _flood(it):
     """The cast's hoarders write what nobody reads, until their nodes are full."""
-    with _strain(it, "memory"), _repeating(lambda: _sample_memory(it)):
+    with _strain(it, "memory"), _repeating(lambda: _sample_memory(it, _LEAST)):
         it.record.raise_flag("flood")
         time.sleep(3)
         yield
         it.record.raise_flag("ebb")
 
 
-def _sample_memory(it):
+def _hog(it):
+    """One user at his quota is no overload for the others, so this is no strain and excuses nothing."""
+    sockets = os.path.dirname(it.machines.client_socket(NODES[0]))
+    with _repeating(lambda: _sample_memory(it, _LEAST // 2)):
+        command = [sys.executable, "-m", "audit.stranger", it.record.directory, sockets, *it.cast.names]
+        subprocess.run(command, check=True)
+
+
+def _sample_memory(it, full):
+    """`full` is what the plot means to fill."""
     for node in NODES:
         with contextlib.suppress(OSError):
             held, budget = it.machines.control(node).memory()
-            it.record.add("memory", node=node, held=held, budget=budget)
+            it.record.add("memory", node=node, held=held, budget=budget, full=full)
     time.sleep(0.1)
 
 
@@ -93,6 +104,12 @@ def _repeating(work):
     thread.join()
 
 
+@contextlib.contextmanager
+def _flood_and_throttle(it):
+    with _flood(it), _throttle(it):
+        yield
+
+
 def _alone(strain, seconds):
     def plot(it):
         with strain(it):
@@ -111,8 +128,16 @@ def _with(strain, *ways):
     return plot
 
 
-FLOODS = {"flood": _alone(_flood, LONG), "flood-fault": _with(_flood, "kill", "power", "isolate")}
+FLOODS = {
+    "flood-throttle": _alone(_flood_and_throttle, 12),
+    "flood": _alone(_flood, LONG),
+    "flood-fault": _with(_flood, "kill", "power", "isolate"),
+}
+#: The flags with which a plot needs its nodes to be started.
+FLAGS = {plot: [f"--budget={_LEAST}"] for plot in FLOODS}
+FLAGS["hog"] = [f"--budget={4 * _LEAST}", f"--quota-memory={_LEAST}", "--users=everyone"]
 PLOTS = FLOODS | {
+    "hog": _hog,
     "throttle": _alone(_throttle, 10),
     "throttle-fault": _with(_throttle, "power", "isolate"),
     "crowd": _alone(_crowd, 9),

@@ -3,8 +3,13 @@
 A plant gets the round as it was, and returns the spoilt events, or `None` if the round has no place for it.
 """
 
+import multiprocessing
+
 from . import rules
 from .model import DEADLINE, Round
+
+#: Each plant has the whole round checked again, so several are tried at once.
+_JUDGES = 6
 
 
 class Tally:
@@ -12,13 +17,12 @@ class Tally:
         self.caught, self.missed = set(), []
 
     def try_on(self, events, findings):
-        site = _Site(events)
-        for name, (rule, plant) in _PLANTS.items():
-            if name not in self.caught and not site.harm.storm and (spoilt := plant(site)):
-                found = rules.check(Round(sorted(spoilt, key=lambda event: event["t"])))
-                if any(it.rule == rule and it not in findings for it in found):
+        names = [name for name in _PLANTS if name not in self.caught]
+        with multiprocessing.get_context("fork").Pool(_JUDGES, _settle, (_Site(events), findings)) as judges:
+            for name, caught in zip(names, judges.map(_is_caught, names, chunksize=1)):
+                if caught:
                     self.caught.add(name)
-                else:
+                elif caught is not None:
                     self.missed.append(name)
 
     def __str__(self):
@@ -26,6 +30,21 @@ class Tally:
         lists = {"MISSED": self.missed, "no place for": untried}
         notes = "".join(f"; {title}: {', '.join(names)}" for title, names in lists.items() if names)
         return f"planted: {len(self.caught)} of {len(_PLANTS)} kinds caught{notes}"
+
+
+def _settle(site, findings):
+    """Runs in each judge's own process."""
+    global _site, _findings
+    _site, _findings = site, findings
+
+
+def _is_caught(name):
+    """`None` if the round has no place for it."""
+    rule, plant = _PLANTS[name]
+    if _site.harm.storm != (plant is _delay_an_error_in_a_storm) or not (spoilt := plant(_site)):
+        return None
+    found = rules.check(Round(sorted(spoilt, key=lambda event: event["t"])))
+    return any(it.rule == rule and it not in _findings for it in found)
 
 
 class _Site:
@@ -166,6 +185,16 @@ def _delay_an_error(site):
     return next(map(late, _owed_error(site, "read")), None)
 
 
+def _delay_an_error_in_a_storm(site):
+    for call in site.calls("read", "WRITER_LOST") + site.calls("write", "UNKNOWN"):
+        hold = site.played.holds[call.hold]
+        death = max(hold.t, rules.failures.death_of_the_other_side(site.played, hold))
+        late = max(death + DEADLINE, call.began + 0.5, site.played.faults[-1].ended + 0.5) + 0.01
+        if late < site.played.over:
+            return site.change(call, t=late)
+    return None
+
+
 def _resume(site):
     holds = (it for it in site.played.holds.values() if it.writes)
     failures = (
@@ -279,7 +308,7 @@ def _during(kind, outcome):
 
 
 def _recover_slowly(site):
-    strain = site.played.strains[0] if site.played.strains and not site.played.severe else None
+    strain = site.played.strains[-1] if site.played.strains and not site.played.severe else None
     call = strain and [it for it in site.calls("write", "OK", "plain") if it.began < strain.t][-1]
     late = strain and strain.t + DEADLINE + 0.01
     return call and late < site.played.over and site.change(call, t=late)
@@ -318,6 +347,7 @@ _PLANTS = {
     "a crash that looks clean": ("false-end", _hide_a_crash),
     "a write saved without a reader": ("saved-on-one", _save_without_a_reader),
     "an error 10 ms late": ("late-error", _delay_an_error),
+    "a late error in a storm": ("late-error", _delay_an_error_in_a_storm),
     "a write after a loss": ("resumed", _resume),
     "an error without a fault": ("needless-error", _spoil(_first("write", "plain"), outcome="UNKNOWN")),
     "a connection refused without a fault": (
@@ -362,6 +392,7 @@ _PLANTS = {
     ),
     "an error from overload": ("needless-error", _during("strains", "LOST")),
     "service 10 ms late after overload": ("stall", _recover_slowly),
+    "another user in a name": ("intrusion", _spoil_event("intrusion", outcome="OK")),
     "a drain that fails": ("drain-failed", _spoil_event("drain", _has_succeeded, status=1)),
     "a drain that leaves a process": ("false-drain", _leave_a_process_behind),
     "an error from switching off a drained node": ("needless-error", _during("drains", "LOST")),

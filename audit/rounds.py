@@ -23,18 +23,17 @@ _LOAD_PERIOD = 0.25
 def play(machines, directory, plot, seed):
     os.makedirs(directory)
     record, dice = Record(directory), random.Random(seed)
-    floods = plot in overload.FLOODS
-    machines.set_flags([overload.SMALL_BUDGET] if floods else [])
+    machines.set_flags(overload.FLAGS.get(plot, []))
     ids = machines.await_roster(60)
     if ids is None:
         raise SystemExit(f"the nodes do not agree on a roster; see the logs beside {directory}")
     threading.Thread(target=_watch_load, args=(machines, record), daemon=True).start()
-    cast = Cast(machines, record, dice, os.path.basename(directory), floods)
+    cast = Cast(machines, record, dice, os.path.basename(directory), plot in overload.FLOODS)
     mover = Mover(machines, record, random.Random(dice.random()), cast, ids)
     mover.start()
     time.sleep(_WARM_UP)
 
-    PLOTS[plot](faults.Nemesis(machines, record, random.Random(dice.random()), mover, cast.unanchored))
+    PLOTS[plot](faults.Nemesis(machines, record, random.Random(dice.random()), mover, cast))
     healed = now()
     time.sleep(2)
     record.add("stop")

@@ -1,5 +1,7 @@
 """The rules about errors: those that must come, and in time, and those that must not."""
 
+import math
+
 from ..model import DEADLINE, STANDSTILL, Finding
 
 _BENIGN = (None, "OK", "END", "NONE", "DRY", "TIMED_OUT")
@@ -18,6 +20,8 @@ def check(played, harm):
         if harm.fault:
             yield from _two_copies(played, harm, hold)
             yield from _deadline(played, harm, hold)
+        if harm.storm:
+            yield from _deadline_in_a_storm(played, hold)
         yield from _stalls(played, harm, hold)
     yield from _openings(played, harm)
     yield from _dials(played, harm)
@@ -100,19 +104,55 @@ def calls_owed_an_error(played, harm, hold):
     return [it for it in hold.calls if it.hold == hold.hold and it.ended > fault.struck and it.began < due]
 
 
-def _is_frozen_in_doubt(actor, fault):
-    """A source that hears neither its target nor the arbiter may not run the process, even to tell it."""
-    moves = (it for it in actor.moves if it.began < fault.struck and fault.healing < it.ended)
-    return any(fault.parts(it.source, it.target) and fault.keeps_from_arbiter(it.source) for it in moves)
+def _was_frozen(played, call, due):
+    """Whether it was in a move when its answer was due, and had the answer as soon as it ran again.
+
+    A restore may be slow, and a source that hears neither its target nor the arbiter may not run it at all.
+    """
+    moves = (it for it in played.actors[call.actor].moves if it.ended < math.inf)
+    return any(it.began < due and call.ended < it.ended + _SLACK for it in moves)
 
 
 def _deadline(played, harm, hold):
+    told = min((it.ended for it in hold.calls if not _is_benign(played, it)), default=math.inf)
     for call in calls_owed_an_error(played, harm, hold):
         # A call that begins at the last moment still needs a moment.
         due = max(harm.fault.struck + DEADLINE, call.began + 0.5)
+        # Overload may delay the calls of one who has been told.
+        if told < call.began and played.is_strained(call.began, call.ended):
+            continue
         if call.ended > due:
             text = f"{hold.stream}: {call.ended - harm.fault.struck:.3f} s after the fault: {call}"
-            frozen = _is_frozen_in_doubt(played.actors[hold.actor], harm.fault)
+            frozen = _was_frozen(played, call, due)
+            yield Finding("late-error", due, text, call.ended - due + _SLACK, frozen)
+
+
+def death_of_the_other_side(played, hold):
+    """From when every hold opposite was surely dead, if that is so."""
+
+    def death(actor):
+        last = actor.seen[-1][0] if actor.seen and actor.fate == "dead" else math.inf
+        places = actor.places(last, played.over)
+        return max(
+            (it.struck for it in played.faults if places & set(it.dead) and it.ended > last), default=math.inf
+        )
+
+    return max((death(played.actors[it.actor]) for it in played.opposite(hold)), default=math.inf)
+
+
+def _deadline_in_a_storm(played, hold):
+    """Whatever else goes wrong, the other side's death is told in time, or as soon as the caller's node wakes."""
+    actor, death = played.actors[hold.actor], max(hold.t, death_of_the_other_side(played, hold))
+    for call in hold.calls:
+        if call.op not in ("read", "write") or (call.outcome is None and actor.fate == "dead"):
+            continue
+        due = max(death + DEADLINE, call.began + 0.5)
+        for fault in sorted(played.faults, key=lambda it: it.began):
+            if fault.began < due and actor.places(fault.began, fault.ended) & set(fault.paused):
+                due = max(due, fault.ended + 0.5)
+        if min(call.ended, played.over) > due:
+            text = f"{hold.stream}: {call.ended - death:.3f} s after the other side died: {call}"
+            frozen = _was_frozen(played, call, due)
             yield Finding("late-error", due, text, call.ended - due + _SLACK, frozen)
 
 
@@ -156,9 +196,11 @@ def _openings(played, harm):
             gone = [harm.is_gone(it) for it in others]
             if not slow and (cut_off or all(gone) or (any(gone) and call.began < fault.struck + DEADLINE)):
                 continue
-        yield Finding(
-            "slow-opening" if slow else "needless-error", call.ended, f"{call.name}: {call}", STANDSTILL
-        )
+        # An accept whose claim went to a dead node outlasts its timeout.
+        claimed = call.op == "accept" and fault and call.ended < fault.struck + DEADLINE
+        limit = slow and bool(claimed or _was_frozen(played, call, call.began + DEADLINE))
+        rule = "slow-opening" if slow else "needless-error"
+        yield Finding(rule, call.ended, f"{call.name}: {call}", STANDSTILL, limit)
 
 
 def _dials(played, harm):

@@ -44,7 +44,10 @@ def _deaths(played, harm):
 
 def _may_kill(fault, actor, harm):
     places = actor.places(fault.began, fault.struck)
-    if fault.move and actor.name in fault.move["actors"]:
+    # If the audit's turns took too long, the move was called off and never reached its phase.
+    latest = [it for it in actor.moves if it.began < fault.struck][-1:]
+    called_off = any(it.outcome == "Refused" and it.ended < fault.struck for it in latest)
+    if fault.move and actor.name in fault.move["actors"] and not called_off:
         if fault.move["phase"] in _SOURCE_HAS_IT:
             places.discard(fault.move["target"])
         elif not fault.move["lags"]:

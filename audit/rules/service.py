@@ -9,6 +9,7 @@ from .failures import stall
 from .pipelines import is_touched, places_of
 
 _STARTED = re.compile(r"worker (\d+) .* started on")
+_FROZEN = re.compile(r"frozen for ([\d.]+) ms")
 _ENDED = re.compile(r"error: worker (\d+) .* was lost")
 
 
@@ -46,7 +47,13 @@ def _visit(played, harm, visit):
         due = max(due, harm.fault.struck + DEADLINE)
     asleep = any(visit.door in it.paused and it.began < ended and began < it.ended for it in played.faults)
     if visit.outcome == "ETIMEDOUT" or (ended > due and not asleep and not harm.storm):
-        yield stall(harm, due, ended, f"{text}, with a wait of {ended - began:.3f} s")
+        finding = stall(harm, due, ended, f"{text}, with a wait of {ended - began:.3f} s")
+        # A worker's move is as slow as CRIU is.
+        freezes = [
+            (t, float(it[1]) / 1000) for t, line in played.service.said if (it := _FROZEN.search(line))
+        ]
+        frozen = any(abs(t - ended) < 0.5 and length > ended - due for t, length in freezes)
+        yield finding._replace(limit=finding.limit or frozen)
 
 
 def _may_fail(played, fault, visit):

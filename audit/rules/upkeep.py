@@ -1,4 +1,4 @@
-"""The rules about drains, and about a node's budget."""
+"""The rules about drains, a node's budget, and other users."""
 
 from ..model import Finding
 
@@ -15,7 +15,10 @@ def check(played, harm):
     for sample in played.memory:
         if sample["held"] > sample["budget"] + flooders * _WRITE_BYTES_MAX:
             yield Finding("over-budget", sample["t"], f"{sample['node']} held {sample['held']} bytes")
-    if played.memory and not any(it["held"] > _FULL * it["budget"] for it in played.memory):
+    for it in played.intrusions:
+        if it["outcome"] == "OK":
+            yield Finding("intrusion", it["t"], f"another user could {it['way']} {it['name']}")
+    if played.memory and not any(it["held"] > _FULL * it["full"] for it in played.memory):
         yield Finding("idle-plot", played.stopped, "the flood filled no node")
 
 
