@@ -40,17 +40,18 @@ pub enum SpawnError {
     Client(#[from] ClientError),
 }
 
-/// `places` has each stage's node and a client of that node. Returns once every stage runs.
+/// `places` has each stage's node, and `clients` one client of each of those nodes, the source's first.
+/// Returns once every stage runs.
 pub fn spawn_pipeline(
-    places: Vec<(NodeId, Client)>,
+    places: &[NodeId],
+    mut clients: Vec<Client>,
     plan: PipelinePlan,
 ) -> Result<Vec<ProcessId>, SpawnError> {
-    let (places, mut clients): (Vec<_>, Vec<_>) = places.into_iter().unzip();
     plan.check(places.len())?;
     let mut random = Random::new(now());
     // Others may be spawning too, and we hear their stages' news as well.
     let first_member = random.number() as u32;
-    let blueprint = plan.blueprint(&places, first_member, &mut random);
+    let blueprint = plan.blueprint(places, first_member, &mut random);
 
     clients.iter_mut().try_for_each(|client| client.call(Request::Subscribe, TIMEOUT).map(drop))?;
     clients[0].call(Request::Launch(blueprint.launch()), TIMEOUT)?;
@@ -87,12 +88,15 @@ fn listen<T>(
     let began = Instant::now();
     while began.elapsed() < TIMEOUT {
         for client in &mut *clients {
-            if let Some(Incoming::Event(Event::Emitted { process, data })) = client.wait(TURN)?
-                && let Some(wanted) = decode(&data).ok().and_then(|news| hear(process, news))
-            {
-                return Ok(wanted);
+            while let Some(incoming) = client.receive()? {
+                if let Incoming::Event(Event::Emitted { process, data }) = incoming
+                    && let Some(wanted) = decode(&data).ok().and_then(|news| hear(process, news))
+                {
+                    return Ok(wanted);
+                }
             }
         }
+        std::thread::sleep(TURN);
     }
     Err(SpawnError::Silent)
 }

@@ -46,7 +46,8 @@ pub struct Args {
         value_name = "IP:PORT,..."
     )]
     arbiter: Vec<SocketAddr>,
-    /// The most memory that it spends on bytes in streams
+    /// The memory for bytes in streams. Past it each stream carries one write at a time, so leave
+    /// room for that
     #[arg(long, env = "DRIFTLINE_BUDGET", default_value_t = ByteSize(Config::BUDGET_BYTES_DEFAULT), value_name = "SIZE")]
     budget: ByteSize,
     /// How long SIGTERM may drain it; what is still here then is lost

@@ -1,5 +1,7 @@
 //! `driftline spawn`.
 
+use std::collections::hash_map::{Entry, HashMap};
+
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::value_parser;
@@ -79,14 +81,18 @@ impl Args {
 /// Starts a pipeline with a stage on each of `nodes`.
 pub fn start(dir: &ClusterDir, nodes: &[String], plan: PipelinePlan) -> Result<Vec<ProcessId>> {
     survey::members(dir, &[])?;
-    let place = |name: &String| {
-        let mut client = dir.client(name)?;
-        client.info(survey::TIMEOUT).map(|info| (info.identity.id, client))
-    };
-    let place = |name| {
-        place(name).with_context(|| format!("no node `{name}` is up; `driftline nodes` lists them"))
-    };
-    Ok(spawn_pipeline(nodes.iter().map(place).collect::<Result<_>>()?, plan)?)
+    let (mut ids, mut clients) = (HashMap::new(), Vec::new());
+    for name in nodes {
+        let Entry::Vacant(entry) = ids.entry(name) else { continue };
+        let reached =
+            dir.client(name).and_then(|mut client| Ok((client.info(survey::TIMEOUT)?, client)));
+        let (info, client) = reached
+            .with_context(|| format!("no node `{name}` is up; `driftline nodes` lists them"))?;
+        entry.insert(info.identity.id);
+        clients.push(client);
+    }
+    let places: Vec<_> = nodes.iter().map(|name| ids[name]).collect();
+    Ok(spawn_pipeline(&places, clients, plan)?)
 }
 
 fn size(text: &str) -> Result<u32, String> {
