@@ -83,6 +83,16 @@ pub fn count_maybe_lost(model: &Model, end: &[usize], at: Nanos) -> usize {
     model.holds_of(end).filter(|hold| may_be_lost(model, hold, at)).count()
 }
 
+/// How many writers may have been lost to a `reader` that was cut off, if not to the others.
+pub fn count_parted(model: &Model, reader: &Hold, at: Nanos) -> usize {
+    let parted = |writer: &&Hold| {
+        let window = exposure(writer).within(span(reader.lineage, at));
+        may_be_lost(model, writer, at)
+            || lasts(&maybe_apart(model, model.owner(writer), model.place(reader), window))
+    };
+    model.holds_of(&model.streams[reader.stream].writers).filter(parted).count()
+}
+
 /// For how long a fault can turn the hold into a loss. A writer's close is saved when it returns.
 /// A reader's close still has to travel, as does a TCP client's or that of a refused write's parcel.
 fn exposure(hold: &Hold) -> Span {

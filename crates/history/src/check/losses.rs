@@ -1,6 +1,8 @@
 //! Promises 10, 11, 12 and 15: every report of a loss or of a closed peer has a relevant cause.
 
-use super::causes::{count_maybe_lost, may_all_be_gone, may_be_detached, may_be_lost};
+use super::causes::{
+    count_maybe_lost, count_parted, may_all_be_gone, may_be_detached, may_be_lost,
+};
 use super::refusals::{Names, may_be_reset};
 use super::{Verdict, breach};
 use crate::call::{Direction, Failure, Request, Status};
@@ -96,7 +98,9 @@ fn status_is_explained(model: &Model, hold: &Hold, status: Status, during: Span)
     match hold.direction {
         Direction::Read => {
             (status.writers_lost == 0
-                || status.writers_lost as usize <= lost_writers(model, stream, at))
+                || status.writers_lost as usize <= lost_writers(model, stream, at)
+                || status.reading_lost
+                    && status.writers_lost as usize <= count_parted(model, hold, at))
                 && (status.set_aside == 0 || may_set_aside(model, stream, at))
                 && (!status.reading_lost || reading_may_be_lost(model, hold, at))
         }

@@ -446,3 +446,15 @@ fn a_write_that_got_through_one_way_is_confirmed_from_elsewhere_only_once_its_re
         });
     }
 }
+
+#[test]
+fn only_a_reader_that_is_itself_lost_may_have_lost_a_writer_that_goes_on() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        s.share(reader, 2);
+        s.suffer(isolate(1), 4_900);
+        s.wait(6_000);
+        s.write(writer);
+        s.status(reader, Status { writers_lost: 1, reading_lost: !bug, ..Status::default() });
+    });
+}
