@@ -16,7 +16,7 @@ use crate::call::{CallError, CallId, Framing, Reply};
 use crate::directory::Reach;
 use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
-use crate::limits::{BEAT, HURRY, Limits, RETRY, ms};
+use crate::limits::{BEAT, DEADLINE, HURRY, Limits, RETRY, ms};
 use crate::marks::{Mark, Marks};
 use crate::names::Name;
 use crate::peers::Peers;
@@ -46,6 +46,7 @@ pub(crate) struct Context {
     askers: BTreeMap<QueryId, Asker>,
     /// When this node last came out of a pause.
     awake_since: Time,
+    paused_for: Duration,
     /// The first and the latest of the last run of `Input::Behind`.
     behind: (Time, Time),
 }
@@ -150,6 +151,7 @@ impl Context {
             ticked: now,
             askers: BTreeMap::new(),
             awake_since: Time::LONG_AGO,
+            paused_for: Duration::ZERO,
             behind: (Time::LONG_AGO, Time::LONG_AGO),
         }
     }
@@ -157,13 +159,18 @@ impl Context {
     pub fn advance_to(&mut self, now: Time) {
         self.now = self.now.max(now);
         if self.now.since(self.next_tick) > BEAT {
-            self.awake_since = self.now;
+            (self.awake_since, self.paused_for) = (self.now, self.now.since(self.ticked));
         }
     }
 
     /// False just after a pause, when silence is more likely this node's own doing than a peer's.
     pub fn may_suspect(&self) -> bool {
         self.now.since(self.awake_since) > ms(300)
+    }
+
+    /// For how long what comes in now may have sat out a pause of this node.
+    pub fn input_delay(&self) -> Duration {
+        if self.may_suspect() { Duration::ZERO } else { self.paused_for }
     }
 
     /// False after a pause, until a tick has seen what ran out of time in it. Until then, whatever
@@ -282,7 +289,9 @@ impl Context {
 
     /// `time`, which `node` sent, on this node's clock.
     pub fn local(&self, node: NodeId, time: Time) -> Time {
-        self.peers.skew(node).apply(time).min(self.now)
+        let latest = self.peers.skew(node).apply(time).min(self.now);
+        // A doubt about its clock counts against a countdown, but leaves it time to be stopped.
+        (latest - self.peers.clock_doubt(node)).max(latest.min(self.now - (DEADLINE - BEAT)))
     }
 
     pub fn suspects(&self, node: NodeId) -> bool {

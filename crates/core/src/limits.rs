@@ -61,7 +61,7 @@ pub(crate) const CENSUS: Duration = ms(1_000);
 pub(crate) const SIGN_PERIOD: Duration = ms(1_000);
 /// The proof of both directions is an echo: up to one period old when sent, and a beat late when
 /// collected, it is then the latest for another period.
-const PROOF_AGE_MAX: Duration = ms(2_250);
+pub(crate) const PROOF_AGE_MAX: Duration = ms(2_250);
 pub(crate) const SUSPECT_UNHEARD: Duration = ms(1_500);
 pub(crate) const SUSPECT_UNPROVEN: Duration = ms(2_600);
 /// From this age on, a census could come too late to find an attachment, so every tick checks it.

@@ -345,7 +345,7 @@ impl Node {
 
     fn on_sign(&mut self, from: NodeId, sign: Sign, on_link: bool) {
         let cx = &mut self.cx;
-        if cx.peers.on_sign(cx.now, from, sign, on_link, &mut cx.effects) {
+        if cx.peers.on_sign(cx.now, from, sign, on_link, cx.input_delay(), &mut cx.effects) {
             cx.mark(Mark::SessionChanged);
             self.on_reset(from);
         }

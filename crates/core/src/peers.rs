@@ -73,6 +73,8 @@ struct Peer {
     /// What its latest sign said.
     is_strained: bool,
     skew: Option<Skew>,
+    /// The first sample of `skew` may have sat out a pause this long, and no round trip says better.
+    clock_doubt: Duration,
     heard: Time,
     in_touch: Time,
     signalled: Time,
@@ -151,10 +153,16 @@ impl Peers {
         self.peers.get(&node).and_then(|peer| peer.skew).unwrap_or_default()
     }
 
-    /// Takes a time that `node` has put in a frame as a bound on its clock.
-    pub fn note_stamp(&mut self, now: Time, node: NodeId, stamp: Time) {
-        if let Some(skew) = self.peers.get_mut(&node).and_then(|peer| peer.skew.as_mut()) {
-            *skew = Skew::between(stamp, now).min(*skew);
+    /// By how much `skew` may make the times of `node` too late.
+    pub fn clock_doubt(&self, node: NodeId) -> Duration {
+        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.clock_doubt)
+    }
+
+    /// Takes a time that `node` has put in a frame, after `asked`, as a bound on its clock.
+    pub fn note_stamp(&mut self, now: Time, node: NodeId, stamp: Time, asked: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.skew = peer.skew.map(|skew| Skew::between(stamp, now).min(skew));
+            peer.clock_doubt = peer.clock_doubt.min(now.since(asked));
         }
     }
 
@@ -236,6 +244,7 @@ impl Peers {
         from: NodeId,
         sign: Sign,
         on_link: bool,
+        delay: Duration,
         out: &mut Vec<Effect>,
     ) -> bool {
         if !on_link && sign.pace == Pace::Never && !self.peers.contains_key(&from) {
@@ -251,9 +260,12 @@ impl Peers {
         peer.link_current = on_link || (peer.link_current && !changed);
         // A greeting may have waited for the dial, and then says little about the peer's clock.
         let first = peer.skew.is_none();
+        if first {
+            peer.clock_doubt = delay;
+        }
         peer.hear(now, sign);
         if on_link && (sign.probe || first || peer.greeted.is_none()) {
-            peer.sign_on_link(from, first, &mut post);
+            peer.sign_on_link(from, first || !peer.clock_doubt.is_zero() && !sign.probe, &mut post);
         } else if sign.probe && peer.signalled < now && !post.own.is_strained(now) {
             peer.signal(from, &mut post);
         }
@@ -378,6 +390,7 @@ impl Peer {
             they_were_behind: Time::LONG_AGO,
             is_strained: false,
             skew: None,
+            clock_doubt: Duration::ZERO,
             heard: Time::LONG_AGO,
             in_touch: Time::LONG_AGO,
             signalled: Time::LONG_AGO,
@@ -407,6 +420,7 @@ impl Peer {
             self.heard = self.heard.max(skew.apply(sign.stamp));
         }
         if let Some(echo) = sign.echo {
+            self.clock_doubt = self.clock_doubt.min(now.since(echo));
             if self.suspected && echo.since(self.in_touch) >= SUSPECT_UNPROVEN {
                 self.recovered = now;
             }
@@ -428,8 +442,10 @@ impl Peer {
     }
 
     fn is_overdue(&self, now: Time) -> bool {
-        let awaited = self.heard.max(self.watched_since).max(self.chased);
-        self.watched_until >= now && now.since(awaited) >= OVERDUE
+        let awaited = |last: Time| now.since(last.max(self.watched_since).max(self.chased));
+        // Signs may come, and still prove nothing, if this node's own are being lost.
+        self.watched_until >= now
+            && (awaited(self.heard) >= OVERDUE || awaited(self.in_touch) > PROOF_AGE_MAX)
     }
 
     fn is_done_with(&self, now: Time) -> bool {

@@ -8,10 +8,13 @@ use crate::limits::{DEADLINE, TOMBSTONE_LIFE, TOMBSTONES_MAX};
 use crate::time::Time;
 use crate::wire::{Address, Party, ToInbox};
 
+/// Where an inbox went, and since when this node has not vouched for it.
+type Tombstone = (Address, Time);
+
 #[derive(Default)]
 pub(super) struct Absent {
     expected: BTreeMap<InboxId, Expected>,
-    tombstones: BTreeMap<InboxId, (Address, Time)>,
+    tombstones: BTreeMap<InboxId, (Tombstone, Time)>,
     by_age: VecDeque<(InboxId, Time)>,
     /// References that lately left or were lost here. One that moved or was cut off may not know.
     gone: BTreeMap<ReferenceId, Time>,
@@ -36,15 +39,20 @@ impl Absent {
         self.tombstones.len() + self.expected.len()
     }
 
-    pub fn tombstone(&self, inbox: InboxId) -> Option<Address> {
-        self.tombstones.get(&inbox).map(|&(address, _)| address)
+    pub fn tombstone(&self, inbox: InboxId) -> Option<Tombstone> {
+        self.tombstones.get(&inbox).map(|&(tombstone, _)| tombstone)
     }
 
-    pub fn bury(&mut self, now: Time, inbox: InboxId, address: Address) {
-        if self.tombstone(inbox).is_none_or(|known| known.rank() < address.rank()) {
-            self.tombstones.insert(inbox, (address, now));
+    pub fn bury(&mut self, now: Time, inbox: InboxId, tombstone: Tombstone) {
+        if self.tombstone(inbox).is_none_or(|(known, _)| known.rank() < tombstone.0.rank()) {
+            self.tombstones.insert(inbox, (tombstone, now));
             self.by_age.push_back((inbox, now));
         }
+    }
+
+    /// The inbox is back. Should it end here, its tombstone would lead to a node that may be long gone.
+    pub fn exhume(&mut self, inbox: InboxId) {
+        self.tombstones.remove(&inbox);
     }
 
     pub fn note_gone(&mut self, now: Time, reference: ReferenceId) {

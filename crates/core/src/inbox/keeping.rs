@@ -66,6 +66,7 @@ impl Holder {
         let failing =
             |member: &Member| cx.suspects(member.node) || cx.roster.is_leaving(member.node);
         self.shared
+            || self.forewarned.is_some()
             || self.is_stranded(cx)
             || !self.is_protected(cx)
             || self.replication.is_tight()
@@ -93,7 +94,7 @@ impl Holder {
             return Fate::Finished;
         }
         swap_with
-            .filter(|_| cx.has_caught_up() && self.may_swap() && !self.lingers(cx))
+            .filter(|&node| cx.has_caught_up() && self.may_swap() && !self.lingers(cx, node))
             .map_or(Fate::Stays, Fate::SwapsWith)
     }
 

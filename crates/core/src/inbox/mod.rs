@@ -141,9 +141,11 @@ impl Inboxes {
         | ToInbox::Claim { .. }
         | ToInbox::Leave { .. } = body
         {
-            let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
-            let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
-            cx.tell(node, inbox, from, newest.map_or(ToReference::NotHere, ToReference::Redirect));
+            let mirrored = self.mirrors.address(inbox).map(|address| (address, cx.now));
+            let known = [mirrored, self.absent.tombstone(inbox)];
+            let newest = known.into_iter().flatten().max_by_key(|(address, _)| address.rank());
+            let redirect = newest.map(|(address, since)| ToReference::Redirect { address, since });
+            cx.tell(node, inbox, from, redirect.unwrap_or(ToReference::NotHere));
         }
     }
 
@@ -381,10 +383,15 @@ impl Inboxes {
         address
     }
 
-    /// Ends an `expect`. With `gone_to`, leaves a tombstone.
-    pub fn stop_expecting(&mut self, cx: &mut Context, inbox: InboxId, gone_to: Option<Address>) {
-        if let Some(address) = gone_to {
-            self.absent.bury(cx.now, inbox, address);
+    /// Ends an `expect`. With `gone_to` and the time of the seal, leaves a tombstone.
+    pub fn stop_expecting(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        gone_to: Option<(Address, Time)>,
+    ) {
+        if let Some(tombstone) = gone_to {
+            self.absent.bury(cx.now, inbox, tombstone);
         }
         for Parked { node, from, body } in self.absent.stop_expecting(inbox) {
             self.on_message(cx, node, inbox, from, body);
@@ -444,7 +451,7 @@ impl Inboxes {
         match fate {
             Fate::Stays => {}
             Fate::SwapsWith(successor) => {
-                self.absent.bury(cx.now, id, holder.address.next_epoch(successor));
+                self.absent.bury(cx.now, id, (holder.address.next_epoch(successor), cx.now));
                 self.mirrors.swap(cx, holder, successor);
             }
             Fate::Finished => {
@@ -463,6 +470,7 @@ impl Inboxes {
         // A holder of an earlier term can be here still, not yet knowing that it was deposed.
         self.meet(cx, holder.id, Fate::Deposed(cx.now));
         Footprint::default().change_to(cx, Footprint::of(&holder), Parting::ForGood);
+        self.absent.exhume(holder.id);
         self.changed.entry(holder.id).or_default();
         self.holders.insert(holder.id, Box::new(holder));
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::holder::Holder;
 use crate::call::Direction;
 use crate::context::{Context, Event};
-use crate::id::ReferenceId;
+use crate::id::{NodeId, ReferenceId};
 use crate::limits::{NESTING_MAX, ms};
 use crate::marks::Mark;
 use crate::roster::affinity;
@@ -27,11 +27,12 @@ impl Holder {
 
     /// Two inboxes that carry each other's readers would change places for ever. So one that follows
     /// only such readers tosses a coin at each stop, and on heads waits a little for the other to come.
-    pub(super) fn lingers(&self, cx: &Context) -> bool {
+    pub(super) fn lingers(&self, cx: &Context, successor: NodeId) -> bool {
         let heads = affinity(self.id.0, cx.id).rotate_right(self.address.epoch) & 1 == 1;
+        let mut followed = self.ledger.readers().filter(|seat| seat.is_attached_at(successor));
         heads
             && cx.now.since(self.arrived) < LINGER
-            && self.ledger.readers().all(|seat| matches!(seat.epoch.keeper, Keeper::Carrier(_)))
+            && followed.all(|seat| matches!(seat.epoch.keeper, Keeper::Carrier(_)))
     }
 
     pub(super) fn on_nested(&mut self, cx: &mut Context, reader: ReferenceId, depth: u8) {

@@ -58,13 +58,13 @@ impl Desk {
                     if let Some(Seek { lead, waiting, heard }) = self.connectors.remove(connector)
                         && cx.now.since(heard) < SEEK_LIFE
                     {
-                        self.wake(cx, id, lead, waiting);
+                        self.wake(cx, id, lead.older(cx.now.since(heard)), waiting);
                     }
                 }
             }
             ToDesk::SignOut => drop(self.stations.remove(from)),
             ToDesk::Seek { waiting, stamp } => {
-                let report = self.wake(cx, id, Lead { connector: from, stamp }, waiting);
+                let report = self.wake(cx, id, Lead::new(from, stamp), waiting);
                 cx.send(from, Message::Listener { id, body: Matching::Report(report) });
             }
             ToDesk::Engaged(lead) => {

@@ -39,6 +39,8 @@ pub(super) struct Station {
 struct Claim {
     caller: Caller,
     lead: Lead,
+    /// Or rather its lead, by whose age the connector judges it. So a lead that has outlived its
+    /// connector holds the accept up for no longer than one that was fresh at the crash.
     made: Time,
 }
 
@@ -159,7 +161,7 @@ impl Station {
                     None => Event::Unclaimed(caller),
                 });
                 if let Some(stamp) = more {
-                    self.note_lead(cx, Lead { connector: from, stamp });
+                    self.note_lead(cx, Lead::new(from, stamp));
                 }
             }
         }
@@ -197,10 +199,10 @@ impl Station {
     /// Follows up leads and keeps the desks informed. Returns false once the station is not needed.
     pub fn pump(&mut self, cx: &mut Context) -> bool {
         while !self.idle.is_empty()
-            && let Some((lead, _)) = self.leads.pop_front()
+            && let Some((lead, heard)) = self.leads.pop_front()
             && let Some(caller) = self.idle.pop_front()
         {
-            self.claim(cx, caller, lead);
+            self.claim(cx, caller, lead.older(cx.now.since(heard)));
         }
         let as_of = if self.shares > 0 { Some(cx.now) } else { self.parted };
         let idle = self.shares > 0 && !(self.idle.is_empty() && self.watchers.is_empty());
@@ -225,11 +227,11 @@ impl Station {
 
     fn claim(&mut self, cx: &mut Context, caller: Caller, lead: Lead) {
         let inbox = cx.mint.inbox();
-        self.claims.insert(inbox, Claim { caller, lead, made: cx.now });
+        self.claims.insert(inbox, Claim { caller, lead, made: cx.now - lead.age.min(DEADLINE) });
         self.send_claim(cx, inbox, lead);
     }
 
-    fn send_claim(&self, cx: &mut Context, inbox: InboxId, Lead { connector, stamp }: Lead) {
+    fn send_claim(&self, cx: &mut Context, inbox: InboxId, Lead { connector, stamp, .. }: Lead) {
         let body = Matching::Claim { inbox, stamp };
         cx.send(connector, Message::Listener { id: self.listener.id, body });
     }

@@ -131,7 +131,7 @@ impl Arrival {
             {
                 // The only signs so far may have sat out a pause, and would put off every countdown.
                 if let Some(sealed) = seal.cargo.sealed_at() {
-                    cx.peers.note_stamp(cx.now, self.source, sealed);
+                    cx.peers.note_stamp(cx.now, self.source, sealed, self.since);
                 }
                 seal.cargo
                     .inboxes

@@ -237,7 +237,7 @@ impl Departure {
         match self.phase {
             Phase::Quieting(ticket) if settled => {
                 let quiet = processes.is_quiet(self.process)
-                    && Cargo::may_seal(&processes.endpoints, self.process);
+                    && Cargo::may_seal(cx, &processes.endpoints, self.process);
                 if !quiet {
                     if let Quieting::NotYet = self.quieting {
                         self.quieting = Quieting::Since(cx.now);
@@ -335,7 +335,7 @@ impl Departure {
     fn may_seal(&self, cx: &Context, processes: &Processes) -> bool {
         cx.has_caught_up()
             && cx.now.since(cx.in_touch(self.target).max(self.begun)) < SUSPECT_UNPROVEN
-            && Cargo::may_seal(&processes.endpoints, self.process)
+            && Cargo::may_seal(cx, &processes.endpoints, self.process)
     }
 
     /// Says why the move has stalled, if it keeps a frozen process from news of a loss. A move that
@@ -416,7 +416,7 @@ impl Departure {
         self.send(cx, ToTarget::Commit);
         for inbox in &seal.cargo.inboxes {
             let address = inbox.push(cx, self.target, self.since);
-            processes.endpoints.inboxes.stop_expecting(cx, inbox.id, Some(address));
+            processes.endpoints.inboxes.stop_expecting(cx, inbox.id, Some((address, self.since)));
         }
         cx.effects.push(Effect::Departed { id: self.id, process: self.process });
         self.phase = Phase::Committed(seal.cargo, cx.now);

@@ -350,7 +350,10 @@ impl Reference {
                 self.forewarned.take_if(|forewarned| forewarned.is_empty());
                 self.on_answer(cx, ToReference::Notice(losses));
             }
-            ToReference::Redirect(address) => self.on_redirect(cx, address),
+            ToReference::Redirect { address, since } => {
+                self.tether.on_left(cx, address, cx.local(from, since));
+                self.on_redirect(cx, address);
+            }
             ToReference::NotHere => {
                 cx.mark(Mark::NotHere);
                 self.tether.on_turned_away(cx);

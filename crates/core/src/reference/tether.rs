@@ -24,6 +24,8 @@ pub(crate) struct Tether {
     bond: Bond,
     /// The start of the countdown, unless attached, when the holder's signs of life stand in for it.
     in_touch: Time,
+    /// The same, but for what a holder's signs of life have added.
+    answered: Time,
     /// When the search last asked the holder or the directory.
     asked: Time,
     /// Set until a named inbox has given the reference a seat.
@@ -66,6 +68,7 @@ impl Tether {
             epoch: Epoch::first(keeper),
             bond: Bond::Adrift,
             in_touch: now,
+            answered: now,
             asked: now,
             joining: None,
             premature: false,
@@ -112,6 +115,11 @@ impl Tether {
     /// It would go on from another node as well as from this.
     pub fn is_sealable(&self) -> bool {
         self.is_seated() && !self.has_children() && (self.ending().is_some() || !self.premature)
+    }
+
+    /// The next tick will find it lost.
+    pub fn is_overdue(&self, cx: &Context) -> bool {
+        self.ending().is_none() && cx.now.since(self.in_touch(cx)) >= DEADLINE
     }
 
     pub fn is_joining(&self) -> bool {
@@ -189,9 +197,17 @@ impl Tether {
     pub fn on_attached(&mut self, address: Address) {
         if let Bond::Seeking { sent } = self.bond {
             self.in_touch = self.in_touch.max(sent);
+            self.answered = self.in_touch;
             self.hint = address;
             self.bond = Bond::Attached;
             (self.joining, self.premature) = (None, false);
+        }
+    }
+
+    /// The inbox left at `since`, and the push was missed. That node's later signs vouched for nothing.
+    pub fn on_left(&mut self, cx: &Context, to: Address, since: Time) {
+        if to.rank() > self.hint.rank() {
+            self.unsettle(cx, since.max(self.answered));
         }
     }
 
@@ -240,6 +256,7 @@ impl Tether {
     pub fn on_born(&mut self, hint: Address, in_touch: Time) {
         if self.bond == Bond::Unborn {
             (self.hint, self.in_touch, self.bond) = (hint, in_touch, Bond::Adrift);
+            self.answered = in_touch;
         }
     }
 
@@ -278,7 +295,7 @@ impl Tether {
         if let Bond::Seeking { .. } = self.bond {
             self.in_touch = cx.waiting_since(self.hint.node, self.in_touch);
         }
-        if cx.now.since(self.in_touch(cx)) >= DEADLINE {
+        if self.is_overdue(cx) {
             return Due::Loss;
         }
         cx.hurry();
@@ -317,6 +334,7 @@ impl Tether {
     /// Takes up the countdown that `source` kept. `came_along` is the address of an inbox that moved too.
     pub fn arrive(&mut self, cx: &Context, source: NodeId, came_along: Option<Address>) {
         self.in_touch = came_along.map_or(cx.local(source, self.in_touch), |_| cx.now);
+        self.answered = came_along.map_or(cx.local(source, self.answered), |_| cx.now);
         self.hint = came_along.unwrap_or(self.hint);
     }
 

@@ -1,8 +1,11 @@
 //! Among the backlogs, the desks and the stations of a listener.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::id::{InboxId, NodeId};
+use crate::limits::DEADLINE;
 use crate::time::Time;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -23,6 +26,18 @@ pub(crate) struct Lead {
     pub connector: NodeId,
     /// When it said so, on its own clock. A claim quotes this, which bounds the claim's age.
     pub stamp: Time,
+    /// For how long desks and stations have held it since, which needs nobody else's clock.
+    pub age: Duration,
+}
+
+impl Lead {
+    pub fn new(connector: NodeId, stamp: Time) -> Self {
+        Self { connector, stamp, age: Duration::ZERO }
+    }
+
+    pub fn older(self, by: Duration) -> Self {
+        Self { age: self.age.saturating_add(by).min(DEADLINE), ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

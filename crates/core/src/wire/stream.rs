@@ -127,7 +127,11 @@ pub(crate) enum ToReference {
         address: Address,
         losses: Losses,
     },
-    Redirect(Address),
+    /// The inbox left this node at `since`.
+    Redirect {
+        address: Address,
+        since: Time,
+    },
     NotHere,
     /// The push.
     Moved {
@@ -298,7 +302,7 @@ impl ToReference {
     pub(super) fn kind(&self) -> &'static str {
         match self {
             Self::Attached { .. } => "attached",
-            Self::Redirect(_) => "redirect",
+            Self::Redirect { .. } => "redirect",
             Self::NotHere => "not-here",
             Self::Moved { .. } => "moved",
             Self::Unsettled { .. } => "unsettled",

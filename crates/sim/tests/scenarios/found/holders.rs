@@ -214,17 +214,14 @@ fn a_fifo_without_a_reader_follows_its_writer() {
 
 #[test]
 fn word_of_a_successor_does_not_restart_the_countdown_beside_a_deposed_holder() {
-    // The seed decides whether the link still brings that word.
-    for seed in 0..20 {
-        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
-        let pipe = s.shared_pipe();
-        let writer = s.share(pipe.writer, 0);
-        s.run(seed * 13 * MS);
-        let (from, to) = (vec![0], vec![1, 2, 3, 4]);
-        s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::All });
-        let write = s.start_write(writer, 24);
-        s.within(PROMISED, write).unwrap_err();
-    }
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let writer = s.share(pipe.writer, 0);
+    s.run(PROMPT);
+    s.strike(Fault::ArbiterCut(0));
+    ["feed", "attach", "detach"].into_iter().for_each(|kind| s.lose(frames(kind).from(0)));
+    let write = s.start_write(writer, 24);
+    s.within(PROMISED, write).unwrap_err();
 }
 
 #[test]
@@ -238,5 +235,34 @@ fn a_successor_that_no_reader_reaches_confirms_no_write() {
     s.run(PROMPT);
     s.strike(Fault::PowerLoss(0));
     assert_eq!(s.within(PROMISED, write), Err(CallError::Unknown));
+    s.finish();
+}
+
+#[test]
+fn a_forewarning_is_taken_back_by_an_inbox_that_is_shared_no_more() {
+    for outage in (0..8).map(|step| 2_800 * MS + step * 30 * MS) {
+        let mut s = Scenario::with(Setup { zones: vec![0, 1, 0, 2], ..Setup::plain(4) });
+        let (writer, first) = s.pipe(1, 0);
+        let last = s.share(first, 2);
+        s.run(SECOND);
+        s.start_move(last.process, 0);
+        s.stop_at(MoveStep::Prepared);
+        s.strike(Fault::Crash(2));
+        s.close(first).unwrap();
+        s.endure(Fault::ArbiterDown, outage);
+        s.run(LONG);
+        s.write(writer, 24).unwrap();
+    }
+}
+
+#[test]
+fn a_fifo_that_came_back_and_ended_leads_no_opener_to_where_it_was() {
+    let mut s = Scenario::new(4);
+    let reader = s.open(0, fifo(Direction::Read));
+    for machine in [1, 0] {
+        assert_eq!(s.move_to(reader.process, machine), MoveOutcome::Completed);
+        s.run(SECOND);
+    }
+    assert_eq!(s.node(0).usage().tombstones, 0);
     s.finish();
 }

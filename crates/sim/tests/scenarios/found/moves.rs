@@ -34,23 +34,34 @@ fn a_source_that_wakes_does_not_seal_for_a_target_that_died_meanwhile() {
 }
 
 #[test]
-fn a_sign_that_sat_out_a_pause_does_not_put_off_the_countdown_of_what_arrives() {
-    let mut s = Scenario::new(3);
-    let (writer, _) = s.pipe(0, 1);
-    s.strike(Fault::PowerLoss(1));
-    let due = s.now() + PROMISED;
-    let write = s.start_write(writer, 24);
-    s.run(2_700 * MS);
+fn a_greeting_that_sat_out_a_pause_does_not_put_off_a_countdown() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 0);
+    let read = s.start_read(reader, 64);
+    // Both at once, so that their targets are strangers.
+    s.start_move(writer.process, 1);
+    s.start_move(reader.process, 2);
+    s.stop_before(frames("sign").from(1).to(2));
     let pause = s.strike(Fault::Pause(2));
-    s.start_move(writer.process, 2);
-    let (from, to) = (vec![0], vec![2]);
-    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Signs });
-    s.run(1_200 * MS);
+    s.release_all();
+    s.run(PROMPT);
+    s.strike(Fault::PowerLoss(1));
+    s.run(2 * SECOND);
     s.heal(pause);
-    s.stop_after(frames("sign").to(2));
-    s.lose(frames("sign").to(2));
-    s.within(due - s.now(), write).unwrap_err();
-    s.finish();
+    assert_eq!(s.within(3 * SECOND, read), Err(CallError::WriterLost));
+}
+
+#[test]
+fn a_writer_that_missed_the_push_counts_down_from_when_the_inbox_left() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 1);
+    s.lose(frames("moved"));
+    s.start_move(reader.process, 2);
+    s.stop_after(frames("commit"));
+    s.strike(Fault::PowerLoss(2));
+    s.run(3 * SECOND);
+    let write = s.start_write(writer, 24);
+    s.within(2 * SECOND, write).unwrap_err();
 }
 
 #[test]

@@ -285,3 +285,36 @@ fn a_writer_whose_opening_never_returned_is_no_loss() {
     assert_eq!(s.status(reader), Status::default());
     s.finish();
 }
+
+#[test]
+fn a_fifo_that_ended_with_an_opening_that_was_closed_stays_ended() {
+    let mut s = Scenario::new(3);
+    let reader = s.open(0, fifo(Direction::Read));
+    let opener = s.spawn(1);
+    s.lose(frames("attached"));
+    s.lose(frames("receipt"));
+    s.start(opener, fifo(Direction::Write));
+    s.run(PROMPT);
+    s.start(opener, Request::Exit);
+    assert_eq!(s.drain(reader), "0 bytes, end");
+    s.run(LONG);
+    s.release_all();
+    let late = s.share(reader, 0);
+    assert_eq!(s.drain(late), "0 bytes, end");
+    s.finish();
+}
+
+#[test]
+fn a_lead_that_outlives_its_connector_holds_an_accept_up_no_longer_than_a_fresh_one() {
+    for delay in (1..6).map(|step| step * PROMPT) {
+        let mut s = Scenario::new(4);
+        let worker = s.listen(0, 8);
+        s.start_connect(1);
+        s.run(SECOND);
+        s.strike(Fault::PowerLoss(1));
+        s.run(delay);
+        s.start_accept(worker);
+        let (_, connect) = s.start_connect(2);
+        s.within(4_700 * MS - delay, connect).unwrap();
+    }
+}
