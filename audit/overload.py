@@ -15,7 +15,6 @@ from .record import now
 
 #: The least budget and the least quota that a node accepts.
 _LEAST = 16 << 20
-_TURN = 0.02
 
 
 @contextlib.contextmanager
@@ -53,15 +52,16 @@ def _sample_memory(it, full):
 
 
 @contextlib.contextmanager
-def _throttle(it):
+def _throttle(it, turn=0.02, rest=0.0):
     """Each node runs for one turn in twelve, as under a tight quota of processor time."""
     turns = itertools.cycle(it.dice.sample(NODES, len(NODES)))
 
     def give_turn():
         node = next(turns)
         it.machines.resume([node])
-        time.sleep(_TURN)
+        time.sleep(turn)
         it.machines.stop([node])
+        time.sleep(rest)
 
     with _strain(it, "throttle"):
         with _repeating(give_turn):
@@ -110,6 +110,13 @@ def _flood_and_throttle(it):
         yield
 
 
+@contextlib.contextmanager
+def _trickle(it):
+    """With half a percent of a core, signs of life still flow, but a large seal takes many seconds."""
+    with _flood(it), _throttle(it, turn=0.002, rest=0.03):
+        yield
+
+
 def _alone(strain, seconds):
     def plot(it):
         with strain(it):
@@ -131,6 +138,7 @@ def _with(strain, *ways):
 FLOODS = {
     "flood-throttle": _alone(_flood_and_throttle, 12),
     "flood": _alone(_flood, LONG),
+    "trickle": _alone(_trickle, 12),
     "flood-fault": _with(_flood, "kill", "power", "isolate"),
 }
 #: The flags with which a plot needs its nodes to be started.
