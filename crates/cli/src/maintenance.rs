@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::{Duty, Holdings};
 use driftline_node::control::{Client, DrainReport, Request, Response, Straggler};
@@ -30,9 +30,8 @@ impl Subject {
         names.sort();
         names.dedup();
         let reach = |name: String| {
-            let mut client = dir
-                .client(&name)
-                .with_context(|| format!("no node `{name}` is up; `driftline nodes` lists them"))?;
+            let absent = |why| anyhow!("{why}\n`driftline nodes` lists the nodes that are up");
+            let mut client = dir.client(&name).map_err(absent)?;
             Ok(Self { report: call(&mut client, &name, Request::DrainReport)?, name, client })
         };
         names.into_iter().map(reach).collect()
@@ -58,7 +57,7 @@ impl Subject {
     pub fn progress(&self) -> String {
         let DrainReport { duty, announced, moved, left, .. } = &self.report;
         let waits = if !announced || (left.unannounced && *duty == Duty::Draining) {
-            ", waiting for the arbiter"
+            ", and the arbiter has yet to tell the others"
         } else if counts(left).iter().all(|&(count, ..)| count == 0) {
             ", telling latecomers where their streams went"
         } else {

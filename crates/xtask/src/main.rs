@@ -1,6 +1,7 @@
 //! `cargo xtask`: commands for those who work on Driftline.
 
 mod planted;
+mod protocol;
 mod watchdog;
 
 use std::io::Write;
@@ -22,6 +23,8 @@ enum Command {
     Crowd(Crowd),
     /// Plants bugs in a copy of the core, one at a time, and requires the tests to catch each.
     Planted(planted::Planted),
+    /// Records the formats that travel between nodes, and raises the version if they have changed.
+    Protocol,
 }
 
 #[derive(Args)]
@@ -61,14 +64,15 @@ fn main() -> ExitCode {
     match Command::parse() {
         Command::Sim(sim) => sim.run(),
         Command::Crowd(crowd) => crowd.run(),
-        Command::Planted(planted) => match planted.run() {
-            Ok(()) => ExitCode::SUCCESS,
-            Err(error) => {
-                eprintln!("error: {error:#}");
-                ExitCode::FAILURE
-            }
-        },
+        Command::Planted(planted) => exit_code(planted.run()),
+        Command::Protocol => exit_code(protocol::update()),
     }
+}
+
+fn exit_code(result: anyhow::Result<()>) -> ExitCode {
+    result
+        .inspect_err(|error| eprintln!("error: {error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
 impl Crowd {
