@@ -20,27 +20,41 @@ and shares no code or format with it.
 | A process acts in one place, and dies only with the one node that has it | `two-places`, `process-lost` |
 | A move's outcome is true, and none is refused without a fault | `false-outcome`, `needless-refusal` |
 | No daemon ends by itself | `crash` |
+| A datagram is read whole and alone | `torn` |
+| `run` and `serve`: output is what was written, a loss is never status 0 or a clean close, a connection is served once, a lost worker is replaced, a door stays open | the rules above |
+| Overload, of memory or of processor time, only delays or refuses whole; service is back 5 s after it | `needless-error`, `refused-but-delivered`, `stall` |
+| A node holds no more than its budget and the writes in progress | `over-budget` |
+| One user at his quota delays nobody else, and opens no name of theirs | `stall`, `needless-refusal`, `intrusion` |
+| A drain ends, whatever befalls other nodes; cutting the power afterwards harms nothing, even if another node then dies | `drain-failed`, `false-drain`, `needless-error`, `lost` |
 
 ## Method
 
-`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 18
-rounds has a fresh cast: 44 movable Python programs, 2 plain TCP clients at doors, and 3 shell pipelines under `driftline run`. They use
-pipes (idle, stalled, local, with many writers, with many readers), half-closed sockets, descriptors in messages, a FIFO and a shared
-listener, under about 12 moves a second. Each call is appended to a file before and after it is made. A run takes five to six minutes;
-`scripts/test` plays two rounds. The seed fixes the faults and the placement, but not the timing.
+`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 33
+rounds has a fresh cast of 48 programs. Dice give each a library: Python, blocking Rust, or tokio, whose actors drop their futures all the
+time and cannot move (`crates/audit`). They use pipes (idle, stalled, local, with many writers, with many readers), half-closed sockets,
+descriptors in messages, a FIFO, a datagram socket, a shared listener and an outbound door, under about 12 moves a second. Beside them run
+plain TCP clients and a server, 3 shell pipelines under `driftline run`, and a shell echo service under `driftline serve`. Each call is
+appended to a file before and after it is made. `scripts/test` plays three rounds. The seed fixes the faults and the placement, but not the timing.
 
 **One fault a round** is what makes the rules strict: it is known exactly who may suffer. The faults are in `audit/faults.py`. One round
-has a storm, in which any error is excused, and only wrong answers and hangs count.
+has a storm, in which any error is excused, and only wrong answers, hangs and late news of a death count.
+
+**Overload and drains are no faults,** so they excuse no error (`audit/overload.py`, `audit/drains.py`). Memory is flooded at the smallest budget.
+Processor time is cut by letting the nodes run in turns, and by putting everything on one core. A drained node's power is cut the moment that
+the command returns. Each comes alone, and with a fault.
 
 **Faults in the middle of a move.** The steps after the seal take under a millisecond, so a random strike misses them. The audit holds five
 programs in their restore, then lets source and target run in turns with `SIGSTOP`, and strikes at one of five phases.
 
-**That the rules can fail.** Each run spoils its own records in 29 ways, and fails if a rule misses one.
+**That the rules can fail.** Each run spoils its own records in 46 ways, and fails if a rule misses one.
 
-**A busy machine.** The record has each node's wait for a processor. A late answer is put down to that only if a node waited half a second
-longer than the answer was late, and a needless error only if one waited 3 s in 5. Those are printed too, but do not fail the run.
+**A busy machine.** The record has each node's waits for a processor. A late answer is put down to that only if one unbroken wait was half a second
+longer than the answer was late, and a needless error only if one lasted 3 s. Those are printed, but do not fail the run. Nor does a miss
+within a limit that the guarantees state: a process frozen in a move, an accept that claimed from a dead node, or up to 6 s across a leaky cut.
 
-**Not covered:** memory overload, datagram sockets, outbound doors, `serve`, the Rust library, clocks that differ, and more than 12 nodes.
+**Not covered:** clocks that differ, more than 12 nodes, descriptors passed from Rust, `--buffered-writes`, `run` on FIFOs, the quotas of streams
+and processes, a second user's attempts on processes, certificates, a cordon alone, and the number of copies except by killing one. An idle reader
+is owed nothing across a leaky cut.
 
 ## Findings
 
@@ -57,7 +71,7 @@ No byte was lost, repeated, reordered or misrouted in any round.
 **The audit's own mistakes.** A passing writer could open the FIFO first and so rightly end it. A write to a killed *process* may be saved,
 as its node lives. And a seal over 144 KiB does not cross in one turn, so a process that the audit took for prepared was rightly lost; it now
 gives such seals more turns, after which all 15 forced rounds kept every process. The rules excuse findings 4 and 5, the latter up to 6 s.
-Nobody but their author has checked these changes to the audit, nor 0c9a74d and c64fbe2, which made it stricter.
+A second auditor checked those changes; see below.
 
 ## The changes to tests and to the checker
 
@@ -90,7 +104,7 @@ The widest allowances:
 Two of the simulator's own rules became too broad: any earlier exit excuses set-aside bytes (4ae2a3e), and any earlier yield on that node a discard
 (18f242e). The checker judges both again, stream by stream and move by move.
 
-## The last run
+## The first audit's last run
 
 On 976ab3a, which has the last change to the core (9bf835c), with three new seeds at once, at a load of 27 to 247 on 32 cores.
 
@@ -110,3 +124,33 @@ changed after the table of verdicts was drawn up; tests were only added.
   not known, and the rule is unchanged.
 
 Seeds 201 and 202 exited 1 only because a planted violation landed where it is rightly excused. Plants now avoid such places.
+
+# The second audit
+
+By someone else, who wrote none of the system either, and who added all of the above that concerns Rust, `serve`, datagrams, outbound doors,
+overload, users and drains. The audit had stopped working by then: it encoded control requests by hand, and their numbers had changed.
+
+## The first audit's own changes
+
+| commit | verdict |
+| --- | --- |
+| 614521d | Stricter, and right. |
+| 0c9a74d | Stricter than before, but **too lax**. It summed a node's short waits, and on a busy machine some node always has enough of those to excuse a late error. Now only one unbroken wait counts. |
+| 8950222 | **Weaker.** A stall planted at 10 s no longer showed that the rule holds at 5. It is 10 ms late again. |
+| 855172b | Right for the killed reader. Its other half stepped round a **hole**: no opening was judged of a process that died later in the round. They are now. |
+| The excuses for findings 4 and 5 | True to the code and stated, but **silent** misses of promise 13. They are now printed and counted. |
+| 26a275c, `stages_run_as_the_caller` | As strict: the same assertions, and a new test for the user who is not trusted. |
+
+## Changes to tests and to the checker after 7fdcec5
+
+Read as diffs. The seeds were not replayed.
+
+| verdict | commits |
+| --- | --- |
+| **Too lax, put right.** Once a process had moved off the record, every breach on its streams became a doubt, even a duplicate. c3079d8 leaves only what a missing record can cause. Doubts still fail no run, and a process stays in doubt to the run's end. | c3d9a76 |
+| **Weaker, put right.** The simulator recorded the switching off of a drained node as a crash, which brought a crash's excuses into a quarter of the calm seeds. Since 505b827 it excuses only a move to that node. | 840c677 |
+| Right about the code, but weaker than the promise. A history does not show the standby, so any node's cut from the arbiter excuses a lost failover; any outage of the arbiter, a copy left frozen; and a sharer in doubt, a refusal. | 7c0c008 309580e 97bdf93 |
+| The rule accused what the promises allow; each has a planted history or a seed | 0529e6f 278b93d 4d85845 |
+| The behaviour changed, and the test followed it; as strict | 29aaf0d 626e433 4ee8ae6 |
+| A little weaker, in tests of no fault, and with no reason given: a status may take 60 s to be healthy; a ballast that must be refused has doubled; a slow attach lasts 3 s and not 3.6 | bf954fb 7a33709 8b017c5 |
+| Set-up, form or additions only | 112a207 8cb22a4 8d88e87 51fba3b ded84a6 bdf9756 57efd2a e2e1937 fb1d920 3b36b46 eeab426 39ba301 b3188e0 358e625 1bee504 |
