@@ -39,7 +39,8 @@ the drain must end. The 14 scenarios passed at once; the first 10,000 seeds had 
 - A process that has begun to exit cannot move, and its last write may wait for ever for a reader. That stays so, and the drain names it.
 
 At first the switch-off went into the history as a crash, which let the checker excuse much in exactly the runs that should show no harm. The audit saw that.
-It is now no fault at all, and 30,000 seeds passed under that rule with no change to the core.
+It is now no fault at all, and 30,000 seeds passed under that rule with no change to the core. Of 50,000 fresh seeds, with 21,049 drains that ended, one failed, and it has
+no drain in it. Five bugs that were planted in the handovers are each caught by a scenario.
 
 ## Measured
 
