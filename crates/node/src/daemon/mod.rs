@@ -44,6 +44,9 @@ const FAR_BEHIND: Duration = Duration::from_millis(150);
 const CHORES_GAP: Duration = Duration::from_secs(1);
 /// Without trimming, a node's memory would only ever rise, to that of its worst moment.
 const TRIM_GAP: Duration = Duration::from_secs(30);
+/// A trim takes milliseconds of CPU in one piece, which on a starved node are seconds of silence.
+/// So it waits until no turn has been slow for this long.
+const TRIM_AFTER_CALM: Duration = Duration::from_secs(5);
 
 pub(crate) struct Daemon {
     core: Node,
@@ -201,6 +204,9 @@ impl Daemon {
         // A tick costs the same however little was done since the last, so short slices would leave
         // a node that is short of CPU doing little else.
         self.slice = if behind { lag.min(SLICE_MAX) } else { SLICE };
+        if behind {
+            self.trim_at = self.trim_at.max(now + TRIM_AFTER_CALM);
+        }
         if lag > FAR_BEHIND {
             self.give(Input::Behind);
         }
@@ -264,6 +270,10 @@ impl Daemon {
     }
 
     fn tick(&mut self) {
+        let now = Instant::now();
+        if now > self.clock.instant(self.core.next_deadline()) + BEHIND {
+            self.trim_at = self.trim_at.max(now + TRIM_AFTER_CALM);
+        }
         let mut signs = Vec::new();
         self.signs.drain(&mut self.peers, |from, bytes| {
             signs.extend(Sign::decode(bytes).map(|sign| (from, sign)));

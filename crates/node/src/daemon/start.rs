@@ -103,7 +103,8 @@ impl Daemon {
             last_open: Instant::now(),
             slice: super::SLICE,
             chores_at: Instant::now(),
-            trim_at: Instant::now(),
+            // Nodes that were started together are not to trim together.
+            trim_at: Instant::now() + super::TRIM_GAP.mul_f64(id.0 as f64 / u64::MAX as f64),
             stopping: false,
             service,
             poll,
