@@ -266,7 +266,7 @@ impl Peers {
         peer.hear(now, sign);
         if on_link && (sign.probe || first || peer.greeted.is_none()) {
             peer.sign_on_link(from, first || !peer.clock_doubt.is_zero() && !sign.probe, &mut post);
-        } else if sign.probe && peer.signalled < now && !post.own.is_strained(now) {
+        } else if sign.probe && peer.signalled < now {
             peer.signal(from, &mut post);
         }
         changed
