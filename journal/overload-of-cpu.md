@@ -66,3 +66,23 @@ nothing told it that anyone was behind. A datagram needs no link, and says exact
 
 **What is left, and cannot go.** On two cores, which is what the signs alone take, nearly every stream was lost. A node that cannot say once a second that it lives is a
 paused node, and the promise of an error within 5 s demands that it be treated as one. The margin is now about one and a half times a need that is 40% lower.
+
+## The directory's shards, dialled to death
+
+**Problem.** The peak's 2,000 nodes, on half a machine, never finished opening: after ten minutes the count of running processes still rose and fell.
+The logs had 200,000 handshakes that ran out of time, a hundred times as many towards a few nodes as towards the rest. Any attach that took 200 ms made its holder publish
+and its reference look up, each on three of 44 shards. So every node dialled every shard, each shard fell seconds behind, and so did every stream with an end there.
+
+**Options.** Sending the directory's messages as datagrams would end its handshakes, but add a beat to every real search. Giving handshakes longer leaves the
+88,000 of them. Neither was built. Most of this traffic could not have helped anyone, so it is no longer sent:
+
+- A holder publishes only for a reference that has never reached it. One that has, or that says in a sign that its attach is on the way, knows the address.
+- Both sides wait 700 ms first, unless a node is suspected.
+- Nobody looks up an inbox whose node says that it is slow.
+
+**Result.** 1,000 nodes on eight cores, which is the same shortage, opened in 49 s with no handshake out of time. The cost is half a second more for the
+rare search that is real: both ends have moved, and their old nodes have gone silent.
+
+**What still fails there.** 10 to 30 of 126,000 ends were lost in each of four runs. Trimming the heap, which all nodes did in the same second, was suspected
+and now waits for calm; that did not cure it. Timing each phase of the loop did explain it. Phases that do nothing were charged 20 ms of CPU, as happens when the host takes a
+virtual core away, and a scheduler that owes 125 other tasks as much then keeps the node waiting for 2 s. That is a pause, and is treated as one.
