@@ -29,6 +29,8 @@ const WARN_AFTER: Duration = ms(300);
 const QUIETING_MAX: Duration = ms(200);
 /// Outlasts the replacement of a dead standby.
 const SEALING_MAX: Duration = ms(2_000);
+/// What a link sends without waiting for its receiver.
+const CONGESTED_SEAL_BYTES_MAX: u64 = 128 << 10;
 /// Saving and restoring a real program can be slow, but a move must end.
 const COPY_MAX: Duration = ms(300_000);
 
@@ -235,7 +237,7 @@ impl Departure {
             return self.call_off(cx, processes, MoveRefusal::NoSuchProcess);
         }
         match self.phase {
-            Phase::Quieting(ticket) if settled => {
+            Phase::Quieting(ticket) if settled && !self.would_crawl(cx, processes) => {
                 let quiet = processes.is_quiet(self.process)
                     && Cargo::may_seal(cx, &processes.endpoints, self.process);
                 if !quiet {
@@ -284,7 +286,9 @@ impl Departure {
                         || waited >= URGENT_PATIENCE
                             && (seal.urgent || seal.cargo.has_loss_due(cx, cx.id))
                 };
-                if doubt.is_none() && overdue() && cx.may_suspect() {
+                // A strained node is for ever just out of a pause, and its streams cannot wait.
+                let awake = cx.may_suspect() || cx.peers.is_strained(cx.now);
+                if doubt.is_none() && overdue() && awake {
                     cx.mark(Mark::SourceAsked);
                     cx.effects.push(Effect::MoveStep {
                         id: self.id,
@@ -364,6 +368,12 @@ impl Departure {
     /// Frozen, and not yet sealed.
     fn is_frozen(&self) -> bool {
         matches!(self.phase, Phase::Freezing(_) | Phase::Copying(..) | Phase::Sealing(_))
+    }
+
+    /// The streams count down while a seal travels, so a large one waits until both nodes keep up.
+    fn would_crawl(&self, cx: &Context, processes: &Processes) -> bool {
+        cx.peers.is_congested(cx.now, self.target)
+            && Cargo::survey(cx, &processes.endpoints, self.process).0 > CONGESTED_SEAL_BYTES_MAX
     }
 
     /// This node's signs of life would go on vouching for what it has sealed.

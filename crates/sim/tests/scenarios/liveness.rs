@@ -160,6 +160,33 @@ fn a_starved_node_keeps_its_streams_and_is_not_chased() {
 }
 
 #[test]
+fn a_starved_source_takes_back_a_move_whose_seal_is_slow() {
+    let (mut s, [writer, reader], losses) = idle_pipe();
+    s.hold(frames("seal"));
+    s.start_move(writer.process, 2);
+    s.stop_at(MoveStep::Sealed { buffered: 0 });
+    for _ in 0..12 {
+        s.endure(Fault::Pause(0), 600 * MS);
+        s.run(20 * MS);
+    }
+    s.release_all();
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
+}
+
+#[test]
+fn a_large_seal_waits_for_a_node_that_is_behind() {
+    let (mut s, [writer, reader], _) = idle_pipe();
+    s.write(writer, 200_000).unwrap();
+    s.run_behind(1, SECOND);
+    let tag = s.start_move(reader.process, 2);
+    s.run_behind(1, 2 * SECOND);
+    assert_eq!(s.delivered(frames("seal")), 0);
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+}
+
+#[test]
 fn a_busy_node_that_dies_is_reported_in_time() {
     let (mut s, _, losses) = attach_behind_a_queue();
     s.strike(Fault::PowerLoss(1));
