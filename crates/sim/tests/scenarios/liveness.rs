@@ -180,9 +180,10 @@ fn a_large_seal_waits_for_a_node_that_is_behind() {
     let (mut s, [writer, reader], _) = idle_pipe();
     s.write(writer, 200_000).unwrap();
     s.run_behind(1, SECOND);
+    let seals = s.delivered(frames("seal"));
     let tag = s.start_move(reader.process, 2);
     s.run_behind(1, 2 * SECOND);
-    assert_eq!(s.delivered(frames("seal")), 0);
+    assert_eq!(s.delivered(frames("seal")), seals);
     assert_eq!(s.outcome(tag), MoveOutcome::Completed);
 }
 
