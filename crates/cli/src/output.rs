@@ -5,7 +5,6 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use comfy_table::Table;
 use console::style;
 use serde::Serialize;
 
@@ -96,14 +95,24 @@ fn json(value: &impl Serialize) -> Result<()> {
     line(serde_json::to_string_pretty(value)?)
 }
 
+/// By hand, as a library that can wrap cells took nine seconds over 400,000 rows.
 pub fn table<R: Row>(rows: &[R]) -> String {
     // Commands and names are other users' words, which must not steer an operator's terminal.
     let tame = |cell: String| cell.replace(char::is_control, " ");
-    let mut table = Table::new();
-    table
-        .load_style(comfy_table::presets::NOTHING)
-        .set_header(R::COLUMNS)
-        .add_rows(rows.iter().map(|row| row.cells().into_iter().map(tame)));
-    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-    table.trim_fmt()
+    let heading = R::COLUMNS.iter().map(ToString::to_string).collect();
+    let rows = rows.iter().map(|row| row.cells().into_iter().map(tame).collect());
+    let lines: Vec<Vec<String>> = std::iter::once(heading).chain(rows).collect();
+    let widest = |column: usize| lines.iter().map(|cells| cells[column].chars().count()).max();
+    let widths: Vec<_> = (0..R::COLUMNS.len()).filter_map(widest).collect();
+    let mut text = String::new();
+    for cells in &lines {
+        for (cell, width) in cells.iter().zip(&widths) {
+            text.push_str(cell);
+            text.extend(std::iter::repeat_n(' ', width + 2 - cell.chars().count()));
+        }
+        text.truncate(text.trim_end_matches(' ').len());
+        text.push('\n');
+    }
+    text.pop();
+    text
 }

@@ -6,8 +6,10 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use driftline_cluster::ClusterDir;
+use driftline_core::MoveOutcome;
+use driftline_lab::tally;
 use driftline_node::control::{Request, Response};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::sandbox::{Sandbox, eventually, text};
@@ -123,4 +125,57 @@ fn a_long_listing_comes_in_pages_with_nothing_left_out() {
     assert_eq!(streams.len(), STAGES / 100 * 99);
     assert!(streams.iter().all(|it| it["writers"][0]["process"].is_string()));
     assert_eq!(sandbox.list("streams --limit 7").len(), 7);
+}
+
+#[test]
+fn listings_and_pipelines_survive_each_other_while_nodes_fail() {
+    let sandbox = cluster(6);
+    let stages = sandbox.list("spawn --on n0,n1,n2 --rate 1000 --size 16KiB");
+    let id = |stage: usize| stages[stage]["id"].as_str().unwrap();
+    // These end in errors, which the listings must get through.
+    sandbox.ok("spawn --on n1,n4,n5,n2");
+    let pids = column(&sandbox.list("nodes"), "pid");
+    let strike = |node: usize, signal| {
+        kill_process(Pid::from_raw(pids[node].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+    };
+    std::thread::scope(|scope| {
+        let mover = scope.spawn(|| {
+            let afar = ClusterDir::new(&sandbox.path().join("afar"));
+            let node = |name| afar.client(name).unwrap().info(PATIENCE).unwrap().identity.id;
+            let (process, mut ways) =
+                (id(1).parse().unwrap(), [("n1", node("n3")), ("n3", node("n1"))]);
+            for round in 0..200 {
+                match round {
+                    50 => strike(4, Signal::KILL),
+                    100 => strike(5, Signal::STOP),
+                    _ => std::thread::sleep(Duration::from_millis(20)),
+                }
+                let (from, target) = ways[0];
+                let moved =
+                    afar.client(from).unwrap().call(Request::Move { process, target }, PATIENCE);
+                match moved.unwrap() {
+                    Response::Moved(MoveOutcome::Completed) => ways.reverse(),
+                    other => assert!(matches!(other, Response::Moved(MoveOutcome::Refused(_)))),
+                }
+            }
+        });
+        while !mover.is_finished() {
+            std::thread::scope(|scope| {
+                scope.spawn(|| sandbox.list(&format!("streams {AFAR}")));
+                scope.spawn(|| sandbox.json(&format!("top --count 1 {AFAR}")));
+                let listed = column(&sandbox.list(&format!("ps {AFAR}")), "id");
+                for still in [0, 2] {
+                    assert!(listed.as_array().unwrap().contains(&id(still).into()), "{listed}");
+                }
+            });
+        }
+    });
+    let mut sink = ClusterDir::new(&sandbox.path().join("afar")).client("n2").unwrap();
+    let before = tally(&mut sink, id(2).parse().unwrap()).unwrap();
+    eventually("more is read", || {
+        let now = tally(&mut sink, id(2).parse().unwrap()).unwrap();
+        assert_eq!(now.wrong, 0);
+        now.records > before.records + 100
+    });
+    assert!(sandbox.list("ps --node n1,n3").iter().any(|it| it["moves"].as_u64() > Some(100)));
 }
