@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use driftline_core::{Account, CallError, CallId, PARKED_MAX, Reply, Request};
-use driftline_local::Cause;
+use driftline_local::{Cause, Frame};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::child::Permit;
+use super::pace::Pace;
 use super::reply::Failure;
 use crate::users::Quota;
 
@@ -178,6 +179,7 @@ impl Accounts {
     /// Takes over the calls of a process that starts or arrives, and says whether its user has room.
     pub fn assume(&mut self, calls: &mut Calls, payer: Account) -> bool {
         calls.payer = Some(payer);
+        calls.interests = calls.open.values().map(|charge| charge.interests).sum();
         calls.open.values().for_each(|charge| self.count_call(payer, charge, usize::strict_add));
         let (tab, max) = self.tab(payer);
         calls.bytes <= CALL_BYTES_ASSURED || tab.call_bytes <= max
@@ -233,6 +235,9 @@ pub(super) struct Calls {
     open: BTreeMap<CallId, Charge>,
     bytes: usize,
     descriptors: usize,
+    /// Of its waits.
+    #[serde(skip)]
+    interests: usize,
     /// Set once this node has taken them over.
     #[serde(skip)]
     payer: Option<Account>,
@@ -269,6 +274,10 @@ impl Calls {
 
     pub fn payer(&self) -> Account {
         self.payer.unwrap_or_default()
+    }
+
+    pub fn pay_for(&self, frame: &Frame, pace: &mut Pace) {
+        pace.charge(self.payer(), frame, self.open.len(), self.interests);
     }
 
     pub fn is_flooded(&self, all: &Accounts) -> bool {
@@ -326,6 +335,7 @@ impl Calls {
 
     pub fn begin(&mut self, all: &mut Accounts, call: CallId, charge: Charge) {
         self.bytes += charge.bytes;
+        self.interests += charge.interests;
         all.count_call(self.payer(), &charge, usize::strict_add);
         self.descriptors += charge.takes;
         self.open.insert(call, charge);
@@ -344,6 +354,7 @@ impl Calls {
     ) -> Result<Reply, Failure> {
         let Some(charge) = self.open.remove(&call) else { return Ok(result?) };
         self.bytes -= charge.bytes;
+        self.interests -= charge.interests;
         all.count_call(self.payer(), &charge, usize::strict_sub);
         let (more, fewer) = match &result {
             Ok(Reply::Data { passed, .. }) => (passed.len(), 0),

@@ -19,7 +19,7 @@ use super::account::{Calls, Charge};
 use super::child::Child;
 use super::reply::{self, Failure};
 use super::wire::{Received, Trouble, Wire};
-use super::{Commons, KIND, Message, naming};
+use super::{Commons, KIND, Message, message, naming};
 use crate::program::{Anchor, Context, Launch, Pace, Program};
 use crate::users::{REASON_CHARS_MAX, visible};
 
@@ -30,10 +30,6 @@ const RESTORE_PATIENCE: Duration = Duration::from_secs(20);
 const FRAMES_PER_GO: usize = 128;
 const BYTES_PER_GO: usize = 1 << 20;
 const TITLE_CHARS_MAX: usize = 200;
-/// For a user with a quota.
-const COMMAND_BYTES_MAX: usize = 256 << 10;
-const GIVEN_MAX: usize = 256;
-const WORD_BYTES: usize = 32;
 
 const RESUME: u64 = 0;
 const PATIENCE: u64 = 1;
@@ -149,6 +145,10 @@ impl Guest {
             let Some(wire) = self.wire.as_mut().filter(|it| listening && !it.is_behind()) else {
                 return Ok(());
             };
+            if let Some(until) = self.commons.pace.borrow_mut().rest(self.papers.calls.payer()) {
+                cx.set_timer(RESUME, until);
+                return Ok(());
+            }
             match wire.receive(&mut allowed)? {
                 Received::Frame(frame) => self.on_frame(cx, frame)?,
                 Received::Drained => return Ok(()),
@@ -165,9 +165,9 @@ impl Guest {
     fn on_frame(&mut self, cx: &mut Context, frame: Frame) -> Result<(), Trouble> {
         let out_of_place = Malformed::Frame(frame.kind);
         let restoring = self.phase == Phase::Restoring;
-        let is_command = matches!(frame.kind, Kind::Hello | Kind::Spawn | Kind::Launch);
-        if is_command && self.papers.calls.payer() != Account::UNLIMITED {
-            check_command_size(&frame)?;
+        if self.papers.calls.payer() != Account::UNLIMITED {
+            message::check_command_size(&frame).map_err(Trouble::Misbehaved)?;
+            self.papers.calls.pay_for(&frame, &mut self.commons.pace.borrow_mut());
         }
         match Message::parse(frame)? {
             Message::OtherVersion(theirs) => {
@@ -443,19 +443,6 @@ impl Drop for Guest {
     fn drop(&mut self) {
         self.commons.accounts.borrow_mut().write_off(&self.papers.calls);
     }
-}
-
-/// The node keeps a command for as long as its process runs, and each word costs more than its bytes.
-fn check_command_size(frame: &Frame) -> Result<(), Trouble> {
-    if frame.numbers.len() > 1 + GIVEN_MAX {
-        return Err(Trouble::Misbehaved(format!("it gave a child over {GIVEN_MAX} descriptors")));
-    }
-    let words = frame.data.iter().filter(|&&byte| byte == 0).count();
-    if frame.data.len() + words * WORD_BYTES > COMMAND_BYTES_MAX {
-        let problem = format!("its arguments and environment are over {COMMAND_BYTES_MAX} bytes");
-        return Err(Trouble::Misbehaved(problem));
-    }
-    Ok(())
 }
 
 /// What `ps` shows.

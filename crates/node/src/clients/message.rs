@@ -7,6 +7,10 @@ use std::time::Duration;
 
 const _: () = assert!(driftline_local::DATA_BYTES_MAX == driftline_core::WRITE_BYTES_MAX);
 const REASON_BYTES_MAX: usize = 1024;
+/// For a user with a quota.
+const COMMAND_BYTES_MAX: usize = 256 << 10;
+const GIVEN_MAX: usize = 256;
+const WORD_BYTES: usize = 32;
 
 #[derive(Debug)]
 pub enum Message {
@@ -69,6 +73,20 @@ impl Message {
                 Self::Call(request, decode_timeout(timeout))
             }
         })
+    }
+}
+
+/// The node keeps a command for as long as its process runs, and each word costs more than its bytes.
+pub(super) fn check_command_size(frame: &Frame) -> Result<(), String> {
+    let words = || frame.data.iter().filter(|&&byte| byte == 0).count();
+    if !matches!(frame.kind, Kind::Hello | Kind::Spawn | Kind::Launch) {
+        Ok(())
+    } else if frame.numbers.len() > 1 + GIVEN_MAX {
+        Err(format!("it gave a child over {GIVEN_MAX} descriptors"))
+    } else if frame.data.len() + words() * WORD_BYTES > COMMAND_BYTES_MAX {
+        Err(format!("its arguments and environment are over {COMMAND_BYTES_MAX} bytes"))
+    } else {
+        Ok(())
     }
 }
 

@@ -8,6 +8,7 @@ mod child;
 mod guest;
 mod message;
 mod naming;
+mod pace;
 mod reply;
 mod wire;
 
@@ -45,6 +46,7 @@ struct Commons {
     socket: PathBuf,
     names: Names,
     accounts: RefCell<Accounts>,
+    pace: RefCell<pace::Pace>,
 }
 
 impl Clients {
@@ -58,7 +60,12 @@ impl Clients {
     ) -> io::Result<Self> {
         let listener = Listener::bind(path, 0o666, registry, Source::ClientListener)?;
         let accounts = RefCell::new(Accounts::new(bytes_max, descriptors.min(CLIENTS_MAX), quota));
-        let commons = Rc::new(Commons { socket: std::path::absolute(path)?, names, accounts });
+        let commons = Rc::new(Commons {
+            socket: std::path::absolute(path)?,
+            names,
+            accounts,
+            pace: RefCell::default(),
+        });
         Ok(Self { listener, commons, knocked: false })
     }
 

@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::pipe::Pipe;
 use super::{Incoming, Info, NodeUsage, Page, ProcessInfo, Refusal, Request, RequestId, Response};
 
+const CONNECT_TRIES: usize = 10_000;
 const REPLY_BYTES_MAX: usize = 1 << 30;
 
 /// A connection to one node.
@@ -47,7 +48,13 @@ impl Client {
     /// Never blocks, even if the node is paused.
     pub fn connect(path: &Path) -> Result<Self, ClientError> {
         let node = format!("the node at {}", path.display());
-        match UnixStream::connect(path) {
+        let tries = std::iter::repeat_with(|| UnixStream::connect(path));
+        // A user who floods the socket keeps its backlog full, though the node goes on emptying it.
+        let is_final = |it: &io::Result<_>| {
+            !it.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+        };
+        let connected = tries.take(CONNECT_TRIES).find(is_final);
+        match connected.unwrap_or_else(|| UnixStream::connect(path)) {
             Ok(socket) => {
                 let mut pipe = Pipe::new(socket, REPLY_BYTES_MAX);
                 pipe.queue_version();

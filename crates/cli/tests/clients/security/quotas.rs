@@ -20,6 +20,7 @@ crate::tests! {
     memory_outside_streams,
     connections_at_doors,
     turns_to_move,
+    dear_calls,
     programs_that_have_left,
 }
 
@@ -224,4 +225,12 @@ fn programs_that_have_left() {
     let threads = std::fs::read_dir(format!("/proc/{}/task", rig.0.node(0).pid.unwrap()));
     assert!((16..64).contains(&threads.unwrap().count()));
     ann_has_all_her_room(&rig);
+}
+
+/// A busy machine only makes them slower still.
+fn dear_calls() {
+    let rig = Rig::with(USERS);
+    let (bob, began) = (BOB.node(&rig, 0), Instant::now());
+    (0..125).for_each(|_| _ = bob.launch("no such kind", "", b"", vec![], 0).unwrap());
+    assert!(began.elapsed() > Duration::from_millis(950), "{:?}", began.elapsed());
 }
