@@ -4,7 +4,7 @@
 //! real machines, so a packet filter can tell nodes apart and clusters never compete for a port.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use crate::error::{ClusterError, Doing};
 
@@ -25,7 +25,10 @@ impl Block {
         // Starting at different places keeps a new cluster off a block whose nodes are still dying.
         let first = std::process::id() as usize % BLOCKS.len();
         for number in BLOCKS.cycle().skip(first).take(BLOCKS.len()) {
-            match UdpSocket::bind(SocketAddr::from(([127, number, 0, 1], port))) {
+            let address = |port| SocketAddr::from(([127, number, 0, 1], port));
+            // A child that was being started may still have a copy of the last arbiter's socket.
+            let is_clear = |claim| TcpListener::bind(address(port + 1)).map(|_| claim);
+            match UdpSocket::bind(address(port)).and_then(is_clear) {
                 Ok(_claim) => return Ok(Self { number, _claim }),
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
                 Err(error) => return Err(error).doing(format!("bind loopback port {port}")),

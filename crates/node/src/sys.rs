@@ -1,16 +1,12 @@
 //! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
 
-use std::ffi::{CString, OsStr};
 use std::io;
 use std::mem::zeroed;
 use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
 use std::ptr;
 use std::time::Duration;
 
 use socket2::SockAddr;
-
-use crate::users::Warrant;
 
 /// By default glibc gives every large buffer back to the kernel, and faults the next one in again.
 pub(crate) fn keep_freed_memory(bytes: i32) {
@@ -49,42 +45,29 @@ pub(crate) fn prefer_short_slices(slice: Duration) -> io::Result<()> {
     Ok(())
 }
 
-/// Makes the child another user's, with no hold on the node's terminal or on descriptors that the
-/// node inherited. It leads a process group too.
-pub(crate) fn start_apart(
-    command: &mut std::process::Command,
-    warrant: &Warrant,
-    directory: &OsStr,
-) -> io::Result<()> {
-    let (assume, directory) = (warrant.assumption()?, CString::new(directory.as_encoded_bytes())?);
-    let settle = move || {
-        // SAFETY: the call takes only numbers, and closes nothing before the exec.
-        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-        rustix::process::setsid()?;
-        assume()?;
-        // Last, so that it takes the owner's rights to get there.
-        Ok(rustix::process::chdir(&*directory)?)
-    };
-    // SAFETY: the child only makes system calls, and takes no lock.
-    unsafe { command.pre_exec(settle) };
-    Ok(())
+/// So that descriptors which the node inherited do not reach another user's program.
+pub(crate) fn close_inherited_on_exec() {
+    // SAFETY: the call takes only numbers, and closes nothing now.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+}
+
+/// Whoever drops a passed socket waits out its `SO_LINGER`, which the sender chose. A listener's
+/// connections inherit the refusal. It fails before Linux 6.16.
+pub(crate) fn refuse_passed_descriptors(socket: &impl AsRawFd) -> io::Result<()> {
+    const SO_PASSRIGHTS: libc::c_int = 83;
+    set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0)
 }
 
 /// Lets `connect` choose the port, so that binding to an address does not use up a port for every
 /// connection, whatever its destination.
 pub(crate) fn defer_port_choice(socket: &impl AsRawFd) -> io::Result<()> {
-    let on: libc::c_int = 1;
-    // SAFETY: the pointer and the length describe `on`, which outlives the call.
-    check(unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_IP,
-            libc::IP_BIND_ADDRESS_NO_PORT,
-            (&raw const on).cast(),
-            size_of_val(&on) as libc::socklen_t,
-        )
-    })
-    .map(drop)
+    set_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)
+}
+
+fn set_option(socket: &impl AsRawFd, level: i32, name: i32, value: libc::c_int) -> io::Result<()> {
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the pointer and the length describe `value`, which outlives the call.
+    check(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) }).map(drop)
 }
 
 /// The supplementary groups of the process that connected a Unix socket.

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use mio::net::{UnixListener, UnixStream};
 use mio::{Interest, Registry};
 
+use crate::sys;
 use crate::token::Source;
 
 pub(crate) struct Listener {
@@ -24,6 +25,7 @@ impl Listener {
             fs::remove_file(path)?;
         }
         let mut socket = UnixListener::bind(path)?;
+        sys::refuse_passed_descriptors(&socket).ok();
         fs::set_permissions(path, fs::Permissions::from_mode(mode))?;
         registry.register(&mut socket, source.into(), Interest::READABLE)?;
         Ok(Self { path: path.to_owned(), socket })

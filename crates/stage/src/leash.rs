@@ -45,6 +45,10 @@ pub(crate) enum ToWarden {
     Dump {
         attempt: u64,
     },
+    /// Follows each `Dump`, once the node has finished with the kernel pipes or no longer cares.
+    Still {
+        attempt: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

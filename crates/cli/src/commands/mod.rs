@@ -72,34 +72,37 @@ pub enum Command {
     /// What a node starts as the parent of each unmodified program
     #[command(name = driftline_stage::WARDEN_ARGUMENT, hide = true)]
     Warden,
+    /// What a node starts to become another user's program
+    #[command(name = driftline_node::clients::USHER_ARGUMENT, hide = true)]
+    Usher,
 }
 
 impl Command {
     pub fn run(self, cluster: &WhichCluster) -> Result<()> {
-        let (own, dir) = (&cluster.dir(), &cluster.running()?);
+        let (own, dir) = (&cluster.dir(), || cluster.running());
         match self {
             Self::Demo(args) => args.run(),
             Self::Up(args) => args.run(own),
             Self::Down(args) => args.run(own),
-            Self::Status(args) => args.run(dir),
-            Self::Top(args) => args.run(dir),
-            Self::Nodes(args) => args.run(dir),
-            Self::Ps(args) => args.run(dir),
-            Self::Streams(args) => args.run(dir),
-            Self::Page(args) => args.run(dir),
-            Self::Events(args) => args.run(dir),
-            Self::Run(args) => args.run(dir),
-            Self::Serve(args) => args.run(dir),
-            Self::Spawn(args) => args.run(dir),
-            Self::Move(args) => args.run(dir),
-            Self::Kill(args) => args.run(dir),
-            Self::Share(args) => args.run(dir),
-            Self::Cordon(args) => args.run(dir),
-            Self::Drain(args) => args.run(dir),
-            Self::Uncordon(args) => args.run(dir),
-            Self::Join(args) => args.run(dir),
-            Self::Leave(args) => args.run(dir),
-            Self::Door(args) => args.run(dir),
+            Self::Status(args) => args.run(&dir()?),
+            Self::Top(args) => args.run(&dir()?),
+            Self::Nodes(args) => args.run(&dir()?),
+            Self::Ps(args) => args.run(&dir()?),
+            Self::Streams(args) => args.run(&dir()?),
+            Self::Page(args) => args.run(&dir()?),
+            Self::Events(args) => args.run(&dir()?),
+            Self::Run(args) => args.run(&dir()?),
+            Self::Serve(args) => args.run(&dir()?),
+            Self::Spawn(args) => args.run(&dir()?),
+            Self::Move(args) => args.run(&dir()?),
+            Self::Kill(args) => args.run(&dir()?),
+            Self::Share(args) => args.run(&dir()?),
+            Self::Cordon(args) => args.run(&dir()?),
+            Self::Drain(args) => args.run(&dir()?),
+            Self::Uncordon(args) => args.run(&dir()?),
+            Self::Join(args) => args.run(&dir()?),
+            Self::Leave(args) => args.run(&dir()?),
+            Self::Door(args) => args.run(&dir()?),
             Self::Bench(args) => args.run(),
             Self::Machine(args) => args.run(own),
             Self::Plot(args) => args.run(),
@@ -110,6 +113,7 @@ impl Command {
             Self::Config(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::Manual(args) => args.run(),
+            Self::Usher => Ok(driftline_node::clients::usher()?),
             Self::Warden => Ok(driftline_stage::attend()?),
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A thread starts it and waits for it, since `exec` can stall on a slow disk and the node must not.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
@@ -20,6 +20,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process_group, waitid};
 use tracing::info;
 
+use super::usher;
 use crate::sys;
 use crate::users::Warrant;
 
@@ -56,12 +57,22 @@ impl Child {
         permit: Permit,
     ) -> io::Result<(Self, UnixStream)> {
         let (ours, theirs) = UnixStream::pair()?;
-        let directory = command.directory.clone();
-        let mut command = prepare(command, warrant, socket, &permit)?;
-        command.stdin(OwnedFd::from(theirs));
+        sys::refuse_passed_descriptors(&ours).ok();
+        let (mut command, warrant) = (command.clone(), warrant.clone());
+        command.environment.extend([
+            OsString::from_iter([SOCKET_VARIABLE.as_ref(), "=".as_ref(), socket.as_os_str()]),
+            format!("{STARTED_VARIABLE}={}", process::id()).into(),
+        ]);
         let child = Self { fate: Arc::new(Mutex::new(Fate::Starting)), released: false, permit };
-        let fate = child.fate.clone();
-        in_background(&child.permit, move || attend(command, directory.as_ref(), &fate))?;
+        let (fate, permit) = (child.fate.clone(), child.permit.clone());
+        in_background(&child.permit, move || match spawn(&command, &warrant, &theirs, permit) {
+            Ok(started) => {
+                drop((command, theirs));
+                attend(started, &fate);
+            }
+            // Before `theirs` is dropped, for then the node asks why.
+            Err(error) => *lock(&fate) = Fate::Over(error.to_string()),
+        })?;
         Ok((child, ours))
     }
 
@@ -102,31 +113,39 @@ impl Drop for Child {
     }
 }
 
-fn prepare(
+fn spawn(
     command: &Command,
     warrant: &Warrant,
-    socket: &Path,
-    permit: &Permit,
-) -> io::Result<process::Command> {
+    connection: &UnixStream,
+    permit: Permit,
+) -> io::Result<process::Child> {
+    let uid = warrant.owner.uid;
+    if uid == geteuid().as_raw() {
+        let input = OwnedFd::from(connection.try_clone()?);
+        let spawned = prepare(command).stdin(input).process_group(0).spawn();
+        return spawned.map_err(|error| io::Error::other(describe_failure(command, &error)));
+    }
+    warrant.check()?;
+    // The node's own output may be root's terminal, or a file that could be truncated.
+    let (output, log) = io::pipe()?;
+    in_background(&permit, move || relay(uid, output))?;
+    usher::start(command, warrant, connection, log)
+}
+
+pub(super) fn prepare(command: &Command) -> process::Command {
     let mut prepared = process::Command::new(&command.program);
-    prepared.args(&command.arguments).env_clear();
+    prepared.args(&command.arguments).current_dir(&command.directory).env_clear();
     for pair in command.environment.iter().map(|pair| pair.as_bytes()) {
         if let Some(at) = pair.iter().position(|&byte| byte == b'=') {
             prepared.env(OsStr::from_bytes(&pair[..at]), OsStr::from_bytes(&pair[at + 1..]));
         }
     }
-    prepared.env(SOCKET_VARIABLE, socket).env(STARTED_VARIABLE, process::id().to_string());
-    let uid = warrant.owner.uid;
-    if uid == geteuid().as_raw() {
-        prepared.current_dir(&command.directory).stdout(io::stderr()).process_group(0);
-        return Ok(prepared);
-    }
-    sys::start_apart(&mut prepared, warrant, &command.directory)?;
-    // The node's own output may be root's terminal, or a file that could be truncated.
-    let (output, log) = io::pipe()?;
-    prepared.stdout(log.try_clone()?).stderr(log);
-    in_background(permit, move || relay(uid, output))?;
-    Ok(prepared)
+    prepared.stdout(io::stderr());
+    prepared
+}
+
+pub(super) fn describe_failure(command: &Command, error: &io::Error) -> String {
+    format!("cannot run {} in {}: {error}", command.program.display(), command.directory.display())
 }
 
 fn in_background(permit: &Permit, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
@@ -149,17 +168,7 @@ fn relay(uid: u32, output: io::PipeReader) {
     }
 }
 
-fn attend(mut command: process::Command, directory: &Path, fate: &Mutex<Fate>) {
-    let mut child = match command.spawn() {
-        Ok(child) => child,
-        Err(error) => {
-            let (program, directory) = (command.get_program(), directory.display());
-            // Before `command` is dropped, for that closes the socket, and then the node asks why.
-            let how = format!("cannot run {} in {directory}: {error}", program.display());
-            return *lock(fate) = Fate::Over(how);
-        }
-    };
-    drop(command);
+fn attend(mut child: process::Child, fate: &Mutex<Fate>) {
     let pid = Pid::from_child(&child);
     if matches!(std::mem::replace(&mut *lock(fate), Fate::Running(pid)), Fate::Unwanted) {
         kill(fate);

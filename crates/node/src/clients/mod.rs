@@ -10,6 +10,7 @@ mod message;
 mod naming;
 mod pace;
 mod reply;
+mod usher;
 mod wire;
 
 use std::cell::RefCell;
@@ -22,6 +23,7 @@ use mio::Registry;
 use self::account::Accounts;
 use self::guest::Guest;
 pub use self::message::Message;
+pub use self::usher::{USHER_ARGUMENT, usher};
 use crate::control::Refusal;
 use crate::host::{Newborn, Tenants};
 use crate::peers::Names;

@@ -18,27 +18,30 @@ pub struct Warrant {
 }
 
 impl Warrant {
-    /// Returns what a child must do between its fork and its exec. That allocates nothing.
-    pub fn assumption(&self) -> io::Result<impl Fn() -> io::Result<()> + Send + Sync + use<>> {
-        let Owner { uid, gid, groups } = self.owner.clone();
-        let (ours, quota) = (geteuid().as_raw(), self.quota);
+    /// Whether this process could become the user's.
+    pub fn check(&self) -> io::Result<()> {
+        let (Owner { uid, gid, groups }, ours) = (&self.owner, geteuid().as_raw());
         // To the kernel, all ones means "leave it as it is".
-        let has_blank = [uid, gid].iter().chain(&groups).any(|&id| id == u32::MAX);
-        if has_blank || (ours != 0 && ours != uid) {
+        let has_blank = [uid, gid].into_iter().chain(groups).any(|&id| id == u32::MAX);
+        if has_blank || (ours != 0 && ours != *uid) {
             let problem = format!("it is user {uid}'s, and this node runs as user {ours}");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
         }
-        let groups: Vec<_> = groups.into_iter().map(Gid::from_raw).collect();
-        Ok(move || {
-            lower(Resource::Data, quota.and_then(|quota| quota.program_bytes))?;
-            lower(Resource::Nproc, quota.map(|quota| quota.tasks))?;
-            if ours != uid {
-                set_thread_groups(&groups)?;
-                set_thread_gid(Gid::from_raw(gid))?;
-                set_thread_uid(Uid::from_raw(uid))?;
-            }
-            Ok(())
-        })
+        Ok(())
+    }
+
+    /// The process must have one thread.
+    pub fn assume(&self) -> io::Result<()> {
+        self.check()?;
+        let Owner { uid, gid, ref groups } = self.owner;
+        lower(Resource::Data, self.quota.and_then(|quota| quota.program_bytes))?;
+        lower(Resource::Nproc, self.quota.map(|quota| quota.tasks))?;
+        if uid != geteuid().as_raw() {
+            set_thread_groups(&groups.iter().copied().map(Gid::from_raw).collect::<Vec<_>>())?;
+            set_thread_gid(Gid::from_raw(gid))?;
+            set_thread_uid(Uid::from_raw(uid))?;
+        }
+        Ok(())
     }
 }
 

@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::fuse::{Caller, Event};
+use super::pipe::Errand;
 use super::turn::{CHUNK_BYTES, End, Turn};
 use crate::leash::{Cause, ToWarden};
 
@@ -60,7 +61,7 @@ impl Input {
 
     pub fn pump(&mut self, turn: &mut Turn) -> io::Result<()> {
         let wanted = match self.end {
-            Some(End::Pipe(_)) if !turn.frozen => self.fill_pipe(turn)?,
+            Some(End::Pipe(_)) => self.fill_pipe(turn)?,
             Some(End::Fuse(_)) => self.serve(turn)?,
             _ => None,
         };
@@ -72,17 +73,19 @@ impl Input {
 
     /// Says how much to read next.
     fn fill_pipe(&mut self, turn: &mut Turn) -> io::Result<Option<u32>> {
-        let Some(End::Pipe(pipe)) = &self.end else { return Ok(None) };
-        while !self.unfed.is_empty() {
-            match rustix::io::write(pipe, &self.unfed) {
-                Ok(count) => self.unfed.advance(count),
-                Err(Errno::AGAIN) => return Ok(None),
-                Err(Errno::PIPE) => {
-                    self.close(turn);
-                    break;
-                }
-                Err(error) => return Err(error.into()),
-            }
+        let Some(End::Pipe(pipe)) = &mut self.end else { return Ok(None) };
+        match pipe.outcome() {
+            Some(Ok(written)) => self.unfed.advance(written.len()),
+            Some(Err(Errno::PIPE)) if !turn.frozen => self.close(turn),
+            None | Some(Err(Errno::AGAIN | Errno::PIPE)) => {}
+            Some(Err(error)) => return Err(error.into()),
+        }
+        if turn.frozen {
+            return Ok(None);
+        }
+        if let (Some(End::Pipe(pipe)), false) = (&mut self.end, self.unfed.is_empty()) {
+            pipe.begin(Errand::Write(self.unfed.clone()));
+            return Ok(None);
         }
         if self.ended {
             self.end = None;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::fuse::Fuse;
 use super::input::Input;
 use super::output::Output;
+use super::pipe::Pipe;
 use super::turn::{End, Turn};
 use crate::Plan;
 use crate::leash::{Cause, Failure, FromWarden, Leash, Mend, ToWarden, file_of, fused};
@@ -36,6 +37,9 @@ pub(super) struct Job {
     /// The dump that is wanted is the last that was asked for.
     #[serde(skip)]
     dumps: u64,
+    /// The warden has yet to hear that the pipes are left alone for that dump.
+    #[serde(skip)]
+    owes_still: bool,
 }
 
 /// The warden has done its part of a move.
@@ -57,6 +61,7 @@ impl Job {
             leash: None,
             warden: Arc::default(),
             dumps: 0,
+            owes_still: false,
         }
     }
 
@@ -95,9 +100,12 @@ impl Job {
         self.dumps += 1;
         let dump = ToWarden::Dump { attempt: self.dumps };
         self.leash.iter().for_each(|leash| drop(leash.send(&dump, &[])));
+        self.pipes().for_each(Pipe::call_off);
+        self.owes_still = true;
     }
 
     pub fn forget_dump(&mut self) {
+        self.say_still();
         self.dumps += 1;
         self.image = None;
     }
@@ -137,7 +145,22 @@ impl Job {
         if !frozen && self.output.is_done() && !std::mem::replace(&mut self.output_shut, true) {
             cx.call(Request::Shutdown(self.output.to, Direction::Write));
         }
+        if !self.pipes().any(Pipe::is_busy) {
+            self.say_still();
+        }
         Ok(progress)
+    }
+
+    fn say_still(&mut self) {
+        if let (true, Some(leash)) = (std::mem::take(&mut self.owes_still), &self.leash) {
+            leash.send(&ToWarden::Still { attempt: self.dumps }, &[]).ok();
+        }
+    }
+
+    fn pipes(&self) -> impl Iterator<Item = &Pipe> {
+        [&self.input.end, &self.output.end, &self.errors.end]
+            .into_iter()
+            .filter_map(|end| if let Some(End::Pipe(pipe)) = end { Some(pipe) } else { None })
     }
 
     fn hear_warden(&mut self, cx: &mut Context) -> io::Result<Option<Progress>> {
@@ -173,8 +196,14 @@ impl Job {
         let files: [OwnedFd; 3] = files.try_into().map_err(|_| Errno::MFILE)?;
         let fused = self.fused;
         for ((file, fused), end) in files.into_iter().zip(fused).zip(self.ends()) {
-            cx.watch(&file)?;
-            *end = Some(if fused { End::Fuse(Fuse(file)) } else { End::Pipe(file) });
+            match end.insert(if fused {
+                End::Fuse(Fuse(file))
+            } else {
+                End::Pipe(Pipe::new(file)?)
+            }) {
+                End::Fuse(Fuse(device)) => cx.watch(device)?,
+                End::Pipe(pipe) => cx.watch(pipe)?,
+            }
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod input;
 mod job;
 mod line;
 mod output;
+mod pipe;
 mod turn;
 
 use std::io;

@@ -7,15 +7,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::OwnedFd;
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Request};
-use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::fuse::{Caller, Event};
+use super::pipe::{Errand, Outcome};
 use super::turn::{CHUNK_BYTES, End, Turn};
 use crate::leash::{Cause, Remedy};
 
@@ -96,11 +95,14 @@ impl Output {
     }
 
     pub fn mend(&mut self, thread: i32, remedy: Remedy) -> io::Result<()> {
-        match (remedy, &self.end) {
+        match (remedy, &mut self.end) {
             (Remedy::Skip(saved), _) => _ = self.repeats.insert(thread, saved),
             (Remedy::Append(rest), Some(End::Pipe(pipe))) => {
-                let piped = read_pipe(pipe)?.unwrap_or_default();
-                self.unpiped = [&self.unpiped[..], &piped, &rest].concat().into();
+                pipe.call_off();
+                take_in(&mut self.unpiped, pipe.await_outcome())?;
+                pipe.begin(Errand::ReadNow);
+                take_in(&mut self.unpiped, pipe.await_outcome())?;
+                take_in(&mut self.unpiped, Some(Ok(rest)))?;
             }
             (Remedy::Append(_), _) => {}
         }
@@ -181,15 +183,16 @@ impl Output {
     }
 
     fn empty_pipe(&mut self, turn: &mut Turn) -> io::Result<()> {
-        let Some(End::Pipe(pipe)) = &self.end else { return Ok(()) };
+        let Some(End::Pipe(pipe)) = &mut self.end else { return Ok(()) };
+        let has_ended = take_in(&mut self.unpiped, pipe.outcome())?;
         if !turn.may_call || !self.writes.is_empty() {
             return Ok(());
         }
         if self.broken {
             self.unpiped.clear();
-        } else if self.unpiped.is_empty() {
-            let Some(data) = read_pipe(pipe)? else { return Ok(()) };
-            self.unpiped = data;
+        } else if self.unpiped.is_empty() && !has_ended {
+            pipe.begin(Errand::Read);
+            return Ok(());
         }
         let data = self.unpiped.split_to(self.unpiped.len().min(CHUNK_BYTES));
         if data.is_empty() {
@@ -213,9 +216,10 @@ impl Output {
 
 fn adopt_or_add(writes: &mut Vec<Write>, caller: Caller, data: Bytes) {
     let waiter = Some(Waiter { caller, interrupted: false });
-    // A signal's handler may write something else first.
-    let is_repeated =
-        |it: &&mut Write| it.waiter.is_none() && it.thread == caller.thread && it.data == data;
+    // A signal's handler may write something else first. A `splice` may have found more to write.
+    let is_repeated = |it: &&mut Write| {
+        it.waiter.is_none() && it.thread == caller.thread && data.starts_with(&it.data)
+    };
     match writes.iter_mut().find(is_repeated) {
         Some(write) => write.waiter = waiter,
         None => {
@@ -224,13 +228,14 @@ fn adopt_or_add(writes: &mut Vec<Write>, caller: Caller, data: Bytes) {
     }
 }
 
-/// All that is in it, if anything; no bytes at its end.
-fn read_pipe(pipe: &OwnedFd) -> io::Result<Option<Bytes>> {
-    let waiting = rustix::io::ioctl_fionread(pipe)? as usize;
-    let mut data = Vec::with_capacity(waiting.max(1));
-    match rustix::io::read(pipe, spare_capacity(&mut data)) {
-        Ok(_) => Ok(Some(data.into())),
-        Err(Errno::AGAIN) => Ok(None),
-        Err(error) => Err(error.into()),
+/// Returns whether the pipe has ended, which a later read would say again.
+fn take_in(unpiped: &mut Bytes, read: Option<Outcome>) -> io::Result<bool> {
+    match read {
+        None | Some(Err(Errno::AGAIN)) => {}
+        Some(Err(error)) => return Err(error.into()),
+        Some(Ok(data)) if data.is_empty() => return Ok(true),
+        Some(Ok(data)) if unpiped.is_empty() => *unpiped = data,
+        Some(Ok(data)) => *unpiped = [&unpiped[..], &data].concat().into(),
     }
+    Ok(false)
 }

@@ -1,12 +1,12 @@
 //! What the streams of a stage work with.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::time::Instant;
 
 use driftline_node::program::Context;
 
 use super::fuse::{Caller, Event, Fuse};
+use super::pipe::Pipe;
 use crate::leash::{Cause, Failure, Leash, ToWarden};
 
 /// A kernel pipe is emptied or filled this much at a time.
@@ -17,7 +17,7 @@ pub(super) const AGAIN: u64 = 0;
 
 /// The node's end of one of the program's descriptors.
 pub(super) enum End {
-    Pipe(OwnedFd),
+    Pipe(Pipe),
     Fuse(Fuse),
 }
 

@@ -42,8 +42,17 @@ pub fn attend() -> io::Result<()> {
     alarm.set_nonblocking(true)?;
     signal_hook::low_level::pipe::register(libc::SIGCHLD, bell)?;
     let (threads, orders, plumbing) = Default::default();
-    let mut warden =
-        Warden { leash, cell, alarm, threads, orders, plumbing, warrant: None, root: None };
+    let mut warden = Warden {
+        leash,
+        cell,
+        alarm,
+        threads,
+        orders,
+        plumbing,
+        warrant: None,
+        still_for: 0,
+        root: None,
+    };
     let ended = warden.serve();
     // Before the plumbing closes, which the program would take for the end of its input.
     warden.cell.kill_all();
@@ -64,6 +73,8 @@ struct Warden {
     orders: VecDeque<(ToWarden, Option<File>)>,
     plumbing: Plumbing,
     warrant: Option<Warrant>,
+    /// The latest dump for which the node leaves the pipes alone.
+    still_for: u64,
     root: Option<Root>,
 }
 
@@ -87,12 +98,13 @@ impl Warden {
                 }
                 Some((ToWarden::EndInput, _)) => self.plumbing.end_input(),
                 Some((ToWarden::Dump { attempt }, _)) => {
-                    let image = self.dump().map_err(|error| error.to_string());
+                    let image = self.dump(attempt).map_err(|error| error.to_string());
                     let result = image.as_ref().map(drop).map_err(String::clone);
                     let files: Vec<_> = image.iter().map(AsFd::as_fd).collect();
                     self.leash.send(&FromWarden::Dumped { attempt, result }, &files)?;
                 }
-                Some((ToWarden::Prepare(_) | ToWarden::Mended(_), _)) | None => {
+                Some((ToWarden::Prepare(_) | ToWarden::Mended(_) | ToWarden::Still { .. }, _))
+                | None => {
                     // Waiting for CRIU may have used up the alarm.
                     self.reap()?;
                     self.watch(None)?;
@@ -111,6 +123,7 @@ impl Warden {
                     self.tell(&FromWarden::Ready(failure))?;
                 }
                 ToWarden::Mended(thread) => self.threads.release(thread),
+                ToWarden::Still { attempt } => self.still_for = attempt,
                 order => self.orders.push_back((order, files.pop().map(File::from))),
             }
         }
@@ -187,7 +200,7 @@ impl Warden {
         self.plumbing.lay(fused(plan), owner, piped, hand_over)
     }
 
-    fn dump(&mut self) -> io::Result<File> {
+    fn dump(&mut self, attempt: u64) -> io::Result<File> {
         self.cell.check_movable()?;
         let criu =
             Criu::new(self.warrant.as_ref().ok_or_else(|| io::Error::other("it has not begun"))?)?;
@@ -195,6 +208,9 @@ impl Warden {
         let stopped = self.stop_all();
         self.threads.stopping = false;
         stopped?;
+        while self.still_for < attempt {
+            self.watch(None)?;
+        }
         let root = self.root.filter(|root| !root.exited).map(|root| root.pid);
         if self.cell.children()?.into_iter().any(|child| Some(child) != root) {
             return Err(io::Error::other(

@@ -12,11 +12,13 @@ use rustix::process::Pid;
 use crate::Plan;
 
 pub(super) fn start(plan: &Plan, warrant: &Warrant, streams: [OwnedFd; 3]) -> io::Result<Pid> {
+    // An error from between the fork and the exec would lose its words.
+    warrant.check()?;
     let [input, output, errors] = streams;
     let mut command = Command::new(&plan.program);
     command.args(&plan.arguments).env_clear().envs(plan.environment.iter().cloned());
     command.stdin(input).stdout(output).stderr(errors);
-    let (assume, directory, umask) = (warrant.assumption()?, plan.directory.clone(), plan.umask);
+    let (warrant, directory, umask) = (warrant.clone(), plan.directory.clone(), plan.umask);
     let settle = move || {
         rustix::process::setsid()?;
         rustix::process::umask(Mode::from_bits_truncate(umask));
@@ -25,7 +27,7 @@ pub(super) fn start(plan: &Plan, warrant: &Warrant, streams: [OwnedFd; 3]) -> io
             // SAFETY: the default action is no code of ours.
             unsafe { libc::signal(signal, libc::SIG_DFL) };
         }
-        assume()?;
+        warrant.assume()?;
         // Last, so that it takes the owner's rights to get there.
         std::env::set_current_dir(&directory)
     };

@@ -99,6 +99,8 @@ impl Threads {
                 set_result(if cause == Cause::Move { -ERESTARTNOINTR } else { -ERESTARTSYS });
                 None
             }
+            // These have used up what they wrote, and their callers expect a short count.
+            Purpose::Restart { .. } if is_in_a_transfer(thread) => None,
             Purpose::Restart { stream, .. } if self.stopping && stream != 0 => {
                 let remedy = Remedy::Skip(done?);
                 set_result(-ERESTARTNOINTR);
@@ -120,6 +122,15 @@ impl Threads {
             self.traced.insert(thread, purpose);
         }
     }
+}
+
+/// Whether the thread is stopped in a call that copies from one descriptor to another.
+fn is_in_a_transfer(thread: i32) -> bool {
+    let text = fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+    let number = text.split_whitespace().next().and_then(|it| it.parse().ok());
+    number.is_some_and(|it| {
+        [libc::SYS_splice, libc::SYS_sendfile, libc::SYS_copy_file_range].contains(&it)
+    })
 }
 
 /// A `write` or a `writev`.

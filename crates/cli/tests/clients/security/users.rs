@@ -31,6 +31,9 @@ crate::tests! {
     a_program_cannot_write_the_nodes_log,
     a_users_words_cannot_drive_an_administrators_terminal,
     a_default_directory_that_another_has_made_is_not_trusted,
+    a_program_that_holds_its_pipes_lock_does_not_hold_its_node,
+    a_socket_that_lingers_cannot_be_passed_to_a_node,
+    a_child_holds_nothing_of_its_nodes,
     nothing_listens_beyond_loopback,
 }
 
@@ -337,6 +340,65 @@ fn a_default_directory_that_another_has_made_is_not_trusted() {
     let mut run = ANN.command(&rig, &["run", "true"]);
     let output = run.env_remove("DRIFTLINE_DIR").env("TMPDIR", rig.0.dir()).output().unwrap();
     assert_says(String::from_utf8_lossy(&output.stderr), "belongs to another user");
+}
+
+/// `splice` keeps the lock of its input while it waits for its output, which waits for the node.
+fn a_program_that_holds_its_pipes_lock_does_not_hold_its_node() {
+    let rig = Rig::with(USERS);
+    let splice = "/usr/bin/python3 -c 'import os\nwhile os.splice(0, 1, 1 << 20): pass'";
+    let pipeline = format!("head -c 20000000 /dev/zero | {splice} | wc -c");
+    assert_eq!(BOB.runs(&rig, &["run", &pipeline]).unwrap(), "20000000\n");
+
+    // Unlike a write that is made again after a move, a splice may have more to write by then.
+    let pipeline = format!("cat | {splice}");
+    let mut run = ROOT.command(&rig, &["run", "--verbose", "--churn", "20", &pipeline]);
+    let mut run = rig.run(0, run.stdin(Stdio::piped()).stderr(Stdio::piped()));
+    let (mut input, log) = (run.0.stdin.take().unwrap(), run.0.stderr.take().unwrap());
+    let (moves, mut written) = (AtomicU64::new(0), Vec::new());
+    let is_a_move = |line: &String| line.contains("pass'`) moved");
+    let read = thread::scope(|scope| {
+        let lines = BufReader::new(log).lines().map(Result::unwrap);
+        scope.spawn(|| {
+            lines.filter(is_a_move).for_each(|_| _ = moves.fetch_add(1, Ordering::Relaxed))
+        });
+        let reader = scope.spawn(|| run.finish());
+        for number in (0..).take_while(|_| moves.load(Ordering::Relaxed) < 20) {
+            let record = format!("{number:4000}\n");
+            input.write_all(record.as_bytes()).unwrap();
+            written.extend(record.bytes());
+        }
+        drop(input);
+        reader.join().unwrap()
+    });
+    assert!(read.as_bytes() == written, "{} bytes of {}", read.len(), written.len());
+}
+
+/// The node would close it, and wait for as long as it was set to linger.
+fn a_socket_that_lingers_cannot_be_passed_to_a_node() {
+    let rig = Rig::with(USERS);
+    let pass = "import socket, sys
+for path in sys.argv[1:]:
+    node = socket.socket(socket.AF_UNIX)
+    node.connect(path)
+    try: socket.send_fds(node, [b'x'], [0])
+    except PermissionError: print('refused')";
+    let mut python = Command::new("python3");
+    python.args(["-c", pass]).arg(rig.socket(0)).arg(rig.0.node(0).socket);
+    assert_eq!(rig.run(0, &mut python).finish(), "refused\nrefused\n");
+}
+
+fn a_child_holds_nothing_of_its_nodes() {
+    let rig = Rig::with(USERS);
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", "echo holds $(ls /proc/$$/fd) as $(id -G)"]).current_dir("/");
+    let bob = BOB.node(&rig, 0);
+    bob.spawn(&command, vec![], None).unwrap();
+    bob.spawn(command.current_dir(rig.0.dir().join("pki")), vec![], None).unwrap();
+    let log = || fs::read_to_string(rig.0.node(0).log).unwrap();
+    // The last is the shell's own, for the listing.
+    for phrase in ["holds 0 1 2 3 as 61002 62002", "pki: Permission denied"] {
+        eventually(phrase, || log().contains(phrase).then_some(()));
+    }
 }
 
 fn nothing_listens_beyond_loopback() {

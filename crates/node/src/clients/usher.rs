@@ -1,0 +1,58 @@
+//! The process that turns into another user's program.
+//!
+//! A fork of the node would do, but from the moment that it is the user's they can stop it, with a
+//! copy of every socket of the node in its hands. An usher is a fresh process, and holds nothing.
+//! Its orders come on its standard output, since it is root and must not have the user's environment.
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{self, Child};
+
+use driftline_local::Command;
+
+use super::child::{describe_failure, prepare};
+use crate::sys;
+use crate::users::Warrant;
+
+/// Run with this argument, the node's own binary must call [`usher`].
+pub const USHER_ARGUMENT: &str = "usher";
+
+/// Blocks until the program runs. If it cannot, says why.
+pub(super) fn start(
+    command: &Command,
+    warrant: &Warrant,
+    connection: &UnixStream,
+    log: io::PipeWriter,
+) -> io::Result<Child> {
+    let (mut ours, theirs) = UnixStream::pair()?;
+    let mut child = (process::Command::new("/proc/self/exe").arg0("driftline"))
+        .arg(USHER_ARGUMENT)
+        .stdin(OwnedFd::from(connection.try_clone()?))
+        .stdout(OwnedFd::from(theirs))
+        .stderr(log)
+        .spawn()?;
+    // If it has died, waiting for it says so.
+    let mut failure = String::new();
+    if postcard::to_io(&(command, warrant), io::BufWriter::new(&ours)).is_ok() {
+        ours.shutdown(Shutdown::Write).and_then(|()| ours.read_to_string(&mut failure)).ok();
+    }
+    if failure.is_empty() { Ok(child) } else { child.wait().and(Err(io::Error::other(failure))) }
+}
+
+/// Returns only if the program cannot run, and the node has been told.
+pub fn usher() -> io::Result<()> {
+    let mut node = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let mut orders = Vec::new();
+    node.read_to_end(&mut orders)?;
+    let (command, warrant): (Command, Warrant) =
+        postcard::from_bytes(&orders).map_err(io::Error::other)?;
+    sys::close_inherited_on_exec();
+    // So that it has no hold on the node's terminal. It leads a process group too.
+    rustix::process::setsid()?;
+    // The directory is entered last, so that it takes the user's rights to get there.
+    let error = warrant.assume().err().unwrap_or_else(|| prepare(&command).exec());
+    node.write_all(describe_failure(&command, &error).as_bytes())
+}

@@ -1,0 +1,129 @@
+//! The node's end of a kernel pipe to a program, which only a thread of its own may touch.
+//!
+//! Each read, write and close takes the pipe's lock, non-blocking or not, and the program can sleep
+//! with that lock held. `splice` to a FUSE file does, while it waits for the node.
+
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+
+use bytes::Bytes;
+use rustix::buffer::spare_capacity;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+
+const STACK_BYTES: usize = 64 << 10;
+
+/// It does one errand at a time. When this is dropped, the thread closes the pipe.
+pub(super) struct Pipe {
+    errands: Sender<Errand>,
+    outcomes: Receiver<Outcome>,
+    /// A byte from the thread says that there is an outcome, and one to it calls the errand off.
+    bell: UnixStream,
+    is_busy: bool,
+}
+
+pub(super) enum Errand {
+    /// All that is in it, once there is something. No bytes mean its end.
+    Read,
+    /// The same, without waiting.
+    ReadNow,
+    /// All of it, unless it is called off.
+    Write(Bytes),
+}
+
+/// The bytes that were read or written, or `AGAIN` if there were none.
+pub(super) type Outcome = Result<Bytes, Errno>;
+
+impl Pipe {
+    pub fn new(pipe: OwnedFd) -> io::Result<Self> {
+        let ((errands, asked), (done, outcomes)) = (mpsc::channel(), mpsc::channel());
+        let (bell, theirs) = UnixStream::pair()?;
+        bell.set_nonblocking(true)?;
+        thread::Builder::new().name("pipe".into()).stack_size(STACK_BYTES).spawn(move || {
+            for errand in asked {
+                done.send(carry_out(&errand, &pipe, &theirs)).ok();
+                (&theirs).write_all(&[0]).ok();
+            }
+        })?;
+        Ok(Self { errands, outcomes, bell, is_busy: false })
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
+    /// Does nothing if it is busy.
+    pub fn begin(&mut self, errand: Errand) {
+        self.is_busy = self.is_busy || self.errands.send(errand).is_ok();
+    }
+
+    /// The errand ends soon, and may yet have had its effect.
+    pub fn call_off(&self) {
+        if self.is_busy {
+            (&self.bell).write_all(&[0]).ok();
+        }
+    }
+
+    pub fn outcome(&mut self) -> Option<Outcome> {
+        let outcome = self.outcomes.try_recv().ok()?;
+        self.is_busy = false;
+        rustix::io::read(&self.bell, &mut [0; 16]).ok();
+        Some(outcome)
+    }
+
+    /// Blocks, so the program must be stopped, and its user trusted.
+    pub fn await_outcome(&mut self) -> Option<Outcome> {
+        std::mem::take(&mut self.is_busy).then(|| self.outcomes.recv().ok())?
+    }
+}
+
+/// Readable when there is an outcome.
+impl AsFd for Pipe {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.bell.as_fd()
+    }
+}
+
+fn carry_out(errand: &Errand, pipe: &OwnedFd, bell: &UnixStream) -> Outcome {
+    match errand {
+        Errand::ReadNow => read(pipe),
+        Errand::Read => loop {
+            match read(pipe) {
+                Err(Errno::AGAIN) if is_to_go_on(pipe, PollFlags::IN, bell)? => {}
+                outcome => return outcome,
+            }
+        },
+        Errand::Write(data) => {
+            let mut written = 0;
+            while written < data.len() {
+                match rustix::io::write(pipe, &data[written..]) {
+                    Ok(count) => written += count,
+                    Err(Errno::AGAIN) if is_to_go_on(pipe, PollFlags::OUT, bell)? => {}
+                    Err(error) if written == 0 => return Err(error),
+                    Err(_) => break,
+                }
+            }
+            Ok(data.slice(..written))
+        }
+    }
+}
+
+/// Waits until the pipe is ready, or the errand is called off.
+fn is_to_go_on(pipe: &OwnedFd, awaited: PollFlags, bell: &UnixStream) -> Result<bool, Errno> {
+    let mut watched = [PollFd::new(pipe, awaited), PollFd::new(bell, PollFlags::IN)];
+    rustix::io::retry_on_intr(|| poll(&mut watched, None))?;
+    let is_called_off = !watched[1].revents().is_empty();
+    if is_called_off {
+        rustix::io::read(bell, &mut [0; 16]).ok();
+    }
+    Ok(!is_called_off)
+}
+
+fn read(pipe: &OwnedFd) -> Outcome {
+    let waiting = rustix::io::ioctl_fionread(pipe)? as usize;
+    let mut data = Vec::with_capacity(waiting.max(1));
+    rustix::io::read(pipe, spare_capacity(&mut data)).map(|_| data.into())
+}
