@@ -31,6 +31,8 @@ pub struct Config {
     pub users: Users,
     /// How long SIGTERM may drain the node before it stops all the same.
     pub drain_timeout: Duration,
+    /// How long it may stay awake for a busy program's next call.
+    pub spin: Duration,
 }
 
 impl Config {

@@ -53,6 +53,10 @@ pub struct Args {
     /// How long SIGTERM may drain it; what is still here then is lost
     #[arg(long, env = "DRIFTLINE_DRAIN_TIMEOUT", default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
     drain_timeout: Duration,
+    /// How long it may stay awake for a busy program's next call, on a core that is otherwise idle.
+    /// It shortens each write, and shows as CPU time; 0s turns it off
+    #[arg(long, env = "DRIFTLINE_SPIN", default_value = "250us", value_name = "TIME", value_parser = humantime::parse_duration)]
+    spin: Duration,
     /// Let programs run as root. Any node of the cluster can then run anything here
     #[arg(long, env = "DRIFTLINE_ALLOW_ROOT")]
     allow_root: bool,
@@ -98,6 +102,7 @@ impl Args {
             budget_bytes: self.budget.as_u64(),
             users: self.users.users(self.allow_root),
             drain_timeout: self.drain_timeout,
+            spin: self.spin,
         })
     }
 }

@@ -8,6 +8,7 @@ mod listings;
 mod news;
 mod requests;
 mod service;
+mod spin;
 mod start;
 mod turnstile;
 
@@ -20,6 +21,7 @@ use mio::{Events, Poll};
 
 use self::drain::Evacuation;
 use self::service::Service;
+use self::spin::Spin;
 use self::turnstile::Turnstile;
 use crate::clients::Clients;
 use crate::clock::Clock;
@@ -73,6 +75,7 @@ pub(crate) struct Daemon {
     sockets: Rota<usize>,
     last_open: Instant,
     slice: Duration,
+    spin: Spin,
     chores_at: Instant,
     trim_at: Instant,
     stopping: bool,
@@ -116,7 +119,11 @@ impl Daemon {
         let tick = self.clock.instant(self.core.next_deadline());
         let timeout =
             self.clock.wake_by(deadlines.into_iter().flatten().fold(tick, Instant::min))?;
-        match self.poll.poll(events, timeout) {
+        let polled = match timeout {
+            None => self.spin.wait(&mut self.poll, events),
+            Some(_) => self.poll.poll(events, timeout),
+        };
+        match polled {
             // Waking from a pause: look again, so that waiting input is not taken for silence.
             Err(error) if error.kind() == ErrorKind::Interrupted => return self.wait(events),
             polled => polled?,
@@ -129,7 +136,10 @@ impl Daemon {
                 Source::ClientListener => self.clients.knocked = true,
                 Source::Connection(number) => self.links.on_event(number, event),
                 Source::Client(number) => self.control.on_event(number, event),
-                Source::Process(number) => self.sockets.push(number),
+                Source::Process(number) => {
+                    self.spin.on_program_heard();
+                    self.sockets.push(number);
+                }
             }
         }
         Ok(())

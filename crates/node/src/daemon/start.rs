@@ -47,6 +47,7 @@ impl Daemon {
         if let Err(error) = sys::prefer_short_slices(SCHEDULER_SLICE) {
             debug!("the scheduler's slice stays as it is: {error}");
         }
+        let spin = super::Spin::new(config.spin);
         let poll = Poll::new()?;
         let registry = || poll.registry().try_clone();
         let service =
@@ -102,6 +103,7 @@ impl Daemon {
             sockets: Default::default(),
             last_open: Instant::now(),
             slice: super::SLICE,
+            spin,
             chores_at: Instant::now(),
             // Nodes that were started together are not to trim together.
             trim_at: Instant::now() + super::TRIM_GAP.mul_f64(id.0 as f64 / u64::MAX as f64),

@@ -94,6 +94,7 @@ impl Cluster {
             budget_bytes: self.budget_bytes,
             users: Default::default(),
             drain_timeout: Duration::ZERO,
+            spin: Duration::from_micros(250),
             name,
         }
     }
