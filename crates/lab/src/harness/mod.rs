@@ -119,7 +119,7 @@ impl<'w> Harness<'w> {
         let (workload, began) = (self.rig.world.workload, now());
         (0..workload.nodes).try_for_each(|node| self.node_started(node))?;
         self.open_until(|it| (0..workload.nodes).all(|node| it.rig.world.node_id(node).is_some()))?;
-        self.open_until(|it| it.population.open(&mut it.rig))?;
+        self.open_until(|it| it.population.open(&mut it.rig, it.site.cluster().is_none()))?;
         self.doors.repair(&mut self.rig, self.site);
         self.open_until(|it| it.doors.are_open())?;
         self.rig.ledger.opening = now() - began;

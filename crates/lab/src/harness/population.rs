@@ -17,6 +17,8 @@ use crate::workload::{GroupKind, Role, Workload};
 
 /// How many processes may be on their way to their nodes while the groups are being opened.
 const OPENING_MAX: usize = 2_000;
+/// Each opens new links, and the handshakes of so many would overflow a real network's queues.
+const OPENING_FAR_MAX: usize = 250;
 const REPAIR_DELAY: Nanos = 200 * MILLISECOND;
 
 pub struct Population {
@@ -58,8 +60,8 @@ impl Population {
     }
 
     /// Launches more of the first instances. Returns whether all of them run.
-    pub fn open(&mut self, rig: &mut Rig) -> bool {
-        while self.launching.len() < OPENING_MAX
+    pub fn open(&mut self, rig: &mut Rig, far: bool) -> bool {
+        while self.launching.len() < if far { OPENING_FAR_MAX } else { OPENING_MAX }
             && let Some(slot) = self.unopened.pop_front()
         {
             self.launch(rig, slot, now());

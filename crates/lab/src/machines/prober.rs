@@ -26,6 +26,8 @@ const SILENCE_MIN: Nanos = 500 * MILLISECOND;
 const ANSWERS: u32 = 150;
 /// Far less than a message takes between two processes, so that no step can reorder their events.
 const STEP_MAX: i64 = 2_000;
+/// Silences need every probe, but round trips between machines need only one round in so many.
+const ROUNDS_PER_ANSWER: usize = 8;
 const REFIT: Nanos = SECOND / 4;
 
 /// What the prober shares with its agent.
@@ -107,12 +109,15 @@ impl<'a> Prober<'a> {
     pub fn run(mut self) -> io::Result<()> {
         hurry();
         let pause = PERIOD / self.targets.len() as Nanos;
-        for target in (0..self.targets.len()).cycle() {
+        for (turn, target) in (0..self.targets.len()).cycle().enumerate() {
             if self.board.stopped.load(Ordering::Relaxed) {
                 break;
             }
             self.steer();
-            self.probe(target);
+            self.probe(
+                target,
+                (turn / self.targets.len() + target).is_multiple_of(ROUNDS_PER_ANSWER),
+            );
             let until = machine_time() + pause;
             while let Some(left) = until.checked_sub(machine_time()) {
                 if let Some((probe, from)) = receive(self.socket, self.key, left)? {
@@ -137,14 +142,15 @@ impl<'a> Prober<'a> {
         self.board.note(|notes| (notes.offset, notes.drift) = (wanted, estimate.drift));
     }
 
-    fn probe(&self, target: usize) {
+    fn probe(&self, target: usize, timed: bool) {
         let to = Some(target).filter(|&target| target != self.machine);
         if to.is_some() && !self.board.is_settled() {
             return;
         }
         let (key, from, sent_raw) = (self.key, self.machine, machine_time());
         let sent = sent_raw.saturating_add_signed(self.board.correction.get());
-        let probe = Probe { key, from, to, sent_raw, sent, answered: None };
+        let probe =
+            Probe { key, from, to, sent_raw, sent, wanted: timed || to.is_none(), answered: None };
         // A probe that cannot be sent is one that was lost.
         let _ = self.socket.send_to(&encode(&probe), self.targets[target]);
     }
@@ -207,7 +213,9 @@ pub fn receive(
 }
 
 pub fn answer(socket: &UdpSocket, probe: Probe, to: SocketAddr, time: Nanos) {
-    let _ = socket.send_to(&encode(&Probe { answered: Some(time), ..probe }), to);
+    if probe.wanted {
+        let _ = socket.send_to(&encode(&Probe { answered: Some(time), ..probe }), to);
+    }
 }
 
 /// Puts this thread ahead of the nodes, if it may be. A late probe only loosens what it shows.

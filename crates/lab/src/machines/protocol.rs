@@ -94,7 +94,7 @@ pub struct Used {
     pub agent_cpu: Nanos,
 }
 
-/// A datagram, which its receiver sends back with `answered` filled in.
+/// A datagram, which its receiver sends back with `answered` filled in, if that is `wanted`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Probe {
     pub key: Key,
@@ -104,6 +104,7 @@ pub struct Probe {
     /// On the sender's own clock.
     pub sent_raw: Nanos,
     pub sent: Nanos,
+    pub wanted: bool,
     pub answered: Option<Nanos>,
 }
 
