@@ -18,10 +18,10 @@ use crate::output;
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   driftline certs --out pki bench
-  driftline machine --pki pki")]
+  driftline machine --listen 10.0.0.1:7500 --pki pki")]
 pub struct Args {
     /// Where the bench and the other machines reach it, by TCP and by UDP
-    #[arg(long, default_value = "0.0.0.0:7500", value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
     /// Holds ca.pem, bench.pem and bench.key, as on the bench's machine
     #[arg(long, value_name = "DIR")]

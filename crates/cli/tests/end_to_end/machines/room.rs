@@ -94,7 +94,7 @@ impl Room {
         let (ahead_s, log) = (3_600 * self.boots, format!("boot{}.log", self.boots));
         let script = format!(
             "exec unshare --time --monotonic {ahead_s} --kill-child \
-             \"$0\" machine --pki pki --dir m{machine} 2>{log}"
+             \"$0\" machine --listen 0.0.0.0:{PORT} --pki pki --dir m{machine} 2>{log}"
         );
         let agent = self.command(network, &script).spawn().unwrap();
         let said = || fs::read_to_string(self.sandbox.path().join(&log)).unwrap_or_default();
