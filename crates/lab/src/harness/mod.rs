@@ -109,6 +109,7 @@ impl<'w> Harness<'w> {
             ledger: Ledger::default(),
             timeline: None,
             draining: false,
+            pace: 0,
         };
         let (poller, marks) = (Poller::new()?, Marks::new(workload.nodes));
         Ok(Self { site, archive, progress, poller, rig, population, mover, doors, marks })
@@ -123,6 +124,10 @@ impl<'w> Harness<'w> {
         self.doors.repair(&mut self.rig, self.site);
         self.open_until(|it| it.doors.are_open())?;
         self.rig.ledger.opening = now() - began;
+        if self.site.cluster().is_none() {
+            self.rig.pace =
+                self.rig.ledger.opening / self.rig.world.running_count().max(1) as Nanos;
+        }
         // Every source must have been told before its first arrival is due.
         let start = now() + 100 * MILLISECOND + 3_000 * self.rig.world.running_count() as Nanos;
         let zero = start + nanos(workload.warmup_s);
@@ -179,10 +184,19 @@ impl<'w> Harness<'w> {
         self.rig.draining = true;
         self.rig.faults.end();
         self.rig.clients.order(Order::End);
-        for member in self.rig.world.running().collect::<Vec<_>>() {
+        // Closing every stream at once is a burst that a real network does not carry. There they
+        // close at the pace at which they opened.
+        let mut members: Vec<_> = self.rig.world.running().collect();
+        // That interleaves sources and sinks, instance by instance.
+        members.sort_unstable();
+        let (pause, closing) = (self.rig.pace, self.rig.pace * members.len() as Nanos);
+        for (turn, member) in (0..).zip(members) {
+            if end + turn * pause > now() {
+                self.turn_until(end + turn * pause, |_| false)?;
+            }
             population::wind_down(&mut self.rig, member, end);
         }
-        let limit = end + DRAIN_LIMIT;
+        let limit = end + closing + DRAIN_LIMIT;
         self.turn_until(limit, |it| it.rig.clients.are_finished())?;
         for member in self.rig.world.running().collect::<Vec<_>>() {
             if self.rig.group(self.rig.world.slot(member)).kind == GroupKind::Listener {
@@ -270,6 +284,7 @@ impl<'w> Harness<'w> {
         let rig = &mut self.rig;
         match alarm {
             Alarm::ExpireInstance(instance) => self.population.replace(rig, instance, due),
+            Alarm::Replace(instance, died) => self.population.replace(rig, instance, died),
             Alarm::ExpireWorker(worker) => self.population.replace_worker(rig, worker, due),
             Alarm::Repair => self.population.repair(rig),
             Alarm::Mover(alarm) => {

@@ -19,6 +19,8 @@ use crate::workload::{GroupKind, Role, Workload};
 const OPENING_MAX: usize = 2_000;
 /// Each opens new links, and the handshakes of so many would overflow a real network's queues.
 const OPENING_FAR_MAX: usize = 250;
+/// Replacements share the network with the load, so they go this much slower than the opening.
+const REPLACING_SLOWER: Nanos = 4;
 const REPAIR_DELAY: Nanos = 200 * MILLISECOND;
 
 pub struct Population {
@@ -33,6 +35,8 @@ pub struct Population {
     predecessors: FxHashMap<MemberId, MemberId>,
     /// Launches that failed, or had no node to run on.
     vacancies: BTreeSet<Vacancy>,
+    /// When the next instance that died may be replaced.
+    next_turn: Nanos,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +60,7 @@ impl Population {
             launching: FxHashMap::default(),
             predecessors: FxHashMap::default(),
             vacancies: BTreeSet::new(),
+            next_turn: 0,
         }
     }
 
@@ -118,7 +123,7 @@ impl Population {
         if rig.group(rig.world.slot(member)).kind == GroupKind::Listener {
             self.replace_worker(rig, member, now());
         } else if role != Role::Relay && survivors.all(|id| rig.world[id].life == Life::Gone) {
-            self.replace(rig, instance, now());
+            self.replace_in_turn(rig, instance);
         } else if role == Role::Source {
             self.share_load(rig, instance, now());
         }
@@ -189,6 +194,18 @@ impl Population {
         };
         let serving = self.predecessors.remove(&worker).unwrap_or(worker);
         self.predecessors.insert(successor, serving);
+    }
+
+    /// The loss of a machine kills thousands of instances at once. Their arrivals wait meanwhile.
+    fn replace_in_turn(&mut self, rig: &mut Rig, instance: InstanceId) {
+        let (time, processes) = (now(), rig.world[instance].members.len() as Nanos);
+        let turn = self.next_turn.max(time);
+        self.next_turn = turn + REPLACING_SLOWER * rig.pace * processes;
+        if turn == time {
+            self.replace(rig, instance, time);
+        } else {
+            rig.agenda.add(turn, Alarm::Replace(instance, time));
+        }
     }
 
     fn launch(&mut self, rig: &mut Rig, slot: Slot, at: Nanos) {
