@@ -19,3 +19,41 @@ cores that the target allows. Tuning cannot close that gap; it needs fewer signs
 
 **Not tried.** One sign for all the nodes of a machine; a slower pace for peers whose streams are idle, which the 5 s promise forbids as it stands; and launching each stage
 from the one before, since placing all from the launcher's node opens links that no stream uses (opening takes 56 s).
+
+## What a cold node pays for
+
+A node at the peak sleeps between any two events, and 61 others run on its core meanwhile. A write that costs 15 µs on a warm node costs over 200 there.
+The machine has no performance counters, so each guess at what is cold was tested by taking it away. The variants ran side by side on the same eight cores, at a
+fourteenth of the peak, on a host that was busy; only their ratios mean anything.
+
+| guess | test | cores, without and with | |
+| --- | --- | --- | --- |
+| Branch predictors: every node's code is at another address | The same addresses for all | 2.57 and 2.24; 2.61 and 2.16 | **Kept**, in `bench` only |
+| The TLB, for data | Huge pages for the heap | 2.57 and 2.57; 2.61 and 2.55, with twice the memory | Left |
+| The TLB, for code | Huge pages for the text | 2.42 and 2.35 | Left: it needs a special link and a recent kernel |
+| Caches, as nodes change cores | Each node pinned to one core, or two | 2.00 and 2.13; 2.09 and 2.15 | Left: the waits grew too |
+| Trees, which miss the cache at every level | Hash tables, and less work on each wake, with the same addresses | 2.88 and 2.44 | Kept, but it adds little to the first |
+
+The first was the surprise, and the last the disappointment. The first is a cost of putting many nodes on one machine, and a real cluster never had it. So it makes
+the benchmark truer, and no operator's node faster. It gives up address randomisation, which is why `up` does not do it. Whole-program optimisation, which had measured 7%, is now on.
+
+**Signs of life** took 3.4 cores for 400 nodes, and now take 2.0. A sign costs one lookup and no allocation; its MAC is SipHash, whose key fits beside the address; the kernel
+draws no IP identifier for it; and links are inspected only if they were written to. Their number is unchanged. Two nodes that took turns could send a fifth fewer with proofs as fresh, which would be 4% of
+the peak. A third fewer would take 0.4 s of the slack that a 1.5 s cut has. Neither was built.
+
+**What is left**, on eight saturated cores at a quarter of the peak, before the changes in the table:
+
+| share | where |
+| --: | --- |
+| 16.5% | The kernel's UDP, for signs |
+| 19% | The kernel's TCP: 2.5 segments with data for each write, and half as many bare acknowledgements |
+| 10% | The rest of the kernel: three wake-ups for each write |
+| 11% | libc: copying and allocating |
+| 6% | TLS, with its ciphers |
+| 3% | The simulated processes and their history |
+| 34% | The core and the daemon, in which no function has 1.5% |
+
+The kernel's part alone comes to 14 cores at the peak. So 16 are out of reach for any design with a process for each node, a direct check of each pair, and a receipt for each write.
+
+**Rejected without trying.** A writer's node could leave a receipt unread until it wakes for something else, which would save a third of the wake-ups. The headline, which ends when
+the bytes are read, would not notice. But every `write` would return 10 ms later.
