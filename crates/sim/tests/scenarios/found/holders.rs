@@ -266,3 +266,18 @@ fn a_fifo_that_came_back_and_ended_leads_no_opener_to_where_it_was() {
     assert_eq!(s.node(0).usage().tombstones, 0);
     s.finish();
 }
+
+#[test]
+fn a_writer_beside_a_holder_that_can_only_hear_is_told_in_time() {
+    // The seed decides whether the link still brings word of a successor.
+    for seed in 0..20 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
+        let pipe = s.shared_pipe();
+        let writer = s.share(pipe.writer, 0);
+        s.run(seed * 13 * MS);
+        let (from, to) = (vec![0], vec![1, 2, 3, 4]);
+        s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::All });
+        let write = s.start_write(writer, 24);
+        s.within(PROMISED, write).unwrap_err();
+    }
+}

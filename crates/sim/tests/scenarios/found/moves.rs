@@ -82,3 +82,23 @@ fn ends_that_have_both_moved_meet_though_their_old_node_and_most_others_fail() {
         s.finish();
     }
 }
+
+#[test]
+fn a_sign_that_sat_out_a_pause_does_not_put_off_the_countdown_of_what_arrives() {
+    let mut s = Scenario::new(3);
+    let (writer, _) = s.pipe(0, 1);
+    s.strike(Fault::PowerLoss(1));
+    let due = s.now() + PROMISED;
+    let write = s.start_write(writer, 24);
+    s.run(2_700 * MS);
+    let pause = s.strike(Fault::Pause(2));
+    s.start_move(writer.process, 2);
+    let (from, to) = (vec![0], vec![2]);
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Signs });
+    s.run(1_200 * MS);
+    s.heal(pause);
+    s.stop_after(frames("sign").to(2));
+    s.lose(frames("sign").to(2));
+    s.within(due - s.now(), write).unwrap_err();
+    s.finish();
+}
