@@ -1,9 +1,9 @@
-//! Keeps what strangers and users can provoke from filling a daemon's log.
+//! Bounds the rate of what strangers and users can provoke, such as lines in a daemon's log.
 
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-/// Allows a burst of lines, and after that one in each `gap`.
+/// Allows a burst, and after that one in each `gap`.
 pub struct Ration {
     burst: u32,
     gap: Duration,

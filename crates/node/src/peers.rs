@@ -1,6 +1,7 @@
 //! How to reach other nodes: those in the roster, and those still in use that have left it.
 
 use std::cell::RefCell;
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -89,6 +90,11 @@ impl Peers {
             *used = Instant::now();
             Some(&*entry)
         })
+    }
+
+    pub fn has_one_at(&self, ip: IpAddr) -> bool {
+        let unlisted = self.unlisted.values().map(|(entry, _)| entry);
+        self.listed.values().chain(unlisted).any(|entry| entry.address.ip() == ip)
     }
 
     pub fn knows(&self, node: NodeId) -> bool {

@@ -7,7 +7,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use driftline_arbiter::complain;
+use driftline_arbiter::{Ration, complain};
 use driftline_core::NodeId;
 use mio::net::TcpListener;
 use mio::{Interest, Registry};
@@ -27,6 +27,10 @@ const ATTEMPTS_MAX: usize = 5;
 /// After an answer that another try is unlikely to change, and that cost a handshake.
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 const CALLERS_MAX: usize = 512;
+/// Callers from addresses that no known node has: so many at once, and then one in each gap. A node
+/// that has only just joined is among them, and dials again.
+const STRANGERS_AT_ONCE: u32 = 64;
+const STRANGER_GAP: Duration = Duration::from_millis(5);
 const ACCEPTS_PER_TURN: usize = 16;
 const SWEEP: Duration = Duration::from_millis(50);
 
@@ -39,6 +43,7 @@ pub(super) struct Porch {
     dials: HashMap<NodeId, Dial>,
     /// The handshakes that others began, oldest first.
     callers: BTreeSet<usize>,
+    strangers: Ration,
     /// When to look at the listener without being told to.
     accept_at: Option<Instant>,
     sweep_at: Instant,
@@ -66,6 +71,7 @@ impl Porch {
             numbers_used: 0,
             dials: HashMap::new(),
             callers: BTreeSet::new(),
+            strangers: Ration::new(STRANGERS_AT_ONCE, STRANGER_GAP),
             accept_at: None,
             sweep_at: now,
             rejected: 0,
@@ -128,7 +134,7 @@ impl Porch {
     /// `is_ready` tells which connections have input waiting: that they are slow is our own fault.
     pub fn on_time(&mut self, now: Instant, peers: &mut Peers, is_ready: impl Fn(usize) -> bool) {
         if self.accept_at.is_some_and(|at| at <= now) {
-            self.accept(now);
+            self.accept(now, peers);
         }
         if now < self.sweep_at {
             return;
@@ -192,7 +198,7 @@ impl Porch {
         }
     }
 
-    fn accept(&mut self, now: Instant) {
+    fn accept(&mut self, now: Instant, peers: &Peers) {
         for _ in 0..ACCEPTS_PER_TURN {
             let (socket, address) = match tcp::unless_blocked(self.listener.accept()) {
                 Ok(Some(accepted)) => accepted,
@@ -202,6 +208,11 @@ impl Porch {
                     return self.accept_at = Some(now + SWEEP);
                 }
             };
+            // A handshake costs a signature, and a crowd of them would put the node behind.
+            if !peers.has_one_at(address.ip()) && !self.strangers.allows_one() {
+                self.rejected += 1;
+                continue;
+            }
             // Making room, where refusing would let idle connections lock the real ones out.
             if self.callers.len() >= CALLERS_MAX
                 && let Some(&oldest) = self.callers.first()
