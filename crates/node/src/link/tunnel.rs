@@ -10,7 +10,8 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use driftline_arbiter::Entry;
+use driftline_arbiter::{Entry, Ration};
+use driftline_core::NodeId;
 use mio::net::UnixStream;
 use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::{SockRef, TcpKeepalive};
@@ -28,6 +29,9 @@ use crate::users::Owner;
 const TUNNELS_MAX: usize = 8192;
 const TUNNELS_OF_A_USER_MAX: usize = 512;
 const TUNNELS_OF_USERS_MAX: usize = TUNNELS_MAX / 4;
+/// Each handshake takes time from the loop of the node that is dialled.
+const DIALS_AT_ONCE: u32 = 100;
+const DIAL_GAP: Duration = Duration::from_millis(10);
 const SWEEP: Duration = Duration::from_millis(100);
 /// A machine that has gone is noticed though nothing is being said.
 const KEEPALIVE: Duration = Duration::from_secs(1);
@@ -36,7 +40,11 @@ const READ_BYTES: usize = 16 << 10;
 
 /// The daemon's hold on the thread, which ends with it.
 #[derive(Default)]
-pub(super) struct Tunnels(Option<(Sender<Tunnel>, Waker)>);
+pub(super) struct Tunnels {
+    thread: Option<(Sender<Tunnel>, Waker)>,
+    /// Of each user who has a quota, to each node.
+    dials: HashMap<(u32, NodeId), Ration>,
+}
 
 struct Tunnel {
     /// The uid against which it counts. Administrators have no bound but the total, and the control
@@ -66,6 +74,9 @@ impl Tunnels {
         user: &Owner,
         is_admin: bool,
     ) {
+        if !is_admin && !self.may_dial(user.uid, to.id) {
+            return client.turn_back_with(Refusal::Overloaded);
+        }
         match Handshake::dial(us.me.address.ip(), to) {
             Ok(handshake) => {
                 let us = Box::new(us.on_behalf_of(user.clone()));
@@ -85,24 +96,31 @@ impl Tunnels {
         Ok(theirs)
     }
 
+    fn may_dial(&mut self, uid: u32, to: NodeId) -> bool {
+        if self.dials.len() > TUNNELS_MAX {
+            self.dials.clear();
+        }
+        self.dials.entry((uid, to)).or_insert(Ration::new(DIALS_AT_ONCE, DIAL_GAP)).allows_one()
+    }
+
     fn add(&mut self, tunnel: Tunnel) {
-        if self.0.is_none() {
+        if self.thread.is_none() {
             match Digger::start() {
-                Ok(started) => self.0 = Some(started),
+                Ok(started) => self.thread = Some(started),
                 Err(error) => return tunnel.refuse(error),
             }
         }
-        if let Some((sender, waker)) = &self.0
+        if let Some((sender, waker)) = &self.thread
             && (sender.send(tunnel).is_err() || waker.wake().is_err())
         {
-            self.0 = None;
+            self.thread = None;
         }
     }
 }
 
 impl Drop for Tunnels {
     fn drop(&mut self) {
-        if let Some((sender, waker)) = self.0.take() {
+        if let Some((sender, waker)) = self.thread.take() {
             drop(sender);
             waker.wake().ok();
         }
