@@ -26,30 +26,32 @@ every node. Tunnels have a thread, started for the first, because the dialler ma
 A page ends after 0.3 ms, not after a number of rows: a process's row reads `/proc`, and a shared stream's has hundreds of ends. The command asks 32 nodes at
 a time, and one that has taken 125 ms gives up its place. With a fixed pool, 100 silent nodes would cost four timeouts in a row; this way they cost one.
 
-`cargo bench -p driftline --bench listings -- 1000 400000`: idle nodes, all seen through n0, on 24 cores that other work kept at a load average of 120 to
-180. The last two columns are the wait of a small request to n0, sent every millisecond.
+`cargo bench -p driftline --bench listings -- 2000 400000`, once: idle nodes, all seen through n0, on 24 cores that other work kept at a load average of
+100 to 180. The last two columns are the wait of a small request to n0, sent every millisecond.
 
 | | took | p99 | worst |
 | --- | --- | --- | --- |
-| no listing | | 2.5 ms | 6.5 ms |
-| `status` | 7.4 s | 14 ms | 44 ms |
-| `top`, one look | 6.8 s | 9.4 ms | 33 ms |
-| `nodes` | 3.7 s | 5.0 ms | 12 ms |
-| `ps --node n1` | 0.03 s | 2.2 ms | 2.2 ms |
-| `streams --node n1` | 0.11 s | 6.2 ms | 6.2 ms |
-| `streams --blocked`, which fetches all | 6.9 s | 6.6 ms | 33 ms |
-| `streams --json`, 11 million lines | 7.3 s | 3.9 ms | 16 ms |
-| `streams`, 400,000 rows | 16.3 s | 4.3 ms | 18 ms |
-| `ps`, 402,000 rows | 16.2 s | 5.3 ms | 19 ms |
-| `status`, with 50 nodes paused and 50 killed | 4.3 s | 13 ms | 50 ms |
-| `streams --blocked`, the same | 8.7 s | 4.9 ms | 32 ms |
+| no listing | | 3.0 ms | 5.9 ms |
+| `status` | 5.2 s | 19 ms | 58 ms |
+| `top`, one look | 4.6 s | 4.1 ms | 10 ms |
+| `nodes` | 6.1 s | 4.7 ms | 26 ms |
+| `ps --node n1` | 0.03 s | 1.8 ms | 1.8 ms |
+| `ps`, 402,000 rows | 9.5 s | 4.4 ms | 48 ms |
+| `streams --node n1` | 0.06 s | 2.0 ms | 2.0 ms |
+| `streams --blocked`, which fetches all | 7.2 s | 2.9 ms | 6.7 ms |
+| `streams`, 400,000 rows | 7.8 s | 4.2 ms | 40 ms |
+| `streams --json`, 11 million lines | 11.4 s | 3.8 ms | 27 ms |
+| `status`, with 100 nodes paused and 100 killed | 4.6 s | 10 ms | 125 ms |
+| `streams --blocked`, the same | 7.3 s | 5.8 ms | 48 ms |
 
-The two tables spent nine seconds more than the JSON, in `comfy-table`; they have since been laid out by hand. All 1,000 daemons shared those cores, so
-the times say more about the machine than about a real cluster, where each node makes its half of a handshake on its own CPU.
+All the daemons shared those cores, and how much of the waits is the scheduler's was not found out. Every look dials every node afresh, so at this size
+`top` shows a new picture only every 9 s or so. Keeping its tunnels open would cure that, and has not been tried.
 
 ## What went wrong
 
-- **2,000 nodes were not measured.** The first try spent its four minutes opening the streams: each pipeline was placed on 200 nodes from one, which
+- An earlier run, of 1,000 nodes, took 16.3 s for the table of streams and 7.3 s for the same as JSON. The rest was `comfy-table`, and tables are now
+  laid out by hand.
+- The first try at 2,000 nodes spent its four minutes opening the streams: each pipeline was placed on 200 nodes from one, which
   is 400,000 handshakes. Pipelines now go round four neighbours, which flatters `streams --node`. At the second try the load average was 325, and the
   nodes' leases ran out before all had joined.
 - With 80,000 streams on two nodes, the worst wait was 0.34 s with no listing at all, and 0.19 to 0.44 s during the long ones, at a load average of 370.
