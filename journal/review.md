@@ -34,7 +34,7 @@ All by reading, except for the refusals in 3.
 2. **Every node is trusted fully.** A move names the user to run as, so any node's certificate is root on every node that runs as root.
 3. **A seal must arrive within a second**, whatever its size. A process with 8,000 sockets was twice refused its placement on a busy machine, probably for that.
    It loses nothing, but a large enough one could never move.
-4. **Local users can crowd a node out.** Stages count against no limit on clients or processes, and each takes a thread and descriptors of the daemon. Parcels are
+4. **Local users could crowd a node out** (since cured: [users.md](users.md), [hostile-users.md](hostile-users.md)). Stages count against no limit on clients or processes, and each takes a thread and descriptors of the daemon. Parcels are
    not charged to the budget. Slow savers can fill the eight places for moves.
 5. **Each reset of a link walks all references and inboxes.** A node with 100,000 that loses hundreds of peers at once may stop for seconds.
 6. **Room is cleared at about a roomful a second**, so eight or more senders that pause together, with all their lanes busy, could still hold an attach past its deadline.
