@@ -114,7 +114,7 @@ class Round:
         self.pipelines, self.whole, self.service = {}, True, SimpleNamespace(said=[], visits=[])
         self.strains, self.drains, self.memory, self._daemons = [], [], [], {}
         self.ends, self.stopped, self.over = [], math.inf, math.inf
-        self.intrusions = []
+        self.intrusions, self.listings = [], {}
         self._calls, self._moves = {}, {}
         for event in events:
             if self.over == math.inf:
@@ -220,6 +220,8 @@ class Round:
                 self.strains.append(SimpleNamespace(**event))
             case "drain":
                 self.drains.append(SimpleNamespace(**event))
+            case "listing":
+                self.listings[event["began"]] = SimpleNamespace(**event)
             case "intrusion":
                 self.intrusions.append(event)
             case "memory":

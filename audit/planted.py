@@ -393,6 +393,10 @@ _PLANTS = {
     "an error from overload": ("needless-error", _during("strains", "LOST")),
     "service 10 ms late after overload": ("stall", _recover_slowly),
     "another user in a name": ("intrusion", _spoil_event("intrusion", outcome="OK")),
+    "a listing that fails": (
+        "listing-failed",
+        _spoil_event("listing", lambda _, it: it["status"] == 0, status=1),
+    ),
     "a drain that fails": ("drain-failed", _spoil_event("drain", _has_succeeded, status=1)),
     "a drain that leaves a process": ("false-drain", _leave_a_process_behind),
     "an error from switching off a drained node": ("needless-error", _during("drains", "LOST")),

@@ -1,6 +1,7 @@
 """One round: a fresh cast under load and moves, one plot, and an orderly finish."""
 
 import contextlib
+import itertools
 import os
 import random
 import threading
@@ -31,6 +32,7 @@ def play(machines, directory, plot, seed):
     cast = Cast(machines, record, dice, os.path.basename(directory), plot in overload.FLOODS)
     mover = Mover(machines, record, random.Random(dice.random()), cast, ids)
     mover.start()
+    threading.Thread(target=_look, args=(machines, record), daemon=True).start()
     time.sleep(_WARM_UP)
 
     PLOTS[plot](faults.Nemesis(machines, record, random.Random(dice.random()), mover, cast))
@@ -68,6 +70,18 @@ def _finish(record, cast, mover):
     wait_until(lambda: not busy(), _RECOVERY + 1, 0.2)
     for actor in busy() - {it.name for it in cast.pipelines}:
         record.add("stuck", actor=actor)
+
+
+def _look(machines, record):
+    """As an operator does, most of all when something is wrong."""
+    for listing in itertools.cycle(["status", "ps", "streams", "nodes"]):
+        if record.flag("stop"):
+            return
+        began = now()
+        record.add("listing", command=listing, began=began, status=None, said="")
+        status, said = machines.command(listing)
+        record.add("listing", command=listing, began=began, status=status, said=said[:300] if status else "")
+        time.sleep(0.5)
 
 
 def _watch_load(machines, record):

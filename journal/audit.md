@@ -24,6 +24,7 @@ and shares no code or format with it.
 | `run` and `serve`: output is what was written, a loss is never status 0 or a clean close, a connection is served once, a lost worker is replaced, a door stays open | the rules above |
 | Overload, of memory or of processor time, only delays or refuses whole; service is back 5 s after it | `needless-error`, `refused-but-delivered`, `stall` |
 | A node holds no more than its budget and the writes in progress | `over-budget` |
+| `status`, `ps`, `streams` and `nodes` end well during any fault, and disturb no stream | `listing-failed` |
 | One user at his quota delays nobody else, and opens no name of theirs | `stall`, `needless-refusal`, `intrusion` |
 | A drain ends, whatever befalls other nodes; cutting the power afterwards harms nothing, even if another node then dies | `drain-failed`, `false-drain`, `needless-error`, `lost` |
 
@@ -46,11 +47,11 @@ the command returns. Each comes alone, and with a fault.
 **Faults in the middle of a move.** The steps after the seal take under a millisecond, so a random strike misses them. The audit holds five
 programs in their restore, then lets source and target run in turns with `SIGSTOP`, and strikes at one of five phases.
 
-**That the rules can fail.** Each run spoils its own records in 46 ways, and fails if a rule misses one.
+**That the rules can fail.** Each run spoils its own records in 47 ways, and fails if a rule misses one.
 
 **A busy machine.** The record has each node's waits for a processor. A late answer is put down to that only if one unbroken wait was half a second
 longer than the answer was late, and a needless error only if one lasted 3 s. Those are printed, but do not fail the run. Nor does a miss
-within a limit that the guarantees state: a process frozen in a move, an accept that claimed from a dead node, or up to 6 s across a leaky cut.
+within a limit that the guarantees state: a process frozen in a move, an accept that claimed from a dead node, a name whose holders are cut from the arbiter, or up to 6 s across a leaky cut.
 
 **Not covered:** clocks that differ, more than 12 nodes, descriptors passed from Rust, `--buffered-writes`, `run` on FIFOs, the quotas of streams
 and processes, a second user's attempts on processes, certificates, a cordon alone, and the number of copies except by killing one. An idle reader

@@ -199,6 +199,7 @@ def _openings(played, harm):
         # An accept whose claim went to a dead node outlasts its timeout.
         claimed = call.op == "accept" and fault and call.ended < fault.struck + DEADLINE
         limit = slow and bool(claimed or _was_frozen(played, call, call.began + DEADLINE))
+        limit |= call.outcome == "NO_SUCH_NAME" and _has_lapsed(played, others, call)
         rule = "slow-opening" if slow else "needless-error"
         yield Finding(rule, call.ended, f"{call.name}: {call}", STANDSTILL, limit)
 
@@ -210,6 +211,13 @@ def _dials(played, harm):
             hit = harm.fault and call.node in harm.fault.hit and harm.fault.began < call.ended
             if not hit and not any(call.node in it.nodes and it.began < call.ended for it in played.drains):
                 yield Finding("needless-error", call.ended, str(call), STANDSTILL)
+
+
+def _has_lapsed(played, sharers, call):
+    """A name lapses when all that hold it have long been cut from the arbiter."""
+    places = set().union(*(played.actors[it].places(call.began, call.ended) for it in sharers))
+    faults = (it for it in played.faults if it.began + DEADLINE < call.ended < it.ended + DEADLINE)
+    return any(all(map(it.keeps_from_arbiter, places)) for it in faults)
 
 
 def _is_without_arbiter(played, fault, call):

@@ -1,4 +1,4 @@
-"""The rules about drains, a node's budget, and other users."""
+"""The rules about drains, listings, a node's budget, and other users."""
 
 from ..model import Finding
 
@@ -10,6 +10,10 @@ _WRITE_BYTES_MAX = 4 << 20
 def check(played, harm):
     for drain in played.drains:
         yield from _drain(played, drain)
+    for it in played.listings.values():
+        if it.status != 0:
+            text = f"`driftline {it.command}` at {it.began:.3f} exited {it.status}: {it.said}"
+            yield Finding("listing-failed", it.t, text)
     # A full node still carries each write that is in progress, and a flooder makes one at a time.
     flooders = sum(".flooder" in name for name in played.actors)
     for sample in played.memory:
