@@ -346,7 +346,14 @@ fn pauses(model: &Model, process: &Process) -> Spans {
 }
 
 fn running(model: &Model, process: &Process) -> Spans {
-    let frozen = process.attempts.iter().map(|&row| model.processes.attempts[row].stopped());
+    // Until a child is born, its descriptors stand still with its parent.
+    let line = std::iter::successors(Some((process, NEVER)), |(child, _)| {
+        Some((&model.processes.all[child.parent?], child.born))
+    });
+    let frozen = line.flat_map(|(process, until)| {
+        let stopped = process.attempts.iter().map(|&row| model.processes.attempts[row].stopped());
+        stopped.map(move |stopped| stopped.within(span(0, until)))
+    });
     pauses(model, process).or(&frozen.collect()).gaps(span(0, NEVER))
 }
 

@@ -95,9 +95,16 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                 // It waited for the listener that had the name, and that one closed. A name is
                 // released in the background, so the close may have come first.
                 let named = during.widened(SECOND, 0);
-                let outlived = failure == Failure::ConnectionRefused
-                    && names.sharers(model, name).any(|s| named.meets(span(s.closing, s.closed)))
-                    && may_be_displaced(model, names, name, lately);
+                let closed =
+                    names.sharers(model, name).any(|s| named.meets(span(s.closing, s.closed)))
+                        && may_be_displaced(model, names, name, lately);
+                // Or it died, and has the name until its node's lease runs out.
+                let leased = during.widened(STALE_NAME, 0);
+                let dies = |s: &Hold| leased.meets(span(model.owner(s).dying, model.owner(s).died));
+                let died =
+                    names.sharers(model, name).any(|s| model.owner(s).dying < s.closed && dies(s))
+                        && may_be_displaced(model, names, name, leased);
+                let outlived = failure == Failure::ConnectionRefused && (closed || died);
                 outlived || may_be_reset(model, names, name, caller, during) || shaken()
             }
         },

@@ -28,6 +28,8 @@ pub struct Process {
     pub id: ProcessId,
     pub label: u32,
     pub born: Nanos,
+    /// An earlier row.
+    pub parent: Option<usize>,
     /// In order, and never empty. A child's begin with its parent's, as its descriptors were there.
     pub stays: Vec<Stay>,
     pub attempts: Vec<usize>,
@@ -104,6 +106,7 @@ impl Processes {
             id,
             label: 0,
             born,
+            parent: None,
             stays: vec![Stay { during: span(born, NEVER), nodes: [node; 2] }],
             attempts: Vec::new(),
             asks: Vec::new(),
@@ -120,6 +123,7 @@ impl Processes {
     pub fn spawn(&mut self, parent: usize, child: ProcessId, since: Nanos, at: Nanos) -> usize {
         let stays = self.all[parent].stays_in(span(since, at)).to_vec();
         let row = self.row(child, at, self.all[parent].node());
+        self.all[row].parent = Some(parent).filter(|&parent| parent < row);
         if self.all[row].attempts.is_empty() && !stays.is_empty() {
             self.all[row].stays = stays;
         }

@@ -325,3 +325,20 @@ fn a_sharer_whose_source_died_in_its_move_is_out_of_service_only_without_the_arb
         s.call(caller, connect(), Err(Failure::ConnectionRefused));
     });
 }
+
+#[test]
+fn a_listener_that_died_beside_a_namesake_refuses_only_while_it_may_have_the_name() {
+    planted(RefusalWithoutCause, |s, bug| {
+        let [alive, other] = listener(s, "api");
+        s.close(other);
+        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
+        let ([closed, dead], caller) = (listener(s, "api"), s.process(0));
+        s.close(closed);
+        s.wait(6_000);
+        assert_ne!(s.place(alive.process).0, 2);
+        assert_eq!(s.place(dead.process).0, 2);
+        s.crash(2);
+        s.wait(if bug { 15_100 } else { 6_000 });
+        s.call(caller, connect(), Err(Failure::ConnectionRefused));
+    });
+}

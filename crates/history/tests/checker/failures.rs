@@ -458,3 +458,26 @@ fn only_a_reader_that_is_itself_lost_may_have_lost_a_writer_that_goes_on() {
         s.status(reader, Status { writers_lost: 1, reading_lost: !bug, ..Status::default() });
     });
 }
+
+#[test]
+fn a_child_is_excused_for_the_time_that_its_parent_was_frozen_and_no_longer() {
+    planted(LateError, |s, bug| {
+        let (_, reader) = s.pipe(0, 1);
+        s.crash(0);
+        s.wait(4_000);
+        let moving = s.seal(reader.process, 2);
+        s.wait(2_000);
+        moving.on_target(s, MoveStep::Prepared);
+        moving.on_source(s, MoveStep::Committed);
+        moving.run(s, STATE);
+        moving.end(s, MoveOutcome::Completed);
+        s.wait(if bug { 600 } else { 0 });
+        let process = s.process(2);
+        s.call(
+            reader.process,
+            Request::Spawn { give: vec![reader.descriptor] },
+            Ok(Reply::Spawned(process)),
+        );
+        s.status(End { process, descriptor: Descriptor(0), ..reader }, Status::default());
+    });
+}
