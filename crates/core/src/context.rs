@@ -16,7 +16,7 @@ use crate::call::{CallError, CallId, Framing, Reply};
 use crate::directory::Reach;
 use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
-use crate::limits::{BEAT, DEADLINE, HURRY, Limits, RETRY, ms};
+use crate::limits::{BEAT, DEADLINE, HURRY, Limits, RETRY, SUSPECT_UNHEARD, ms};
 use crate::marks::{Mark, Marks};
 use crate::names::Name;
 use crate::peers::Peers;
@@ -279,7 +279,11 @@ impl Context {
     /// A busy node is not a dead one. While either is behind on its links, the answer may be sitting
     /// in a queue, so only the signs of life can say that it will not come.
     pub fn waiting_since(&self, node: NodeId, since: Time) -> Time {
-        if self.peers.is_congested(self.now, node) { since.max(self.in_touch(node)) } else { since }
+        // A queue explains nothing that had run out of time by the end of a long pause.
+        let slept_through =
+            self.paused_for >= SUSPECT_UNHEARD && self.awake_since.since(since) >= DEADLINE;
+        let queued = self.peers.is_congested(self.now, node) && !slept_through;
+        if queued { since.max(self.in_touch(node)) } else { since }
     }
 
     /// How long to leave between tries that concern `node`. They only add to a queue that is long.

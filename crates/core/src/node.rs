@@ -305,7 +305,7 @@ impl Node {
             Message::ToReference { inbox, to, body } => {
                 endpoints.references.on_message(cx, node, inbox, to, body);
             }
-            Message::Offer { inbox } => endpoints.inboxes.on_offer(cx, node, inbox),
+            Message::Offer { inbox, stamp } => endpoints.inboxes.on_offer(cx, node, inbox, stamp),
             Message::ToMirror { inbox, ticket, body } => {
                 endpoints.inboxes.on_to_mirror(cx, node, inbox, ticket, body)
             }

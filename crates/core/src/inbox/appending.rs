@@ -68,6 +68,12 @@ impl Holder {
         let Some(writing) = seat.writing().filter(|writing| writing.saved < number) else { return };
         let outbox_is_second_copy = seat.node != cx.id;
         let nothing_to_copy = is_close && writing.saved + 1 == number;
+        // A standby that has taken over may be no reader's node, and then has to wait for one.
+        let broken = self.ledger.ending() == Some(Ending::Broken);
+        let only_close = writing.closed && writing.saved + 1 == writing.appended;
+        if !(only_close || broken || self.has_reader_here(cx)) {
+            return;
+        }
         if !self.shared && (outbox_is_second_copy || nothing_to_copy) {
             self.save(writer, number);
         } else {
@@ -78,13 +84,9 @@ impl Holder {
     /// For a writer that has attached, and may have missed any receipt.
     pub(super) fn acknowledge_again(&mut self, cx: &Context, writer: ReferenceId) {
         let seat = self.ledger.seats.get(writer).filter(|seat| seat.is_attached());
-        let Some(&Writing { appended, unread, .. }) = seat.and_then(Seat::writing) else { return };
-        let ended = self.ledger.ending().is_some();
-        if appended > 0 || ended {
+        let Some(&Writing { appended, .. }) = seat.and_then(Seat::writing) else { return };
+        if appended > 0 || self.ledger.ending().is_some() {
             self.receipts.push(writer);
-        }
-        // A standby that has taken over may be no reader's node, and then has to wait for one.
-        if ended || unread == 0 || self.has_reader_here(cx) {
             self.acknowledge(cx, writer, appended, false);
         }
     }

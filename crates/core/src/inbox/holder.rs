@@ -336,7 +336,9 @@ impl Holder {
         }
         self.apply(cx, Command::Attach { party, node });
         let Some(seat) = self.ledger.seats.get_mut(id) else { return };
-        seat.attach(in_touch);
+        // A stranger's greeting may have waited for the dial, and make any time of its look fresh.
+        let stranger = cx.in_touch(node) == Time::LONG_AGO && !cx.peers.is_congested(cx.now, node);
+        seat.attach(if stranger { Time::LONG_AGO } else { in_touch });
         // Whoever takes it out of a message has only the hint that it was sent with.
         seat.knows_address = party.epoch.keeper == Keeper::Owner;
         let reads_here = seat.reading().is_some() && node == cx.id;
@@ -354,6 +356,7 @@ impl Holder {
         } else {
             self.answer(cx, id, self.attached());
         }
+        self.review_forewarnings(cx);
         self.acknowledge_again(cx, id);
         if reads_here && !had_reader_here {
             self.acknowledge_all(cx);

@@ -98,11 +98,16 @@ impl Holder {
             .map_or(Fate::Stays, Fate::SwapsWith)
     }
 
-    pub(super) fn on_ticket(&mut self, cx: &mut Context, from: NodeId, ticket: Ticket) {
+    pub(super) fn on_ticket(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        ticket: Ticket,
+        offered: Time,
+    ) {
         let already = self.replication.standbys().any(|member| member.node == from);
         // After a pause, the mirror may have forgotten a ticket that has only now been read.
-        let fresh =
-            self.replication.offer.is_some_and(|(_, sent)| cx.now.since(sent) < DEADLINE / 2);
+        let fresh = self.replication.offer.is_some() && cx.now.since(offered) < DEADLINE / 2;
         if !fresh || already {
             return cx
                 .send(from, Message::ToMirror { inbox: self.id, ticket, body: ToMirror::Dismiss });
@@ -322,7 +327,7 @@ impl Holder {
             // Without signs of life, nothing would notice a cut heal and revive the link.
             cx.watch(node, false);
             cx.tick_by(cx.now + OFFER_PATIENCE);
-            cx.send(node, Message::Offer { inbox: self.id });
+            cx.send(node, Message::Offer { inbox: self.id, stamp: cx.now });
         }
     }
 }

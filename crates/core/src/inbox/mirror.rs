@@ -57,6 +57,10 @@ impl Mirror {
         self.address.node
     }
 
+    pub fn in_touch(&self) -> Time {
+        self.in_touch
+    }
+
     pub fn is_standby(&self) -> bool {
         self.candidacy.is_some()
     }

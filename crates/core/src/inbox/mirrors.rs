@@ -41,13 +41,13 @@ impl Mirrors {
         self.of(inbox).map(|(_, mirror)| mirror.address).max_by_key(|address| address.rank())
     }
 
-    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {
+    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId, echo: Time) {
         if cx.duty == Duty::Drained {
             return;
         }
         let ticket = Ticket(cx.mint.serial());
         self.tickets.insert((inbox, ticket), cx.now);
-        cx.send(from, Message::ToHolder { inbox, ticket, body: ToHolder::Ticket });
+        cx.send(from, Message::ToHolder { inbox, ticket, body: ToHolder::Ticket { echo } });
     }
 
     /// Returns the inbox, if this node is to hold it now.
@@ -189,8 +189,9 @@ impl Mirrors {
         let mut mirror = self.remove(cx, key)?;
         mirror.inherit_countdowns(cx, from, &handover.in_touch);
 
+        let in_touch = mirror.in_touch();
         let candidacy = mirror.candidacy.unwrap_or_else(Candidacy::default);
-        let replication = Replication::resume(cx.now, &handover, candidacy);
+        let replication = Replication::resume(in_touch, &handover, candidacy);
         let mut holder = Holder::new(cx, key.0, handover.address, mirror.ledger, replication);
         holder.declined = Turns::from_order(handover.declined);
         Some(holder)

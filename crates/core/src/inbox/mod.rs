@@ -164,8 +164,8 @@ impl Inboxes {
         self.absent.note_gone(now, reference);
     }
 
-    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {
-        self.mirrors.on_offer(cx, from, inbox);
+    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId, stamp: Time) {
+        self.mirrors.on_offer(cx, from, inbox, stamp);
     }
 
     pub fn on_to_mirror(
@@ -199,7 +199,7 @@ impl Inboxes {
         }
         self.update(cx, inbox, |holder, cx| match body {
             ToHolder::Idle => {}
-            ToHolder::Ticket => holder.on_ticket(cx, from, ticket),
+            ToHolder::Ticket { echo } => holder.on_ticket(cx, from, ticket, echo),
             ToHolder::Fed(fed) => holder.replication.on_fed(cx, from, ticket, fed),
             ToHolder::Gone => holder.replication.on_gone(from, ticket),
         });

@@ -82,13 +82,15 @@ impl Member {
 
 impl Replication {
     /// For a node that has been handed the inbox, with standbys that have all of it.
-    pub fn resume(now: Time, handover: &Handover, candidacy: Candidacy) -> Self {
+    ///
+    /// They count as last heard at `in_touch`: the handover may have sat out a cut, in which one took over.
+    pub fn resume(in_touch: Time, handover: &Handover, candidacy: Candidacy) -> Self {
         let member = |&(node, ticket)| Member {
             node,
             ticket,
             standing: Standing::Standby,
             demoting: false,
-            in_touch: now,
+            in_touch,
             seeded: true,
             has: handover.index,
             tight: false,

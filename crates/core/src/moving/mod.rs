@@ -112,7 +112,10 @@ impl Moves {
     /// Those for which another node may still need this one.
     pub fn unfinished(&self, cx: &Context) -> usize {
         let awaited = self.unconfirmed.values().filter(|&&target| cx.roster.contains(target));
-        self.departures.len() + self.arrivals.len() + awaited.count()
+        self.departures.len()
+            + self.arrivals.len()
+            + awaited.count()
+            + self.uninformed_sources(cx).count()
     }
 
     pub fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
@@ -302,6 +305,10 @@ impl Moves {
         targets
             .chain(self.arrivals.values().map(|arrival| arrival.source))
             .for_each(|node| cx.watch(node, false));
+        if cx.duty.is_leaving() {
+            let sources: Vec<_> = self.uninformed_sources(cx).collect();
+            sources.into_iter().for_each(|source| cx.watch(source, false));
+        }
         self.remembered.retain(|_, (_, ended)| cx.now.since(*ended) < DOUBT_MAX);
         self.unconfirmed.retain(|id, _| self.remembered.contains_key(id));
         for (&id, &target) in &self.unconfirmed {
@@ -310,6 +317,15 @@ impl Moves {
                 cx.send(target, Message::ToTarget { id, body: ToTarget::Commit });
             }
         }
+    }
+
+    /// Sources that have been out of touch since a move of theirs ended here. One may be in doubt,
+    /// with an arbiter that has forgotten, and then only this node can give it its process back.
+    fn uninformed_sources(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let sources = self.remembered.iter().map(|(id, &(_, ended))| (id.0.birth, ended));
+        sources
+            .filter(|&(source, ended)| cx.roster.contains(source) && cx.in_touch(source) < ended)
+            .map(|(source, _)| source)
     }
 
     fn departure_of(&self, process: ProcessId) -> Option<MoveId> {

@@ -11,13 +11,14 @@ mod tether;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use self::hold::Farewell;
 pub(crate) use self::{hold::Reference, tether::Tether};
 use crate::budget::Held;
 use crate::context::{Context, Custody};
 use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId, Table};
-use crate::limits::DEADLINE;
+use crate::limits::{DEADLINE, SUSPECT_UNHEARD};
 use crate::marks::Mark;
 use crate::time::Time;
 use crate::wire::*;
@@ -183,8 +184,10 @@ impl References {
         match custody {
             Custody::Begins => self.receive(cx, passed, keeper, None),
             Custody::Passes if kept => {
+                // A receipt may have waited for a failover, while the next keeper had it and died.
+                let late = if keeper == Keeper::Sender { SUSPECT_UNHEARD } else { Duration::ZERO };
                 if let Some(reference) = self.remove(cx, id) {
-                    reference.tether.send(cx, ToInbox::Detach { since: cx.now });
+                    reference.tether.send(cx, ToInbox::Detach { since: cx.now - late });
                 }
             }
             Custody::Ends if kept => {

@@ -49,8 +49,10 @@ pub(crate) struct Handover {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToHolder {
-    /// Answers an offer.
-    Ticket,
+    /// Answers an offer, with its stamp.
+    Ticket {
+        echo: Time,
+    },
     Fed(Fed),
     /// This node has no such mirror, having given up on a holder that was silent.
     Gone,

@@ -19,7 +19,7 @@ use crate::time::Time;
 
 /// The encoding is positional, so any change to a type in this module, to one that a move carries,
 /// or to the links' framing needs a new version. `cargo xtask protocol` sees to that for the types.
-pub const PROTOCOL_VERSION: u32 = 12;
+pub const PROTOCOL_VERSION: u32 = 13;
 
 /// What travels on a link.
 #[derive(Clone, Debug)]
@@ -82,6 +82,7 @@ pub(crate) enum Message {
     },
     Offer {
         inbox: InboxId,
+        stamp: Time,
     },
     ToMirror {
         inbox: InboxId,
@@ -167,7 +168,7 @@ impl Frame {
             Message::ToReference { body, .. } => body.kind(),
             Message::Offer { .. } => "offer",
             Message::ToMirror { body, .. } => body.kind(),
-            Message::ToHolder { body: ToHolder::Ticket, .. } => "mirror-ticket",
+            Message::ToHolder { body: ToHolder::Ticket { .. }, .. } => "mirror-ticket",
             Message::ToHolder { body: ToHolder::Fed(_), .. } => "fed",
             Message::ToHolder { body: ToHolder::Gone, .. } => "mirror-gone",
             Message::ToHolder { body: ToHolder::Idle, .. } => "mirror-idle",
@@ -185,7 +186,7 @@ impl Frame {
         match &self.0 {
             Message::ToInbox { inbox, .. }
             | Message::ToReference { inbox, .. }
-            | Message::Offer { inbox }
+            | Message::Offer { inbox, .. }
             | Message::ToMirror { inbox, .. }
             | Message::ToHolder { inbox, .. } => Some(*inbox),
             _ => None,

@@ -226,16 +226,21 @@ fn word_of_a_successor_does_not_restart_the_countdown_beside_a_deposed_holder() 
 
 #[test]
 fn a_successor_that_no_reader_reaches_confirms_no_write() {
-    let mut s = Scenario::new(4);
-    let (writer, reader) = s.pipe(1, 0);
-    s.share(reader, 0);
-    s.run(PROMPT);
-    s.lose(frames("receipt").from(0));
-    let write = s.start_write(writer, 24);
-    s.run(PROMPT);
-    s.strike(Fault::PowerLoss(0));
-    assert_eq!(s.within(PROMISED, write), Err(CallError::Unknown));
-    s.finish();
+    for read in [false, true] {
+        let mut s = Scenario::new(4);
+        let (writer, reader) = s.pipe(1, 0);
+        s.share(reader, 0);
+        s.run(PROMPT);
+        s.lose(frames("receipt").from(0));
+        let write = s.start_write(writer, 24);
+        if read {
+            assert_eq!(s.read(reader, 64), Ok(24));
+        }
+        s.run(PROMPT);
+        s.strike(Fault::PowerLoss(0));
+        assert_eq!(s.within(PROMISED, write), Err(CallError::Unknown));
+        s.finish();
+    }
 }
 
 #[test]
@@ -280,4 +285,22 @@ fn a_writer_beside_a_holder_that_can_only_hear_is_told_in_time() {
         let write = s.start_write(writer, 24);
         s.within(PROMISED, write).unwrap_err();
     }
+}
+
+#[test]
+fn a_ticket_that_sat_out_a_pause_is_not_taken_for_the_answer_to_a_later_offer() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 0);
+    let duplicate = s.start(reader.process, Request::Duplicate(reader.descriptor));
+    s.stop_before(frames("mirror-ticket"));
+    s.endure(Fault::Pause(0), LONG);
+    // A standby that had forgotten its ticket could not be got rid of.
+    s.strike(Fault::ArbiterDown);
+    s.stop_before(frames("offer"));
+    s.release(frames("mirror-ticket"));
+    s.run(10 * MS);
+    s.release_all();
+    s.within(SECOND, duplicate).unwrap();
+    s.write(writer, 24).unwrap();
+    s.finish();
 }
