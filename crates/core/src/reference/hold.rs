@@ -375,7 +375,8 @@ impl Reference {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.heed_forewarning(cx);
-        match self.tether.tick(cx) {
+        let pressed = self.outbox().is_some_and(Outbox::has_calls);
+        match self.tether.tick(cx, pressed) {
             Due::Nothing => {}
             Due::Attach => self.attach(cx),
             Due::Loss => {

@@ -34,6 +34,9 @@ pub(crate) struct Tether {
     pub premature: bool,
     /// When an attach was last left without an answer, so that a join may have had its effect.
     unanswered: Time,
+    /// An attach from this node was answered, so whoever has the inbox will push its address here.
+    #[serde(skip)]
+    findable: bool,
     registered: u64,
     /// Duplicates that have no seat yet, in the order of their numbers.
     children: Vec<ReferenceId>,
@@ -73,6 +76,7 @@ impl Tether {
             joining: None,
             premature: false,
             unanswered: Time::LONG_AGO,
+            findable: false,
             registered: 0,
             children: Vec::new(),
         }
@@ -200,7 +204,7 @@ impl Tether {
             self.answered = self.in_touch;
             self.hint = address;
             self.bond = Bond::Attached;
-            (self.joining, self.premature) = (None, false);
+            (self.joining, self.premature, self.findable) = (None, false, true);
         }
     }
 
@@ -288,7 +292,8 @@ impl Tether {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) -> Due {
+    /// `pressed` says that a write is waiting.
+    pub fn tick(&mut self, cx: &mut Context, pressed: bool) -> Due {
         if !self.is_restless(cx) {
             return Due::Nothing;
         }
@@ -317,7 +322,8 @@ impl Tether {
         // A node that is only slow will answer, and a lookup could cost three more handshakes.
         let only_slow = cx.peers.is_congested(cx.now, node)
             && (self.is_attached() || cx.now.since(cx.in_touch(node)) < SUSPECT_UNPROVEN);
-        if in_doubt && !only_slow {
+        // When a node dies, its peers have thousands of idle references, and nothing is to be found.
+        if in_doubt && !only_slow && (pressed || !self.findable) {
             self.look_up(cx);
         }
         Due::Nothing
@@ -336,6 +342,7 @@ impl Tether {
         self.in_touch = came_along.map_or(cx.local(source, self.in_touch), |_| cx.now);
         self.answered = came_along.map_or(cx.local(source, self.answered), |_| cx.now);
         self.hint = came_along.unwrap_or(self.hint);
+        self.findable = false;
     }
 
     fn look_up(&self, cx: &mut Context) {

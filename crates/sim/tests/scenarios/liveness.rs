@@ -140,6 +140,16 @@ fn a_slow_attach_does_not_trouble_the_directory() {
     }
 }
 
+#[test]
+fn an_idle_writer_does_not_look_for_an_inbox_that_died_with_its_node() {
+    for death in [Fault::Crash(1), Fault::PowerLoss(1)] {
+        let (mut s, _, losses) = idle_pipe();
+        s.strike(death);
+        assert_told(&mut s, &losses[..1]);
+        assert_eq!(s.marks().count(Mark::DirectoryLookup), 0);
+    }
+}
+
 /// It runs for a moment every 1.2 s, so its signs are always overdue.
 #[test]
 fn a_starved_node_keeps_its_streams_and_is_not_chased() {
