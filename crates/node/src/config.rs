@@ -8,9 +8,8 @@ use driftline_core::{Duty, NodeId, WRITE_BYTES_MAX};
 use driftline_pki::Credentials;
 use serde::{Deserialize, Serialize};
 
-use crate::users::Users;
-
 use crate::Error;
+use crate::users::Users;
 
 #[derive(Clone)]
 pub struct Config {

@@ -18,9 +18,8 @@ use mio::{Interest, Registry};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
-use crate::host::Tenants;
 use crate::token::Source;
-use crate::users::{Owner, Warrant};
+use crate::users::{Owner, Tenants, Warrant};
 
 pub trait Program {
     /// The process runs for the first time. What its parent gave it are descriptors 0, 1, 2...
@@ -119,6 +118,8 @@ impl Launch {
     }
 }
 
+/// The kind of the programs that speak the local API.
+pub(crate) const CLIENT: &str = "client";
 /// Starts the name of each kind that clients may launch.
 pub(crate) const OFFERED: &str = "offered ";
 

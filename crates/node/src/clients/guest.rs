@@ -19,8 +19,8 @@ use super::account::{Calls, Charge};
 use super::child::Child;
 use super::reply::{self, Failure};
 use super::wire::{Received, Trouble, Wire};
-use super::{Commons, KIND, Message, message, naming};
-use crate::program::{Anchor, Context, Launch, Pace, Program};
+use super::{Commons, Message, message, naming};
+use crate::program::{Anchor, CLIENT, Context, Launch, Pace, Program};
 use crate::users::{REASON_CHARS_MAX, visible};
 
 /// A frozen process gets no replies, so one that does not save itself is let go.
@@ -248,7 +248,7 @@ impl Guest {
             self.commons.names.find(&name).ok_or(Failure(Cause::NoSuchNode, message))
         };
         let target = on.map(find).transpose();
-        self.bear(cx, give, Launch { kind: KIND.to_owned(), command, arguments }, target);
+        self.bear(cx, give, Launch { kind: CLIENT.to_owned(), command, arguments }, target);
     }
 
     fn bear(

@@ -14,8 +14,7 @@ mod usher;
 mod wire;
 
 use std::cell::RefCell;
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::rc::Rc;
 
 use mio::Registry;
@@ -25,15 +24,14 @@ use self::guest::Guest;
 pub use self::message::Message;
 pub use self::usher::{USHER_ARGUMENT, usher};
 use crate::control::Refusal;
-use crate::host::{Newborn, Tenants};
+use crate::host::Newborn;
 use crate::peers::Names;
-use crate::program::Programs;
+use crate::program::{CLIENT, Programs};
 use crate::token::Source;
 use crate::unix::Listener;
-use crate::users::{Owner, Quota};
+use crate::users::{Owner, Quota, Tenants};
+use crate::{Config, Error};
 
-/// As the host knows these programs.
-pub(crate) const KIND: &str = "client";
 const CLIENTS_MAX: usize = 1024;
 
 pub(crate) struct Clients {
@@ -53,19 +51,20 @@ struct Commons {
 
 impl Clients {
     pub fn bind(
-        path: &Path,
+        config: &Config,
         registry: &Registry,
         names: Names,
-        bytes_max: usize,
         descriptors: usize,
-        quota: Quota,
-    ) -> io::Result<Self> {
-        let listener = Listener::bind(path, 0o666, registry, Source::ClientListener)?;
-        let accounts = RefCell::new(Accounts::new(bytes_max, descriptors.min(CLIENTS_MAX), quota));
+    ) -> Result<Self, Error> {
+        let path = driftline_local::socket_beside(&config.control);
+        let failed = |source| Error::Control { path: path.clone(), source };
+        let listener =
+            Listener::bind(&path, 0o666, registry, Source::ClientListener).map_err(failed)?;
+        let (bytes_max, clients_max) = (config.bounds().client_bytes, descriptors.min(CLIENTS_MAX));
         let commons = Rc::new(Commons {
-            socket: std::path::absolute(path)?,
+            socket: std::path::absolute(&path).map_err(failed)?,
             names,
-            accounts,
+            accounts: RefCell::new(Accounts::new(bytes_max, clients_max, config.users.quota)),
             pace: RefCell::default(),
         });
         Ok(Self { listener, commons, knocked: false })
@@ -80,7 +79,7 @@ impl Clients {
             let commons = self.commons.clone();
             move |bytes| Ok(Box::new(make(commons.clone(), bytes)?) as _)
         });
-        programs.register(KIND, launch, restore);
+        programs.register(CLIENT, launch, restore);
     }
 
     /// The next client, if one is waiting. One that may not come in is told why.
@@ -98,6 +97,6 @@ impl Clients {
         }
         let payer = tenants.users.account_of(&owner);
         let guest = Guest::connected(self.commons.clone(), owner.uid, payer, socket);
-        Some(Newborn::running(owner.into(), KIND, "a new client".to_owned(), Box::new(guest)))
+        Some(Newborn::running(owner.into(), CLIENT, "a new client".to_owned(), Box::new(guest)))
     }
 }

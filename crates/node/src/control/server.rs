@@ -56,10 +56,15 @@ impl Departing {
     }
 
     pub fn turn_back_with(self, refusal: Refusal) {
-        let mut pipe = Pipe::new(self.socket, 0);
-        pipe.queue(&Incoming::Reply(RequestId::REACH, Err(refusal)));
-        pipe.flush().ok();
+        turn_away(self.socket, RequestId::REACH, refusal);
     }
+}
+
+/// Says why, and hangs up.
+fn turn_away(socket: UnixStream, request: RequestId, refusal: Refusal) {
+    let mut pipe = Pipe::new(socket, 0);
+    pipe.queue(&Incoming::Reply(request, Err(refusal)));
+    pipe.flush().ok();
 }
 
 pub(crate) struct Server {
@@ -128,9 +133,7 @@ impl Server {
             Ok(()) => (!is_admin && !self.has_place_for(&user)).then_some(Refusal::Overloaded),
         };
         if let Some(refusal) = refusal {
-            let mut pipe = Pipe::new(socket, 0);
-            pipe.queue(&Incoming::Reply(RequestId(0), Err(refusal)));
-            return drop(pipe.flush());
+            return turn_away(socket, RequestId(0), refusal);
         }
         self.numbers_used += 1;
         let token = Source::Client(self.numbers_used).into();

@@ -48,7 +48,7 @@ impl Daemon {
         }
     }
 
-    /// `None` leaves the reply to the host.
+    /// `None` means that the reply comes later, or from another node.
     fn answer(
         &mut self,
         asker: Asker,
@@ -56,11 +56,7 @@ impl Daemon {
         request: Request,
     ) -> Result<Option<Response>, Refusal> {
         Ok(Some(match request {
-            Request::Info => Response::Info(Info {
-                identity: Identity { duty: self.core.duty(), ..self.host.identity().clone() },
-                pid: std::process::id(),
-                roster_size: self.peers.listed().len() as u32,
-            }),
+            Request::Info => Response::Info(self.info()),
             Request::Roster => Response::Roster(self.peers.listed().collect()),
             Request::Departed => Response::Roster(self.peers.departed().map(Into::into).collect()),
             Request::Arbiter => return self.call_roll(asker, &caller).map(|()| None),
@@ -99,10 +95,7 @@ impl Daemon {
                 self.open_inbound_door(caller, listen, &name)?
             }
             Request::OpenOutboundDoor { name } => {
-                let name = self.resolve(&caller, &name, Use::Make)?;
-                let command = format!("door {name} to the network");
-                let door = Box::new(OutboundDoor::new(name, self.doors.clone()));
-                self.launch(Newborn::pinned(caller, command, door, Some(asker)))?;
+                self.open_outbound_door(asker, caller, &name)?;
                 return Ok(None);
             }
             Request::Tie(process) => {
@@ -128,8 +121,18 @@ impl Daemon {
         }))
     }
 
-    fn resolve(&self, caller: &Owner, name: &str, wanted: Use) -> Result<String, Refusal> {
-        self.host.users().resolve(caller, name, wanted).map(|it| it.name).map_err(Refusal::Denied)
+    fn info(&self) -> Info {
+        Info {
+            identity: Identity { duty: self.core.duty(), ..self.host.identity().clone() },
+            pid: std::process::id(),
+            roster_size: self.peers.listed().len() as u32,
+        }
+    }
+
+    /// Only a name's owner may put it on the network.
+    fn resolve_for_door(&self, caller: &Owner, name: &str) -> Result<String, Refusal> {
+        let named = self.host.users().resolve(caller, name, Use::Make);
+        named.map(|it| it.name).map_err(Refusal::Denied)
     }
 
     fn reach(&mut self, asker: Asker, caller: &Owner, name: &str) {
@@ -176,8 +179,7 @@ impl Daemon {
         listen: SocketAddr,
         name: &str,
     ) -> Result<Response, Refusal> {
-        // Only a name's owner may put it on the network.
-        let name = self.resolve(&caller, name, Use::Make)?;
+        let name = self.resolve_for_door(&caller, name)?;
         let allowance = self.doors.of_user(caller.uid, self.host.users().quota_of(&caller));
         let bound = InboundDoor::bind(listen, name.clone(), allowance);
         let (door, address) = bound.map_err(|source| {
@@ -186,6 +188,19 @@ impl Daemon {
         let command = format!("door {address} to {name}");
         let newborn = Newborn::pinned(caller, command, Box::new(door), None);
         Ok(Response::Door { process: self.launch(newborn)?, address })
+    }
+
+    /// The door replies to `asker` itself, once it listens.
+    fn open_outbound_door(
+        &mut self,
+        asker: Asker,
+        caller: Rc<Owner>,
+        name: &str,
+    ) -> Result<(), Refusal> {
+        let name = self.resolve_for_door(&caller, name)?;
+        let command = format!("door {name} to the network");
+        let door = Box::new(OutboundDoor::new(name, self.doors.clone()));
+        self.launch(Newborn::pinned(caller, command, door, Some(asker))).map(drop)
     }
 
     pub(super) fn launch(&mut self, newborn: Newborn) -> Result<ProcessId, Refusal> {

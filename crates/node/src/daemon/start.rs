@@ -43,11 +43,7 @@ impl Daemon {
         config.check()?;
         let bounds = config.bounds();
         let descriptors = raise_descriptor_limit();
-        sys::keep_freed_memory(FREED_BYTES_KEPT);
-        if let Err(error) = sys::prefer_short_slices(SCHEDULER_SLICE) {
-            debug!("the scheduler's slice stays as it is: {error}");
-        }
-        let spin = super::Spin::new(config.spin);
+        tune_process();
         let poll = Poll::new()?;
         let registry = || poll.registry().try_clone();
         let service =
@@ -59,17 +55,8 @@ impl Daemon {
         let control = Server::bind(&config.control, registry()?, bounds.control_bytes)
             .map_err(|source| Error::Control { path: config.control.clone(), source })?;
         let mut peers = Peers::default();
-        let path = driftline_local::socket_beside(&config.control);
-        let names = peers.names.clone();
-        let clients = Clients::bind(
-            &path,
-            poll.registry(),
-            names,
-            bounds.client_bytes,
-            descriptors / 4,
-            config.users.quota,
-        )
-        .map_err(|source| Error::Control { path, source })?;
+        let clients =
+            Clients::bind(&config, poll.registry(), peers.names.clone(), descriptors / 4)?;
         clients.register(&mut programs);
         let Config { name, zone, credentials, arbiter: members, budget_bytes, users, .. } = config;
         let (address, sign_key) = (listener.local_addr()?, signs.public_key());
@@ -103,7 +90,7 @@ impl Daemon {
             sockets: Default::default(),
             last_open: Instant::now(),
             slice: super::SLICE,
-            spin,
+            spin: super::Spin::new(config.spin),
             chores_at: Instant::now(),
             // Nodes that were started together are not to trim together.
             trim_at: Instant::now() + super::TRIM_GAP.mul_f64(id.0 as f64 / u64::MAX as f64),
@@ -118,6 +105,13 @@ impl Daemon {
             arbiter,
             arbiter_events,
         })
+    }
+}
+
+fn tune_process() {
+    sys::keep_freed_memory(FREED_BYTES_KEPT);
+    if let Err(error) = sys::prefer_short_slices(SCHEDULER_SLICE) {
+        debug!("the scheduler's slice stays as it is: {error}");
     }
 }
 

@@ -5,7 +5,6 @@ use std::time::Instant;
 use driftline_core::{Call, CallError, CallId, ProcessId, Reply, Request};
 
 use super::Host;
-use super::process::{Body, Process};
 use crate::control::{HostUsage, ProcessInfo};
 use crate::load::{Meter, Used, Window, daemon_cpu_us};
 
@@ -105,14 +104,5 @@ impl Host {
             pid,
             load: process.books.meter.load(&self.books.window, pid.map(Used::by_family)),
         })
-    }
-}
-
-impl Process {
-    fn pid(&self) -> Option<u32> {
-        match &self.body {
-            Body::Alive(program) => program.pid(),
-            Body::Unborn(_) => None,
-        }
     }
 }

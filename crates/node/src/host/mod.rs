@@ -7,7 +7,6 @@ mod books;
 mod moves;
 mod owners;
 mod process;
-mod tenants;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -24,11 +23,10 @@ use rustc_hash::FxHashMap;
 use self::books::Books;
 use self::moves::Moves;
 use self::process::{Body, Process, Wake};
-pub(crate) use self::tenants::Tenants;
 use crate::Identity;
 use crate::control::{Asker, Event, Notice, Refusal, Response};
 use crate::program::{Anchor, Context, Launch, Order, Program, Programs, Step};
-use crate::users::{Owner, Users};
+use crate::users::{Owner, Tenants, Users};
 
 /// With this many calls waiting for the core, timers and clients get only one go in each turn.
 const BACKLOG_MAX: usize = 256;

@@ -9,9 +9,8 @@ use driftline_core::{CallId, MoveId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::books::Entry;
-use crate::clients;
 use crate::control::Asker;
-use crate::program::{Anchor, Launch, OFFERED, Program, Programs};
+use crate::program::{Anchor, CLIENT, Launch, OFFERED, Program, Programs};
 use crate::users::{Owner, Who};
 
 pub(super) struct Process {
@@ -72,7 +71,7 @@ impl Passport {
 
     /// One of the operating system's, that is.
     pub fn stands_for_a_program(&self) -> bool {
-        self.kind == clients::KIND || self.kind.starts_with(OFFERED)
+        self.kind == CLIENT || self.kind.starts_with(OFFERED)
     }
 }
 
@@ -108,6 +107,13 @@ impl Process {
 
     pub fn can_take(&self, wake: &Wake) -> bool {
         self.can_run() || (self.owes.is_some() && wake.asker().is_none())
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        match &self.body {
+            Body::Alive(program) => program.pid(),
+            Body::Unborn(_) => None,
+        }
     }
 
     pub fn anchor(&self) -> Option<Anchor> {

@@ -104,6 +104,13 @@ pub(super) struct Greeted {
     pub frames: Vec<Vec<u8>>,
 }
 
+impl Greeted {
+    fn by(caller: Entry, connection: Box<Connection>, serial: u64) -> Self {
+        let (peer, caller) = (caller.id, Some(caller));
+        Self { connection, peer, serial, caller, visitor: None, frames: Vec::new() }
+    }
+}
+
 impl Handshake {
     pub fn dial(from: IpAddr, to: &Entry) -> io::Result<Self> {
         let socket = tcp::socket(to.address)?;
@@ -243,26 +250,10 @@ fn on_hello(
             Fault::Restarted(to)
         }
         Ok(Greeting::Hello { from, serial, .. }) if from.id != us.me.id => {
-            let (peer, caller) = (from.id, Some(from));
-            return Ok(Greeted {
-                connection,
-                peer,
-                serial,
-                caller,
-                visitor: None,
-                frames: Vec::new(),
-            });
+            return Ok(Greeted::by(from, connection, serial));
         }
         Ok(Greeting::Visit { from, user, .. }) => {
-            let (peer, caller, visitor) = (from.id, Some(from), Some(user));
-            return Ok(Greeted {
-                connection,
-                peer,
-                serial: 0,
-                caller,
-                visitor,
-                frames: Vec::new(),
-            });
+            return Ok(Greeted { visitor: Some(user), ..Greeted::by(from, connection, 0) });
         }
         Ok(_) => return Err(Fault::Malformed("something other than a hello")),
         Err(fault) => fault,

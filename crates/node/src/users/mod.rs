@@ -4,6 +4,7 @@
 //! wherever it moves, and every node judges it again by its own settings.
 
 mod names;
+mod tenants;
 mod warrant;
 
 use std::os::fd::{AsFd, AsRawFd};
@@ -16,6 +17,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::names::Use;
+pub(crate) use self::tenants::Tenants;
 pub use self::warrant::Warrant;
 use crate::sys;
 

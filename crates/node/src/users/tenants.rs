@@ -1,11 +1,11 @@
-//! What the host keeps for each user: how many processes they have here, and their turns to move.
+//! What a node keeps for each user: how many processes they have here, and their turns to move.
 
 use std::collections::VecDeque;
 
 use driftline_core::Input;
 use rustc_hash::FxHashMap;
 
-use crate::users::{Owner, Users};
+use super::{Owner, Users};
 
 /// Few moves leave a node at a time, and a user's program can make its own slow.
 const MOVES_AT_ONCE: usize = 2;
@@ -40,7 +40,7 @@ impl Tenants {
     }
 
     /// Says whether it was counted, and so must be given back.
-    pub(super) fn take_place(&mut self, user: &Owner) -> Result<bool, String> {
+    pub fn take_place(&mut self, user: &Owner) -> Result<bool, String> {
         let counts = !self.users.is_admin(user);
         if counts {
             self.check_place(user, 0)?;
@@ -49,18 +49,18 @@ impl Tenants {
         Ok(counts)
     }
 
-    pub(super) fn give_back_place(&mut self, uid: u32) {
+    pub fn give_back_place(&mut self, uid: u32) {
         self.change(uid, |tenant| tenant.processes -= 1);
     }
 
-    pub(super) fn has_many_moves_waiting(&self, uid: u32) -> bool {
+    pub fn has_many_moves_waiting(&self, uid: u32) -> bool {
         self.tenants
             .get(&uid)
             .is_some_and(|it| it.waiting_moves.len() >= self.users.quota.processes)
     }
 
     /// Returns the move if it may begin now.
-    pub(super) fn queue_move(&mut self, uid: u32, begin: Input) -> Option<Input> {
+    pub fn queue_move(&mut self, uid: u32, begin: Input) -> Option<Input> {
         self.change(uid, |tenant| {
             tenant.waiting_moves.push_back(begin);
             tenant.next_move()
@@ -68,7 +68,7 @@ impl Tenants {
     }
 
     /// Returns the move that may begin in its place.
-    pub(super) fn end_move(&mut self, uid: u32) -> Option<Input> {
+    pub fn end_move(&mut self, uid: u32) -> Option<Input> {
         self.change(uid, |tenant| {
             tenant.moves -= 1;
             tenant.next_move()
