@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Lines, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{ChildStdout, Command, Stdio};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use serde_json::{Value, json};
 
 use crate::sandbox::{Sandbox, eventually, text};
@@ -237,4 +237,20 @@ fn a_command_and_a_node_of_different_releases_say_so_and_do_nothing() {
     let node = UnixListener::bind(sockets.join("n1")).unwrap();
     std::thread::spawn(move || node.accept().unwrap().0.write_all(&word(theirs)));
     sandbox.fails("cordon n1", 1, &[&format!("protocol {theirs} and this program {ours}")]);
+}
+
+#[test]
+fn sigterm_stops_a_node_that_still_waits_for_its_arbiter() {
+    let sandbox = Sandbox::new();
+    sandbox.ok("certs --out pki alpha");
+    let arbiter = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut node = sandbox.start(&format!(
+        "node --name alpha --listen 127.0.0.1:0 --arbiter {} \
+         --cacert pki/ca.pem --cert pki/alpha.pem --key pki/alpha.key",
+        arbiter.local_addr().unwrap()
+    ));
+    arbiter.set_nonblocking(true).unwrap();
+    eventually("it dials the arbiter", || arbiter.accept().is_ok());
+    rustix::process::kill_process(Pid::from_child(&node), Signal::TERM).unwrap();
+    eventually("it stops", || node.try_wait().unwrap().is_some());
 }

@@ -20,21 +20,27 @@ pub(crate) struct Service {
     config: Config,
     reread: Reread,
     hangup: Signal,
-    terminate: Signal,
+    terminate: Option<Signal>,
     systemd: Option<Systemd>,
 }
 
 /// A signal that wakes the loop, and is then remembered until it is taken.
-pub(crate) struct Signal {
+struct Signal {
     raised: Arc<AtomicBool>,
     bell: UnixStream,
 }
 
 impl Service {
     pub fn new(config: Config, reread: Reread, registry: &Registry) -> io::Result<Self> {
-        let (hangup, terminate) =
-            (Signal::catch(SIGHUP, registry)?, Signal::catch(SIGTERM, registry)?);
-        Ok(Self { config, reread, hangup, terminate, systemd: Systemd::find() })
+        let hangup = Signal::catch(SIGHUP, registry)?;
+        Ok(Self { config, reread, hangup, terminate: None, systemd: Systemd::find() })
+    }
+
+    /// Until now SIGTERM has ended the process: a node may wait for its arbiter for ever, and has
+    /// nothing to drain meanwhile.
+    pub fn on_joined(mut self, registry: &Registry) -> io::Result<Self> {
+        self.terminate = Some(Signal::catch(SIGTERM, registry)?);
+        Ok(self)
     }
 }
 
@@ -48,7 +54,7 @@ impl Daemon {
                 Err(error) => error!("the settings stay as they were: {error}"),
             }
         }
-        if service.terminate.take() {
+        if service.terminate.as_mut().is_some_and(Signal::take) {
             self.drain_and_stop(service.config.drain_timeout);
         }
         self.service = Some(service);
@@ -81,7 +87,7 @@ impl Daemon {
 }
 
 impl Signal {
-    pub fn catch(signal: i32, registry: &Registry) -> io::Result<Self> {
+    fn catch(signal: i32, registry: &Registry) -> io::Result<Self> {
         let (mut bell, clapper) = UnixStream::pair()?;
         registry.register(&mut bell, Source::Wake.into(), Interest::READABLE)?;
         let raised = Arc::default();
@@ -91,7 +97,7 @@ impl Signal {
         Ok(Self { raised, bell })
     }
 
-    pub fn take(&mut self) -> bool {
+    fn take(&mut self) -> bool {
         let raised = self.raised.swap(false, Ordering::SeqCst);
         while raised && self.bell.read(&mut [0; 64]).is_ok_and(|count| count > 0) {}
         raised

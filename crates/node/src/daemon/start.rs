@@ -68,6 +68,7 @@ impl Daemon {
         let client = ClientConfig { arbiter: members.clone(), me, credentials };
         let (arbiter, arbiter_events) = Client::start(client, move || drop(waker.wake()))?;
         let era = join(&arbiter_events, &mut peers, &mut us, &members)?;
+        let service = service.map(|it| it.on_joined(poll.registry())).transpose()?;
         info!(node = identity.name, %id, %address, "joined the cluster");
 
         let clock = Clock::new(poll.registry())?;
