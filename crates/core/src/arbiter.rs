@@ -67,3 +67,10 @@ pub enum Answer {
     /// No answer came in about a second. The query may have taken effect, or may yet.
     Unavailable,
 }
+
+/// A name, with what it stood for when this node learnt it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Name {
+    pub text: String,
+    pub binding: Binding,
+}

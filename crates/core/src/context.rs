@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::arbiter::{Era, Query, QueryId, Question};
+use crate::arbiter::{Era, Name, Query, QueryId, Question};
 use crate::buddies::Buddies;
 use crate::budget::Budget;
 use crate::call::{CallError, CallId, Framing, Reply};
@@ -18,7 +18,6 @@ use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::limits::{BEAT, DEADLINE, HURRY, Limits, RETRY, SUSPECT_UNHEARD, ms};
 use crate::marks::{Mark, Marks};
-use crate::names::Name;
 use crate::peers::Peers;
 use crate::roster::{Duty, Roster};
 use crate::time::Time;

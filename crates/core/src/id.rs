@@ -5,8 +5,6 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::call::Direction;
-
 /// One run of one daemon. The driver draws it afresh at every start.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
@@ -76,13 +74,6 @@ identifiers! {
 impl Id {
     pub(crate) const MIN: Self = Self { birth: NodeId(0), serial: 0 };
     pub(crate) const MAX: Self = Self { birth: NodeId(u64::MAX), serial: u64::MAX };
-}
-
-impl InboxId {
-    /// The reference that the inbox is made with, so that either end can name the other's.
-    pub(crate) fn first_reference(self, direction: Direction) -> ReferenceId {
-        ReferenceId(Id { serial: self.0.serial.wrapping_add(1 + direction as u64), ..self.0 })
-    }
 }
 
 /// Makes this node's identifiers.

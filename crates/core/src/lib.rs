@@ -9,6 +9,7 @@ mod arbiter;
 mod buddies;
 mod budget;
 mod call;
+mod condition;
 mod context;
 mod directory;
 mod drain;

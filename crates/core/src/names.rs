@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::arbiter::{Answer, Binding, Query};
+use crate::arbiter::{Answer, Name, Query};
 use crate::context::{Asker, Context, Event, Parting};
 use crate::id::{NodeId, ProcessId};
 use crate::limits::{LINGER, ms};
@@ -20,12 +18,6 @@ use crate::wire::Message;
 /// A query that went unanswered may yet take effect, and undo a later one. So the later one is made
 /// again at every census for this long.
 const RECHECK: Duration = ms(5_000);
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Name {
-    pub text: String,
-    pub binding: Binding,
-}
 
 #[derive(Default)]
 pub(crate) struct Names {

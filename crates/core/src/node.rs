@@ -287,7 +287,6 @@ impl Node {
             Event::Nested(reader, depth) => endpoints.references.on_nested(cx, reader, depth),
             Event::SeatGone(reference) => endpoints.inboxes.note_gone(cx.now, reference),
             Event::KeepName(name) => endpoints.names.keep(name),
-
             Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
             Event::Publish(inbox, address, reach) => directory.publish(inbox, address, reach),
             Event::Lookup(inbox, reach) => directory.look_up(inbox, reach),

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use crate::condition::{BEHIND_FOR, Condition};
 use crate::driver::Effect;
 use crate::id::{NodeId, Table};
 use crate::limits::*;
@@ -28,14 +29,9 @@ const PROBE_PERIOD: Duration = ms(100);
 /// A node that is slow gets suspected by all its peers. At the full rate, their probes would cost it
 /// ten times as much as the signs that it could barely afford.
 const STRAINED_PROBE_PERIOD: Duration = SIGN_PERIOD;
-/// A node is strained if two ticks in a row come this late. A pause delays only one.
-const TICK_LATE: Duration = ms(100);
-const STRAINED_FOR: Duration = ms(3_000);
 /// A live node answers sooner than this after its link broke.
 const SUSPECT_BROKEN: Duration = ms(250);
 const ECHO_AGE_MAX: Duration = ms(1_200);
-/// Outlasts the time between two signs.
-const BEHIND_FOR: Duration = ms(2_000);
 const LINK_IDLE_MAX: Duration = ms(60_000);
 /// Lets the estimate of a peer's clock follow one that runs slow.
 const DRIFT_PER_SIGN: Duration = ms(1);
@@ -47,15 +43,6 @@ pub(crate) struct Peers {
     own: Condition,
     /// Sent since the last tick.
     seekings: usize,
-}
-
-/// What this node says of itself in every sign.
-#[derive(Clone, Copy, Default)]
-struct Condition {
-    behind: Option<Time>,
-    strained: Option<Time>,
-    /// How late the last tick came.
-    lateness: Duration,
 }
 
 struct Peer {
@@ -130,10 +117,7 @@ impl Peers {
     }
 
     pub fn note_tick(&mut self, now: Time, due: Time) {
-        let before = std::mem::replace(&mut self.own.lateness, now.since(due));
-        if before.min(self.own.lateness) >= TICK_LATE {
-            self.own.strained = Some(now);
-        }
+        self.own.note_tick(now, due);
     }
 
     /// This node is short of CPU.
@@ -365,16 +349,6 @@ struct Post<'a> {
     now: Time,
     own: Condition,
     out: &'a mut Vec<Effect>,
-}
-
-impl Condition {
-    fn is_behind(self, now: Time) -> bool {
-        self.behind.is_some_and(|at| now.since(at) < BEHIND_FOR)
-    }
-
-    fn is_strained(self, now: Time) -> bool {
-        self.strained.is_some_and(|at| now.since(at) < STRAINED_FOR)
-    }
 }
 
 impl Peer {

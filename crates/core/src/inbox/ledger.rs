@@ -9,13 +9,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::seat::{Reading, Role, Seat, Unconfirmed};
-use crate::arbiter::{Binding, Question};
+use crate::arbiter::{Binding, Name, Question};
 use crate::budget::Account;
 use crate::call::{Direction, Framing};
 use crate::context::Custody;
 use crate::id::{NodeId, ReferenceId};
 use crate::limits::{PARCEL_BYTES, SET_ASIDE_MAX, WRITE_OVERHEAD_BYTES};
-use crate::names::Name;
 use crate::time::Time;
 use crate::vec_map::VecMap;
 use crate::wire::{Ending, Grant, Item, Losses, Parcel, Party, Want};

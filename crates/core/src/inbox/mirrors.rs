@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use super::candidacy::Candidacy;
+use super::footprint::Footprint;
 use super::holder::Holder;
 use super::ledger::Ledger;
 use super::mirror::{Fate, Mirror};
 use super::replication::Replication;
 use super::turns::Turns;
-use super::{Footprint, Name};
-use crate::arbiter::{Answer, Question};
+use crate::arbiter::{Answer, Name, Question};
 use crate::context::{Context, Custody, Parting};
 use crate::id::{InboxId, NodeId};
 use crate::limits::DEADLINE;

@@ -3,6 +3,7 @@
 mod absent;
 mod appending;
 mod candidacy;
+mod footprint;
 mod forewarning;
 mod holder;
 mod keeping;
@@ -12,30 +13,29 @@ mod mirrors;
 mod nesting;
 mod placement;
 mod replication;
+mod sealed;
 mod seat;
 mod turns;
 
 use std::collections::BTreeSet;
 use std::mem::take;
 
-use serde::{Deserialize, Serialize};
-
 use self::absent::{Absent, Parked};
+use self::footprint::Footprint;
 use self::holder::Holder;
 use self::keeping::Fate;
 pub(crate) use self::ledger::{Command, Ledger};
 use self::mirrors::Mirrors;
 use self::replication::{Member, Replication};
+pub(crate) use self::sealed::SealedInbox;
 pub(crate) use self::turns::Order;
 use self::turns::Turns;
 use crate::arbiter::{Answer, Question};
-use crate::budget::{Account, Held};
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event, Parting};
 use crate::directory::Reach;
 use crate::id::{InboxId, NodeId, ReferenceId, Table};
 use crate::marks::Mark;
-use crate::names::Name;
 use crate::time::Time;
 use crate::view::{EndView, InboxView, Place, Usage};
 use crate::wire::*;
@@ -52,47 +52,6 @@ pub(crate) struct Inboxes {
     changed: Table<InboxId, bool>,
     /// Holders that need looking at on every tick. The rest wait for a census.
     restless: BTreeSet<InboxId>,
-}
-
-/// An inbox that travels with its sole reader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SealedInbox {
-    pub id: InboxId,
-    pub address: Address,
-    pub ledger: Ledger,
-    declined: Order,
-    /// The source's mirrors, which stay the second copy until the move is over.
-    #[serde(skip)]
-    mirrors: Vec<(NodeId, Ticket)>,
-}
-
-/// What a copy of an inbox takes of the node's budget and of the names.
-#[derive(Default)]
-struct Footprint {
-    account: Account,
-    bytes: u64,
-    name: Option<Name>,
-}
-
-impl Footprint {
-    fn of(holder: &Holder) -> Self {
-        let Holder { ledger, .. } = holder;
-        Self { account: ledger.account, bytes: ledger.bytes(), name: ledger.name().cloned() }
-    }
-
-    fn change_to(self, cx: &mut Context, after: Self, parting: Parting) {
-        let (before, now) = (Held::bytes(self.bytes), Held::bytes(after.bytes));
-        if self.account == after.account {
-            cx.budget.record(self.account, before, now);
-        } else {
-            cx.budget.record(self.account, before, Held::NOTHING);
-            cx.budget.record(after.account, Held::NOTHING, now);
-        }
-        if self.name != after.name {
-            cx.events.extend(after.name.map(Event::KeepName));
-            cx.events.extend(self.name.map(|name| Event::ReleaseName(name, parting)));
-        }
-    }
 }
 
 impl Inboxes {
@@ -494,39 +453,5 @@ impl Inboxes {
         before.change_to(cx, Footprint::of(holder), Parting::ForGood);
         holder.call_turns(cx);
         self.changed.entry(id).or_default();
-    }
-}
-
-impl SealedInbox {
-    /// Tells every reference that stays behind, or is elsewhere.
-    ///
-    /// `body` is given the start of the countdown: the seal, or the seat's last sign of life before it.
-    pub fn tell_seats(&self, cx: &mut Context, sealed: Time, body: impl Fn(Time) -> ToReference) {
-        for (reference, seat) in
-            self.ledger.seats.iter().filter(|(_, seat)| seat.writing().is_some())
-        {
-            let body = body(sealed.min(seat.in_touch(cx)));
-            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
-        }
-    }
-
-    /// When each writer that could be lost was last in touch.
-    pub fn countdowns(&self, cx: &Context) -> impl Iterator<Item = Time> {
-        let seats = self.ledger.seats.values();
-        seats
-            .filter(|seat| seat.writing().is_some_and(|it| !it.closed))
-            .map(|seat| seat.in_touch(cx))
-    }
-
-    pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
-        let address = self.address.next_epoch(target);
-        self.tell_seats(cx, since, |since| ToReference::Moved { address, since });
-        address
-    }
-
-    pub fn dismiss_mirrors(&self, cx: &mut Context) {
-        for &(node, ticket) in &self.mirrors {
-            cx.send(node, Message::ToMirror { inbox: self.id, ticket, body: ToMirror::Dismiss });
-        }
     }
 }

@@ -18,13 +18,12 @@ use self::backlog::Backlog;
 pub(crate) use self::backlog::{REMEMBERED_PATIENCE, Waiting};
 use self::desk::Desk;
 use self::station::Station;
-use crate::arbiter::Binding;
+use crate::arbiter::{Binding, Name};
 use crate::call::{CallError, Framing};
 use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, ListenerId, NodeId, ProcessId};
 use crate::limits::{DEADLINE, ms};
 use crate::marks::Mark;
-use crate::names::Name;
 use crate::time::Time;
 use crate::wire::{Matching, Message, ToDesk, ToStation};
 

@@ -203,7 +203,7 @@ impl Calls<'_> {
         Caller { process: self.id, call }
     }
 
-    pub fn calls_where(&self, chosen: impl Fn(&Task) -> bool) -> Vec<CallId> {
+    fn calls_where(&self, chosen: impl Fn(&Task) -> bool) -> Vec<CallId> {
         self.process
             .calls
             .iter()
@@ -244,18 +244,7 @@ impl Calls<'_> {
         if self.process.calls.get(call).is_some() {
             return Err(CallError::Invalid(format!("call {} is already in progress", call.0)));
         }
-        let frees =
-            matches!(request, Request::Close(_) | Request::Exit) && self.process.parked.is_empty();
-        let crowded =
-            self.process.calls.len() >= CALLS_MAX || self.process.parked.len() >= PARKED_MAX;
-        let listens = matches!(request, Request::Listen { .. } | Request::JoinListener { .. });
-        let full = !listens && self.endpoints.references.len() >= self.cx.limits.references_max;
-        let makes = references_made(&request);
-        let refusal = if !self.cx.budget.has_references_for(self.process.account, makes) {
-            Some(CallError::OverQuota(self.cx.budget.quota.references))
-        } else {
-            ((crowded && !frees) || (full && makes > 0)).then_some(CallError::Overloaded)
-        };
+        let refusal = self.refusal(&request);
         match request {
             Request::Write { to, data, pass, chained } => {
                 self.write(call, to, data, &pass, chained, refusal)
@@ -312,6 +301,22 @@ impl Calls<'_> {
             | Request::Listen { .. }
             | Request::JoinListener { .. }
             | Request::Connect { .. } => opening::start(self.cx.now, request),
+        }
+    }
+
+    /// Why there is no room for the call, if there is none.
+    fn refusal(&self, request: &Request) -> Option<CallError> {
+        let frees =
+            matches!(request, Request::Close(_) | Request::Exit) && self.process.parked.is_empty();
+        let crowded =
+            self.process.calls.len() >= CALLS_MAX || self.process.parked.len() >= PARKED_MAX;
+        let listens = matches!(request, Request::Listen { .. } | Request::JoinListener { .. });
+        let full = !listens && self.endpoints.references.len() >= self.cx.limits.references_max;
+        let makes = references_made(request);
+        if !self.cx.budget.has_references_for(self.process.account, makes) {
+            Some(CallError::OverQuota(self.cx.budget.quota.references))
+        } else {
+            ((crowded && !frees) || (full && makes > 0)).then_some(CallError::Overloaded)
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::calls::{Calls, Started};
 use super::record::{Hold, Opening, Stage, Task};
-use crate::arbiter::{Answer, Binding, Query, QueryId};
+use crate::arbiter::{Answer, Binding, Name, Query, QueryId};
 use crate::call::{CallError, CallId, Descriptor, Direction, Framing, Reply, Request};
 use crate::context::Asker;
 use crate::endpoints::Description;
@@ -13,7 +13,6 @@ use crate::id::{InboxId, NodeId};
 use crate::inbox::Ledger;
 use crate::limits::{DEADLINE, HURRY, NAME_BYTES_MAX, RETRY, ms};
 use crate::listener::{Listener, REMEMBERED_PATIENCE, Waiting};
-use crate::names::Name;
 use crate::reference::{Reference, Tether};
 use crate::time::Time;
 use crate::wire::{Address, Keeper};

@@ -12,9 +12,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{listener::*, mirror::*, moving::*, stream::*};
+use crate::arbiter::Name;
 use crate::id::{Id, InboxId, ListenerId, MoveId};
 use crate::limits::FRAME_BYTES_MAX;
-use crate::names::Name;
 use crate::time::Time;
 
 /// The encoding is positional, so any change to a type in this module, to one that a move carries,

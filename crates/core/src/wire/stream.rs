@@ -5,10 +5,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::Account;
 use crate::call::Direction;
-use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::id::{Id, InboxId, NodeId, ReferenceId};
 use crate::limits::{PARCEL_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::listener::Listener;
 use crate::time::Time;
+
+impl InboxId {
+    /// The reference that the inbox is made with, so that either end can name the other's.
+    pub(crate) fn first_reference(self, direction: Direction) -> ReferenceId {
+        ReferenceId(Id { serial: self.0.serial.wrapping_add(1 + direction as u64), ..self.0 })
+    }
+}
 
 /// Where an inbox is. A failover uses up a term; a move, a move called off, or a swap an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

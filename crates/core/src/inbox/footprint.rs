@@ -1,0 +1,34 @@
+//! What a copy of an inbox, a holder's or a mirror's, takes of the node's budget and of the names.
+
+use super::holder::Holder;
+use crate::arbiter::Name;
+use crate::budget::{Account, Held};
+use crate::context::{Context, Event, Parting};
+
+#[derive(Default)]
+pub(super) struct Footprint {
+    pub account: Account,
+    pub bytes: u64,
+    pub name: Option<Name>,
+}
+
+impl Footprint {
+    pub fn of(holder: &Holder) -> Self {
+        let Holder { ledger, .. } = holder;
+        Self { account: ledger.account, bytes: ledger.bytes(), name: ledger.name().cloned() }
+    }
+
+    pub fn change_to(self, cx: &mut Context, after: Self, parting: Parting) {
+        let (before, now) = (Held::bytes(self.bytes), Held::bytes(after.bytes));
+        if self.account == after.account {
+            cx.budget.record(self.account, before, now);
+        } else {
+            cx.budget.record(self.account, before, Held::NOTHING);
+            cx.budget.record(after.account, Held::NOTHING, now);
+        }
+        if self.name != after.name {
+            cx.events.extend(after.name.map(Event::KeepName));
+            cx.events.extend(self.name.map(|name| Event::ReleaseName(name, parting)));
+        }
+    }
+}
