@@ -2,10 +2,9 @@
 //!
 //! A thread starts it and waits for it, since `exec` can stall on a slow disk and the node must not.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -20,7 +19,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process_group, waitid};
 use tracing::info;
 
-use super::usher;
+use super::usher::{self, describe_failure, prepare};
 use crate::sys;
 use crate::users::Warrant;
 
@@ -130,22 +129,6 @@ fn spawn(
     let (output, log) = io::pipe()?;
     in_background(&permit, move || relay(uid, output))?;
     usher::start(command, warrant, connection, log)
-}
-
-pub(super) fn prepare(command: &Command) -> process::Command {
-    let mut prepared = process::Command::new(&command.program);
-    prepared.args(&command.arguments).current_dir(&command.directory).env_clear();
-    for pair in command.environment.iter().map(|pair| pair.as_bytes()) {
-        if let Some(at) = pair.iter().position(|&byte| byte == b'=') {
-            prepared.env(OsStr::from_bytes(&pair[..at]), OsStr::from_bytes(&pair[at + 1..]));
-        }
-    }
-    prepared.stdout(io::stderr());
-    prepared
-}
-
-pub(super) fn describe_failure(command: &Command, error: &io::Error) -> String {
-    format!("cannot run {} in {}: {error}", command.program.display(), command.directory.display())
 }
 
 fn in_background(permit: &Permit, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

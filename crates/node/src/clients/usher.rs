@@ -4,16 +4,17 @@
 //! copy of every socket of the node in its hands. An usher is a fresh process, and holds nothing.
 //! Its orders come on its standard output, since it is root and must not have the user's environment.
 
+use std::ffi::OsStr;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{self, Child};
 
 use driftline_local::Command;
 
-use super::child::{describe_failure, prepare};
 use crate::sys;
 use crate::users::Warrant;
 
@@ -55,4 +56,21 @@ pub fn usher() -> io::Result<()> {
     // The directory is entered last, so that it takes the user's rights to get there.
     let error = warrant.assume().err().unwrap_or_else(|| prepare(&command).exec());
     node.write_all(describe_failure(&command, &error).as_bytes())
+}
+
+/// The node starts its own user's programs in the same way.
+pub(super) fn prepare(command: &Command) -> process::Command {
+    let mut prepared = process::Command::new(&command.program);
+    prepared.args(&command.arguments).current_dir(&command.directory).env_clear();
+    for pair in command.environment.iter().map(|pair| pair.as_bytes()) {
+        if let Some(at) = pair.iter().position(|&byte| byte == b'=') {
+            prepared.env(OsStr::from_bytes(&pair[..at]), OsStr::from_bytes(&pair[at + 1..]));
+        }
+    }
+    prepared.stdout(io::stderr());
+    prepared
+}
+
+pub(super) fn describe_failure(command: &Command, error: &io::Error) -> String {
+    format!("cannot run {} in {}: {error}", command.program.display(), command.directory.display())
 }
