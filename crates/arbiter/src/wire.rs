@@ -1,13 +1,13 @@
 //! What nodes and the arbiter say to each other. The encoding is positional: any change here needs
 //! a new `PROTOCOL_VERSION`.
 
+pub mod member;
+
 use std::net::SocketAddr;
 
 use driftline_core::{Answer, Duty, Era, NodeId, Query};
 use driftline_pki::Revoked;
 use serde::{Deserialize, Serialize};
-
-use crate::member;
 
 /// One node, as the roster lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

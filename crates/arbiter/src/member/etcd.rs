@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 
-use super::protocol::Incarnation;
 use crate::Error;
 use crate::channel::REQUEST_BYTES_MAX;
 use crate::service::BATCH_MAX;
+use crate::wire::member::Incarnation;
 
 const CLIENT_SOCKET: &str = "client:0";
 

@@ -12,7 +12,7 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Streaming};
 use tonic_prost::ProstCodec;
 
-use super::protocol::Incarnation;
+use crate::wire::member::Incarnation;
 
 pub struct Grpc(Channel);
 

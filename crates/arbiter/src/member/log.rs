@@ -11,8 +11,8 @@ use futures_util::future::OptionFuture;
 use tokio::time::{sleep, timeout};
 
 use super::grpc::Grpc;
-use super::protocol::Incarnation;
 use crate::service::{Askers, Queue, Service};
+use crate::wire::member::Incarnation;
 
 const PREFIX: &str = "log/";
 /// An empty etcd is at revision 1.

@@ -10,10 +10,10 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::protocol::{Request, Status};
 use crate::channel::Channel;
 use crate::tls::Dialer;
 use crate::wire::Hello;
+use crate::wire::member::{Request, Status};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// A member that is silent for this long is out of reach.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::protocol::{Health, Status};
+use crate::wire::member::{Health, Status};
 
 pub const ROUND: Duration = Duration::from_millis(50);
 
@@ -101,8 +101,8 @@ fn serves(status: Option<Status>) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::protocol::{Incarnation, Seated};
     use super::*;
+    use crate::wire::member::{Incarnation, Seated};
 
     fn vacant() -> Option<Status> {
         Some(Status::vacant(0))

@@ -12,10 +12,10 @@ use tokio::time::timeout;
 
 use super::grpc::EtcdMember;
 use super::peers::Peers;
-use super::protocol::{Applicant, Incarnation};
 use super::tenure::Tenure;
 use crate::ledger::{Command, Ledger};
 use crate::service::Service;
+use crate::wire::member::{Applicant, Incarnation};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 

@@ -10,10 +10,10 @@ use tokio::time::{sleep, timeout};
 
 use super::etcd::{Etcd, Installation, Origin};
 use super::policy::{Policy, ROUND, Step, is_majority};
-use super::protocol::{Applicant, Founding, Incarnation, Request, Seated, Status};
 use super::tenure::Tenure;
 use super::tunnel::Tunnels;
 use super::{Member, peers};
+use crate::wire::member::{Applicant, Founding, Incarnation, Request, Seated, Status};
 use crate::{Error, nonce};
 
 pub struct Supervisor {

@@ -12,9 +12,9 @@ use super::etcd::{Home, Origin};
 use super::grpc::Grpc;
 use super::log;
 use super::peers::Peers;
-use super::protocol::{Applicant, Health, Incarnation, Request};
 use crate::ledger::{Command, Ledger, TICK};
 use crate::service::Service;
+use crate::wire::member::{Applicant, Health, Incarnation, Request};
 
 /// A healthy ledger ticks, so this much quiet is more than one election would explain.
 const STALLED_AFTER: Duration = TICK.saturating_mul(2);

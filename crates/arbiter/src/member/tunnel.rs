@@ -17,9 +17,9 @@ use tokio::time::{sleep, timeout};
 use super::etcd::Home;
 use super::peers::{PATIENCE, Peers};
 use super::policy::ROUND;
-use super::protocol::{Incarnation, Request, Status};
 use super::tenure::Tenure;
 use crate::channel::Channel;
+use crate::wire::member::{Incarnation, Request, Status};
 
 /// The sockets through which one etcd reaches its peers.
 pub struct Tunnels {
