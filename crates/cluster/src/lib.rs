@@ -15,7 +15,7 @@ mod reach;
 mod reception;
 mod zone;
 
-pub use child::{cpu_time, die_with_supervisor};
+pub use child::{cpu_time, die_with_supervisor, pss_bytes};
 pub use cluster::{Cluster, NodeInfo, allow_many_files};
 pub use dir::ClusterDir;
 pub use error::ClusterError;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use driftline_history::Node;
 
 use crate::BenchError;
-use crate::process::{Assignment, Numbering, Recording};
+use crate::process::{Assignment, Numbering, Recording, history_in};
 
 pub struct Archive {
     dir: PathBuf,
@@ -16,19 +16,9 @@ pub struct Archive {
 
 impl Archive {
     pub fn create(cluster_dir: &Path) -> Result<Self, BenchError> {
-        let dir = Self::dir_in(cluster_dir);
+        let dir = history_in(cluster_dir);
         fs::create_dir_all(&dir)?;
         Ok(Self { dir, assigned: Cell::new(0) })
-    }
-
-    /// Where the nodes of one machine record.
-    pub fn dir_in(cluster_dir: &Path) -> PathBuf {
-        cluster_dir.join("history")
-    }
-
-    /// Holds the correction to their clock, if the harness is on another machine.
-    pub fn clock_in(cluster_dir: &Path) -> PathBuf {
-        cluster_dir.join("clock")
     }
 
     /// Whether one of its files could have this name.

@@ -13,8 +13,9 @@ use driftline_node::control::ClientError;
 use tempfile::TempDir;
 
 use crate::archive::Archive;
+use crate::clock::Timeline;
 use crate::faults;
-use crate::harness::{Harness, Ledger, Timeline};
+use crate::harness::{Harness, Ledger};
 use crate::machines::{Fleet, MachinesOptions, Survey};
 use crate::meter::{self, Readings};
 use crate::progress::Progress;

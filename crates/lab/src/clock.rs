@@ -106,3 +106,23 @@ impl<T> Default for Agenda<T> {
         Self { items: Default::default(), added: 0 }
     }
 }
+
+/// The instants that divide a run.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeline {
+    /// When the warm-up begins.
+    pub start: Nanos,
+    pub zero: Nanos,
+    pub end: Nanos,
+}
+
+impl Timeline {
+    /// The instant that a workload calls `time_s`.
+    pub fn at(self, time_s: f64) -> Nanos {
+        if time_s < 0.0 { self.zero - nanos(-time_s) } else { self.zero + nanos(time_s) }
+    }
+
+    pub fn measures(self, at: Nanos) -> bool {
+        (self.zero..self.end).contains(&at)
+    }
+}

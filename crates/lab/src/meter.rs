@@ -7,7 +7,7 @@ use std::fs;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, cpu_time};
+use driftline_cluster::{Cluster, cpu_time, pss_bytes};
 
 use crate::clock::{Nanos, SECOND, now};
 use crate::trend::Sample;
@@ -107,13 +107,6 @@ impl Gauge {
         self.memory = pids.iter().enumerate().map(read).collect();
         self.memory.values().sum()
     }
-}
-
-/// Zero for a process that is gone.
-pub fn pss_bytes(pid: u32) -> u64 {
-    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap_or_default();
-    let kib = rollup.lines().find_map(|line| line.strip_prefix("Pss:")?.split_whitespace().next());
-    kib.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10
 }
 
 /// The embedded arbiter's threads are in this process, but their time is the cluster's.

@@ -4,14 +4,12 @@ use std::fs;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, NodeInfo};
+use driftline_cluster::{Cluster, NodeInfo, pss_bytes};
 use driftline_core::Usage;
 use driftline_node::control::{Client, Request, Response};
 use serde::Serialize;
 
-use crate::clock::{SECOND, now, seconds};
-use crate::harness::Timeline;
-use crate::meter::pss_bytes;
+use crate::clock::{SECOND, Timeline, now, seconds};
 
 const SAMPLES_MAX: u64 = 90;
 const PERIOD_MIN: u64 = 5 * SECOND;

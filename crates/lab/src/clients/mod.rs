@@ -13,11 +13,10 @@ use mio::{Token, Waker};
 use rustc_hash::FxHashMap;
 
 use self::client::{Client, Errand, Next, Tools};
-use crate::clock::{Agenda, Poller, SECOND, nanos, now};
-use crate::harness::{Slot, Timeline, instance_name};
+use crate::clock::{Agenda, Poller, SECOND, Timeline, nanos, now};
 use crate::process::{Arrivals, Recording};
 use crate::random::Random;
-use crate::workload::{Shape, Workload};
+use crate::workload::{Shape, Slot, Workload, instance_name};
 
 /// Clients have the tokens from 1.
 const WAKER: usize = 0;

@@ -2,10 +2,10 @@
 
 use driftline_history::Records;
 
-use super::world::{MemberId, Slot, World};
+use super::world::{MemberId, World};
 use crate::process::{Arrivals, Brief, Pace, Part};
 use crate::random::Random;
-use crate::workload::{Role, Shape, Workload};
+use crate::workload::{Role, Shape, instance_name};
 
 const READ_BYTES: u32 = 65_536;
 
@@ -65,10 +65,4 @@ impl Casting {
             pace: pace.map(Box::new),
         }
     }
-}
-
-/// Also a listener's name in the cluster, which is why it holds no more of the group's than fits.
-pub fn instance_name(workload: &Workload, slot: Slot) -> String {
-    let name = &workload.groups[slot.group].name;
-    format!("{name:.40}/{}.{}", slot.group, slot.rank + 1)
 }

@@ -4,14 +4,13 @@ use std::net::SocketAddr;
 
 use driftline_node::control::Request;
 
-use super::casting::instance_name;
 use super::control::Asked;
 use super::rig::Rig;
-use super::world::{Slot, World};
+use super::world::World;
 use crate::clients::Order;
 use crate::random::Random;
 use crate::site::Site;
-use crate::workload::GroupKind;
+use crate::workload::{GroupKind, Slot, instance_name};
 
 const DOORS_PER_LISTENER: usize = 4;
 

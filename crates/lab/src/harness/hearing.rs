@@ -7,9 +7,10 @@ use driftline_node::control::{Event, Refusal, Response};
 use super::Harness;
 use super::control::{Asked, Heard};
 use super::post::Returned;
-use super::world::{Life, MemberId, Slot};
+use super::world::{Life, MemberId};
 use crate::BenchError;
 use crate::process::{Mail, News, decode};
+use crate::workload::Slot;
 
 impl Harness<'_> {
     pub(super) fn hear(&mut self, node: u32) -> Result<(), BenchError> {

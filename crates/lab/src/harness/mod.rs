@@ -19,10 +19,7 @@ mod world;
 use driftline_history::{Nanos, Node, Records, What};
 use driftline_node::control::Request;
 
-pub use casting::instance_name;
 pub use marks::Counts;
-pub use rig::Timeline;
-pub use world::Slot;
 
 use self::casting::Casting;
 use self::control::{Asked, Control};
@@ -35,13 +32,13 @@ use self::world::World;
 use crate::BenchError;
 use crate::archive::Archive;
 use crate::clients::{Clients, Order, Visit};
-use crate::clock::{MILLISECOND, Poller, SECOND, nanos, now, seconds};
+use crate::clock::{MILLISECOND, Poller, SECOND, Timeline, nanos, now, seconds};
 use crate::faults::{Faults, Outage};
 use crate::process::Due;
 use crate::progress::Progress;
 use crate::random::Random;
 use crate::site::Site;
-use crate::workload::{GroupKind, Workload};
+use crate::workload::{GroupKind, Slot, Workload, instance_name};
 
 /// Whatever is unfinished this long after the load stopped has hung.
 const DRAIN_LIMIT: Nanos = 15 * SECOND;

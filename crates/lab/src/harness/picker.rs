@@ -1,8 +1,8 @@
 //! The choices of one `[[move]]` table: whom to move, and where to.
 
-use super::world::{DRAWS_MAX, Life, MemberId, Slot, World};
+use super::world::{DRAWS_MAX, Life, MemberId, World};
 use crate::random::Random;
-use crate::workload::{Destination, MovePlan, Pick, Shape, Workload};
+use crate::workload::{Destination, MovePlan, Pick, Shape, Slot, Workload};
 
 pub struct Picker<'w> {
     pub plan: &'w MovePlan,

@@ -6,14 +6,14 @@ use driftline_history::Nanos;
 use driftline_node::control::Request;
 use rustc_hash::FxHashMap;
 
-use super::casting::{Casting, instance_name};
+use super::casting::Casting;
 use super::control::Asked;
 use super::rig::{Alarm, Rig};
-use super::world::{InstanceId, Life, MemberId, Slot};
+use super::world::{InstanceId, Life, MemberId};
 use crate::clock::{MILLISECOND, now};
 use crate::process::{Blueprint, Mail};
 use crate::random::Random;
-use crate::workload::{GroupKind, Role, Workload};
+use crate::workload::{GroupKind, Role, Slot, Workload, instance_name};
 
 /// How many processes may be on their way to their nodes while the groups are being opened.
 const OPENING_MAX: usize = 2_000;

@@ -4,14 +4,14 @@ use driftline_history::Nanos;
 
 use super::control::Control;
 use super::post::Post;
-use super::world::{InstanceId, Life, MemberId, Slot, World};
+use super::world::{InstanceId, Life, MemberId, World};
 use super::{Ledger, mover};
 use crate::clients::{Clients, Order};
-use crate::clock::{Agenda, nanos};
+use crate::clock::{Agenda, Timeline};
 use crate::faults::Faults;
 use crate::process::{Due, Mail, Recording};
 use crate::random::Random;
-use crate::workload::{Group, GroupKind, Role};
+use crate::workload::{Group, GroupKind, Role, Slot};
 
 pub struct Rig<'w> {
     pub world: World<'w>,
@@ -29,14 +29,6 @@ pub struct Rig<'w> {
     /// On real machines, how long the opening took for each process: what their network carries.
     /// Zero on one machine, where nothing is paced.
     pub pace: Nanos,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Timeline {
-    /// When the warm-up begins.
-    pub start: Nanos,
-    pub zero: Nanos,
-    pub end: Nanos,
 }
 
 pub enum Alarm {
@@ -92,16 +84,5 @@ impl<'w> Rig<'w> {
             Some(source) => self.mail(source, Mail::Probe(due)),
             None => self.ledger.abandoned.push((slot, Due { at: due, probe: true })),
         }
-    }
-}
-
-impl Timeline {
-    /// The instant that a workload calls `time_s`.
-    pub fn at(self, time_s: f64) -> Nanos {
-        if time_s < 0.0 { self.zero - nanos(-time_s) } else { self.zero + nanos(time_s) }
-    }
-
-    pub fn measures(self, at: Nanos) -> bool {
-        (self.zero..self.end).contains(&at)
     }
 }

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::faults::Scene;
 use crate::random::Random;
-use crate::workload::{Eligibility, NodeRange, Role, Workload};
+use crate::workload::{Eligibility, NodeRange, Role, Slot, Workload};
 
 /// How many random draws to try, where few processes may be eligible, before listing them all.
 pub const DRAWS_MAX: usize = 32;
@@ -20,13 +20,6 @@ pub struct MemberId(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct InstanceId(usize);
-
-/// A rank in a group. Replacements keep it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Slot {
-    pub group: usize,
-    pub rank: usize,
-}
 
 pub struct World<'w> {
     pub workload: &'w Workload,
@@ -267,17 +260,5 @@ impl Index<InstanceId> for World<'_> {
 
     fn index(&self, id: InstanceId) -> &Instance {
         &self.instances[id.0]
-    }
-}
-
-impl Slot {
-    /// Names the slot in the history. Label 0 is left for launchers.
-    pub fn label(self, workload: &Workload) -> u32 {
-        1 + (self.rank * workload.groups.len() + self.group) as u32
-    }
-
-    pub fn of_label(label: u32, workload: &Workload) -> Option<Self> {
-        let (index, groups) = (label.checked_sub(1)? as usize, workload.groups.len());
-        Some(Self { group: index % groups, rank: index / groups })
     }
 }

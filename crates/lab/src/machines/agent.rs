@@ -15,13 +15,13 @@ use driftline_pki::Credentials;
 use rustix::net::sockopt;
 use rustls::ServerConfig;
 
-use super::prober::{Board, Prober};
+use super::prober::{Board, Prober, any_like};
 use super::protocol::{Finish, Hello, Key, Setup, Tidings, Used, is_the_benchs_own};
 use super::shipper::Shipper;
 use super::wire::Wire;
-use crate::archive::Archive;
 use crate::clock::{MILLISECOND, Nanos, SECOND, now};
 use crate::meter::Gauge;
+use crate::process::clock_in;
 
 /// How often the history is sent on, and so about how much of it a loss of power takes.
 const SHIPPING: Nanos = 40 * MILLISECOND;
@@ -127,7 +127,7 @@ impl Agent {
         let zone =
             Zone::start((&span, machine), &setup.credentials(), binary.clone(), dir.clone())?;
         let mut shipper = Shipper::new(dir.path(), setup)?;
-        let board = Board::new(Correction::open(&Archive::clock_in(dir.path()))?);
+        let board = Board::new(Correction::open(&clock_in(dir.path()))?);
         let mtu = mtu(span.machines[(machine + 1) % span.machines.len()]).unwrap_or(0);
         wire.send(&Tidings::Welcome { intact: shipper.intact, mtu });
         // A machine that comes back must not wait for another that is still down.
@@ -223,7 +223,7 @@ impl Stint<'_> {
 
 /// Of the route to `peer`.
 fn mtu(peer: SocketAddr) -> io::Result<u32> {
-    let socket = UdpSocket::bind(super::fleet::any_like(peer))?;
+    let socket = UdpSocket::bind(any_like(peer))?;
     socket.connect(peer)?;
     Ok(if peer.is_ipv4() { sockopt::ip_mtu(&socket)? } else { sockopt::ipv6_mtu(&socket)? })
 }

@@ -1,6 +1,6 @@
 //! The harness's hold on the machines of a run.
 
-use std::net::{Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr, TcpStream, UdpSocket};
+use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -95,7 +95,7 @@ impl Fleet {
             )));
         }
         getrandom::fill(&mut key).map_err(io::Error::other)?;
-        let probes = UdpSocket::bind(any_like(addresses[0]))?;
+        let probes = UdpSocket::bind(prober::any_like(addresses[0]))?;
         probes.set_nonblocking(true)?;
         let shared = Arc::new(Shared {
             archive: archive.dir().to_owned(),
@@ -274,15 +274,6 @@ impl Line {
 impl AsRawFd for Line {
     fn as_raw_fd(&self) -> RawFd {
         self.wire.socket().as_raw_fd()
-    }
-}
-
-/// Any port on any of our addresses of the family that `peer` has.
-pub(super) fn any_like(peer: SocketAddr) -> SocketAddr {
-    if peer.is_ipv4() {
-        (Ipv4Addr::UNSPECIFIED, 0).into()
-    } else {
-        (Ipv6Addr::UNSPECIFIED, 0).into()
     }
 }
 

@@ -4,7 +4,7 @@
 //! enough, how long a round trip takes, and when a machine could not be heard.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 
@@ -221,4 +221,13 @@ pub fn answer(socket: &UdpSocket, probe: Probe, to: SocketAddr, time: Nanos) {
 /// Puts this thread ahead of the nodes, if it may be. A late probe only loosens what it shows.
 pub fn hurry() {
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
+}
+
+/// Any port on any of our addresses of the family that `peer` has.
+pub fn any_like(peer: SocketAddr) -> SocketAddr {
+    if peer.is_ipv4() {
+        (Ipv4Addr::UNSPECIFIED, 0).into()
+    } else {
+        (Ipv6Addr::UNSPECIFIED, 0).into()
+    }
 }

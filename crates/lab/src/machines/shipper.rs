@@ -10,6 +10,7 @@ use driftline_history::Tail;
 use super::protocol::{Setup, Tidings};
 use super::wire::Wire;
 use crate::archive::Archive;
+use crate::process::history_in;
 
 pub struct Shipper {
     dir: PathBuf,
@@ -22,7 +23,7 @@ impl Shipper {
     /// Keeps what an earlier agent left only if it is of this run, and the kernel that held it in
     /// memory still runs.
     pub fn new(cluster_dir: &Path, setup: &Setup) -> io::Result<Self> {
-        let (dir, stamp_path) = (Archive::dir_in(cluster_dir), cluster_dir.join("run"));
+        let (dir, stamp_path) = (history_in(cluster_dir), cluster_dir.join("run"));
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let stamp = format!("{:x} {boot}", setup.key);
         let reopen = |(name, sent): &(String, u64)| {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lane::RETRY;
 use super::pace::Leave;
-use super::simulated::{Caller, Purpose};
+use super::purpose::{Caller, Purpose};
 
 /// Arrivals queue without bound, so the backlog must not be what refuses them.
 const BACKLOG: u32 = 65_535;

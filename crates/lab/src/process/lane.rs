@@ -12,7 +12,7 @@ use driftline_transcript::Written;
 use serde::{Deserialize, Serialize};
 
 use super::pace::Leave;
-use super::simulated::{Caller, Purpose};
+use super::purpose::{Caller, Purpose};
 use super::{Due, Numbering};
 use crate::clock::MILLISECOND;
 

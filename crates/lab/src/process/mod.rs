@@ -13,6 +13,7 @@ mod caller;
 mod lane;
 mod launcher;
 mod pace;
+mod purpose;
 mod scribe;
 mod simulated;
 
@@ -29,7 +30,7 @@ pub use brief::Tally;
 pub(crate) use brief::{Brief, Due, Mail, News, Part};
 pub(crate) use launcher::Blueprint;
 pub(crate) use pace::Pace;
-pub(crate) use scribe::{Assignment, Numbering, Recording};
+pub(crate) use scribe::{Assignment, Numbering, Recording, clock_in, history_in};
 
 use self::launcher::Launcher;
 use self::scribe::{Opener, Scribe};

@@ -13,7 +13,6 @@ use driftline_transcript as transcript;
 use serde::{Deserialize, Serialize};
 
 use super::{decode, encode};
-use crate::archive::Archive;
 
 /// Tells a node, or a thread of the harness, which file to record in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,8 +127,7 @@ impl Opener {
     /// Opens the file here, and not in `start`, so that a failure is the launch's reply.
     pub fn launch(arguments: Bytes, scribe: Rc<Scribe>) -> Result<Box<dyn Program>, String> {
         let assignment: Assignment = decode(&arguments)?;
-        let (dir, clock) =
-            (Archive::dir_in(&scribe.cluster_dir), Archive::clock_in(&scribe.cluster_dir));
+        let (dir, clock) = (history_in(&scribe.cluster_dir), clock_in(&scribe.cluster_dir));
         let failed = |error| format!("cannot record in {}: {error}", dir.display());
         if clock.exists() {
             Correction::open(&clock).map_err(failed)?.adopt();
@@ -145,4 +143,14 @@ impl Program for Opener {
     }
 
     fn completed(&mut self, _: &mut Context, _: CallId, _: Result<Reply, CallError>) {}
+}
+
+/// Where the nodes of one machine record.
+pub fn history_in(cluster_dir: &Path) -> PathBuf {
+    cluster_dir.join("history")
+}
+
+/// Holds the correction to their clock, if the harness is on another machine.
+pub fn clock_in(cluster_dir: &Path) -> PathBuf {
+    cluster_dir.join("clock")
 }

@@ -12,6 +12,7 @@ use super::acceptor::{Acceptor, Outcome};
 use super::caller::Calls;
 use super::lane::{Lane, Step};
 use super::pace::Leave;
+use super::purpose::{Caller, Purpose};
 use super::scribe::Scribe;
 use super::{Brief, Due, Mail, News, Part, Tally, ballast, decode};
 use crate::clock::{instant, now};
@@ -19,26 +20,6 @@ use crate::clock::{instant, now};
 /// More than a process may hold.
 const SOCKETS_MAX: u32 = 1 << 17;
 const TIMER: u64 = 0;
-
-pub(super) type Caller<'a, 'b> = super::caller::Caller<'a, 'b, Purpose>;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum Purpose {
-    Read {
-        lane: Descriptor,
-    },
-    Write {
-        lane: Descriptor,
-    },
-    Watch {
-        lane: Descriptor,
-        descriptor: Descriptor,
-    },
-    /// The acceptor's.
-    Listen,
-    /// A shutdown, a close or the exit: whatever comes of it, there is nothing to be done.
-    Tidy,
-}
 
 pub(super) struct Simulated {
     scribe: Rc<Scribe>,

@@ -9,7 +9,7 @@ use super::Run;
 use super::spread::{Samples, Spread};
 use super::touched::{self, ByTouch};
 use crate::clock::{MILLISECOND, Nanos, SECOND};
-use crate::harness::Slot;
+use crate::workload::Slot;
 
 /// Service is not back while anything takes this long.
 const SLOW: Nanos = 500 * MILLISECOND;

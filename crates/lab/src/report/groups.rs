@@ -8,9 +8,8 @@ use serde::Serialize;
 
 use super::Run;
 use super::spread::{Samples, Spread};
-use crate::harness::Slot;
 use crate::process::{Due, Numbering};
-use crate::workload::{Group, Shape};
+use crate::workload::{Group, Shape, Slot};
 use crate::yardstick;
 
 #[derive(Clone, Debug, Serialize)]

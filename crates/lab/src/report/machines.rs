@@ -7,8 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::spread::{Samples, Spread, time};
-use crate::clock::Nanos;
-use crate::harness::Timeline;
+use crate::clock::{Nanos, Timeline};
 use crate::machines::{Log, Survey, Used};
 use crate::meter::Usage;
 

@@ -27,11 +27,11 @@ use spread::Samples;
 pub use spread::Spread;
 pub use touched::{ByTouch, Survivors, Untouched};
 
-use crate::clock::seconds;
-use crate::harness::{Ledger, Slot, Timeline};
+use crate::clock::{Timeline, seconds};
+use crate::harness::Ledger;
 use crate::machines::Survey;
 use crate::meter::{Readings, Usage};
-use crate::workload::Workload;
+use crate::workload::{Slot, Workload};
 
 const EVIDENCE_MAX: usize = 20;
 

@@ -6,8 +6,8 @@ use serde::Serialize;
 
 use super::Run;
 use super::spread::{Samples, Spread};
-use crate::harness::Slot;
 use crate::workload::GroupKind;
+use crate::workload::Slot;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ByTouch {

@@ -2,6 +2,7 @@
 
 mod group;
 mod plan;
+mod slot;
 mod validate;
 
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use group::{Group, GroupKind, RECORD_BYTES_MIN, Role, Shape};
 pub use plan::{Destination, Eligibility, FaultKind, FaultPlan, MovePlan, Pick, Schedule, Victim};
+pub(crate) use slot::{Slot, instance_name};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
