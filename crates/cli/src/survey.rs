@@ -9,6 +9,7 @@ use driftline_node::Identity;
 use driftline_node::control::{ProcessInfo, Request, Response};
 
 use crate::output;
+use crate::shown_id::ShownId;
 
 pub const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,15 +46,10 @@ pub fn answered<T>(asked: Vec<Asked<T>>) -> Vec<(String, T)> {
     asked.into_iter().filter_map(|it| Some((it.name, it.answer.ok()?))).collect()
 }
 
-pub fn ask(dir: &ClusterDir, request: &Request) -> Result<Vec<(String, Response)>> {
-    Ok(answered(dir.ask_all(request, TIMEOUT)?))
-}
-
 /// Those that take new work.
 pub fn open_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
-    let mut answers = ask(dir, &Request::Info)?;
-    answers
-        .retain(|(_, it)| matches!(it, Response::Info(info) if info.identity.duty == Duty::Open));
+    let mut answers = answered(dir.visit(names(&members(dir, &[])?), |it| it.info(TIMEOUT)));
+    answers.retain(|(_, info)| info.identity.duty == Duty::Open);
     if answers.is_empty() {
         bail!("every node is cordoned; `driftline uncordon` one");
     }
@@ -73,6 +69,20 @@ pub fn processes_on(dir: &ClusterDir, only: &[String]) -> Result<Vec<Located>> {
     }
     all.sort_by_key(|located| located.process.id);
     Ok(all)
+}
+
+/// The one process that answers to `id`.
+pub fn find(dir: &ClusterDir, id: &str) -> Result<Located> {
+    let mut found = processes(dir)?;
+    found.retain(|located| ShownId(located.process.id.0).answers_to(id));
+    found.dedup_by_key(|located| located.process.id);
+    match found.len() {
+        1 => Ok(found.remove(0)),
+        0 => bail!("there is no process `{id}`; `driftline ps` lists those that you may manage"),
+        many => {
+            bail!("`{id}` could be any of {many} processes; give the id as `driftline ps` shows it")
+        }
+    }
 }
 
 /// The cluster as `node` sees it.

@@ -4,7 +4,7 @@ use bytesize::ByteSize;
 use driftline_node::users::{Quota, Users, Who};
 use nix::unistd::{Group, User};
 
-const MEMORY_BYTES_MIN: u64 = 4 * driftline_core::WRITE_BYTES_MAX as u64;
+const MEMORY_BYTES_MIN: u64 = driftline_node::Config::BUDGET_BYTES_MIN;
 
 #[derive(clap::Args)]
 #[group(id = "user-options")]

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::{CERTIFICATE_NAME, Embedded, survey};
-use driftline_node::control::{Client, Request, Response};
+use driftline_node::control::Client;
 use driftline_pki::{CredentialPaths, Credentials};
 use rustix::process::{Resource, Rlimit, Signal};
 
@@ -321,10 +321,7 @@ impl Machine {
 /// How many nodes `node` knows of, if it answers soon.
 pub(crate) fn roster_size(dir: &ClusterDir, node: usize) -> Option<usize> {
     let mut client = Client::connect(&dir.socket(&Layout::name(node))).ok()?;
-    match client.call(Request::Info, Duration::from_millis(500)) {
-        Ok(Response::Info(info)) => Some(info.roster_size as usize),
-        _ => None,
-    }
+    Some(client.info(Duration::from_millis(500)).ok()?.roster_size as usize)
 }
 
 /// Raises our limit on open files, and our children's, as far as we may.

@@ -30,7 +30,7 @@ pub struct Member {
 }
 
 /// One node's answer to `ClusterDir::visit`.
-pub struct Asked<T = Response> {
+pub struct Asked<T> {
     pub name: String,
     pub answer: Result<T, ClientError>,
 }
@@ -50,7 +50,7 @@ impl ClusterDir {
 
     /// The nodes of this machine that answer.
     pub fn live_here(&self, timeout: Duration) -> Result<Vec<String>, ClusterError> {
-        let asked = self.visit(self.names(), |client| client.call(Request::Info, timeout));
+        let asked = self.visit(self.names(), |client| client.info(timeout));
         let live: Vec<_> =
             asked.into_iter().filter(|it| it.answer.is_ok()).map(|it| it.name).collect();
         if live.is_empty() { Err(self.not_running()) } else { Ok(live) }
@@ -68,16 +68,6 @@ impl ClusterDir {
         let all = here.into_iter().map(unknown).chain(known);
         let by_name: BTreeMap<_, _> = all.map(|it| (rank(&it.name), it)).collect();
         Ok(by_name.into_values().collect())
-    }
-
-    /// Puts `request` to every node, in the order of their names.
-    pub fn ask_all(
-        &self,
-        request: &Request,
-        timeout: Duration,
-    ) -> Result<Vec<Asked>, ClusterError> {
-        let names = self.members(timeout)?.into_iter().map(|member| member.name).collect();
-        Ok(self.visit(names, |client| client.call(request.clone(), timeout)))
     }
 
     /// Holds the conversation `ask` with each of these nodes, a few at a time, and keeps their order.

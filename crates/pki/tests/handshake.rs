@@ -1,3 +1,5 @@
+//! What the authority issues, put through real TLS handshakes.
+
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 

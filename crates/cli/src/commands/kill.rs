@@ -4,8 +4,8 @@ use anyhow::Result;
 use driftline_cluster::ClusterDir;
 use driftline_node::control::Request;
 
-use super::r#move::{TIMEOUT, find};
-use crate::survey::Located;
+use super::r#move::TIMEOUT;
+use crate::survey::{Located, find};
 
 /// Kill a process, so that the other ends of its streams see a loss
 #[derive(clap::Args)]

@@ -5,7 +5,6 @@ use driftline_cluster::ClusterDir;
 use driftline_node::control::Request;
 use driftline_node::users::Who;
 
-use super::r#move::find;
 use crate::survey::{self, Located};
 use crate::users;
 
@@ -27,7 +26,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let Located { node, process } = find(dir, &self.id)?;
+        let Located { node, process } = survey::find(dir, &self.id)?;
         let request = Request::Share { process: process.id, with: self.with };
         dir.client(&node)?.call(request, survey::TIMEOUT)?;
         Ok(())

@@ -53,22 +53,8 @@ impl Args {
         if let Some(file) = self.batch {
             return batch::run(dir, &file, &self.format);
         }
-        let Located { node, process } = find(dir, &self.id.unwrap_or_default())?;
+        let Located { node, process } = survey::find(dir, &self.id.unwrap_or_default())?;
         self.format.print(&relocate(dir, process.id, &node, self.to.as_deref())?)
-    }
-}
-
-/// The one process that answers to `id`.
-pub fn find(dir: &ClusterDir, id: &str) -> Result<Located> {
-    let mut found = survey::processes(dir)?;
-    found.retain(|located| ShownId(located.process.id.0).answers_to(id));
-    found.dedup_by_key(|located| located.process.id);
-    match found.len() {
-        1 => Ok(found.remove(0)),
-        0 => bail!("there is no process `{id}`; `driftline ps` lists those that you may manage"),
-        many => {
-            bail!("`{id}` could be any of {many} processes; give the id as `driftline ps` shows it")
-        }
     }
 }
 
