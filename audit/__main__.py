@@ -25,6 +25,13 @@ def main():
     parser.add_argument(
         "--plots", nargs="+", choices=PLOTS, default=list(PLOTS), metavar="PLOT", help=", ".join(PLOTS)
     )
+    parser.add_argument(
+        "--user",
+        type=int,
+        default=0,
+        metavar="UID",
+        help="run the cast as this user, under the least quota of memory; he must be able to run this Python and read this tree",
+    )
     parser.add_argument("--keep", metavar="DIR", help="keep records and logs here, even of a run that passes")
     parser.add_argument("--check", nargs="+", metavar="ROUND", help="only check these kept rounds again")
     options = parser.parse_args()
@@ -39,6 +46,10 @@ def main():
         os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.orig_argv[1:]])
 
     directory = os.path.abspath(options.keep or tempfile.mkdtemp(prefix="audit-"))
+    if options.user:
+        os.umask(0)
+        os.makedirs(directory, exist_ok=True)
+        os.chmod(directory, 0o755)
     failed = _judge(_play_all(options, directory))
     if failed or options.keep:
         print(f"the records and the nodes' logs are in {directory}")
@@ -49,7 +60,7 @@ def main():
 
 def _play_all(options, directory):
     machines, dice = (
-        Machines(os.path.abspath(options.binary), f"{directory}/cluster"),
+        Machines(os.path.abspath(options.binary), f"{directory}/cluster", options.user),
         random.Random(options.seed),
     )
     for number, plot in enumerate(dice.sample(options.plots, len(options.plots))):

@@ -4,8 +4,6 @@ import json
 import os
 import sys
 
-import driftline
-
 from .machines import NODES, ip
 from .outside import Client, Server
 from .pipeline import Pipeline
@@ -48,7 +46,7 @@ class Cast:
         self.names = fifo, listener, mailbox, door = [
             f"{it}-{tag}" for it in ("fifo", "listener", "mailbox", "exit")
         ]
-        with driftline.connect(machines.client_socket(dice.choice(NODES))) as self._node:
+        with machines.join(dice.choice(NODES)) as self._node:
             self._fifo(fifo)
             self._pipes()
             self._sockets()
@@ -111,7 +109,7 @@ class Cast:
         for _ in range(2):
             self._start("listener", "caller", [], name=name)
         for number, node in enumerate([self._dice.choice(self._moorings), self.unanchored[0]], start=1000):
-            door, address = self._machines.control(node).open_door(ip(node), name)
+            door, address = self._machines.control(node).open_door(ip(node), self._owned(name))
             self.doors.append((node, door))
             self.outsiders.append(Client(self._record, number, node, name, address))
 
@@ -122,11 +120,15 @@ class Cast:
 
     def _outbound_door(self, name):
         node = self._dice.choice(self._moorings)
-        self.doors.append((node, self._machines.control(node).open_outbound_door(name)))
+        self.doors.append((node, self._machines.control(node).open_outbound_door(self._owned(name))))
         server = Server(self._record, 2000, node, name)
         self.outsiders.append(server)
         self.workers.append(server.name)
         self._start("exit", "dialler", [], name=name, server=server.address)
+
+    def _owned(self, name):
+        """What root calls a name of the cast."""
+        return f"~{self._machines.user}/{name}"
 
     def _start(self, group, role, give, on=None, **details):
         return self._spawn(f"{group}/{role}", role, give, on, details)

@@ -5,10 +5,13 @@ touches nobody else, and nothing outlives the audit.
 """
 
 import contextlib
+import ctypes
 import os
 import shutil
 import signal
 import subprocess
+
+import driftline
 
 from .control import Control
 from .record import now, wait_until
@@ -16,6 +19,8 @@ from .record import now, wait_until
 NODES = [f"n{index}" for index in range(12)]
 MEMBERS = [f"a{index}" for index in range(3)]
 EVERYONE = NODES + MEMBERS
+#: Lets every user in, with the least quota that a node accepts.
+QUOTAS = ["--users=everyone", "--quota-memory=16MiB"]
 #: Which packets a cut drops: all, or what a wrong firewall, a wrong MTU or a bad cable would.
 _PACKETS = {
     None: "",
@@ -24,6 +29,8 @@ _PACKETS = {
     "large": "ip length > 1500",
     "some": "numgen random mod 100 < 30",
 }
+#: On x86-64, which CRIU needs anyway.
+_SETRESUID = 117
 
 
 def ip(name):
@@ -35,10 +42,12 @@ def zone(node):
 
 
 class Machines:
-    def __init__(self, binary, directory):
+    def __init__(self, binary, directory, user):
+        #: Whose the cast is.
+        self.user = user
         self.binary, self._directory = binary, directory
         self.helper = f"{binary}-audit"
-        self._running, self._flags = {}, []
+        self._running, self._flags = {}, sorted(QUOTAS) if user else []
         #: The name of every daemon that was ever started, by its pid.
         self.daemons = {}
         self._stopped = {}
@@ -54,6 +63,16 @@ class Machines:
 
     def client_socket(self, node):
         return f"{self._directory}/sockets/{node}.clients"
+
+    def join(self, node):
+        """A connection of the cast's user."""
+        # Unlike the C library's, the kernel's own `setresuid` changes only this thread.
+        become = lambda uid: ctypes.CDLL(None).syscall(_SETRESUID, -1, uid, -1)
+        become(self.user)
+        try:
+            return driftline.connect(self.client_socket(node))
+        finally:
+            become(0)
 
     def view_of(self, nodes):
         """A cluster's directory as a machine with just these nodes would have it."""
@@ -71,6 +90,7 @@ class Machines:
 
     def set_flags(self, flags):
         """Restarts the nodes, if they have others."""
+        flags = sorted({*flags, *(QUOTAS if self.user else ())})
         if flags != self._flags:
             self._flags = flags
             self.kill(NODES)

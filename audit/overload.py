@@ -10,7 +10,7 @@ import threading
 import time
 
 from .faults import LONG
-from .machines import NODES
+from .machines import NODES, QUOTAS
 from .record import now
 
 #: The least budget and the least quota that a node accepts.
@@ -38,7 +38,14 @@ def _hog(it):
     """One user at his quota is no overload for the others, so this is no strain and excuses nothing."""
     sockets = os.path.dirname(it.machines.client_socket(NODES[0]))
     with _repeating(lambda: _sample_memory(it, _LEAST // 2)):
-        command = [sys.executable, "-m", "audit.stranger", it.record.directory, sockets, *it.cast.names]
+        command = [
+            sys.executable,
+            "-m",
+            "audit.stranger",
+            it.record.directory,
+            sockets,
+            *(f"~{it.machines.user}/{name}" for name in it.cast.names),
+        ]
         subprocess.run(command, check=True)
 
 
@@ -143,7 +150,7 @@ FLOODS = {
 }
 #: The flags with which a plot needs its nodes to be started.
 FLAGS = {plot: [f"--budget={_LEAST}"] for plot in FLOODS}
-FLAGS["hog"] = [f"--budget={4 * _LEAST}", f"--quota-memory={_LEAST}", "--users=everyone"]
+FLAGS["hog"] = [f"--budget={4 * _LEAST}", *QUOTAS]
 PLOTS = FLOODS | {
     "hog": _hog,
     "throttle": _alone(_throttle, 10),

@@ -13,7 +13,7 @@ now = time.monotonic
 class Record:
     def __init__(self, directory):
         self.directory = directory
-        self._file = os.open(f"{directory}/record", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+        self._file = os.open(f"{directory}/record", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
 
     def add(self, event, **fields):
         os.write(self._file, json.dumps({"t": now(), "event": event, **fields}).encode() + b"\n")

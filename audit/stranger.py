@@ -36,7 +36,7 @@ def main(directory, sockets, *names):
             writer.send(bytes(1 << 20))
         node, name, way = next(tries)
         try:
-            getattr(node, way)(f"~0/{name}")
+            getattr(node, way)(name)
         except OSError as error:
             record.add("intrusion", way=way, name=name, outcome=error.cause.name)
         else:
