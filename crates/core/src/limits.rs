@@ -1,4 +1,4 @@
-//! Every bound and every timer, with the reasoning that ties them together.
+//! The bounds and timers that several parts share, with the reasoning that ties them together.
 
 use std::time::Duration;
 

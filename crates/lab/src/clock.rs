@@ -1,4 +1,4 @@
-//! The history's clock, which every process of a run shares, and an alarm that runs on it.
+//! The history's clock, which every process of a run shares; a run's timeline, and an alarm, on it.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};

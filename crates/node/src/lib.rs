@@ -1,5 +1,5 @@
-//! The daemon. One thread drives one `driftline_core::Node`, and does all of its I/O but the
-//! arbiter's. It decides nothing about streams or moves: it carries out what the core asks.
+//! The daemon. One thread drives one `driftline_core::Node`, and its links, clients and doors.
+//! It decides nothing about streams or moves: it carries out what the core asks.
 
 #![deny(unsafe_code)]
 
