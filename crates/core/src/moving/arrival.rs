@@ -261,6 +261,9 @@ impl Arrival {
             }
             Phase::Prepared { seal, doubt, yielded } => {
                 cx.hurry();
+                if cx.peers.is_congested(cx.now, self.source) {
+                    seal.cargo.watch_peers(cx);
+                }
                 let overdue = || {
                     waited >= if cx.suspects(self.source) { ASK_SUSPECTED } else { ASK_AFTER }
                         || waited >= ASK_URGENTLY

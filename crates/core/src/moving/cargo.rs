@@ -101,6 +101,19 @@ impl Cargo {
         }
     }
 
+    /// Keeps signs of life going with the other ends, whose proofs then stand in once it runs here.
+    pub(super) fn watch_peers(&self, cx: &mut Context) {
+        let holders = self.references.iter().filter_map(|reference| reference.tether.holder());
+        let seats = self.inboxes.iter().flat_map(|inbox| inbox.ledger.seats.values());
+        holders.chain(seats.map(|seat| seat.node)).for_each(|node| cx.watch(node, false));
+    }
+
+    /// Tells its references' seats that they will be sought again, from one of two nodes that were
+    /// in touch at `since`.
+    pub(super) fn vouch(&self, cx: &mut Context, since: Time) {
+        self.references.iter().for_each(|reference| reference.tether.vouch(cx, since));
+    }
+
     /// Makes it live on this node, still frozen. `announce` if nobody else will push the addresses.
     pub(super) fn install(
         self,

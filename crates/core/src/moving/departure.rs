@@ -281,6 +281,11 @@ impl Departure {
         match &mut self.phase {
             Phase::Sealed(seal, doubt) => {
                 cx.hurry();
+                // Two nodes that are only slow will settle it, and the streams are to wait for that.
+                if !suspected && cx.peers.is_congested(cx.now, self.target) {
+                    seal.cargo.watch_peers(cx);
+                    seal.cargo.vouch(cx, cx.in_touch(self.target));
+                }
                 let overdue = || {
                     waited >= if suspected { ASK_SUSPECTED } else { ASK_AFTER }
                         || waited >= URGENT_PATIENCE

@@ -329,6 +329,15 @@ impl Tether {
         Due::Nothing
     }
 
+    /// Speaks for the attachment that will follow a slow move.
+    pub fn vouch(&self, cx: &mut Context, since: Time) {
+        let Some(node) = self.holder().filter(|&node| node != cx.id) else { return };
+        let epoch = Epoch { attempt: self.epoch.attempt.saturating_add(1), ..self.epoch };
+        let party = Party { reference: self.id, epoch };
+        let seeking = Seeking { inbox: self.inbox, party, in_touch: since.min(cx.in_touch(node)) };
+        cx.peers.tell_seeking(cx.now, node, seeking, &mut cx.effects);
+    }
+
     /// Freezes the countdown's start, for a move. The epoch stays, for `ToInbox::Detach`.
     pub fn seal(&mut self, cx: &Context) {
         if self.is_attached() {

@@ -185,6 +185,38 @@ fn a_starved_source_takes_back_a_move_whose_seal_is_slow() {
     assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
 }
 
+/// Its source is behind, and no word of the move or from the arbiter gets through for 7 s.
+fn move_that_crawls(mover: usize) -> (Scenario, [End; 2], [CallId; 2]) {
+    let (mut s, ends, losses) = idle_pipe();
+    s.strike(Fault::ArbiterMute);
+    s.hold(frames("prepared"));
+    s.start_move(ends[mover].process, 2);
+    s.run_behind(mover, 7 * SECOND);
+    (s, ends, losses)
+}
+
+#[test]
+fn streams_wait_for_a_move_that_crawls() {
+    for mover in [0, 1] {
+        let (mut s, [writer, reader], losses) = move_that_crawls(mover);
+        s.release_all();
+        s.run_behind(mover, 2 * SECOND);
+        s.write(writer, 24).unwrap();
+        assert_eq!(s.read(reader, 64), Ok(24));
+        assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
+    }
+}
+
+#[test]
+fn a_crawling_move_whose_nodes_die_is_reported_in_time() {
+    for mover in [0, 1] {
+        let (mut s, _, losses) = move_that_crawls(mover);
+        s.strike(Fault::PowerLoss(mover));
+        s.strike(Fault::PowerLoss(2));
+        assert_told(&mut s, &[losses[1 - mover]]);
+    }
+}
+
 #[test]
 fn a_large_seal_waits_for_a_node_that_is_behind() {
     let (mut s, [writer, reader], _) = idle_pipe();
