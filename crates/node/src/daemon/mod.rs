@@ -181,6 +181,13 @@ impl Daemon {
             daemon.give_from_links();
             true
         });
+        // One step a turn, so that a crowd of new peers holds up no stream, until they fall behind.
+        let steps = if self.slice > SLICE { usize::MAX } else { 1 };
+        self.for_a_slice(steps, |daemon| {
+            let greeted = daemon.links.greet_next(&mut daemon.peers);
+            daemon.give_from_links();
+            greeted
+        });
     }
 
     fn serve_clients(&mut self) {
@@ -209,7 +216,9 @@ impl Daemon {
     /// What programs and outside clients would start is neither, so that is what gives way.
     fn is_open_to_new_work(&mut self) -> bool {
         let now = Instant::now();
-        let lag = self.links.waiting_since().map_or(Duration::ZERO, |since| now - since);
+        let greeting = self.links.greeting_since().filter(|&since| now - since > FAR_BEHIND);
+        let waiting = self.links.waiting_since().into_iter().chain(greeting).min();
+        let lag = waiting.map_or(Duration::ZERO, |since| now - since);
         let behind = lag > BEHIND;
         // A tick costs the same however little was done since the last, so short slices would leave
         // a node that is short of CPU doing little else.

@@ -16,7 +16,7 @@ mod session;
 mod trust;
 mod tunnel;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -57,6 +57,9 @@ pub(crate) struct Links {
     owners: FxHashMap<usize, NodeId>,
     /// Connections that may have input.
     readable: Rota<usize>,
+    /// Handshakes that may have, and since when. A step of one costs as much as a hundred frames, so
+    /// they wait apart. The oldest go first, or in a crowd all would finish last.
+    greeting: BTreeMap<usize, Instant>,
     /// Those among them whose other end has closed, which a short read does not reveal.
     closing: Vec<usize>,
     writable: Rota<NodeId>,
@@ -106,6 +109,7 @@ impl Links {
             links: FxHashMap::default(),
             owners: FxHashMap::default(),
             readable: Rota::default(),
+            greeting: BTreeMap::new(),
             closing: Vec::new(),
             writable: Rota::default(),
             blocked: FxHashMap::default(),
@@ -177,7 +181,7 @@ impl Links {
             self.closing.push(number);
         }
         if closed || event.is_readable() || !self.owners.contains_key(&number) {
-            self.readable.push(number);
+            self.await_reading(number);
         }
         if event.is_writable()
             && let Some(peer) = self.blocked.remove(&number)
@@ -187,7 +191,7 @@ impl Links {
     }
 
     pub fn on_time(&mut self, now: Instant, peers: &mut Peers) {
-        self.porch.on_time(now, peers, |number| self.readable.contains(number));
+        self.porch.on_time(now, peers, |number| self.greeting.contains_key(&number));
         if self.inspect_at <= now {
             self.inspect_at = now + INSPECTION_GAP;
             self.reset_stuck_links();
@@ -196,7 +200,8 @@ impl Links {
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        let busy = !self.readable.is_empty() || !self.writable.is_empty();
+        let busy =
+            !(self.readable.is_empty() && self.writable.is_empty() && self.greeting.is_empty());
         if busy { Some(Instant::now()) } else { self.porch.next_deadline() }
     }
 
@@ -213,9 +218,32 @@ impl Links {
         self.readable.waiting_since().into_iter().chain(self.writable.waiting_since()).min()
     }
 
+    /// Since when a handshake has waited for its next step.
+    pub fn greeting_since(&self) -> Option<Instant> {
+        self.greeting.values().min().copied()
+    }
+
     /// Reads once from the connection whose turn it is.
     pub fn read_next(&mut self, peers: &mut Peers) {
-        let Some(number) = self.readable.pop() else { return };
+        if let Some(number) = self.readable.pop() {
+            self.read_connection(number, peers);
+        }
+    }
+
+    /// Takes one handshake a step further, if any waits.
+    pub fn greet_next(&mut self, peers: &mut Peers) -> bool {
+        self.greeting.pop_first().map(|(number, _)| self.read_connection(number, peers)).is_some()
+    }
+
+    fn await_reading(&mut self, number: usize) {
+        if self.owners.contains_key(&number) {
+            self.readable.push(number);
+        } else {
+            self.greeting.entry(number).or_insert_with(Instant::now);
+        }
+    }
+
+    fn read_connection(&mut self, number: usize, peers: &mut Peers) {
         let received = match self.owners.get(&number) {
             Some(&peer) => self.read(peer).unwrap_or_else(|fault| {
                 self.reset(peer, &fault);
@@ -232,7 +260,7 @@ impl Links {
         match received {
             Received::Nothing => self.closing.retain(|&other| other != number),
             Received::Short if !self.closing.contains(&number) => {}
-            Received::Short | Received::Full => self.readable.push(number),
+            Received::Short | Received::Full => self.await_reading(number),
         }
     }
 
