@@ -9,28 +9,44 @@ use crate::call::Direction;
 use crate::context::Context;
 use crate::id::ReferenceId;
 use crate::limits::{RETRY, SUSPECT_UNPROVEN};
+use crate::time::Time;
 use crate::wire::{Forewarning, ToReference};
 
 impl Holder {
-    /// Repeats the forewarnings for as long as they hold, and then takes them back.
+    /// Repeats the forewarnings for as long as they hold, and takes them back as soon as they do not.
     pub(super) fn forewarn(&mut self, cx: &mut Context) {
         // A holder that may have been deposed misses even those that are well.
-        let too_soon = self.forewarned.is_some_and(|last| cx.now.since(last) < RETRY);
-        if !self.shared && self.forewarned.is_none() || self.replication.unsettled || too_soon {
+        if !self.shared && self.forewarned.is_none() || self.replication.unsettled {
             return;
         }
         let [of_writers, of_readers] =
             [Direction::Write, Direction::Read].map(|end| self.forewarning(cx, end));
-        let holds = !(of_writers.ailing.is_empty() && of_readers.ailing.is_empty());
-        if holds || self.forewarned.is_some() {
+        let ailing = [&of_writers, &of_readers].map(|warning| warning.ailing.len());
+        let holds = ailing != [0, 0];
+        let is_stale = |(sent, said)| said != ailing || cx.now.since(sent) >= RETRY;
+        if self.forewarned.map_or(holds, is_stale) {
             for (id, seat) in self.ledger.seats.iter() {
                 let of = if seat.reading().is_some() { &of_writers } else { &of_readers };
                 self.tell(cx, id, ToReference::Forewarning(of.clone()));
             }
+            // One that waits for the standby must be taken back too.
+            let outstanding = holds || self.replication.holds_answers();
+            self.forewarned = outstanding.then_some((cx.now, ailing));
         }
-        self.forewarned = holds.then_some(cx.now);
-        if holds {
-            cx.tick_by(cx.now + RETRY);
+        if self.forewarned.is_some() {
+            cx.hurry();
+        }
+    }
+
+    /// Follows the answer to an attach, which voids the forewarnings of any earlier holder.
+    pub(super) fn forewarn_newcomer(&mut self, cx: &mut Context, id: ReferenceId) {
+        let Some(seat) = self.ledger.seats.get(id).filter(|_| self.shared) else { return };
+        let other_end = if seat.reading().is_some() { Direction::Write } else { Direction::Read };
+        let warning = self.forewarning(cx, other_end);
+        if !warning.ailing.is_empty() && !self.replication.unsettled {
+            self.forewarned.get_or_insert((Time::LONG_AGO, [0, 0]));
+            cx.hurry();
+            self.answer(cx, id, ToReference::Forewarning(warning));
         }
     }
 

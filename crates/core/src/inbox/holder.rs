@@ -35,8 +35,9 @@ pub(crate) struct Holder {
     pub(super) receipts: Vec<ReferenceId>,
     /// When the detached seats were last told, through the directory too, where the inbox is.
     announced: Time,
-    /// When the references were last forewarned, unless that has been taken back.
-    pub(super) forewarned: Option<Time>,
+    /// When the references were last forewarned and of how many writers and readers, unless that has
+    /// been taken back.
+    pub(super) forewarned: Option<(Time, [usize; 2])>,
     pub(super) arrived: Time,
     /// When the last reader went.
     pub(super) deserted: Option<Time>,
@@ -189,6 +190,7 @@ impl Holder {
     /// Whether its references need it to be looked at on every tick.
     pub(super) fn has_restless_seats(&self, cx: &Context) -> bool {
         !self.declined.is_empty()
+            || self.forewarned.is_some()
             || self.turned_down.has_called()
             || self
                 .ledger
@@ -252,8 +254,19 @@ impl Holder {
     /// Pushes the address to the seats that are not attached. Each gets its seat's countdown: one
     /// that was beside a deposed holder has none running yet.
     pub(super) fn announce(&mut self, cx: &mut Context) {
+        self.announce_to(cx, |_, _| true);
+    }
+
+    pub(super) fn announce_to(
+        &mut self,
+        cx: &mut Context,
+        chosen: impl Fn(&Context, &Seat) -> bool,
+    ) {
         self.announced = cx.now;
         for (reference, seat) in self.ledger.seats.iter().filter(|(_, seat)| !seat.is_attached()) {
+            if !chosen(cx, seat) {
+                continue;
+            }
             let body = ToReference::Moved { address: self.address, since: seat.in_touch(cx) };
             cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
         }
@@ -261,7 +274,10 @@ impl Holder {
 
     /// Everyone who counts on this node for an answer.
     pub(super) fn parties(&self) -> Vec<(NodeId, Party)> {
-        let seats = self.ledger.seats.iter();
+        // Writers first: they hold the stream up, and may each need a new link.
+        let (writers, readers): (Vec<_>, Vec<_>) =
+            self.ledger.seats.iter().partition(|(_, seat)| seat.writing().is_some());
+        let seats = writers.into_iter().chain(readers);
         let seated =
             seats.map(|(reference, seat)| (seat.node, Party { reference, epoch: seat.epoch }));
         let unseated =
@@ -355,6 +371,7 @@ impl Holder {
             self.replication.owe(id, Owed::Joined);
         } else {
             self.answer(cx, id, self.attached());
+            self.forewarn_newcomer(cx, id);
         }
         self.review_forewarnings(cx);
         self.acknowledge_again(cx, id);

@@ -397,7 +397,12 @@ impl Inboxes {
         {
             return holder.tell_custody(cx, Custody::Passes);
         }
-        holder.announce(cx);
+        // In a swap the old holder has told them all, and a reader with no link here is dialling.
+        let swapped = holder.address.epoch > 0;
+        holder.announce_to(cx, |cx, seat| {
+            let dialling = seat.node != cx.id && !cx.peers.is_linked(seat.node, Time::LONG_AGO);
+            !(swapped && dialling && seat.reading().is_some())
+        });
         self.changed.insert(holder.id, true);
         self.insert(cx, holder);
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::{Listener, SIGN_IN_PERIOD};
 use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{Id, InboxId, NodeId, ProcessId};
-use crate::limits::{DEADLINE, DESKS, LINGER, ms};
+use crate::limits::{DEADLINE, DESKS, LINGER, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
 use crate::roster::affinity;
 use crate::time::Time;
@@ -142,6 +142,10 @@ impl Station {
                     .filter(|desk| desk.node == from)
                     .for_each(|desk| desk.unanswered = None);
             }
+            // A desk may reach a connector that this node does not. Claims there would keep failing.
+            ToStation::Wake(lead) if cx.suspects(lead.connector) => {
+                cx.watch(lead.connector, false);
+            }
             ToStation::Wake(lead) => {
                 if let Some(caller) = self.idle.pop_front() {
                     return self.claim(cx, caller, lead);
@@ -183,7 +187,7 @@ impl Station {
         }
         // If such a claim was granted, its connector is out of touch too, and reports the loss.
         for inbox in self.claims.keys() {
-            if self.claims.get(inbox).is_some_and(|claim| cx.now.since(claim.made) >= DEADLINE) {
+            if self.claims.get(inbox).is_some_and(|claim| claim.is_overdue(cx)) {
                 cx.events
                     .extend(self.claims.remove(inbox).map(|claim| Event::Unclaimed(claim.caller)));
             }
@@ -246,6 +250,15 @@ impl Station {
 
     fn tell_desk(&self, cx: &mut Context, desk: NodeId, body: ToDesk) {
         cx.send(desk, Message::Listener { id: self.listener.id, body: Matching::Desk(body) });
+    }
+}
+
+impl Claim {
+    /// Its accept takes no other connection meanwhile, so a silent node gets only as long as
+    /// outlasts a brief fault.
+    fn is_overdue(&self, cx: &Context) -> bool {
+        let patience = if cx.suspects(self.lead.connector) { SUSPECT_UNPROVEN } else { DEADLINE };
+        cx.now.since(self.made) >= patience
     }
 }
 

@@ -357,6 +357,10 @@ impl Departure {
             return Some(MoveRefusal::TargetSilent);
         }
         cx.hurry();
+        // After a pause, the seal waits for a proof of the target.
+        if cx.now.since(cx.in_touch(self.target).max(self.begun)) >= SUSPECT_UNPROVEN {
+            cx.chase(self.target);
+        }
         if processes.losses(self.process) <= self.losses || !cx.may_suspect() {
             return None;
         }

@@ -64,6 +64,7 @@ pub(super) fn start(now: Time, request: Request) -> Result<Started, CallError> {
         started: now,
         grace: TRY_MIN,
         unanswered: false,
+        known: None,
         strays: Vec::new(),
     }))))
 }
@@ -111,8 +112,10 @@ pub(super) fn on_answer(
         _ => {
             opening.unanswered = true;
             opening.strays.extend(proposed.map(|name| (name.binding, here)));
+            let known = opening.known.clone();
             if let Request::Connect { .. } = request
-                && let Some(listener) = calls.shared.resolved.get(calls.cx.now, &text, true)
+                && let Some(listener) =
+                    calls.shared.resolved.get(calls.cx.now, &text, true).or(known)
             {
                 return connect(calls, call, listener, false);
             }
@@ -343,6 +346,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
 }
 
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {
+    opening(calls, call).into_iter().for_each(|opening| opening.known = Some(listener.clone()));
     if calls.process.hold != Hold::Free {
         return advance(calls, call, Stage::Due(calls.cx.now));
     }

@@ -86,6 +86,8 @@ pub(super) struct Opening {
     pub grace: Duration,
     /// The arbiter has failed to answer it, so the names there may be out of date.
     pub unanswered: bool,
+    /// What a connection last found its name to stand for. Its next node may not be able to ask.
+    pub known: Option<crate::listener::Listener>,
     /// What it proposed in the tries that went unanswered, and from where. Each may have taken effect.
     pub strays: Vec<(crate::arbiter::Binding, crate::id::NodeId)>,
 }

@@ -47,6 +47,11 @@ impl Forewarned {
     pub fn replace(&mut self, cx: &Context, from: NodeId, warning: Forewarning) {
         self.warning = warning;
         self.shift(cx, from);
+        // A holder that has just taken over has yet to judge those that are overdue.
+        self.warning
+            .ailing
+            .iter_mut()
+            .for_each(|(_, since)| *since = (cx.now - DEADLINE).max(*since));
     }
 
     /// Brings the countdowns that `from` kept onto this node's clock.

@@ -153,11 +153,11 @@ impl Reference {
         own.into_iter().chain(self.forewarned.as_ref().and_then(|it| it.since())).min()
     }
 
-    /// How many losses it knows of.
+    /// How many losses it knows of. A broken pipe is as much news as one.
     pub fn losses(&self) -> u64 {
         let mut status = Status::default();
         self.add_status(&mut status);
-        u64::from(status.writers_lost) + u64::from(status.reading_lost || status.writing_lost)
+        u64::from(status.writers_lost) + u64::from(self.tether.ending().is_some())
     }
 
     /// Takes up the countdowns that `source` kept. `came_along` is the address of an inbox that moved too.

@@ -297,7 +297,8 @@ impl Tether {
         if !self.is_restless(cx) {
             return Due::Nothing;
         }
-        if let Bond::Seeking { .. } = self.bond {
+        // An attach that was only just sent is in no long queue, and may be about to be turned away.
+        if matches!(self.bond, Bond::Seeking { sent } if cx.now.since(sent) >= RETRY / 2) {
             self.in_touch = cx.waiting_since(self.hint.node, self.in_touch);
         }
         if self.is_overdue(cx) {

@@ -86,6 +86,21 @@ fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
 }
 
 #[test]
+fn a_sharer_that_has_just_moved_is_forewarned_too() {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    let loss = s.watch_for_loss(pipe.elsewhere);
+    s.strike(Fault::PowerLoss(1));
+    let limit = s.now() + PROMISED;
+    s.stop_after(frames("forewarning"));
+    s.run(PROMPT / 10);
+    let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+    assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
+    s.strike(Fault::cut(0, target));
+    s.within(limit - s.now(), loss).unwrap();
+}
+
+#[test]
 fn a_writer_that_is_back_in_time_is_not_reported_lost() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
@@ -125,4 +140,32 @@ fn a_descriptor_whose_message_may_have_arrived_is_lost_with_the_receiver() {
     s.close(writer).unwrap();
     let read = s.start_read(reader, 64);
     assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
+}
+
+#[test]
+fn a_caller_that_its_worker_cannot_reach_keeps_no_other_waiting() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.run(PROMPT);
+    s.strike(Fault::cut(0, 1));
+    s.start_connect(1);
+    s.run(PROMPT);
+    let (_, connect) = s.start_connect(2);
+    s.within(3 * SECOND, connect).unwrap();
+    s.result(accept).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_caller_that_moves_beyond_the_arbiters_reach_keeps_its_listener() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let (caller, connect) = s.start_connect(1);
+    s.run(PROMPT);
+    s.strike(Fault::Partition(vec![0, 1, 2]));
+    assert_eq!(s.move_to(caller, 2), MoveOutcome::Completed);
+    s.start_accept(worker);
+    s.within(2 * SECOND, connect).unwrap();
+    s.finish();
 }
