@@ -237,6 +237,8 @@ impl Departure {
             return self.call_off(cx, processes, MoveRefusal::NoSuchProcess);
         }
         match self.phase {
+            // A move that had to wait freezes nothing for a target that may have died meanwhile.
+            Phase::Quieting(_) if settled && self.is_stale(cx) => cx.chase(self.target),
             Phase::Quieting(ticket) if settled && !self.would_crawl(cx, processes) => {
                 let quiet = processes.is_quiet(self.process)
                     && Cargo::may_seal(cx, &processes.endpoints, self.process);
@@ -254,7 +256,7 @@ impl Departure {
                 self.enter(cx, Phase::Freezing(ticket));
             }
             Phase::Sealing(ticket) if self.may_seal(cx, processes) => {
-                let urgent = processes.losses(self.process) > self.losses;
+                let urgent = processes.has_news(self.process, self.losses);
                 let Some(cargo) = Cargo::seal(cx, processes, self.process) else { return };
                 self.step(cx, MoveStep::Sealed { buffered: cargo.bytes() });
                 let question = Question { era: cx.era, subject: self.id.0 };
@@ -361,7 +363,7 @@ impl Departure {
         if cx.now.since(cx.in_touch(self.target).max(self.begun)) >= SUSPECT_UNPROVEN {
             cx.chase(self.target);
         }
-        if processes.losses(self.process) <= self.losses || !cx.may_suspect() {
+        if !processes.has_news(self.process, self.losses) || !cx.may_suspect() {
             return None;
         }
         cx.probe(self.target);
@@ -372,6 +374,11 @@ impl Departure {
         }
         let waits_for_standby = matches!(self.phase, Phase::Sealing(_)) && stalled(self.since);
         waits_for_standby.then_some(MoveRefusal::NotQuiet)
+    }
+
+    fn is_stale(&self, cx: &Context) -> bool {
+        let unproven = cx.now.since(cx.in_touch(self.target).max(self.since));
+        unproven >= WARN_AFTER && !cx.peers.is_congested(cx.now, self.target)
     }
 
     /// Frozen, and not yet sealed.

@@ -226,6 +226,14 @@ impl Processes {
         self.endpoints.references.owned_by(id).map(|reference| reference.losses()).sum()
     }
 
+    /// Whether it has more than `known` losses, or a call parked that may be about to meet an end.
+    pub fn has_news(&self, id: ProcessId, known: u64) -> bool {
+        let mut references = self.endpoints.references.owned_by(id);
+        self.losses(id) > known
+            || self.get(id).is_some_and(|process| !process.parked.is_empty())
+                && references.any(|reference| reference.has_failed())
+    }
+
     pub fn freeze(&mut self, cx: &mut Context, id: ProcessId) {
         self.with(cx, id, |calls| calls.process.hold = Hold::Frozen);
         self.pause_reads(cx, id, true);

@@ -19,6 +19,8 @@ use crate::wire::{Address, Keeper};
 
 /// Outlasts an election at the arbiter, and leaves time for one more try within five seconds.
 const PATIENCE: Duration = ms(3_000);
+/// A move can hold a retry back. One that began later than this would go unanswered past the five seconds.
+const LAST_TRY: Duration = ms(3_800);
 /// A name is released in the background, so one that was just closed may seem in use for a moment.
 const IN_USE_PATIENCE: Duration = ms(200);
 const TRY_MIN: Duration = ms(300);
@@ -246,6 +248,13 @@ fn ask(calls: &mut Calls, call: CallId, request: &Request) {
     let stray = opening.strays.first().map(|&(binding, _)| binding);
     // Each move starts a connection's try afresh, but must not renew its trust in what is remembered.
     let trusting = opening.unanswered || now.since(opening.started) < REMEMBERED_PATIENCE;
+    // This late, an unanswered query would put its refusal off past the deadline.
+    if let Some(known) = opening.known.clone().filter(|_| now.since(opening.started) >= PATIENCE) {
+        return connect(calls, call, known, false);
+    }
+    if opening.unanswered && now.since(opening.started) >= LAST_TRY {
+        return calls.complete(call, Err(CallError::ArbiterUnavailable));
+    }
     let binding = match *request {
         Request::OpenFifo { .. } => Some(Binding::Fifo(calls.cx.mint.inbox())),
         Request::BindDatagram { .. } => Some(Binding::Datagram(calls.cx.mint.inbox())),

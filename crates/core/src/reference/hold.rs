@@ -24,12 +24,12 @@ pub(crate) struct Reference {
     pub account: Account,
     /// The writer in whose message this duplicate is to travel.
     pub escorts: Option<Box<ReferenceId>>,
-    side: Side,
+    pub(super) side: Side,
     /// The interests for which the owner waits, as bits.
     watched: u8,
     /// How it gave up its seat, if the inbox may not have heard.
     farewell: Option<Farewell>,
-    forewarned: Option<Box<Forewarned>>,
+    pub(super) forewarned: Option<Box<Forewarned>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ impl Farewell {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Side {
+pub(super) enum Side {
     Writer(Outbox),
     Reader(Intake),
 }
@@ -136,34 +136,6 @@ impl Reference {
     pub fn is_only_a_copy(&self) -> bool {
         let closed = |outbox: &Outbox| outbox.is_closing() && !outbox.has_calls();
         self.owner.is_none() && self.outbox().is_some_and(closed)
-    }
-
-    pub(super) fn is_forewarned(&self) -> bool {
-        self.forewarned.as_ref().is_some_and(|forewarned| forewarned.since().is_some())
-    }
-
-    /// Whether it needs looking at on every tick.
-    pub(super) fn is_restless(&self, cx: &Context) -> bool {
-        self.tether.is_restless(cx) || self.is_forewarned()
-    }
-
-    /// The start of the earliest countdown that would end in news of a loss.
-    pub fn countdown(&self, cx: &Context) -> Option<Time> {
-        let own = self.tether.ending().is_none().then(|| self.tether.in_touch(cx));
-        own.into_iter().chain(self.forewarned.as_ref().and_then(|it| it.since())).min()
-    }
-
-    /// How many losses it knows of. A broken pipe is as much news as one.
-    pub fn losses(&self) -> u64 {
-        let mut status = Status::default();
-        self.add_status(&mut status);
-        u64::from(status.writers_lost) + u64::from(self.tether.ending().is_some())
-    }
-
-    /// Takes up the countdowns that `source` kept. `came_along` is the address of an inbox that moved too.
-    pub fn arrive(&mut self, cx: &Context, source: NodeId, came_along: Option<Address>) {
-        self.tether.arrive(cx, source, came_along);
-        self.forewarned.iter_mut().for_each(|forewarned| forewarned.shift(cx, source));
     }
 
     pub fn add_status(&self, status: &mut Status) {
@@ -406,18 +378,6 @@ impl Reference {
                     self.leave(cx, Ending::Broken);
                 }
             }
-        }
-    }
-
-    fn heed_forewarning(&mut self, cx: &mut Context) {
-        let Some(forewarned) = self.forewarned.as_mut().filter(|it| it.since().is_some()) else {
-            return;
-        };
-        cx.hurry();
-        while let Some((lost, writers)) = forewarned.next_due(cx, self.tether.hint().node) {
-            let Side::Reader(intake) = &mut self.side else { return self.abandon(cx) };
-            intake.on_notice(Losses { writers, set_aside: 0 });
-            self.tether.send(cx, ToInbox::Condemn { writer: lost });
         }
     }
 

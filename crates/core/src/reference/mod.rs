@@ -6,6 +6,7 @@
 mod forewarned;
 mod hold;
 mod intake;
+mod news;
 mod outbox;
 mod tether;
 

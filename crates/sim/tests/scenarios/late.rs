@@ -169,3 +169,19 @@ fn a_caller_that_moves_beyond_the_arbiters_reach_keeps_its_listener() {
     s.within(2 * SECOND, connect).unwrap();
     s.finish();
 }
+
+/// The second move waits for the first to settle, which it does at the very moment of the loss.
+#[test]
+fn a_move_that_has_waited_freezes_nothing_for_a_target_that_has_died() {
+    let (mut s, [_, reader]) = fresh_pipe();
+    let read = s.start_read(reader, 64);
+    s.strike(Fault::PowerLoss(0));
+    s.run(3 * SECOND);
+    s.start_move(reader.process, 2);
+    s.until("it has moved", |s| s.machine_of(reader.process) == 2);
+    s.start_move(reader.process, 3);
+    s.run(SECOND);
+    s.strike(Fault::PowerLoss(3));
+    assert_eq!(s.within(SECOND, read), Err(CallError::WriterLost));
+    assert!(s.can_act(reader.process));
+}
