@@ -151,6 +151,11 @@ impl Station {
                     return self.claim(cx, caller, lead);
                 }
                 self.note_lead(cx, lead);
+                let stalled = self.claims.iter().find(|(_, claim)| claim.is_stalled(cx));
+                if let Some(claim) = stalled.map(|(it, _)| it).and_then(|it| self.claims.remove(it))
+                {
+                    cx.raise(Event::Unclaimed(claim.caller));
+                }
                 self.desks
                     .iter_mut()
                     .filter(|desk| desk.node == from)
@@ -187,7 +192,7 @@ impl Station {
         }
         // If such a claim was granted, its connector is out of touch too, and reports the loss.
         for inbox in self.claims.keys() {
-            if self.claims.get(inbox).is_some_and(|claim| claim.is_overdue(cx)) {
+            if self.claims.get(inbox).is_some_and(|claim| cx.now.since(claim.made) >= DEADLINE) {
                 cx.events
                     .extend(self.claims.remove(inbox).map(|claim| Event::Unclaimed(claim.caller)));
             }
@@ -209,7 +214,9 @@ impl Station {
             self.claim(cx, caller, lead.older(cx.now.since(heard)));
         }
         let as_of = if self.shares > 0 { Some(cx.now) } else { self.parted };
-        let idle = self.shares > 0 && !(self.idle.is_empty() && self.watchers.is_empty());
+        let stalled = self.claims.values().any(|claim| claim.is_stalled(cx));
+        let idle =
+            self.shares > 0 && (stalled || !(self.idle.is_empty() && self.watchers.is_empty()));
         let mut order: Vec<_> = (0..self.desks.len()).collect();
         order.sort_by_key(|&at| self.desks[at].shunned_until.max(cx.now));
         for (rank, at) in order.into_iter().enumerate() {
@@ -254,11 +261,9 @@ impl Station {
 }
 
 impl Claim {
-    /// Its accept takes no other connection meanwhile, so a silent node gets only as long as
-    /// outlasts a brief fault.
-    fn is_overdue(&self, cx: &Context) -> bool {
-        let patience = if cx.suspects(self.lead.connector) { SUSPECT_UNPROVEN } else { DEADLINE };
-        cx.now.since(self.made) >= patience
+    /// Its connector has been silent for longer than a brief fault lasts. It gives way to any other.
+    fn is_stalled(&self, cx: &Context) -> bool {
+        cx.suspects(self.lead.connector) && cx.now.since(self.made) >= SUSPECT_UNPROVEN
     }
 }
 
