@@ -112,18 +112,37 @@ fn lasts(spans: &Spans) -> bool {
     })
 }
 
-/// While a hold is adrift its node is unknown, so any severe fault or killed process may have hit it.
+/// While a hold is adrift its node is unknown. One in a message is with some end of that message's
+/// stream, so only what hits those, or the ends of its own stream, may have hit it.
 fn hit_adrift(model: &Model, hold: &Hold, window: Span) -> bool {
     let adrift = span(hold.asked, hold.opened).widened(PROMISED, PROMISED);
     let during = adrift.within(window.widened(PROMISED, 0));
-    let hits = |strike: &Strike| strike.disturbance().meets(during);
-    let faults = model.faults.during(during).filter(|strike| hits(strike));
+    if !hold.adrift || during.is_empty() {
+        return false;
+    }
+    let streams = hold.carrier.into_iter().chain([hold.stream]).map(|row| &model.streams[row]);
+    let ends = streams.clone().flat_map(|stream| stream.readers.iter().chain(&stream.writers));
+    let ends = ends.map(|&row| &model.holds[row]);
+    // Its message may lie in another message.
+    let anywhere = hold.carrier.is_none()
+        || ends
+            .clone()
+            .any(|end| end.adrift && end.carrier != hold.carrier && end.asked < during.to);
+    let lately = during.widened(PROMISED, 0);
+    let places = ends.flat_map(|end| [model.owner(end), model.place(end)]);
+    let nodes = places.clone().flat_map(|process| process.nodes_in(lately));
+    let hits = |strike: &&Strike| {
+        strike.disturbance().meets(during)
+            && (anywhere || nodes.clone().any(|node| strike.strikes(node)))
+    };
+    let faults = model.faults.during(during).filter(hits);
     let parting = faults.clone().filter(|strike| strike.parts_nodes());
-    hold.adrift
-        && !during.is_empty()
-        && (faults.clone().any(Strike::is_severe)
-            || lasts(&parting.map(|strike| strike.maybe).collect())
-            || model.processes.kills.iter().any(|&killed| during.meets(span(killed, killed))))
+    let mut kills = model.processes.kills.iter().filter(|&&at| during.meets(span(at, at)));
+    faults.clone().any(Strike::is_severe)
+        || lasts(&parting.map(|strike| strike.maybe).collect())
+        || kills.any(|&at| anywhere || places.clone().any(|it| it.killed == at || it.exiting <= at))
+        || nodes.clone().any(|node| lasts(&model.faults.alone(node, during)))
+        || streams.clone().any(|it| it.is_shared() && failover_may_fail(model, it, during))
 }
 
 /// A shared inbox survives any one fault. It may not survive one on a reader's node together with

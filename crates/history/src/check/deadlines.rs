@@ -1,13 +1,13 @@
 //! Promises 2 and 13: once the other end is surely out of reach, no write is saved, and within 5 s
 //! every call ends and every status shows it.
 
-use super::hangs::quiet;
+use super::hindrances::{pauses, quiet, stopped};
 use super::reach::{could_answer, surely_apart};
 use super::{Breach, PROMISED, Verdict, breach};
 use crate::call::{Direction, Failure};
 use crate::event::{Fault, Nodes, Seconds};
 use crate::id::Nanos;
-use crate::model::{Asks, Got, Hold, Kind, Model, Process, Read, Saw, Stay, Stream, Strike};
+use crate::model::{Asks, Got, Hold, Kind, Model, Read, Saw, Stream, Strike};
 use crate::report::{Broken, ErrorFact};
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 
@@ -15,6 +15,9 @@ use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 const PROMPT: Nanos = SECOND;
 /// A process that was paused or frozen at its deadline must be told once it has run for this long.
 const WAKING: Nanos = 500 * MILLISECOND;
+/// This long after a loss on a shared stream, its news no longer depends on any other node.
+const FOREWARNED: Nanos = 3 * SECOND;
+const WATCH: &str = "watch for a loss";
 
 pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Verdict {
     let (readers, writers) = (model.holds_of(&stream.readers), model.holds_of(&stream.writers));
@@ -183,7 +186,7 @@ struct Chance {
     during: Span,
     since: Nanos,
     what: &'static str,
-    caller: Option<usize>,
+    caller: usize,
     /// It was answered as if all were well.
     denied: bool,
     showed_loss: bool,
@@ -211,10 +214,12 @@ impl Watch<'_> {
         }
         for chance in chances.iter().filter(|c| c.during.to > c.since + PROMISED) {
             // The descriptor may have been given to a child since.
-            let running =
-                running(model, chance.caller.map_or(owner, |row| &model.processes.all[row]));
-            let deadline = after_waking(&running, self.deadline(chance.since));
-            let patience = if self.stream.is_shared() {
+            let running = stopped(model, &model.processes.all[chance.caller]).gaps(span(0, NEVER));
+            let due = self.deadline(chance.since);
+            let forewarned = chance.what == WATCH && self.is_forewarned(chance.since);
+            let deadline =
+                after_waking(&running, if forewarned { chance.since + PROMISED } else { due });
+            let patience = if self.stream.is_shared() && !forewarned {
                 self.deadline(chance.during.from)
             } else {
                 chance.during.from + PROMPT
@@ -247,12 +252,7 @@ impl Watch<'_> {
             let evidence =
                 format!("{name} had no peer from {since}, but its {what} {during} {how}");
             let broken = if closed { Broken::Hang } else { Broken::LateError };
-            return Err(Breach {
-                broken,
-                at: deadline,
-                evidence,
-                of_watch: chance.caller.is_none(),
-            });
+            return Err(Breach { broken, at: deadline, evidence, of_watch: chance.what == WATCH });
         }
         Ok(())
     }
@@ -266,7 +266,7 @@ impl Watch<'_> {
             during: write.during,
             since,
             what: "write",
-            caller: Some(write.process),
+            caller: write.process,
             denied: write.failure().is_some_and(waits),
             showed_loss: write.failure().is_some_and(Failure::is_loss),
         });
@@ -279,7 +279,7 @@ impl Watch<'_> {
             during: read.during,
             since,
             what: "read",
-            caller: Some(read.process),
+            caller: read.process,
             // On a shared stream, another reader's unconfirmed grant holds the ending back.
             denied: matches!(read.got, Got::Failed(failure) if waits(failure))
                 && !self.stream.is_shared(),
@@ -295,8 +295,8 @@ impl Watch<'_> {
             Chance {
                 during: look.during,
                 since: self.looks,
-                what: "watch for a loss",
-                caller: None,
+                what: WATCH,
+                caller: look.process,
                 denied,
                 showed_loss,
             }
@@ -304,10 +304,20 @@ impl Watch<'_> {
         writes.chain(reads).chain(looks)
     }
 
+    /// Whether nothing else went wrong until the holder had forewarned everyone of the loss at `since`.
+    fn is_forewarned(&self, since: Nanos) -> bool {
+        let hold = &self.model.holds[self.row];
+        let until_then = span(since, since + FOREWARNED).widened(PROMISED, 0);
+        let mut others =
+            self.model.faults.during(until_then).filter(|strike| strike.surely.from != since);
+        hold.opened <= since && !others.any(|strike| strike.disturbance().meets(until_then))
+    }
+
     /// News on a shared stream passes through its holder and its standby. So its time starts again
-    /// with each further fault on a reader's node, and once with a fault anywhere else.
+    /// with each further fault that is severe or on a reader's node, and when it moves into a cut.
     fn deadline(&self, since: Nanos) -> Nanos {
-        let (model, mut deadline, mut elsewhere) = (self.model, since + PROMISED, true);
+        let (model, mut deadline) = (self.model, since + PROMISED);
+        let owner = model.owner(&model.holds[self.row]);
         let further = model.faults.during(span(since, NEVER)).filter(|_| self.stream.is_shared());
         for strike in
             further.filter(|strike| strike.disturbance().to > since && strike.surely.from != since)
@@ -319,13 +329,16 @@ impl Watch<'_> {
                     .nodes_in(span(during.from, during.from).widened(PROMISED, PROMISED))
             });
             if during.from < deadline
-                && (nodes.any(|node| strike.strikes(node))
-                    || (strike.is_severe() && std::mem::take(&mut elsewhere)))
+                && (strike.is_severe() || nodes.any(|node| strike.strikes(node)))
             {
                 // One that struck just before may have held the inbox back from its reader's node.
                 let earlier =
                     if strike.maybe.from < since { strike.maybe.from + PROMISED } else { 0 };
                 deadline = deadline.max(during.from.max(earlier) + PROMISED);
+                let mut stays = owner.stays_in(during.within(span(0, since + FOREWARNED))).iter();
+                let is_cut = matches!(strike.fault, Fault::Cut { .. });
+                let entered = stays.find(|stay| is_cut && strike.strikes(stay.nodes[1]));
+                deadline = deadline.max(entered.map_or(0, |stay| stay.during.from + PROMISED));
             }
         }
         // Where signs of life pass but links do not, nobody is lost, and news has to wait.
@@ -335,26 +348,6 @@ impl Watch<'_> {
             .filter(|cut| matches!(cut.fault, Fault::Flaky { .. }));
         flaky.map(|cut| cut.maybe.to + PROMISED).fold(deadline, Nanos::max).min(NEVER)
     }
-}
-
-fn pauses(model: &Model, process: &Process) -> Spans {
-    let of_stay = |stay: &Stay| {
-        let pauses = stay.nodes().flat_map(|node| model.faults.pauses(node));
-        pauses.map(|pause| pause.maybe.within(stay.during)).collect::<Vec<_>>()
-    };
-    process.stays.iter().flat_map(of_stay).collect()
-}
-
-fn running(model: &Model, process: &Process) -> Spans {
-    // Until a child is born, its descriptors stand still with its parent.
-    let line = std::iter::successors(Some((process, NEVER)), |(child, _)| {
-        Some((&model.processes.all[child.parent?], child.born))
-    });
-    let frozen = line.flat_map(|(process, until)| {
-        let stopped = process.attempts.iter().map(|&row| model.processes.attempts[row].stopped());
-        stopped.map(move |stopped| stopped.within(span(0, until)))
-    });
-    pauses(model, process).or(&frozen.collect()).gaps(span(0, NEVER))
 }
 
 /// `deadline`, put off by as long as the process stood still around it.

@@ -6,12 +6,13 @@
 use rustc_hash::FxHashMap;
 
 use super::delivery::Delivery;
+use super::hindrances::{quiet, unhindered};
 use super::refusals::Names;
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Direction, Request};
 use crate::event::Seconds;
 use crate::id::Nanos;
-use crate::model::{Asks, Call, Hold, Kind, Model, Read, Stream, Strike};
+use crate::model::{Asks, Call, Hold, Kind, Model, Process, Read, Stream, Strike};
 use crate::report::Broken;
 use crate::span::{NEVER, SECOND, Span, Spans, span};
 
@@ -33,12 +34,12 @@ pub fn check_stream(delivery: &Delivery) -> Verdict {
         for waiting in [Some(unanswered), owed.then_some(unread)].into_iter().flatten() {
             let reads = long.iter().filter(|_| waiting.length() > PROMISED);
             let mut stuck = reads.filter_map(|read| {
-                Some((read, calm(model, stream, blocked(read).within(waiting))?))
+                Some((read, open_road(model, stream, blocked(read).within(waiting))?))
             });
             if let Some((read, during)) = stuck.next() {
                 let reader = model.name(&model.holds[read.hold]);
                 let evidence =
-                    format!("{reader} waited to read {during}, with no fault, beside {write}");
+                    format!("{reader} waited to read {during}, unhindered, beside {write}");
                 return breach(Broken::Hang, during.from + PROMISED, evidence);
             }
         }
@@ -85,7 +86,7 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
             let holds = if call.request == Request::Exit { &caller.holds } else { &call.holds };
             overdue(holds.iter().flat_map(writes).max().unwrap_or(0))
         }
-        Request::Connect { name } => unserved(model, names, name, during),
+        Request::Connect { name } => unserved(model, names, name, caller, during),
         _ if call.waits_for_peer() => None,
         _ => overdue(during.from),
     };
@@ -109,7 +110,7 @@ pub fn check_dial(model: &Model, names: &Names, call: &Call) -> Verdict {
     let waiting = span(client.opened, accepted.min(given_up.unwrap_or(NEVER)).min(model.end));
     // Without a first record, the history cannot tell when it was accepted.
     let known = !stream.writes.is_empty() && waiting.length() > PROMISED;
-    match known.then(|| unserved(model, names, name, waiting)).flatten() {
+    match known.then(|| unserved(model, names, name, model.owner(client), waiting)).flatten() {
         Some(stuck) => {
             let evidence = format!("the client {} was left waiting {stuck}", model.name(client));
             breach(Broken::Hang, stuck.from + PROMISED, evidence)
@@ -118,13 +119,11 @@ pub fn check_dial(model: &Model, names: &Names, call: &Call) -> Verdict {
     }
 }
 
-/// A stretch of `during`, longer than promised, that is free of the faults that `matter`.
-pub fn quiet(model: &Model, during: Span, matter: impl Fn(&Strike) -> bool) -> Option<Span> {
-    if during.length() <= PROMISED {
-        return None;
-    }
-    let faults = model.faults.during(during).filter(|strike| matter(strike));
-    faults.map(Strike::disturbance).collect::<Spans>().gaps(during).longer_than(PROMISED)
+/// A stretch of `during`, longer than promised, in which the stream had to flow or fail.
+fn open_road(model: &Model, stream: &Stream, during: Span) -> Option<Span> {
+    let ends = model.holds_of(&stream.readers).chain(model.holds_of(&stream.writers));
+    let owners = ends.map(|end| model.owner(end));
+    calm(model, stream, during).or_else(|| unhindered(model, during, owners, |_| false))
 }
 
 /// One writer and one reader on two nodes need no other. Any node may be another stream's mirror.
@@ -145,7 +144,13 @@ fn calm(model: &Model, stream: &Stream, during: Span) -> Option<Span> {
 }
 
 /// When a connection waited although a sharer was accepting, or none was left.
-fn unserved(model: &Model, names: &Names, name: &str, waiting: Span) -> Option<Span> {
+fn unserved(
+    model: &Model,
+    names: &Names,
+    name: &str,
+    caller: &Process,
+    waiting: Span,
+) -> Option<Span> {
     let life = |sharer: &Hold| {
         let died = if sharer.is_unseen() { NEVER } else { model.owner(sharer).died };
         span(sharer.asked, sharer.closed.min(died))
@@ -162,10 +167,18 @@ fn unserved(model: &Model, names: &Names, name: &str, waiting: Span) -> Option<S
     let accepts = names.served(name).filter(is_only).flat_map(|listener| &listener.reads);
     let accepts =
         accepts.filter(|accept| accept.asks == Asks::Connection && accept.during.meets(waiting));
-    let idle = accepts
-        .map(|accept| model.witnessed(model.owner(&model.holds[accept.hold]), accept.during));
+    let idle = accepts.map(|accept| {
+        let sharer = model.owner(&model.holds[accept.hold]);
+        (sharer, model.witnessed(sharer, accept.during))
+    });
     let nobody = names.sharers(model, name).map(life).collect::<Spans>().gaps(waiting);
-    idle.chain(nobody.iter()).find_map(|during| quiet(model, during.within(waiting), |_| true))
+    idle.chain(nobody.iter().map(|during| (caller, during))).find_map(|(sharer, during)| {
+        let during = during.within(waiting);
+        let parts = |strike: &Strike| {
+            caller.nodes_in(during).any(|a| sharer.nodes_in(during).any(|b| strike.cuts(a, b)))
+        };
+        unhindered(model, during, [caller, sharer].into_iter(), parts)
+    })
 }
 
 /// A call may wait for ever for a datagram, for a named pipe's other end, or for a peer whose

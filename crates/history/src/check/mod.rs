@@ -7,6 +7,7 @@ mod doubts;
 mod endings;
 mod facts;
 mod hangs;
+mod hindrances;
 mod losses;
 mod moves;
 mod order;

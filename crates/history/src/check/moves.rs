@@ -1,7 +1,7 @@
 //! Promises 19 and 20: a move ends with the process whole on one node, says which, and is refused
 //! only for a reason. That a process never acts in two places is checked as the model is built.
 
-use super::hangs::quiet;
+use super::hindrances::quiet;
 use super::refusals::Names;
 use super::{PROMISED, Verdict, breach};
 use crate::event::{Fault, MoveOutcome, MoveRefusal, Seconds};

@@ -90,7 +90,9 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
                 model.faults.crash(door, 0).is_some_and(|crash| crash.maybe.from < during.to)
                     || model.faults.pauses(door).any(|pause| pause.maybe.meets(during))
             }
-            Request::OpenFifo { .. } => may_be_stale(model, call) || shaken(),
+            Request::OpenFifo { .. } => {
+                may_be_stale(model, call) && !is_well_kept(model, names, call) || shaken()
+            }
             _ => {
                 // It waited for the listener that had the name, and that one closed. A name is
                 // released in the background, so the close may have come first.
@@ -159,6 +161,34 @@ fn may_be_stale(model: &Model, call: &Call) -> bool {
     let mut earlier = renewed.into_iter().flat_map(|renewed| model.faults.during(renewed));
     model.faults.during(lately).any(hinders)
         || earlier.any(|strike| matches!(strike.fault, Fault::Crash(_)))
+}
+
+/// Whether a FIFO's name can only have led to a living inbox, or been free: no fault has been near its
+/// users, and either nobody has had it or it has stayed open. Once it ends, a dead standby holds its name.
+fn is_well_kept(model: &Model, names: &Names, call: &Call) -> bool {
+    let (name, lately) = (call.request.name(), call.during.widened(STALE_NAME, PROMISED));
+    let fifos = model.streams.iter().filter(|stream| stream.name.as_deref() == name);
+    let ends = fifos.clone().flat_map(|fifo| fifo.readers.iter().chain(&fifo.writers));
+    let ends = ends.map(|&row| &model.holds[row]);
+    let openers =
+        names.calls(name.unwrap_or_default()).map(|call| &model.processes.all[call.process]);
+    let users = ends.clone().map(|end| model.owner(end)).chain(openers);
+    let nodes: Vec<_> = users.flat_map(|user| user.nodes_in(span(0, lately.to))).collect();
+    let until_now = model.faults.during(span(0, lately.to));
+    let mut harms =
+        until_now.filter(|it| it.is_severe() || matches!(it.fault, Fault::ArbiterOut(_)));
+    let is_near = |strike: &Strike| nodes.iter().any(|&node| strike.strikes(node));
+    let stays_open = |fifo: &Stream| {
+        let open = |it: &Hold| it.closing.min(model.owner(it).dying) > call.during.to;
+        let ending = |read: &Read| matches!(read.got, Got::End | Got::Failed(Failure::WriterLost));
+        model.holds_of(&fifo.readers).any(open) && !fifo.reads.iter().any(ending)
+    };
+    // One that was given up may have made a FIFO that the history does not show.
+    let mut earlier = names.calls(name.unwrap_or_default()).filter(|it| !std::ptr::eq(*it, call));
+    earlier.all(|it| it.failure.is_none() && it.during.to < NEVER)
+        && !harms.any(is_near)
+        && ends.clone().all(|end| end.carrier.is_none())
+        && fifos.clone().all(stays_open)
 }
 
 /// Whether a connection from `caller` may have been refused, or granted to a sharer that was lost.

@@ -91,6 +91,8 @@ pub struct Hold {
     /// Until `opened`, the history does not show where it is: it travels in a message, or stands
     /// for a peer whose call never returned.
     pub adrift: bool,
+    /// The stream in whose message it travels.
+    pub carrier: Option<usize>,
     /// It belongs to a TCP client, and `process` stands for the door.
     pub outside: bool,
     pub closing: Nanos,
@@ -160,6 +162,7 @@ pub struct Chunk {
 /// A call for a descriptor's status, or a wait for a loss.
 #[derive(Clone)]
 pub struct Look {
+    pub process: usize,
     pub during: Span,
     pub saw: Saw,
 }
@@ -269,6 +272,7 @@ impl Hold {
             asked,
             opened: NEVER,
             adrift: false,
+            carrier: None,
             outside: false,
             closing: NEVER,
             closed: NEVER,

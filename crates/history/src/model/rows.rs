@@ -50,19 +50,20 @@ pub fn open(
             });
             for original in pass {
                 let copy = Descriptors::copy(model, original, at, true);
+                copy.holds().for_each(|hold| model.holds[hold].carrier = Some(stream));
                 descriptors.send(stream, record.id, copy);
             }
         }
         Request::Read { from, max } => keep(read(model, get(model, from)?, Asks::Bytes(max), at)?),
         Request::Recover(from) => keep(read(model, get(model, from)?, Asks::SetAside, at)?),
         Request::Accept(from) => keep(read(model, get(model, from)?, Asks::Connection, at)?),
-        Request::Status(d) => look(model, get(model, d)?, d, at, &mut keep),
+        Request::Status(d) => look(model, process, get(model, d)?, d, at, &mut keep),
         Request::Wait(ref interests) => {
             let handles = interests.iter().map(|&(d, _)| get(model, d));
             let handles = handles.collect::<Option<Vec<_>>>()?;
             for (&(descriptor, interest), handle) in interests.iter().zip(handles) {
                 match interest {
-                    Interest::Loss => look(model, handle, descriptor, at, &mut keep),
+                    Interest::Loss => look(model, process, handle, descriptor, at, &mut keep),
                     Interest::Readable => keep(read(model, handle, Asks::Readiness, at)?),
                     Interest::Writable => drop(handle.write?),
                 }
@@ -176,6 +177,7 @@ fn read(model: &mut Model, handle: Handle, asks: Asks, at: Nanos) -> Option<Row>
 
 fn look(
     model: &mut Model,
+    process: usize,
     handle: Handle,
     descriptor: Descriptor,
     at: Nanos,
@@ -184,7 +186,7 @@ fn look(
     for hold in handle.holds() {
         let looks = &mut model.holds[hold].looks;
         keep(Row::Look { hold, row: looks.len(), descriptor });
-        looks.push(Look { during: span(at, NEVER), saw: Saw::Nothing });
+        looks.push(Look { process, during: span(at, NEVER), saw: Saw::Nothing });
     }
 }
 

@@ -26,6 +26,12 @@ fn accept(s: &mut Script, sharer: End, endpoint: Endpoint) -> End {
     open(s, sharer.process, Request::Accept(sharer.descriptor), endpoint)
 }
 
+fn open_fifo(s: &mut Script, node: u32) {
+    let (process, end) = (s.process(node), Direction::Read);
+    let endpoint = Endpoint::Stream { reads: Some(StreamId(1)), writes: None };
+    open(s, process, Request::OpenFifo { name: "fifo".into(), end }, endpoint);
+}
+
 fn connect() -> Request {
     Request::Connect { name: "api".into() }
 }
@@ -246,6 +252,7 @@ fn a_connection_that_was_called_off_is_accepted() {
 #[test]
 fn a_name_leads_to_a_dead_node_for_longer_only_if_the_arbiter_was_out() {
     planted(RefusalWithoutCause, |s, bug| {
+        open_fifo(s, 1);
         let crash = s.crash(1);
         s.heal(crash);
         s.wait(if bug { 16_000 } else { 4_000 });
@@ -340,5 +347,27 @@ fn a_listener_that_died_beside_a_namesake_refuses_only_while_it_may_have_the_nam
         s.crash(2);
         s.wait(if bug { 15_100 } else { 6_000 });
         s.call(caller, connect(), Err(Failure::ConnectionRefused));
+    });
+}
+
+#[test]
+fn a_bystanders_crash_leaves_an_open_fifos_name_alone() {
+    planted(RefusalWithoutCause, |s, bug| {
+        open_fifo(s, 1);
+        s.crash(if bug { 2 } else { 1 });
+        let (caller, end) = (s.process(0), Direction::Write);
+        s.call(caller, Request::OpenFifo { name: "fifo".into(), end }, Err(Failure::Lost));
+    });
+}
+
+#[test]
+fn a_connection_waits_beside_an_idle_sharer_on_its_own_side_of_a_partition() {
+    planted(Hang, |s, bug| {
+        let [sharer, _] = listener(s, "api");
+        s.strike(Fault::Cut { from: only(&[0, 1]), to: only(&[2, 3]), one_way: false });
+        let caller = s.process(if bug { 0 } else { 3 });
+        s.begin(sharer.process, Request::Accept(sharer.descriptor));
+        s.begin(caller, connect());
+        s.wait(7_600);
     });
 }

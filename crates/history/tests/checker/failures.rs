@@ -481,3 +481,36 @@ fn a_child_is_excused_for_the_time_that_its_parent_was_frozen_and_no_longer() {
         s.status(End { process, descriptor: Descriptor(0), ..reader }, Status::default());
     });
 }
+
+#[test]
+fn a_move_to_a_dead_node_puts_an_error_off_only_if_the_arbiter_is_out() {
+    planted(LateError, |s, bug| {
+        let (_, reader) = s.pipe(0, 1);
+        let read = s.begin_read(reader);
+        s.crash(0);
+        s.wait(4_000);
+        let moving = s.seal(reader.process, 2);
+        s.crash(2);
+        s.strike(Fault::ArbiterOut(only(&[if bug { 7 } else { 1 }])));
+        s.wait(1_100);
+        moving.on_source(s, MoveStep::Thawed);
+        s.end(read, Err(Failure::WriterLost));
+    });
+}
+
+#[test]
+fn a_bystanders_crash_loses_no_descriptor_in_a_message() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (carrier, _) = s.pipe(0, 1);
+        let (reads, writes) = (Some(StreamId(s.number())), None);
+        let reader = s.new_end(carrier.process, Endpoint::Stream { reads, writes });
+        let writer = s.new_end(carrier.process, Endpoint::Stream { reads: writes, writes: reads });
+        s.call(carrier.process, Request::Pipe, Ok(Reply::Pair(reader.opened(), writer.opened())));
+        let record = s.record();
+        let write = s.begin_write(carrier, record, &[writer]);
+        s.end(write, Ok(Reply::Saved { redirects: 0 }));
+        s.crash(if bug { 2 } else { 1 });
+        s.wait(4_400);
+        s.status(reader, Status { writers_lost: 1, ..Status::default() });
+    });
+}

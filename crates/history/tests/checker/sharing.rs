@@ -145,3 +145,33 @@ fn a_lost_zone_excuses_no_more_than_one_crash() {
         s.gets(survivor, Err(Failure::Lost));
     });
 }
+
+#[test]
+fn a_lasting_fault_elsewhere_holds_a_shared_pipe_up_only_when_it_strikes() {
+    for fault in [Fault::ArbiterOut(Nodes::All), Fault::Pause(Node(7))] {
+        planted(Hang, |s, bug| {
+            let [writer, reader, _] = shared(s);
+            let (read, record) = (s.begin_read(reader), s.record());
+            let write = s.begin_write(writer, record, &[]);
+            s.wait(2_000);
+            s.strike(fault.clone());
+            s.wait(if bug { 7_600 } else { 7_400 });
+            s.end(write, Ok(Reply::Saved { redirects: 0 }));
+            s.end(read, data(&[record.whole()]));
+        });
+    }
+}
+
+#[test]
+fn a_further_fault_puts_a_watch_off_only_if_it_comes_before_the_forewarning() {
+    planted(LateError, |s, bug| {
+        let [_, _, reader] = shared(s);
+        let interest = vec![(reader.descriptor, Interest::Loss)];
+        let watch = s.begin(reader.process, Request::Wait(interest.clone()));
+        s.crash(0);
+        s.wait(if bug { 3_100 } else { 2_900 });
+        s.crash(1);
+        s.wait(2_500);
+        s.end(watch, Ok(Reply::Ready(interest)));
+    });
+}
