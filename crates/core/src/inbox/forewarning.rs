@@ -50,14 +50,6 @@ impl Holder {
         }
     }
 
-    /// For when a reference is back, or a new one has come. Those forewarned may be about to give up.
-    pub(super) fn review_forewarnings(&mut self, cx: &mut Context) {
-        if let Some(last) = &mut self.forewarned {
-            *last = cx.now - RETRY;
-            cx.hurry();
-        }
-    }
-
     /// A reader has reported this writer's loss, so it must come true.
     pub(super) fn on_condemned(&mut self, cx: &mut Context, writer: ReferenceId) {
         if self.ledger.seats.get(writer).and_then(Seat::writing).is_some_and(|it| !it.closed) {

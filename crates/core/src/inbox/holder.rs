@@ -190,7 +190,6 @@ impl Holder {
     /// Whether its references need it to be looked at on every tick.
     pub(super) fn has_restless_seats(&self, cx: &Context) -> bool {
         !self.declined.is_empty()
-            || self.forewarned.is_some()
             || self.turned_down.has_called()
             || self
                 .ledger
@@ -373,7 +372,6 @@ impl Holder {
             self.answer(cx, id, self.attached());
             self.forewarn_newcomer(cx, id);
         }
-        self.review_forewarnings(cx);
         self.acknowledge_again(cx, id);
         if reads_here && !had_reader_here {
             self.acknowledge_all(cx);
