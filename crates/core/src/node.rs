@@ -300,7 +300,15 @@ impl Node {
         match message {
             Message::Sign(_) => {} // Taken on arrival.
             Message::ToInbox { inbox, from, body } => {
-                endpoints.inboxes.on_message(cx, node, inbox, from, body)
+                let body = body.map_time(|time| cx.local(node, time));
+                endpoints.inboxes.on_message(cx, node, inbox, from, body, None)
+            }
+            Message::Forwarded { inbox, origin, rank, from, body } => {
+                let body = body.map_time(|time| cx.local(node, time));
+                endpoints.inboxes.on_message(cx, origin, inbox, from, body, Some(rank))
+            }
+            Message::Unchain { inbox, rank, since } => {
+                endpoints.inboxes.on_unchain(cx, (inbox, rank), cx.local(node, since))
             }
             Message::ToReference { inbox, to, body } => {
                 endpoints.references.on_message(cx, node, inbox, to, body);

@@ -1,5 +1,5 @@
 //! What this node does about inboxes that it does not hold: it parks frames for those that are on
-//! their way in or out, and keeps tombstones for those that have left. It never forwards.
+//! their way in or out, and keeps tombstones for those that have left.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,6 +29,7 @@ pub(super) struct Parked {
     pub node: NodeId,
     pub from: Party,
     pub body: ToInbox,
+    pub forwarded: Option<u64>,
 }
 
 impl Absent {

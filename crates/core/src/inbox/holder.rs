@@ -33,6 +33,8 @@ pub(crate) struct Holder {
     pub(super) turned_down: Turns,
     /// Writers that are due a receipt.
     pub(super) receipts: Vec<ReferenceId>,
+    /// Those whose frames have come by a chain, and are due the address.
+    pub(super) misled: Vec<(NodeId, Party)>,
     /// When the detached seats were last told, through the directory too, where the inbox is.
     announced: Time,
     /// When the references were last forewarned, unless that has been taken back.
@@ -60,6 +62,7 @@ impl Holder {
             declined: Turns::default(),
             turned_down: Turns::default(),
             receipts: Vec::new(),
+            misled: Vec::new(),
             announced: cx.now,
             forewarned: None,
             arrived: cx.now,
@@ -80,7 +83,7 @@ impl Holder {
     ) {
         let id = from.reference;
         if let ToInbox::Attach { in_touch, join } = body {
-            return self.on_attach(cx, node, from, cx.local(node, in_touch), join);
+            return self.on_attach(cx, node, from, in_touch, join);
         }
         let seat = self.ledger.seats.get_mut(id);
         let Some(seat) = seat.filter(|seat| seat.epoch.keeper <= from.epoch.keeper) else {
@@ -93,7 +96,7 @@ impl Holder {
         match body {
             _ if from.epoch < seat.epoch => cx.mark(Mark::StaleEpochIgnored),
             ToInbox::Detach { since } => {
-                seat.detach(cx, cx.local(node, since));
+                seat.detach(cx, since);
                 seat.has_left = true;
                 self.turned_down.remove(id);
             }
@@ -173,6 +176,31 @@ impl Holder {
             }
         }
         self.send_receipts(cx);
+        // After the receipts, or the writes that they answer would be sent again.
+        self.misled.dedup_by_key(|&mut (_, party)| party.reference);
+        for (node, party) in std::mem::take(&mut self.misled) {
+            let body = ToReference::Moved { address: self.address, since: cx.now };
+            cx.tell(node, self.id, party, body);
+        }
+    }
+
+    /// The attachments that can outlive a move to `target`. An answer that is owed would be lost
+    /// in it, and a writer on either of the two nodes is as well told at once.
+    pub(super) fn riders(&self, cx: &Context, target: NodeId) -> super::chains::Riders {
+        let owes = self.replication.owes()
+            || self.replication.holds_answers()
+            || self.replication.sequels().next().is_some()
+            || !self.declined.is_empty();
+        let rides = |(_, seat): &(ReferenceId, &Seat)| {
+            !owes
+                && seat.is_attached()
+                && seat.epoch.keeper == Keeper::Owner
+                && seat.writing().is_some()
+                && ![cx.id, target].contains(&seat.node)
+                && !cx.suspects(seat.node)
+        };
+        let seats = self.ledger.seats.iter().filter(rides);
+        seats.map(|(reference, seat)| (seat.node, Party { reference, epoch: seat.epoch })).collect()
     }
 
     pub(super) fn detach_from(&mut self, cx: &Context, node: NodeId) {

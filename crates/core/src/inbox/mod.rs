@@ -3,6 +3,7 @@
 mod absent;
 mod appending;
 mod candidacy;
+mod chains;
 mod forewarning;
 mod holder;
 mod keeping;
@@ -21,6 +22,7 @@ use std::mem::take;
 use serde::{Deserialize, Serialize};
 
 use self::absent::{Absent, Parked};
+use self::chains::{Chains, Riders, Stranded};
 use self::holder::Holder;
 use self::keeping::Fate;
 pub(crate) use self::ledger::{Command, Ledger};
@@ -48,6 +50,7 @@ pub(crate) struct Inboxes {
     holders: Table<InboxId, Box<Holder>>,
     mirrors: Mirrors,
     absent: Absent,
+    chains: Chains,
     /// Holders that have changed since the last `flush`, and whether each is due a pulse.
     changed: Table<InboxId, bool>,
     /// Holders that need looking at on every tick. The rest wait for a census.
@@ -61,6 +64,7 @@ pub(crate) struct SealedInbox {
     pub address: Address,
     pub ledger: Ledger,
     declined: Order,
+    riders: Riders,
     /// The source's mirrors, which stay the second copy until the move is over.
     #[serde(skip)]
     mirrors: Vec<(NodeId, Ticket)>,
@@ -124,26 +128,52 @@ impl Inboxes {
         inbox: InboxId,
         from: Party,
         body: ToInbox,
+        forwarded: Option<u64>,
     ) {
         if self.holders.contains_key(&inbox) {
-            return self.update(cx, inbox, |holder, cx| holder.on_message(cx, node, from, body));
+            return self.update(cx, inbox, |holder, cx| {
+                if forwarded.is_some() && !matches!(body, ToInbox::Detach { .. }) {
+                    holder.misled.push((node, from));
+                }
+                holder.on_message(cx, node, from, body)
+            });
         }
         if self.absent.is_expected(inbox) {
             cx.mark(Mark::FrameParked);
-            return self.absent.park(cx.now, inbox, Parked { node, from, body });
+            return self.absent.park(cx.now, inbox, Parked { node, from, body, forwarded });
         }
         if self.absent.is_gone(from.reference) {
             return cx.tell(node, inbox, from, ToReference::Evicted);
         }
-        // Whatever waits for an answer gets one, so that the push only saves time.
+        // A swap leaves a tombstone, since the readers of a shared inbox must know where it is.
+        let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
+        let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
+        // Ranks rise along a chain, so no frame goes round for ever.
+        if let Some(next) = self.chains.next(inbox)
+            && Some(next.rank()) > forwarded
+            && Some(next.rank()) >= newest.map(Address::rank)
+        {
+            let rank = next.rank();
+            return cx
+                .send(next.node, Message::Forwarded { inbox, origin: node, rank, from, body });
+        }
         if let ToInbox::Attach { .. }
         | ToInbox::Write { .. }
         | ToInbox::Claim { .. }
         | ToInbox::Leave { .. } = body
         {
-            let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
-            let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
             cx.tell(node, inbox, from, newest.map_or(ToReference::NotHere, ToReference::Redirect));
+        }
+    }
+
+    pub fn on_unchain(&mut self, cx: &mut Context, hop: (InboxId, u64), since: Time) {
+        self.chains.on_unchain(cx, hop, since);
+    }
+
+    /// Their holder announces itself to seats that are detached, which mends the chain.
+    fn detach(&mut self, cx: &mut Context, stranded: Vec<Stranded>) {
+        for (inbox, node, party, since) in stranded {
+            self.on_message(cx, node, inbox, party, ToInbox::Detach { since }, None);
         }
     }
 
@@ -221,6 +251,8 @@ impl Inboxes {
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
         self.absent.on_reset(node);
+        let stranded = self.chains.on_reset(cx, node);
+        self.detach(cx, stranded);
         self.mirrors.on_reset(cx, node);
         let involves = |holder: &Holder| {
             holder.ledger.seats.values().any(|seat| seat.is_attached_at(node))
@@ -254,6 +286,8 @@ impl Inboxes {
 
     pub fn census(&mut self, cx: &mut Context) {
         self.absent.census(cx.now);
+        let stranded = self.chains.census(cx);
+        self.detach(cx, stranded);
         self.mirrors.census(cx);
         // In a pass of its own, which is so short that the holders' cache misses overlap.
         let mut peers = Vec::new();
@@ -328,12 +362,14 @@ impl Inboxes {
         cx: &mut Context,
         inbox: InboxId,
         reader: ReferenceId,
+        target: NodeId,
     ) -> Option<SealedInbox> {
         self.holders
             .get(&inbox)
             .filter(|holder| !holder.shared && holder.ledger.seats.get(reader).is_some())?;
         let mut holder = self.remove(cx, inbox, Parting::ToSuccessor)?;
         holder.tell_custody(cx, Custody::Passes);
+        let riders = holder.riders(cx, target);
         holder.ledger.seats.values_mut().for_each(|seat| seat.detach(cx, cx.now));
         self.absent.expect(inbox);
         let mirrors =
@@ -343,6 +379,7 @@ impl Inboxes {
             address: holder.address,
             ledger: holder.ledger,
             declined: holder.declined.order(),
+            riders,
             mirrors,
         })
     }
@@ -360,7 +397,7 @@ impl Inboxes {
         sealed: SealedInbox,
         announce: bool,
     ) -> Address {
-        let SealedInbox { id, mut address, mut ledger, declined, .. } = sealed;
+        let SealedInbox { id, mut address, mut ledger, declined, riders, .. } = sealed;
         if source == cx.id {
             address = address.next_epoch(cx.id); // That one was the target's to use.
         }
@@ -376,25 +413,37 @@ impl Inboxes {
         holder.declined = Turns::from_order(declined);
         if announce {
             holder.announce(cx);
+        } else {
+            for &(node, party) in &riders {
+                if let Some(seat) = holder.ledger.seats.get_mut(party.reference) {
+                    seat.attach(Time::LONG_AGO);
+                    cx.watch(node, false);
+                }
+            }
+            self.chains.come_from(cx.now, (id, address.rank()), source, riders);
         }
         self.insert(cx, holder);
         address
     }
 
-    /// Ends an `expect`. With `gone_to`, leaves a tombstone.
-    pub fn stop_expecting(&mut self, cx: &mut Context, inbox: InboxId, gone_to: Option<Address>) {
-        if let Some(address) = gone_to {
-            self.absent.bury(cx.now, inbox, address);
-        }
-        for Parked { node, from, body } in self.absent.stop_expecting(inbox) {
-            self.on_message(cx, node, inbox, from, body);
+    /// Leaves a pointer, and sends what was parked after the inbox.
+    pub fn forward(&mut self, cx: &mut Context, sealed: &SealedInbox, target: NodeId, since: Time) {
+        let address = sealed.push(cx, target, since);
+        self.chains.lead_to(cx.now, sealed.id, address, sealed.riders.clone());
+        self.stop_expecting(cx, sealed.id);
+    }
+
+    /// Ends an `expect`.
+    pub fn stop_expecting(&mut self, cx: &mut Context, inbox: InboxId) {
+        for Parked { node, from, body, forwarded } in self.absent.stop_expecting(inbox) {
+            self.on_message(cx, node, inbox, from, body, forwarded);
         }
     }
 
     pub fn add_usage(&self, usage: &mut Usage) {
         usage.inboxes = self.holders.len() as u64;
         usage.mirrors = self.mirrors.len() as u64;
-        usage.tombstones = self.absent.len() as u64;
+        usage.tombstones = (self.absent.len() + self.chains.len()) as u64;
     }
 
     pub fn ledgers(&self) -> impl Iterator<Item = (InboxId, &Ledger, Place)> {
@@ -510,9 +559,16 @@ impl SealedInbox {
             .map(|seat| seat.in_touch(cx))
     }
 
-    pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
+    /// Tells the writers whose attachments end with the move.
+    fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
         let address = self.address.next_epoch(target);
-        self.tell_seats(cx, since, |since| ToReference::Moved { address, since });
+        for (reference, seat) in self.ledger.seats.iter() {
+            let rides = self.riders.iter().any(|(_, party)| party.reference == reference);
+            if seat.writing().is_some() && !rides {
+                let body = ToReference::Moved { address, since: since.min(seat.in_touch(cx)) };
+                cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+            }
+        }
         address
     }
 

@@ -296,9 +296,7 @@ impl Arrival {
         let unsettled = seal.cargo.install(cx, processes, self.source, self.process, announce);
         cx.effects.push(Effect::Run { id: self.id, process: self.process });
         processes.thaw(cx, self.process);
-        inboxes
-            .into_iter()
-            .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox, None));
+        inboxes.into_iter().for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox));
         (self.phase, self.since) = (Phase::Settling(unsettled), cx.now);
     }
 
@@ -313,7 +311,7 @@ impl Arrival {
             seal.cargo
                 .inboxes
                 .iter()
-                .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox.id, None));
+                .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox.id));
         }
         if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });

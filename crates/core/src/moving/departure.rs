@@ -253,7 +253,9 @@ impl Departure {
             }
             Phase::Sealing(ticket) if self.may_seal(cx, processes) => {
                 let urgent = processes.losses(self.process) > self.losses;
-                let Some(cargo) = Cargo::seal(cx, processes, self.process) else { return };
+                let Some(cargo) = Cargo::seal(cx, processes, self.process, self.target) else {
+                    return;
+                };
                 self.step(cx, MoveStep::Sealed { buffered: cargo.bytes() });
                 let question = Question { era: cx.era, subject: self.id.0 };
                 self.enter(
@@ -398,9 +400,7 @@ impl Departure {
         let inboxes = seal.cargo.inbox_ids();
         seal.cargo.inboxes.iter().for_each(|inbox| inbox.dismiss_mirrors(cx));
         seal.cargo.install(cx, processes, cx.id, self.process, true);
-        inboxes
-            .into_iter()
-            .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox, None));
+        inboxes.into_iter().for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox));
         if self.killed {
             processes.kill(cx, self.process);
         } else {
@@ -415,8 +415,7 @@ impl Departure {
         self.step(cx, MoveStep::Committed);
         self.send(cx, ToTarget::Commit);
         for inbox in &seal.cargo.inboxes {
-            let address = inbox.push(cx, self.target, self.since);
-            processes.endpoints.inboxes.stop_expecting(cx, inbox.id, Some(address));
+            processes.endpoints.inboxes.forward(cx, inbox, self.target, self.since);
         }
         cx.effects.push(Effect::Departed { id: self.id, process: self.process });
         self.phase = Phase::Committed(seal.cargo, cx.now);

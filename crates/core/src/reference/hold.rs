@@ -340,7 +340,8 @@ impl Reference {
             }
             return;
         }
-        if epoch != self.tether.epoch() || self.tether.holder() != Some(from) {
+        // The answer comes from the far end of the chain.
+        if epoch != self.tether.epoch() || !self.tether.can_send() {
             return;
         }
         match body {

@@ -148,6 +148,13 @@ impl References {
         let missed = matches!(body, ToReference::Moved { address, .. } if address.node == from)
             && self.get(to.reference).is_none();
         if missed || !here && matches!(body, ToReference::Attached { .. }) {
+            // It went by a chain, and the address follows. A frame sent there now could overtake.
+            if self
+                .get(to.reference)
+                .is_some_and(|it| it.tether.can_send() && it.tether.epoch() == to.epoch)
+            {
+                return;
+            }
             let body = ToInbox::Detach { since: Time::LONG_AGO }; // The attach said all that is known.
             cx.send(from, Message::ToInbox { inbox, from: to, body });
         }

@@ -12,14 +12,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{listener::*, mirror::*, moving::*, stream::*};
-use crate::id::{Id, InboxId, ListenerId, MoveId};
+use crate::id::{Id, InboxId, ListenerId, MoveId, NodeId};
 use crate::limits::FRAME_BYTES_MAX;
 use crate::names::Name;
 use crate::time::Time;
 
 /// The encoding is positional, so any change to a type in this module, to one that a move carries,
 /// or to the links' framing needs a new version.
-pub const PROTOCOL_VERSION: u32 = 10;
+pub const PROTOCOL_VERSION: u32 = 1001;
 
 /// What travels on a link.
 #[derive(Clone, Debug)]
@@ -79,6 +79,20 @@ pub(crate) enum Message {
         inbox: InboxId,
         to: Party,
         body: ToReference,
+    },
+    /// A `ToInbox` of `origin`, on its way to the address of this rank.
+    Forwarded {
+        inbox: InboxId,
+        origin: NodeId,
+        rank: u64,
+        from: Party,
+        body: ToInbox,
+    },
+    /// To the node that forwards to the address of this rank.
+    Unchain {
+        inbox: InboxId,
+        rank: u64,
+        since: Time,
     },
     Offer {
         inbox: InboxId,
@@ -151,7 +165,8 @@ impl Frame {
     /// Roughly how many bytes of data or state it carries.
     pub fn payload_bytes(&self) -> usize {
         match &self.0 {
-            Message::ToInbox { body: ToInbox::Write { item, .. }, .. } => item.len(),
+            Message::ToInbox { body: ToInbox::Write { item, .. }, .. }
+            | Message::Forwarded { body: ToInbox::Write { item, .. }, .. } => item.len(),
             Message::ToReference { body: ToReference::Granted { grant, .. }, .. } => grant.len(),
             Message::ToMirror { body, .. } => body.payload_bytes(),
             Message::ToTarget { body: ToTarget::State(state), .. } => state.len(),
@@ -165,6 +180,8 @@ impl Frame {
             Message::Sign(_) => "sign",
             Message::ToInbox { body, .. } => body.kind(),
             Message::ToReference { body, .. } => body.kind(),
+            Message::Forwarded { .. } => "forwarded",
+            Message::Unchain { .. } => "unchain",
             Message::Offer { .. } => "offer",
             Message::ToMirror { body, .. } => body.kind(),
             Message::ToHolder { body: ToHolder::Ticket, .. } => "mirror-ticket",
@@ -185,6 +202,8 @@ impl Frame {
         match &self.0 {
             Message::ToInbox { inbox, .. }
             | Message::ToReference { inbox, .. }
+            | Message::Forwarded { inbox, .. }
+            | Message::Unchain { inbox, .. }
             | Message::Offer { inbox }
             | Message::ToMirror { inbox, .. }
             | Message::ToHolder { inbox, .. } => Some(*inbox),
