@@ -49,7 +49,6 @@ pub(crate) const PARCELS_MAX: usize = 253;
 pub(crate) const NESTING_MAX: u8 = 32;
 pub(crate) const NAME_BYTES_MAX: usize = 255;
 pub(crate) const SET_ASIDE_MAX: usize = 256;
-pub(crate) const TOMBSTONES_MAX: usize = 100_000;
 pub(crate) const DESKS: usize = 32;
 
 /// Signs of life, pulses and the directory's batches go out on this beat.
@@ -68,7 +67,6 @@ pub(crate) const SUSPECT_UNPROVEN: Duration = ms(2_600);
 pub(crate) const AILING: Duration = ms(3_000);
 /// How long a search for an inbox goes before it asks the directory, and between tries.
 pub(crate) const RETRY: Duration = ms(200);
-pub(crate) const TOMBSTONE_LIFE: Duration = ms(30_000);
 /// A node that has passed a name or a listener on keeps it this long, unless its successor reports.
 pub(crate) const LINGER: Duration = ms(4_000);
 

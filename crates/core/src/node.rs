@@ -239,12 +239,11 @@ impl Node {
             while let Some(event) = self.cx.events.pop_front() {
                 self.on_event(event);
             }
-            let Self { cx, processes, moves, directory, .. } = self;
+            let Self { cx, processes, moves, .. } = self;
             processes.endpoints.inboxes.flush(cx);
             processes.endpoints.listeners.flush(cx);
             if cx.events.is_empty() {
                 processes.endpoints.names.flush(cx);
-                directory.flush(cx);
             }
             if cx.events.is_empty() {
                 processes.expire_calls(cx);
@@ -259,7 +258,7 @@ impl Node {
     }
 
     fn on_event(&mut self, event: Event) {
-        let Self { cx, processes, directory, .. } = self;
+        let Self { cx, processes, .. } = self;
         let endpoints = &mut processes.endpoints;
         match event {
             Event::Message(message) => self.on_message(self.cx.id, message),
@@ -289,8 +288,6 @@ impl Node {
             Event::KeepName(name) => endpoints.names.keep(name),
 
             Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
-            Event::Publish(inbox, address, reach) => directory.publish(inbox, address, reach),
-            Event::Lookup(inbox, reach) => directory.look_up(inbox, reach),
         }
     }
 
@@ -315,11 +312,7 @@ impl Node {
             Message::ToTarget { id, body } => moves.on_to_target(cx, processes, node, id, body),
             Message::ToSource { id, body } => moves.on_to_source(cx, processes, node, id, body),
             Message::Listener { id, body } => endpoints.listeners.on_message(cx, node, id, body),
-            Message::Publish(batch) => directory.on_publish(cx.now, batch),
-            Message::Lookup(batch) => {
-                directory.on_lookup(cx, node, batch, |inbox| endpoints.inboxes.address(inbox))
-            }
-            Message::Found(found) => endpoints.references.on_found(cx, found),
+            Message::ToHome { inbox, body } => directory.on_message(cx, node, inbox, body),
             Message::NameKept(name) => {
                 if endpoints.names.on_kept_elsewhere(&name) {
                     endpoints.listeners.on_kept_elsewhere(&name);
@@ -364,7 +357,6 @@ impl Node {
     }
 
     fn on_roster(&mut self, roster: Roster) {
-        self.directory.choose_shards(&roster);
         self.cx.buddies.choose(self.cx.id, &roster);
         self.cx.roster = roster;
         self.processes.endpoints.listeners.on_roster(&self.cx);
@@ -417,7 +409,7 @@ impl Node {
         processes.endpoints.names.census(cx.now);
         processes.census(cx.now);
         moves.census(cx);
-        directory.census(cx.now);
+        directory.census(cx);
         if cx.duty == Duty::Draining {
             let left = self.holdings();
             self.drain.census(&mut self.cx, left);

@@ -1,18 +1,16 @@
 //! What this node does about inboxes that it does not hold: it parks frames for those that are on
-//! their way in or out, and keeps tombstones for those that have left. It never forwards.
+//! their way in or out. It never forwards.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{DEADLINE, TOMBSTONE_LIFE, TOMBSTONES_MAX};
+use crate::limits::DEADLINE;
 use crate::time::Time;
-use crate::wire::{Address, Party, ToInbox};
+use crate::wire::{Party, ToInbox};
 
 #[derive(Default)]
 pub(super) struct Absent {
     expected: BTreeMap<InboxId, Expected>,
-    tombstones: BTreeMap<InboxId, (Address, Time)>,
-    by_age: VecDeque<(InboxId, Time)>,
     /// References that lately left or were lost here. One that moved or was cut off may not know.
     gone: BTreeMap<ReferenceId, Time>,
 }
@@ -33,18 +31,7 @@ pub(super) struct Parked {
 
 impl Absent {
     pub fn len(&self) -> usize {
-        self.tombstones.len() + self.expected.len()
-    }
-
-    pub fn tombstone(&self, inbox: InboxId) -> Option<Address> {
-        self.tombstones.get(&inbox).map(|&(address, _)| address)
-    }
-
-    pub fn bury(&mut self, now: Time, inbox: InboxId, address: Address) {
-        if self.tombstone(inbox).is_none_or(|known| known.rank() < address.rank()) {
-            self.tombstones.insert(inbox, (address, now));
-            self.by_age.push_back((inbox, now));
-        }
+        self.expected.len()
     }
 
     pub fn note_gone(&mut self, now: Time, reference: ReferenceId) {
@@ -87,14 +74,6 @@ impl Absent {
         for expected in self.expected.values_mut() {
             // Their senders have given up by now.
             expected.parked.retain(|&(parked, _)| now.since(parked) < 2 * DEADLINE);
-        }
-        while let Some(&(inbox, buried)) = self.by_age.front()
-            && (now.since(buried) >= TOMBSTONE_LIFE || self.by_age.len() > TOMBSTONES_MAX)
-        {
-            self.by_age.pop_front();
-            if self.tombstones.get(&inbox).is_some_and(|&(_, latest)| latest == buried) {
-                self.tombstones.remove(&inbox);
-            }
         }
     }
 }

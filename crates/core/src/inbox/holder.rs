@@ -11,7 +11,6 @@ use super::seat::Seat;
 use super::turns::Turns;
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event};
-use crate::directory::{self, Reach};
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{AILING, DEADLINE, SUSPECT_UNHEARD, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
@@ -65,7 +64,6 @@ impl Holder {
             arrived: cx.now,
             deserted: None,
         };
-        holder.ledger.seats.values_mut().for_each(|seat| seat.knows_address = false);
         holder.shared |= holder.must_be_shared(cx);
         holder.tell_custody(cx, Custody::Begins);
         holder
@@ -233,30 +231,14 @@ impl Holder {
             cx.hurry();
             if cx.now.since(self.announced) >= retry {
                 self.announce(cx);
-                self.publish(cx);
             }
         }
     }
 
-    /// Tells the directory, if a reference may have no other way to find the inbox.
-    fn publish(&self, cx: &mut Context) {
-        let patient = cx.now.since(self.arrived) < directory::PATIENCE;
-        let astray = self.ledger.seats.values().filter(|seat| {
-            !seat.is_attached() && !seat.knows_address && (!patient || cx.suspects(seat.node))
-        });
-        if let Some(oldest) = astray.map(|seat| seat.in_touch(cx)).min() {
-            cx.raise(Event::Publish(self.id, self.address, Reach::after(cx.now.since(oldest))));
-        }
-    }
-
-    /// Pushes the address to the seats that are not attached. Each gets its seat's countdown: one
-    /// that was beside a deposed holder has none running yet.
+    /// Tells the home, where the references of detached seats are asking.
     pub(super) fn announce(&mut self, cx: &mut Context) {
         self.announced = cx.now;
-        for (reference, seat) in self.ledger.seats.iter().filter(|(_, seat)| !seat.is_attached()) {
-            let body = ToReference::Moved { address: self.address, since: seat.in_touch(cx) };
-            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
-        }
+        cx.publish(self.id, self.address);
     }
 
     /// Everyone who counts on this node for an answer.
@@ -337,8 +319,6 @@ impl Holder {
         self.apply(cx, Command::Attach { party, node });
         let Some(seat) = self.ledger.seats.get_mut(id) else { return };
         seat.attach(in_touch);
-        // Whoever takes it out of a message has only the hint that it was sent with.
-        seat.knows_address = party.epoch.keeper == Keeper::Owner;
         let reads_here = seat.reading().is_some() && node == cx.id;
         // Signs that start only now take two periods to prove anything, and one may be lost.
         let busy = cx.peers.is_congested(cx.now, node);

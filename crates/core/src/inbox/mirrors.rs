@@ -114,7 +114,7 @@ impl Mirrors {
         }
         // If the successor is dead, this starts the countdown that this node's signs would hold off.
         for (node, party) in parties {
-            cx.tell(node, inbox, party, ToReference::Moved { address, since: cx.now });
+            cx.tell(node, inbox, party, ToReference::NotHere);
         }
         self.insert(cx, (inbox, ticket), mirror);
     }

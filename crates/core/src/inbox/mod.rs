@@ -32,7 +32,6 @@ use crate::arbiter::{Answer, Question};
 use crate::budget::{Account, Held};
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event, Parting};
-use crate::directory::Reach;
 use crate::id::{InboxId, NodeId, ReferenceId, Table};
 use crate::marks::Mark;
 use crate::names::Name;
@@ -135,15 +134,11 @@ impl Inboxes {
         if self.absent.is_gone(from.reference) {
             return cx.tell(node, inbox, from, ToReference::Evicted);
         }
-        // Whatever waits for an answer gets one, so that the push only saves time.
-        if let ToInbox::Attach { .. }
-        | ToInbox::Write { .. }
-        | ToInbox::Claim { .. }
-        | ToInbox::Leave { .. } = body
-        {
-            let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
-            let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
-            cx.tell(node, inbox, from, newest.map_or(ToReference::NotHere, ToReference::Redirect));
+        // A name leads to any of its keepers, and a standby among them must pass a stranger on.
+        let joins = matches!(body, ToInbox::Attach { join: Some(_), .. });
+        let held = self.mirrors.address(inbox).filter(|_| joins);
+        if !matches!(body, ToInbox::Detach { .. }) {
+            cx.tell(node, inbox, from, held.map_or(ToReference::NotHere, ToReference::Redirect));
         }
     }
 
@@ -154,7 +149,6 @@ impl Inboxes {
             && seat.epoch < party.epoch
         {
             seat.catch_up(cx.local(from, in_touch));
-            seat.knows_address = party.epoch.keeper == Keeper::Owner;
         }
     }
 
@@ -265,9 +259,10 @@ impl Inboxes {
         peers.into_iter().for_each(|(node, keen)| cx.watch(node, keen));
         for (&id, holder) in &self.holders {
             holder.report_nesting(cx);
+            cx.link_home(id);
             // Those who would join by name have no seat, so the holder cannot know that they seek it.
             if holder.ledger.name().is_some() {
-                cx.raise(Event::Publish(id, holder.address, Reach::Usual));
+                cx.publish(id, holder.address);
             }
             if holder.is_restless(cx) {
                 self.restless.insert(id);
@@ -338,13 +333,15 @@ impl Inboxes {
         self.absent.expect(inbox);
         let mirrors =
             holder.replication.mirrors.iter().map(|member| (member.node, member.ticket)).collect();
-        Some(SealedInbox {
+        let sealed = SealedInbox {
             id: inbox,
             address: holder.address,
             ledger: holder.ledger,
             declined: holder.declined.order(),
             mirrors,
-        })
+        };
+        sealed.tell_seats(cx, cx.now, |_| ToReference::NotHere);
+        Some(sealed)
     }
 
     /// Parks the inbox's frames until it is installed or given up.
@@ -381,10 +378,10 @@ impl Inboxes {
         address
     }
 
-    /// Ends an `expect`. With `gone_to`, leaves a tombstone.
+    /// Ends an `expect`. With `gone_to`, tells the home.
     pub fn stop_expecting(&mut self, cx: &mut Context, inbox: InboxId, gone_to: Option<Address>) {
         if let Some(address) = gone_to {
-            self.absent.bury(cx.now, inbox, address);
+            cx.publish(inbox, address);
         }
         for Parked { node, from, body } in self.absent.stop_expecting(inbox) {
             self.on_message(cx, node, inbox, from, body);
@@ -444,10 +441,11 @@ impl Inboxes {
         match fate {
             Fate::Stays => {}
             Fate::SwapsWith(successor) => {
-                self.absent.bury(cx.now, id, holder.address.next_epoch(successor));
+                cx.publish(id, holder.address.next_epoch(successor));
                 self.mirrors.swap(cx, holder, successor);
             }
             Fate::Finished => {
+                cx.tell_home(id, ToHome::Publish { address: holder.address, ended: true });
                 holder.tell_custody(cx, Custody::Ends);
                 holder.replication.dismiss(cx, id, |_| true);
             }
@@ -463,6 +461,7 @@ impl Inboxes {
         // A holder of an earlier term can be here still, not yet knowing that it was deposed.
         self.meet(cx, holder.id, Fate::Deposed(cx.now));
         Footprint::default().change_to(cx, Footprint::of(&holder), Parting::ForGood);
+        cx.link_home(holder.id);
         self.changed.entry(holder.id).or_default();
         self.holders.insert(holder.id, Box::new(holder));
     }
@@ -508,12 +507,6 @@ impl SealedInbox {
         seats
             .filter(|seat| seat.writing().is_some_and(|it| !it.closed))
             .map(|seat| seat.in_touch(cx))
-    }
-
-    pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
-        let address = self.address.next_epoch(target);
-        self.tell_seats(cx, since, |since| ToReference::Moved { address, since });
-        address
     }
 
     pub fn dismiss_mirrors(&self, cx: &mut Context) {

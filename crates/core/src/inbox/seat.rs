@@ -20,9 +20,6 @@ pub(crate) struct Seat {
     pub depth: u8,
     /// Its node has said that it is no longer there, so that node's signs say nothing of it.
     pub has_left: bool,
-    /// The reference has reached this holder, so it needs no directory to find it again.
-    #[serde(skip)]
-    pub knows_address: bool,
     /// Only the holder's own attachments count, so every copy starts out detached.
     #[serde(skip)]
     attached: bool,
@@ -77,7 +74,6 @@ impl Seat {
             role,
             depth: 0,
             has_left: false,
-            knows_address: false,
             attached: false,
             in_touch: now,
         }

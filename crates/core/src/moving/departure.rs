@@ -415,7 +415,7 @@ impl Departure {
         self.step(cx, MoveStep::Committed);
         self.send(cx, ToTarget::Commit);
         for inbox in &seal.cargo.inboxes {
-            let address = inbox.push(cx, self.target, self.since);
+            let address = inbox.address.next_epoch(self.target);
             processes.endpoints.inboxes.stop_expecting(cx, inbox.id, Some(address));
         }
         cx.effects.push(Effect::Departed { id: self.id, process: self.process });

@@ -29,7 +29,7 @@ pub(crate) struct References {
     /// Those that need looking at on every tick. The rest wait for a census.
     restless: BTreeSet<ReferenceId>,
     /// Those that gave up or left lately. If a cut healed or an inbox moved just then, it may not know.
-    gone: BTreeMap<ReferenceId, (Epoch, Farewell, Time)>,
+    gone: BTreeMap<ReferenceId, (Epoch, Farewell, Address, Time)>,
 }
 
 impl References {
@@ -77,6 +77,7 @@ impl References {
             earlier.tether.send(cx, ToInbox::Detach { since: cx.now });
             reference.tether.learn(cx, earlier.tether.hint(), cx.now);
         }
+        cx.link_home(reference.tether.inbox);
         cx.budget.record(reference.account, Held::NOTHING, reference.held());
         self.owned.extend(reference.owner.map(|owner| (owner, id)));
         self.references.insert(id, Box::new(reference));
@@ -116,7 +117,8 @@ impl References {
             cx.stir(owner);
         }
         if was_live && let Some(farewell) = reference.farewell() {
-            self.gone.insert(id, (reference.tether.epoch(), farewell, cx.now));
+            self.gone
+                .insert(id, (reference.tether.epoch(), farewell, reference.tether.hint(), cx.now));
         }
         if reference.is_spent() {
             self.remove(cx, id);
@@ -137,10 +139,16 @@ impl References {
         body: ToReference,
     ) {
         if let ToReference::Moved { address, .. } | ToReference::Attached { address, .. } = body
-            && let Some(&(epoch, farewell, _)) = self.gone.get(&to.reference)
+            && let Some(&mut (epoch, farewell, ref mut tried, _)) = self.gone.get_mut(&to.reference)
         {
+            *tried = address;
             let (from, body) = (Party { epoch, ..to }, farewell.message());
             cx.send(address.node, Message::ToInbox { inbox, from, body });
+        }
+        if let ToReference::NotHere = body
+            && let Some(&(.., tried, _)) = self.gone.get(&to.reference)
+        {
+            cx.tell_home(inbox, ToHome::Locate { party: to, tried });
         }
         // A late attach has seated one that is gone, or seeks elsewhere. Signs of life would vouch for it for ever.
         let here = self.get(to.reference).is_some_and(|known| known.tether.holder() == Some(from));
@@ -224,24 +232,6 @@ impl References {
         }
     }
 
-    pub fn on_found(&mut self, cx: &mut Context, found: Vec<(InboxId, Address)>) {
-        let found: BTreeMap<_, _> = found.into_iter().collect();
-        let sought = |&id: &ReferenceId| {
-            self.get(id).is_some_and(|reference| found.contains_key(&reference.tether.inbox))
-        };
-        for id in self.restless.iter().copied().filter(sought).collect::<Vec<_>>() {
-            self.update(cx, id, |reference, cx| {
-                // A node that said "not here" is asked again on a tick; at once, it would spin.
-                if let Some(&address) = found.get(&reference.tether.inbox)
-                    && address != reference.tether.hint()
-                    && reference.follow(cx, address, cx.now)
-                {
-                    cx.mark(Mark::DirectoryFound);
-                }
-            });
-        }
-    }
-
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
         let across = self.iter().filter(|reference| reference.tether.holder() == Some(node));
         for id in across.map(|reference| reference.tether.id).collect::<Vec<_>>() {
@@ -256,6 +246,7 @@ impl References {
         let holders: Vec<_> = self.iter().filter_map(|it| it.tether.holder()).collect();
         holders.into_iter().for_each(|holder| cx.watch(holder, false));
         for (&id, reference) in &self.references {
+            cx.link_home(reference.tether.inbox);
             if cx.duty.is_leaving() && reference.is_only_a_copy() {
                 reference.tether.send(cx, ToInbox::Retire);
             }

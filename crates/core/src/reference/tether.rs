@@ -9,11 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
 use crate::context::{Context, Event};
-use crate::directory::{self, Reach};
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{AILING, DEADLINE, RETRY, SUSPECT_UNPROVEN};
 use crate::time::Time;
-use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, Seeking, ToInbox};
+use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, Seeking, ToHome, ToInbox};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tether {
@@ -196,6 +195,7 @@ impl Tether {
     }
 
     pub fn on_turned_away(&mut self, cx: &Context) {
+        self.asked = cx.now;
         self.detach(cx, cx.now);
         if let Bond::Seeking { .. } = self.bond {
             self.bond = Bond::Adrift;
@@ -295,7 +295,7 @@ impl Tether {
             let party = Party { reference: self.id, epoch: self.epoch };
             let seeking = Seeking { inbox, party, in_touch };
             cx.peers.tell_seeking(cx.now, node, seeking, &mut cx.effects);
-            in_doubt = cx.suspects(node) || cx.now.since(sent) >= directory::PATIENCE;
+            in_doubt = cx.suspects(node) || cx.now.since(sent) >= 3 * RETRY;
         }
         // A node that is only slow will answer, and a lookup could cost three more handshakes.
         let only_slow = cx.peers.is_congested(cx.now, node)
@@ -321,7 +321,8 @@ impl Tether {
     }
 
     fn look_up(&self, cx: &mut Context) {
-        cx.raise(Event::Lookup(self.inbox, Reach::after(cx.now.since(self.in_touch(cx)))));
+        let party = Party { reference: self.id, epoch: self.epoch };
+        cx.tell_home(self.inbox, ToHome::Locate { party, tried: self.hint });
     }
 
     fn register(&self, cx: &mut Context, at: usize, child: ReferenceId) {

@@ -19,7 +19,7 @@ use crate::time::Time;
 
 /// The encoding is positional, so any change to a type in this module, to one that a move carries,
 /// or to the links' framing needs a new version.
-pub const PROTOCOL_VERSION: u32 = 10;
+pub const PROTOCOL_VERSION: u32 = 1002;
 
 /// What travels on a link.
 #[derive(Clone, Debug)]
@@ -105,11 +105,25 @@ pub(crate) enum Message {
         id: ListenerId,
         body: Matching,
     },
-    Publish(Vec<(InboxId, Address)>),
-    Lookup(Vec<InboxId>),
-    Found(Vec<(InboxId, Address)>),
+    ToHome {
+        inbox: InboxId,
+        body: ToHome,
+    },
     /// The sender keeps this name now, so the receiver need not linger.
     NameKept(Name),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ToHome {
+    Publish {
+        address: Address,
+        ended: bool,
+    },
+    /// Answered by `Moved`, once the home knows better than `tried`.
+    Locate {
+        party: Party,
+        tried: Address,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -174,9 +188,8 @@ impl Frame {
             Message::ToTarget { body, .. } => body.kind(),
             Message::ToSource { body, .. } => body.kind(),
             Message::Listener { body, .. } => body.kind(),
-            Message::Publish(_) => "publish",
-            Message::Lookup(_) => "lookup",
-            Message::Found(_) => "found",
+            Message::ToHome { body: ToHome::Publish { .. }, .. } => "publish",
+            Message::ToHome { body: ToHome::Locate { .. }, .. } => "lookup",
             Message::NameKept(_) => "name-kept",
         }
     }
@@ -185,6 +198,7 @@ impl Frame {
         match &self.0 {
             Message::ToInbox { inbox, .. }
             | Message::ToReference { inbox, .. }
+            | Message::ToHome { inbox, .. }
             | Message::Offer { inbox }
             | Message::ToMirror { inbox, .. }
             | Message::ToHolder { inbox, .. } => Some(*inbox),
