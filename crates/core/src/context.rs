@@ -13,7 +13,6 @@ use crate::arbiter::{Era, Query, QueryId, Question};
 use crate::buddies::Buddies;
 use crate::budget::Budget;
 use crate::call::{CallError, CallId, Framing, Reply};
-use crate::directory::Reach;
 use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::limits::{BEAT, HURRY, Limits, RETRY, ms};
@@ -22,7 +21,7 @@ use crate::names::Name;
 use crate::peers::Peers;
 use crate::roster::{Duty, Roster};
 use crate::time::Time;
-use crate::wire::{Address, Ending, Frame, Keeper, Message, Parcel, Party, ToReference};
+use crate::wire::{Address, Ending, Frame, Keeper, Message, Parcel, Party, ToHome, ToReference};
 
 pub(crate) struct Context {
     pub id: NodeId,
@@ -97,8 +96,6 @@ pub(crate) enum Event {
     Nested(ReferenceId, u8),
     KeepName(Name),
     ReleaseName(Name, Parting),
-    Publish(InboxId, Address, Reach),
-    Lookup(InboxId, Reach),
 }
 
 /// A change in who keeps a parcel's references attached.
@@ -218,7 +215,20 @@ impl Context {
     }
 
     pub fn tell(&mut self, node: NodeId, inbox: InboxId, to: Party, body: ToReference) {
-        self.send(node, Message::ToReference { inbox, to, body });
+        if node == self.id || self.id == inbox.0.birth {
+            self.send(node, Message::ToReference { inbox, to, body });
+        } else {
+            self.tell_home(inbox, ToHome::Answer { node, to, body });
+        }
+    }
+
+    pub fn tell_home(&mut self, inbox: InboxId, body: ToHome) {
+        self.send(inbox.0.birth, Message::ToHome { inbox, body });
+    }
+
+    /// The node that a holder here deals with for a reference on `node`.
+    pub fn gateway(&self, inbox: InboxId, node: NodeId) -> NodeId {
+        if node == self.id || self.id == inbox.0.birth { node } else { inbox.0.birth }
     }
 
     pub fn ask(&mut self, asker: Asker, query: Query) -> QueryId {

@@ -10,7 +10,6 @@ mod buddies;
 mod budget;
 mod call;
 mod context;
-mod directory;
 mod drain;
 mod driver;
 mod endpoints;

@@ -3,7 +3,6 @@
 use crate::arbiter::{Answer, Era, QueryId};
 use crate::budget::{Account, Quota};
 use crate::context::{Asker, Caller, Context, Event};
-use crate::directory::Directory;
 use crate::drain::{Drain, Holdings};
 use crate::driver::{Effect, Input};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
@@ -28,7 +27,6 @@ pub struct Node {
     cx: Context,
     processes: Processes,
     moves: Moves,
-    directory: Directory,
     drain: Drain,
     next_beat: Time,
     next_census: Time,
@@ -40,7 +38,6 @@ impl Node {
             cx: Context::new(now, config.id, config.limits, config.era),
             processes: Processes::default(),
             moves: Moves::default(),
-            directory: Directory::default(),
             drain: Drain::default(),
             next_beat: now + BEAT,
             next_census: now,
@@ -161,7 +158,6 @@ impl Node {
             processes: self.processes.len() as u64,
             references: endpoints.references.len() as u64,
             moves: self.moves.len() as u64,
-            directory_entries: self.directory.len() as u64,
             listeners: endpoints.listeners.len() as u64,
             names: endpoints.names.len() as u64,
             queries: self.cx.queries() as u64,
@@ -239,12 +235,11 @@ impl Node {
             while let Some(event) = self.cx.events.pop_front() {
                 self.on_event(event);
             }
-            let Self { cx, processes, moves, directory, .. } = self;
+            let Self { cx, processes, moves, .. } = self;
             processes.endpoints.inboxes.flush(cx);
             processes.endpoints.listeners.flush(cx);
             if cx.events.is_empty() {
                 processes.endpoints.names.flush(cx);
-                directory.flush(cx);
             }
             if cx.events.is_empty() {
                 processes.expire_calls(cx);
@@ -259,7 +254,7 @@ impl Node {
     }
 
     fn on_event(&mut self, event: Event) {
-        let Self { cx, processes, directory, .. } = self;
+        let Self { cx, processes, .. } = self;
         let endpoints = &mut processes.endpoints;
         match event {
             Event::Message(message) => self.on_message(self.cx.id, message),
@@ -289,17 +284,16 @@ impl Node {
             Event::KeepName(name) => endpoints.names.keep(name),
 
             Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
-            Event::Publish(inbox, address, reach) => directory.publish(inbox, address, reach),
-            Event::Lookup(inbox, reach) => directory.look_up(inbox, reach),
         }
     }
 
     fn on_message(&mut self, node: NodeId, message: Message) {
-        let Self { cx, processes, moves, directory, .. } = self;
+        let Self { cx, processes, moves, .. } = self;
         let endpoints = &mut processes.endpoints;
         match message {
             Message::Sign(_) => {} // Taken on arrival.
             Message::ToInbox { inbox, from, body } => {
+                let body = body.map_time(|time| cx.local(node, time));
                 endpoints.inboxes.on_message(cx, node, inbox, from, body)
             }
             Message::ToReference { inbox, to, body } => {
@@ -315,11 +309,11 @@ impl Node {
             Message::ToTarget { id, body } => moves.on_to_target(cx, processes, node, id, body),
             Message::ToSource { id, body } => moves.on_to_source(cx, processes, node, id, body),
             Message::Listener { id, body } => endpoints.listeners.on_message(cx, node, id, body),
-            Message::Publish(batch) => directory.on_publish(cx.now, batch),
-            Message::Lookup(batch) => {
-                directory.on_lookup(cx, node, batch, |inbox| endpoints.inboxes.address(inbox))
+            Message::Relayed { inbox, origin, from, body } => {
+                let body = body.map_time(|time| cx.local(node, time));
+                endpoints.inboxes.on_relayed(cx, origin, inbox, from, body)
             }
-            Message::Found(found) => endpoints.references.on_found(cx, found),
+            Message::ToHome { inbox, body } => endpoints.inboxes.on_to_home(cx, node, inbox, body),
             Message::NameKept(name) => {
                 if endpoints.names.on_kept_elsewhere(&name) {
                     endpoints.listeners.on_kept_elsewhere(&name);
@@ -364,7 +358,6 @@ impl Node {
     }
 
     fn on_roster(&mut self, roster: Roster) {
-        self.directory.choose_shards(&roster);
         self.cx.buddies.choose(self.cx.id, &roster);
         self.cx.roster = roster;
         self.processes.endpoints.listeners.on_roster(&self.cx);
@@ -410,14 +403,13 @@ impl Node {
     }
 
     fn census(&mut self) {
-        let Self { cx, processes, moves, directory, .. } = self;
+        let Self { cx, processes, moves, .. } = self;
         processes.endpoints.references.census(cx);
         processes.endpoints.inboxes.census(cx);
         processes.endpoints.listeners.census(cx.now);
         processes.endpoints.names.census(cx.now);
         processes.census(cx.now);
         moves.census(cx);
-        directory.census(cx.now);
         if cx.duty == Duty::Draining {
             let left = self.holdings();
             self.drain.census(&mut self.cx, left);

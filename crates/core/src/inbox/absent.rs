@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{DEADLINE, TOMBSTONE_LIFE, TOMBSTONES_MAX};
 use crate::time::Time;
@@ -76,9 +77,9 @@ impl Absent {
         expected.parked.drain(..).map(|(_, frame)| frame).collect()
     }
 
-    pub fn on_reset(&mut self, node: NodeId) {
-        for expected in self.expected.values_mut() {
-            expected.parked.retain(|(_, frame)| frame.node != node);
+    pub fn on_reset(&mut self, cx: &Context, node: NodeId) {
+        for (&inbox, expected) in &mut self.expected {
+            expected.parked.retain(|(_, frame)| cx.gateway(inbox, frame.node) != node);
         }
     }
 

@@ -11,7 +11,6 @@ use super::seat::Seat;
 use super::turns::Turns;
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event};
-use crate::directory::{self, Reach};
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{AILING, DEADLINE, SUSPECT_UNHEARD, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
@@ -65,7 +64,6 @@ impl Holder {
             arrived: cx.now,
             deserted: None,
         };
-        holder.ledger.seats.values_mut().for_each(|seat| seat.knows_address = false);
         holder.shared |= holder.must_be_shared(cx);
         holder.tell_custody(cx, Custody::Begins);
         holder
@@ -80,7 +78,7 @@ impl Holder {
     ) {
         let id = from.reference;
         if let ToInbox::Attach { in_touch, join } = body {
-            return self.on_attach(cx, node, from, cx.local(node, in_touch), join);
+            return self.on_attach(cx, node, from, in_touch, join);
         }
         let seat = self.ledger.seats.get_mut(id);
         let Some(seat) = seat.filter(|seat| seat.epoch.keeper <= from.epoch.keeper) else {
@@ -93,7 +91,7 @@ impl Holder {
         match body {
             _ if from.epoch < seat.epoch => cx.mark(Mark::StaleEpochIgnored),
             ToInbox::Detach { since } => {
-                seat.detach(cx, cx.local(node, since));
+                seat.detach(cx, since);
                 seat.has_left = true;
                 self.turned_down.remove(id);
             }
@@ -175,10 +173,29 @@ impl Holder {
         self.send_receipts(cx);
     }
 
+    /// The attachments that can outlive a move to `target`. An answer that is owed would be lost
+    /// in it, and a writer on either of the two nodes changes between the detour and none.
+    pub(super) fn riders(&self, cx: &Context, target: NodeId) -> super::routes::Riders {
+        let owes = self.replication.owes()
+            || self.replication.holds_answers()
+            || self.replication.sequels().next().is_some()
+            || !self.declined.is_empty();
+        let rides = |(_, seat): &(ReferenceId, &Seat)| {
+            !owes
+                && seat.is_attached()
+                && seat.epoch.keeper == Keeper::Owner
+                && seat.writing().is_some()
+                && ![cx.id, target].contains(&seat.node)
+                && !cx.suspects(seat.gateway())
+        };
+        let seats = self.ledger.seats.iter().filter(rides);
+        seats.map(|(reference, seat)| (seat.node, Party { reference, epoch: seat.epoch })).collect()
+    }
+
     pub(super) fn detach_from(&mut self, cx: &Context, node: NodeId) {
         for id in self.ledger.seats.keys() {
             if let Some(seat) =
-                self.ledger.seats.get_mut(id).filter(|seat| seat.is_attached_at(node))
+                self.ledger.seats.get_mut(id).filter(|seat| seat.is_attached_through(node))
             {
                 seat.detach(cx, cx.peers.countdown_after_reset(cx.now, node));
                 self.turned_down.remove(id);
@@ -213,11 +230,12 @@ impl Holder {
         }
         let mut retry = None;
         for seat in self.ledger.seats.values_mut().filter(|seat| !seat.is_attached()) {
-            cx.watch(seat.node, false);
+            let gateway = cx.gateway(self.id, seat.node);
+            cx.watch(gateway, false);
             if !seat.has_left {
-                seat.inherit(cx.waiting_since(seat.node, seat.in_touch(cx)));
+                seat.inherit(cx.waiting_since(gateway, seat.in_touch(cx)));
             }
-            retry = Some(cx.retry_period(seat.node).min(retry.unwrap_or(Duration::MAX)));
+            retry = Some(cx.retry_period(gateway).min(retry.unwrap_or(Duration::MAX)));
         }
         let ages = self.ledger.seats.iter().map(|(id, seat)| (id, cx.now.since(seat.in_touch(cx))));
         for (id, age) in ages.filter(|&(_, age)| age >= AILING).collect::<Vec<_>>() {
@@ -233,19 +251,7 @@ impl Holder {
             cx.hurry();
             if cx.now.since(self.announced) >= retry {
                 self.announce(cx);
-                self.publish(cx);
             }
-        }
-    }
-
-    /// Tells the directory, if a reference may have no other way to find the inbox.
-    fn publish(&self, cx: &mut Context) {
-        let patient = cx.now.since(self.arrived) < directory::PATIENCE;
-        let astray = self.ledger.seats.values().filter(|seat| {
-            !seat.is_attached() && !seat.knows_address && (!patient || cx.suspects(seat.node))
-        });
-        if let Some(oldest) = astray.map(|seat| seat.in_touch(cx)).min() {
-            cx.raise(Event::Publish(self.id, self.address, Reach::after(cx.now.since(oldest))));
         }
     }
 
@@ -253,6 +259,7 @@ impl Holder {
     /// that was beside a deposed holder has none running yet.
     pub(super) fn announce(&mut self, cx: &mut Context) {
         self.announced = cx.now;
+        cx.tell_home(self.id, ToHome::At(self.address));
         for (reference, seat) in self.ledger.seats.iter().filter(|(_, seat)| !seat.is_attached()) {
             let body = ToReference::Moved { address: self.address, since: seat.in_touch(cx) };
             cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
@@ -336,18 +343,17 @@ impl Holder {
         }
         self.apply(cx, Command::Attach { party, node });
         let Some(seat) = self.ledger.seats.get_mut(id) else { return };
-        seat.attach(in_touch);
-        // Whoever takes it out of a message has only the hint that it was sent with.
-        seat.knows_address = party.epoch.keeper == Keeper::Owner;
+        let gateway = cx.gateway(self.id, node);
+        seat.attach(in_touch, gateway);
         let reads_here = seat.reading().is_some() && node == cx.id;
         // Signs that start only now take two periods to prove anything, and one may be lost.
-        let busy = cx.peers.is_congested(cx.now, node);
+        let busy = cx.peers.is_congested(cx.now, gateway);
         if cx.now.since(seat.in_touch(cx)) >= if busy { SUSPECT_UNPROVEN } else { SUSPECT_UNHEARD }
         {
-            cx.chase(node);
+            cx.chase(gateway);
         }
         self.shared |= self.must_be_shared(cx);
-        cx.watch(node, self.shared);
+        cx.watch(gateway, self.shared);
         // A new FIFO must outlive this node before any other is told that it has opened it.
         if join.is_some() && node != cx.id && self.ledger.is_open_fifo() {
             self.replication.owe(id, Owed::Joined);

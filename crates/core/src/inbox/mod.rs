@@ -12,6 +12,7 @@ mod mirrors;
 mod nesting;
 mod placement;
 mod replication;
+mod routes;
 mod seat;
 mod turns;
 
@@ -26,13 +27,13 @@ use self::keeping::Fate;
 pub(crate) use self::ledger::{Command, Ledger};
 use self::mirrors::Mirrors;
 use self::replication::{Member, Replication};
+use self::routes::{Riders, Routes};
 pub(crate) use self::turns::Order;
 use self::turns::Turns;
 use crate::arbiter::{Answer, Question};
 use crate::budget::{Account, Held};
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event, Parting};
-use crate::directory::Reach;
 use crate::id::{InboxId, NodeId, ReferenceId, Table};
 use crate::marks::Mark;
 use crate::names::Name;
@@ -48,6 +49,7 @@ pub(crate) struct Inboxes {
     holders: Table<InboxId, Box<Holder>>,
     mirrors: Mirrors,
     absent: Absent,
+    routes: Routes,
     /// Holders that have changed since the last `flush`, and whether each is due a pulse.
     changed: Table<InboxId, bool>,
     /// Holders that need looking at on every tick. The rest wait for a census.
@@ -61,6 +63,7 @@ pub(crate) struct SealedInbox {
     pub address: Address,
     pub ledger: Ledger,
     declined: Order,
+    riders: Riders,
     /// The source's mirrors, which stay the second copy until the move is over.
     #[serde(skip)]
     mirrors: Vec<(NodeId, Ticket)>,
@@ -113,11 +116,48 @@ impl Inboxes {
             };
             ledger.apply(cx.now, admit, &mut Default::default());
         }
+        self.routes.open(cx, id);
         let holder = Holder::new(cx, id, Address::first(cx.id), ledger, Replication::default());
         self.insert(cx, holder);
     }
 
     pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        inbox: InboxId,
+        from: Party,
+        body: ToInbox,
+    ) {
+        if let Some(body) = self.routes.on_frame(cx, node, inbox, from, body) {
+            self.serve(cx, node, inbox, from, body);
+        }
+    }
+
+    pub fn on_relayed(
+        &mut self,
+        cx: &mut Context,
+        origin: NodeId,
+        inbox: InboxId,
+        from: Party,
+        body: ToInbox,
+    ) {
+        // The reference is on this very node, and must attach without the detour.
+        if origin == cx.id
+            && let Some(address) = self.address(inbox)
+        {
+            return cx.tell(origin, inbox, from, ToReference::Moved { address, since: cx.now });
+        }
+        self.serve(cx, origin, inbox, from, body);
+    }
+
+    pub fn on_to_home(&mut self, cx: &mut Context, sender: NodeId, inbox: InboxId, body: ToHome) {
+        for (node, from, body) in self.routes.on_message(cx, sender, inbox, body) {
+            self.serve(cx, node, inbox, from, body);
+        }
+    }
+
+    fn serve(
         &mut self,
         cx: &mut Context,
         node: NodeId,
@@ -144,6 +184,12 @@ impl Inboxes {
             let known = [self.absent.tombstone(inbox), self.mirrors.address(inbox)];
             let newest = known.into_iter().flatten().max_by_key(|address| address.rank());
             cx.tell(node, inbox, from, newest.map_or(ToReference::NotHere, ToReference::Redirect));
+        } else if let Some(address) = self.absent.tombstone(inbox)
+            && cx.id != inbox.0.birth
+            && !matches!(body, ToInbox::Detach { .. })
+        {
+            // It met the seal, and no push will make its sender say it again.
+            cx.tell(node, inbox, from, ToReference::Moved { address, since: cx.now });
         }
     }
 
@@ -154,7 +200,6 @@ impl Inboxes {
             && seat.epoch < party.epoch
         {
             seat.catch_up(cx.local(from, in_touch));
-            seat.knows_address = party.epoch.keeper == Keeper::Owner;
         }
     }
 
@@ -220,10 +265,14 @@ impl Inboxes {
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        self.absent.on_reset(node);
+        self.absent.on_reset(cx, node);
+        self.routes.on_reset(cx, node);
+        for holder in self.holders.values().filter(|holder| holder.id.0.birth == node) {
+            cx.tell_home(holder.id, ToHome::At(holder.address));
+        }
         self.mirrors.on_reset(cx, node);
         let involves = |holder: &Holder| {
-            holder.ledger.seats.values().any(|seat| seat.is_attached_at(node))
+            holder.ledger.seats.values().any(|seat| seat.is_attached_through(node))
                 || holder.replication.mirrors.iter().any(|member| member.node == node)
         };
         let involved = self.holders.values().filter(|holder| involves(holder));
@@ -254,21 +303,18 @@ impl Inboxes {
 
     pub fn census(&mut self, cx: &mut Context) {
         self.absent.census(cx.now);
+        self.routes.census(cx);
         self.mirrors.census(cx);
         // In a pass of its own, which is so short that the holders' cache misses overlap.
         let mut peers = Vec::new();
         for holder in self.holders.values() {
             let seats = holder.ledger.seats.values().filter(|seat| seat.is_attached());
-            peers.extend(seats.map(|seat| (seat.node, holder.shared)));
+            peers.extend(seats.map(|seat| (seat.gateway(), holder.shared)));
             peers.extend(holder.replication.mirrors.iter().map(|it| (it.node, holder.shared)));
         }
         peers.into_iter().for_each(|(node, keen)| cx.watch(node, keen));
         for (&id, holder) in &self.holders {
             holder.report_nesting(cx);
-            // Those who would join by name have no seat, so the holder cannot know that they seek it.
-            if holder.ledger.name().is_some() {
-                cx.raise(Event::Publish(id, holder.address, Reach::Usual));
-            }
             if holder.is_restless(cx) {
                 self.restless.insert(id);
             }
@@ -300,7 +346,7 @@ impl Inboxes {
     pub fn travelling(&self, inbox: InboxId) -> Option<(u64, impl Iterator<Item = NodeId>)> {
         let holder = self.holders.get(&inbox).filter(|holder| !holder.shared)?;
         let attached = holder.ledger.seats.values().filter(|seat| seat.is_attached());
-        Some((holder.ledger.bytes(), attached.map(|seat| seat.node)))
+        Some((holder.ledger.bytes(), attached.map(seat::Seat::gateway)))
     }
 
     /// A reference to this `end` may leave: the inbox goes along, would outlive this node, or has
@@ -328,12 +374,15 @@ impl Inboxes {
         cx: &mut Context,
         inbox: InboxId,
         reader: ReferenceId,
+        target: NodeId,
     ) -> Option<SealedInbox> {
         self.holders
             .get(&inbox)
             .filter(|holder| !holder.shared && holder.ledger.seats.get(reader).is_some())?;
         let mut holder = self.remove(cx, inbox, Parting::ToSuccessor)?;
         holder.tell_custody(cx, Custody::Passes);
+        let riders = holder.riders(cx, target);
+        cx.tell_home(inbox, ToHome::Sealed(holder.address));
         holder.ledger.seats.values_mut().for_each(|seat| seat.detach(cx, cx.now));
         self.absent.expect(inbox);
         let mirrors =
@@ -343,6 +392,7 @@ impl Inboxes {
             address: holder.address,
             ledger: holder.ledger,
             declined: holder.declined.order(),
+            riders,
             mirrors,
         })
     }
@@ -360,7 +410,7 @@ impl Inboxes {
         sealed: SealedInbox,
         announce: bool,
     ) -> Address {
-        let SealedInbox { id, mut address, mut ledger, declined, .. } = sealed;
+        let SealedInbox { id, mut address, mut ledger, declined, riders, .. } = sealed;
         if source == cx.id {
             address = address.next_epoch(cx.id); // That one was the target's to use.
         }
@@ -376,6 +426,14 @@ impl Inboxes {
         holder.declined = Turns::from_order(declined);
         if announce {
             holder.announce(cx);
+        } else {
+            cx.tell_home(id, ToHome::At(address));
+            for (node, party) in riders {
+                if let Some(seat) = holder.ledger.seats.get_mut(party.reference) {
+                    seat.attach(Time::LONG_AGO, cx.gateway(id, node));
+                    cx.watch(seat.gateway(), false);
+                }
+            }
         }
         self.insert(cx, holder);
         address
@@ -387,12 +445,18 @@ impl Inboxes {
             self.absent.bury(cx.now, inbox, address);
         }
         for Parked { node, from, body } in self.absent.stop_expecting(inbox) {
-            self.on_message(cx, node, inbox, from, body);
+            if gone_to.is_some() && node != cx.id {
+                cx.tell_home(inbox, ToHome::Bounced { node, from, body });
+            } else {
+                self.serve(cx, node, inbox, from, body);
+            }
         }
+        gone_to.inspect(|&address| cx.tell_home(inbox, ToHome::At(address)));
     }
 
     pub fn add_usage(&self, usage: &mut Usage) {
         usage.inboxes = self.holders.len() as u64;
+        usage.directory_entries = self.routes.len() as u64;
         usage.mirrors = self.mirrors.len() as u64;
         usage.tombstones = self.absent.len() as u64;
     }
@@ -444,10 +508,12 @@ impl Inboxes {
         match fate {
             Fate::Stays => {}
             Fate::SwapsWith(successor) => {
+                cx.tell_home(id, ToHome::At(holder.address.next_epoch(successor)));
                 self.absent.bury(cx.now, id, holder.address.next_epoch(successor));
                 self.mirrors.swap(cx, holder, successor);
             }
             Fate::Finished => {
+                cx.tell_home(id, ToHome::Ended);
                 holder.tell_custody(cx, Custody::Ends);
                 holder.replication.dismiss(cx, id, |_| true);
             }
@@ -510,9 +576,16 @@ impl SealedInbox {
             .map(|seat| seat.in_touch(cx))
     }
 
+    /// Tells the writers whose attachments end with the move.
     pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
         let address = self.address.next_epoch(target);
-        self.tell_seats(cx, since, |since| ToReference::Moved { address, since });
+        for (reference, seat) in self.ledger.seats.iter() {
+            let rides = self.riders.iter().any(|(_, party)| party.reference == reference);
+            if seat.writing().is_some() && !rides {
+                let body = ToReference::Moved { address, since: since.min(seat.in_touch(cx)) };
+                cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+            }
+        }
         address
     }
 

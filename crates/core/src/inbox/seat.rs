@@ -20,12 +20,12 @@ pub(crate) struct Seat {
     pub depth: u8,
     /// Its node has said that it is no longer there, so that node's signs say nothing of it.
     pub has_left: bool,
-    /// The reference has reached this holder, so it needs no directory to find it again.
-    #[serde(skip)]
-    pub knows_address: bool,
     /// Only the holder's own attachments count, so every copy starts out detached.
     #[serde(skip)]
     attached: bool,
+    /// The node that its frames come from, while attached.
+    #[serde(skip)]
+    through: Option<NodeId>,
     /// The start of the countdown, unless attached, when the node's signs of life stand in for it.
     in_touch: Time,
 }
@@ -77,8 +77,8 @@ impl Seat {
             role,
             depth: 0,
             has_left: false,
-            knows_address: false,
             attached: false,
+            through: None,
             in_touch: now,
         }
     }
@@ -114,13 +114,22 @@ impl Seat {
         self.attached && self.node == node
     }
 
+    pub fn is_attached_through(&self, node: NodeId) -> bool {
+        self.attached && self.gateway() == node
+    }
+
+    pub fn gateway(&self) -> NodeId {
+        self.through.unwrap_or(self.node)
+    }
+
     pub fn in_touch(&self, cx: &Context) -> Time {
-        if self.attached { self.in_touch.max(cx.in_touch(self.node)) } else { self.in_touch }
+        if self.attached { self.in_touch.max(cx.in_touch(self.gateway())) } else { self.in_touch }
     }
 
     /// An attach proves only one direction, so it brings the reference's own countdown along
     /// instead of stopping this one. Otherwise a reference that kept moving could keep its seat.
-    pub fn attach(&mut self, in_touch: Time) {
+    pub fn attach(&mut self, in_touch: Time, through: NodeId) {
+        self.through = Some(through);
         self.catch_up(in_touch);
         (self.attached, self.has_left, self.depth) = (true, false, 0);
     }
@@ -133,7 +142,7 @@ impl Seat {
     /// Starts the countdown, from the last sign of life or from `since` if that is earlier.
     pub fn detach(&mut self, cx: &Context, since: Time) {
         if self.attached {
-            self.in_touch = self.in_touch.max(cx.in_touch(self.node).min(since));
+            self.in_touch = self.in_touch.max(cx.in_touch(self.gateway()).min(since));
             self.attached = false;
         }
     }

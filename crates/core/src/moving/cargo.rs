@@ -43,7 +43,7 @@ impl Cargo {
         let (mut bytes, mut peers) = (0, BTreeSet::new());
         for reference in endpoints.references.owned_by(process) {
             bytes += reference.bytes();
-            peers.extend(reference.tether.holder());
+            peers.insert(reference.tether.inbox.0.birth);
             if reference.direction() == Direction::Read
                 && let Some((held, writers)) = endpoints.inboxes.travelling(reference.tether.inbox)
             {
@@ -65,14 +65,24 @@ impl Cargo {
         halves.all(|half| endpoints.inboxes.may_be_left(half.tether.inbox, half.direction()))
     }
 
-    pub(super) fn seal(cx: &mut Context, processes: &mut Processes, id: ProcessId) -> Option<Self> {
+    pub(super) fn seal(
+        cx: &mut Context,
+        processes: &mut Processes,
+        id: ProcessId,
+        target: NodeId,
+    ) -> Option<Self> {
         let mut cargo =
             Self { process: processes.take(cx, id)?, references: Vec::new(), inboxes: Vec::new() };
         let Endpoints { references, inboxes, listeners, .. } = &mut processes.endpoints;
         for reference in references.ids_owned_by(id) {
             let Some(mut reference) = references.remove(cx, reference) else { continue };
             if reference.direction() == Direction::Read {
-                cargo.inboxes.extend(inboxes.seal(cx, reference.tether.inbox, reference.tether.id));
+                cargo.inboxes.extend(inboxes.seal(
+                    cx,
+                    reference.tether.inbox,
+                    reference.tether.id,
+                    target,
+                ));
             }
             reference.tether.seal(cx);
             cargo.references.push(reference);

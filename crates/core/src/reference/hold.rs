@@ -340,7 +340,8 @@ impl Reference {
             }
             return;
         }
-        if epoch != self.tether.epoch() || self.tether.holder() != Some(from) {
+        // What the home has relayed to this very node is answered without it.
+        if epoch != self.tether.epoch() || (self.tether.holder() != Some(from) && from != cx.id) {
             return;
         }
         match body {
@@ -410,7 +411,9 @@ impl Reference {
             return;
         };
         cx.hurry();
-        while let Some((lost, writers)) = forewarned.next_due(cx, self.tether.hint().node) {
+        while let Some((lost, writers)) =
+            forewarned.next_due(cx, self.tether.holder().unwrap_or(self.tether.inbox.0.birth))
+        {
             let Side::Reader(intake) = &mut self.side else { return self.abandon(cx) };
             intake.on_notice(Losses { writers, set_aside: 0 });
             self.tether.send(cx, ToInbox::Condemn { writer: lost });

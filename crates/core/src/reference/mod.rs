@@ -140,7 +140,8 @@ impl References {
             && let Some(&(epoch, farewell, _)) = self.gone.get(&to.reference)
         {
             let (from, body) = (Party { epoch, ..to }, farewell.message());
-            cx.send(address.node, Message::ToInbox { inbox, from, body });
+            let gateway = if address.node == cx.id { cx.id } else { inbox.0.birth };
+            cx.send(gateway, Message::ToInbox { inbox, from, body });
         }
         // A late attach has seated one that is gone, or seeks elsewhere. Signs of life would vouch for it for ever.
         let here = self.get(to.reference).is_some_and(|known| known.tether.holder() == Some(from));
@@ -221,24 +222,6 @@ impl References {
         });
         if let Some(Some(writer)) = writer {
             self.update(cx, *writer, |writer, _| writer.on_parcel_born(child, hint, ending));
-        }
-    }
-
-    pub fn on_found(&mut self, cx: &mut Context, found: Vec<(InboxId, Address)>) {
-        let found: BTreeMap<_, _> = found.into_iter().collect();
-        let sought = |&id: &ReferenceId| {
-            self.get(id).is_some_and(|reference| found.contains_key(&reference.tether.inbox))
-        };
-        for id in self.restless.iter().copied().filter(sought).collect::<Vec<_>>() {
-            self.update(cx, id, |reference, cx| {
-                // A node that said "not here" is asked again on a tick; at once, it would spin.
-                if let Some(&address) = found.get(&reference.tether.inbox)
-                    && address != reference.tether.hint()
-                    && reference.follow(cx, address, cx.now)
-                {
-                    cx.mark(Mark::DirectoryFound);
-                }
-            });
         }
     }
 

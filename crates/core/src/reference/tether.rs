@@ -9,9 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
 use crate::context::{Context, Event};
-use crate::directory::{self, Reach};
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{AILING, DEADLINE, RETRY, SUSPECT_UNPROVEN};
+use crate::limits::{AILING, DEADLINE, RETRY, ms};
 use crate::time::Time;
 use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, Seeking, ToInbox};
 
@@ -20,6 +19,8 @@ pub(crate) struct Tether {
     pub id: ReferenceId,
     pub inbox: InboxId,
     hint: Address,
+    /// Whom this attachment is with: this node if it holds the inbox, and otherwise the home.
+    gateway: NodeId,
     epoch: Epoch,
     bond: Bond,
     /// The start of the countdown, unless attached, when the holder's signs of life stand in for it.
@@ -63,6 +64,7 @@ impl Tether {
             id,
             inbox,
             hint,
+            gateway: inbox.0.birth,
             epoch: Epoch::first(keeper),
             bond: Bond::Adrift,
             in_touch: now,
@@ -124,7 +126,7 @@ impl Tether {
 
     pub fn in_touch(&self, cx: &Context) -> Time {
         match self.bond {
-            Bond::Attached => self.in_touch.max(cx.in_touch(self.hint.node)),
+            Bond::Attached => self.in_touch.max(cx.in_touch(self.gateway)),
             // Its sponsor counts down for both.
             Bond::Unborn => cx.now,
             _ => self.in_touch,
@@ -134,7 +136,7 @@ impl Tether {
     pub fn send(&self, cx: &mut Context, body: ToInbox) {
         if self.can_send() {
             let from = Party { reference: self.id, epoch: self.epoch };
-            cx.send(self.hint.node, Message::ToInbox { inbox: self.inbox, from, body });
+            cx.send(self.gateway, Message::ToInbox { inbox: self.inbox, from, body });
         }
     }
 
@@ -148,9 +150,10 @@ impl Tether {
         }
         self.detach(cx, cx.now);
         self.epoch.attempt = self.epoch.attempt.saturating_add(1);
+        self.gateway = if self.hint.node == cx.id { cx.id } else { self.inbox.0.birth };
         self.bond = Bond::Seeking { sent: cx.now };
         self.asked = cx.now;
-        cx.watch(self.hint.node, false);
+        cx.watch(self.gateway, false);
         self.send(cx, ToInbox::Attach { in_touch: self.in_touch, join: self.joining });
         for (at, &child) in self.children.iter().enumerate() {
             self.register(cx, at, child);
@@ -161,7 +164,7 @@ impl Tether {
     /// Starts the countdown, from the last sign of life or from `since` if that is earlier.
     pub fn detach(&mut self, cx: &Context, since: Time) {
         if self.is_attached() {
-            self.in_touch = self.in_touch.max(cx.in_touch(self.hint.node).min(since));
+            self.in_touch = self.in_touch.max(cx.in_touch(self.gateway).min(since));
             self.bond = Bond::Adrift;
         }
     }
@@ -176,7 +179,8 @@ impl Tether {
     pub fn learn(&mut self, cx: &Context, address: Address, since: Time) -> bool {
         let newer = address.rank() > self.hint.rank();
         // A guess, such as a name's keeper, has the rank of the first address and may be wrong.
-        let corrects = self.joining.is_some()
+        // So may the home, where it stands in for a node that did not have the inbox yet.
+        let corrects = (self.joining.is_some() || self.hint.node == self.inbox.0.birth)
             && address.rank() == self.hint.rank()
             && address.node != self.hint.node;
         if newer || corrects {
@@ -196,6 +200,7 @@ impl Tether {
     }
 
     pub fn on_turned_away(&mut self, cx: &Context) {
+        self.asked = cx.now;
         self.detach(cx, cx.now);
         if let Bond::Seeking { .. } = self.bond {
             self.bond = Bond::Adrift;
@@ -208,9 +213,13 @@ impl Tether {
         self.joining.is_some() && now.since(self.unanswered) >= 5 * RETRY
     }
 
-    pub fn search(&self, cx: &mut Context) {
-        self.look_up(cx);
-        cx.tick_by(self.asked + RETRY);
+    /// If the inbox is not on this node after all, the home knows.
+    pub fn search(&mut self, cx: &mut Context) {
+        if self.gateway == self.inbox.0.birth {
+            return cx.tick_by(self.asked + RETRY);
+        }
+        (self.hint.node, self.asked) = (self.inbox.0.birth, Time::LONG_AGO);
+        cx.tick_by(cx.now + ms(1));
     }
 
     /// Makes a duplicate, which is unborn until the inbox has given it a seat.
@@ -257,7 +266,7 @@ impl Tether {
 
     /// The node whose signs of life matter.
     pub fn holder(&self) -> Option<NodeId> {
-        self.can_send().then_some(self.hint.node)
+        self.can_send().then_some(self.gateway)
     }
 
     /// Whether it needs looking at on every tick.
@@ -266,7 +275,7 @@ impl Tether {
             Bond::Unborn | Bond::Ended(_) => false,
             Bond::Adrift | Bond::Seeking { .. } => true,
             Bond::Attached => {
-                cx.suspects(self.hint.node) || cx.now.since(self.in_touch(cx)) >= AILING
+                cx.suspects(self.gateway) || cx.now.since(self.in_touch(cx)) >= AILING
             }
         }
     }
@@ -276,32 +285,24 @@ impl Tether {
             return Due::Nothing;
         }
         if let Bond::Seeking { .. } = self.bond {
-            self.in_touch = cx.waiting_since(self.hint.node, self.in_touch);
+            self.in_touch = cx.waiting_since(self.gateway, self.in_touch);
         }
         if cx.now.since(self.in_touch(cx)) >= DEADLINE {
             return Due::Loss;
         }
         cx.hurry();
-        if cx.now.since(self.asked) < cx.retry_period(self.hint.node) {
+        if cx.now.since(self.asked) < cx.retry_period(self.gateway) {
             return Due::Nothing;
         }
         if self.bond == Bond::Adrift {
             return Due::Attach;
         }
         self.asked = cx.now;
-        let Self { inbox, in_touch, hint: Address { node, .. }, .. } = *self;
-        let mut in_doubt = true;
-        if let Bond::Seeking { sent } = self.bond {
+        let Self { inbox, in_touch, gateway: node, .. } = *self;
+        if let Bond::Seeking { .. } = self.bond {
             let party = Party { reference: self.id, epoch: self.epoch };
             let seeking = Seeking { inbox, party, in_touch };
             cx.peers.tell_seeking(cx.now, node, seeking, &mut cx.effects);
-            in_doubt = cx.suspects(node) || cx.now.since(sent) >= directory::PATIENCE;
-        }
-        // A node that is only slow will answer, and a lookup could cost three more handshakes.
-        let only_slow = cx.peers.is_congested(cx.now, node)
-            && (self.is_attached() || cx.now.since(cx.in_touch(node)) < SUSPECT_UNPROVEN);
-        if in_doubt && !only_slow {
-            self.look_up(cx);
         }
         Due::Nothing
     }
@@ -318,10 +319,6 @@ impl Tether {
     pub fn arrive(&mut self, cx: &Context, source: NodeId, came_along: Option<Address>) {
         self.in_touch = came_along.map_or(cx.local(source, self.in_touch), |_| cx.now);
         self.hint = came_along.unwrap_or(self.hint);
-    }
-
-    fn look_up(&self, cx: &mut Context) {
-        cx.raise(Event::Lookup(self.inbox, Reach::after(cx.now.since(self.in_touch(cx)))));
     }
 
     fn register(&self, cx: &mut Context, at: usize, child: ReferenceId) {

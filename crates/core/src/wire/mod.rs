@@ -12,14 +12,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{listener::*, mirror::*, moving::*, stream::*};
-use crate::id::{Id, InboxId, ListenerId, MoveId};
+use crate::id::{Id, InboxId, ListenerId, MoveId, NodeId};
 use crate::limits::FRAME_BYTES_MAX;
 use crate::names::Name;
 use crate::time::Time;
 
 /// The encoding is positional, so any change to a type in this module, to one that a move carries,
 /// or to the links' framing needs a new version.
-pub const PROTOCOL_VERSION: u32 = 10;
+pub const PROTOCOL_VERSION: u32 = 1003;
 
 /// What travels on a link.
 #[derive(Clone, Debug)]
@@ -105,11 +105,38 @@ pub(crate) enum Message {
         id: ListenerId,
         body: Matching,
     },
-    Publish(Vec<(InboxId, Address)>),
-    Lookup(Vec<InboxId>),
-    Found(Vec<(InboxId, Address)>),
+    /// A `ToInbox` of `origin`, from the inbox's home.
+    Relayed {
+        inbox: InboxId,
+        origin: NodeId,
+        from: Party,
+        body: ToInbox,
+    },
+    ToHome {
+        inbox: InboxId,
+        body: ToHome,
+    },
     /// The sender keeps this name now, so the receiver need not linger.
     NameKept(Name),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToHome {
+    /// To be passed on to `node`.
+    Answer {
+        node: NodeId,
+        to: Party,
+        body: ToReference,
+    },
+    Sealed(Address),
+    /// A frame that met the seal, and so comes before all that the home has held.
+    Bounced {
+        node: NodeId,
+        from: Party,
+        body: ToInbox,
+    },
+    At(Address),
+    Ended,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -151,8 +178,13 @@ impl Frame {
     /// Roughly how many bytes of data or state it carries.
     pub fn payload_bytes(&self) -> usize {
         match &self.0 {
-            Message::ToInbox { body: ToInbox::Write { item, .. }, .. } => item.len(),
-            Message::ToReference { body: ToReference::Granted { grant, .. }, .. } => grant.len(),
+            Message::ToInbox { body: ToInbox::Write { item, .. }, .. }
+            | Message::Relayed { body: ToInbox::Write { item, .. }, .. } => item.len(),
+            Message::ToReference { body: ToReference::Granted { grant, .. }, .. }
+            | Message::ToHome {
+                body: ToHome::Answer { body: ToReference::Granted { grant, .. }, .. },
+                ..
+            } => grant.len(),
             Message::ToMirror { body, .. } => body.payload_bytes(),
             Message::ToTarget { body: ToTarget::State(state), .. } => state.len(),
             Message::ToTarget { body: ToTarget::Seal(seal), .. } => seal.cargo.bytes() as usize,
@@ -174,9 +206,9 @@ impl Frame {
             Message::ToTarget { body, .. } => body.kind(),
             Message::ToSource { body, .. } => body.kind(),
             Message::Listener { body, .. } => body.kind(),
-            Message::Publish(_) => "publish",
-            Message::Lookup(_) => "lookup",
-            Message::Found(_) => "found",
+            Message::Relayed { .. } => "relayed",
+            Message::ToHome { body: ToHome::Answer { .. }, .. } => "relayed-answer",
+            Message::ToHome { .. } => "route",
             Message::NameKept(_) => "name-kept",
         }
     }
@@ -185,6 +217,8 @@ impl Frame {
         match &self.0 {
             Message::ToInbox { inbox, .. }
             | Message::ToReference { inbox, .. }
+            | Message::Relayed { inbox, .. }
+            | Message::ToHome { inbox, .. }
             | Message::Offer { inbox }
             | Message::ToMirror { inbox, .. }
             | Message::ToHolder { inbox, .. } => Some(*inbox),

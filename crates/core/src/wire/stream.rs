@@ -273,6 +273,15 @@ pub(crate) struct Forewarning {
 }
 
 impl ToInbox {
+    /// With its times on another clock.
+    pub fn map_time(self, convert: impl Fn(Time) -> Time) -> Self {
+        match self {
+            Self::Attach { in_touch, join } => Self::Attach { in_touch: convert(in_touch), join },
+            Self::Detach { since } => Self::Detach { since: convert(since) },
+            timeless => timeless,
+        }
+    }
+
     pub(super) fn kind(&self) -> &'static str {
         match self {
             Self::Attach { .. } => "attach",
@@ -295,6 +304,18 @@ impl ToInbox {
 }
 
 impl ToReference {
+    /// With its times on another clock.
+    pub fn map_time(mut self, convert: impl Fn(Time) -> Time) -> Self {
+        match &mut self {
+            Self::Moved { since, .. } | Self::Unsettled { since } => *since = convert(*since),
+            Self::Forewarning(warning) => {
+                warning.ailing.iter_mut().for_each(|(_, since)| *since = convert(*since))
+            }
+            _ => {}
+        }
+        self
+    }
+
     pub(super) fn kind(&self) -> &'static str {
         match self {
             Self::Attached { .. } => "attached",
