@@ -50,7 +50,6 @@ pub(crate) const NESTING_MAX: u8 = 32;
 pub(crate) const NAME_BYTES_MAX: usize = 255;
 pub(crate) const SET_ASIDE_MAX: usize = 256;
 pub(crate) const TOMBSTONES_MAX: usize = 100_000;
-pub(crate) const DESKS: usize = 32;
 
 /// Signs of life, pulses and the directory's batches go out on this beat.
 pub(crate) const BEAT: Duration = ms(250);

@@ -359,7 +359,7 @@ impl Node {
         let Self { cx, processes, moves, .. } = self;
         processes.endpoints.inboxes.on_reset(cx, node);
         processes.endpoints.references.on_reset(cx, node);
-        processes.endpoints.listeners.on_reset(cx, node);
+        processes.endpoints.listeners.on_reset(node);
         moves.on_reset(cx, processes, node);
     }
 

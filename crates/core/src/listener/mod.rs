@@ -1,10 +1,10 @@
-//! Listeners, which need no order and so have no home.
+//! Listeners, each with one home node.
 //!
 //! A connection waits in a *backlog* on the node that made it. Sharers are represented by a *station*
-//! on each of their nodes. *Desks* tell idle stations where to claim.
+//! on each of their nodes. The *home* pairs their claims with the connections.
 
 mod backlog;
-mod desk;
+mod home;
 mod station;
 
 use std::collections::btree_map::Entry;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
 pub(crate) use self::backlog::{REMEMBERED_PATIENCE, Waiting};
-use self::desk::Desk;
+use self::home::Home;
 use self::station::Station;
 use crate::arbiter::Binding;
 use crate::call::{CallError, Framing};
@@ -26,7 +26,7 @@ use crate::limits::{DEADLINE, ms};
 use crate::marks::Mark;
 use crate::names::Name;
 use crate::time::Time;
-use crate::wire::{Matching, Message, ToDesk, ToStation};
+use crate::wire::{Matching, Message, ToStation};
 
 const SIGN_IN_PERIOD: Duration = ms(1_000);
 /// A station gives a claim up at the deadline. One that was held up for longer than this is turned
@@ -49,6 +49,10 @@ impl Listener {
         Some(Self { id, name: name.text.clone(), framing, backlog })
     }
 
+    fn home(&self, cx: &Context) -> NodeId {
+        cx.roster.top(self.id.0, 1).first().copied().unwrap_or(self.id.0.birth)
+    }
+
     pub fn name(&self) -> Name {
         let Self { id, framing, backlog, .. } = *self;
         Name { text: self.name.clone(), binding: Binding::Listener { id, framing, backlog } }
@@ -59,7 +63,7 @@ impl Listener {
 pub(crate) struct Listeners {
     stations: BTreeMap<ListenerId, Station>,
     backlogs: BTreeMap<ListenerId, Backlog>,
-    desks: BTreeMap<ListenerId, Desk>,
+    homes: BTreeMap<ListenerId, Home>,
     /// A claim that is repeated after a reset gets the same answer, be it a grant or not.
     answered: BTreeMap<InboxId, (Option<InboxId>, Time)>,
     changed: BTreeSet<ListenerId>,
@@ -67,11 +71,11 @@ pub(crate) struct Listeners {
 
 impl Listeners {
     pub fn len(&self) -> usize {
-        self.stations.len() + self.backlogs.len() + self.desks.len() + self.answered.len()
+        self.stations.len() + self.backlogs.len() + self.homes.len() + self.answered.len()
     }
 
     pub fn stations_and_desks(&self) -> usize {
-        self.stations.len() + self.desks.values().filter(|desk| !desk.is_empty()).count()
+        self.stations.len() + self.homes.values().filter(|home| !home.is_empty()).count()
     }
 
     pub fn share(&mut self, cx: &mut Context, listener: Listener) {
@@ -131,20 +135,16 @@ impl Listeners {
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, body: Matching) {
         match body {
-            Matching::Desk(body) => {
+            Matching::Home(body) => {
                 cx.mark(Mark::DeskMessage);
-                self.desks.entry(id).or_default().on_message(cx, id, from, body);
+                self.homes.entry(id).or_default().on_message(cx, id, from, body);
             }
-            Matching::Station(body) => match (self.station(id), body) {
-                (Some(station), _) => station.on_message(cx, from, body),
-                (None, ToStation::Wake(lead)) => {
-                    for body in [ToDesk::SignOut, ToDesk::Engaged(lead)] {
-                        cx.send(from, Message::Listener { id, body: Matching::Desk(body) });
-                    }
-                }
-                (None, _) => {}
-            },
-            Matching::Claim { inbox, stamp } => self.on_claim(cx, from, id, inbox, stamp),
+            Matching::Station(body) => {
+                self.station(id).into_iter().for_each(|station| station.on_message(cx, from, body))
+            }
+            Matching::Claim { station, inbox, stamp } => {
+                self.on_claim(cx, station, id, inbox, stamp)
+            }
             Matching::Report(report) => {
                 self.backlogs
                     .get_mut(&id)
@@ -154,13 +154,15 @@ impl Listeners {
         }
     }
 
-    pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        self.stations.values_mut().for_each(|station| station.on_reset(cx, node));
+    pub fn on_reset(&mut self, node: NodeId) {
+        self.stations.values_mut().for_each(|station| station.on_reset(node));
+        self.homes.values_mut().for_each(|home| home.on_reset(node));
+        self.changed.extend(self.stations.keys());
     }
 
     pub fn on_roster(&mut self, cx: &Context) {
-        self.stations.values_mut().for_each(|station| station.choose_desks(cx));
-        self.backlogs.values_mut().for_each(|backlog| backlog.choose_desks(cx));
+        self.stations.values_mut().for_each(|station| station.choose_home(cx));
+        self.backlogs.values_mut().for_each(|backlog| backlog.choose_home(cx));
         self.changed.extend(self.stations.keys());
     }
 
@@ -184,9 +186,9 @@ impl Listeners {
         self.stations.values_mut().for_each(|station| station.tick(cx));
         self.changed.extend(self.stations.keys());
         self.backlogs.retain(|_, backlog| backlog.tick(cx));
-        self.desks.retain(|_, desk| {
-            desk.expire(cx.now);
-            !desk.is_empty()
+        self.homes.retain(|&id, home| {
+            home.expire(cx, id);
+            !home.is_empty()
         });
     }
 
@@ -214,13 +216,9 @@ impl Listeners {
                 (entry.insert((granted, cx.now)).0, connected)
             }
         };
-        let more = backlog.is_some_and(|backlog| backlog.has_waiting()).then_some(cx.now);
         cx.send(
             from,
-            Message::Listener {
-                id,
-                body: Matching::Station(ToStation::Answer { claim, granted, more }),
-            },
+            Message::Listener { id, body: Matching::Station(ToStation::Answer { claim, granted }) },
         );
         // After the answer: a claimant on this node must make its inbox before this end attaches.
         cx.events.extend(connected);

@@ -1,4 +1,4 @@
-//! Among the backlogs, the desks and the stations of a listener.
+//! Among the backlogs, the home and the stations of a listener.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,10 +7,11 @@ use crate::time::Time;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Matching {
-    Desk(ToDesk),
+    Home(ToHome),
     Station(ToStation),
     /// A claim is named by the inbox that the claimant will read if it is granted.
     Claim {
+        station: NodeId,
         inbox: InboxId,
         stamp: Time,
     },
@@ -26,38 +27,41 @@ pub(crate) struct Lead {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum ToDesk {
-    /// `as_of` is when the sender last had a sharer.
+pub(crate) enum ToHome {
+    /// `as_of` is when the sender last had a sharer. One that is `watching` is due a `Pending`.
     SignIn {
-        idle: bool,
+        watching: bool,
         as_of: Time,
     },
     SignOut,
+    Claim(InboxId),
+    /// Answered only if the claim has not been passed on.
+    Recall(InboxId),
+    /// One more connection waits, or this many in all.
     Seek {
-        waiting: u32,
+        waiting: Option<u32>,
         stamp: Time,
     },
-    /// Answers a wake when no sharer is idle after all.
-    Engaged(Lead),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum ToStation {
     SignedIn,
-    Wake(Lead),
+    Pending,
+    Passed {
+        claim: InboxId,
+        lead: Lead,
+    },
     /// Answers a claim with the inbox that the connector reads, or with nothing if it is turned down.
     Answer {
         claim: InboxId,
         granted: Option<InboxId>,
-        /// The stamp of a new lead, if more connections wait.
-        more: Option<Time>,
     },
 }
 
-/// A desk's answer to a seek.
+/// The home's answer to a seek that must wait.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Report {
-    Woke,
     Busy { as_of: Time },
     Nobody,
 }
@@ -65,12 +69,14 @@ pub(crate) enum Report {
 impl Matching {
     pub(super) fn kind(&self) -> &'static str {
         match self {
-            Self::Desk(ToDesk::SignIn { .. }) => "sign-in",
-            Self::Desk(ToDesk::SignOut) => "sign-out",
-            Self::Desk(ToDesk::Seek { .. }) => "seek",
-            Self::Desk(ToDesk::Engaged(_)) => "engaged",
+            Self::Home(ToHome::SignIn { .. }) => "sign-in",
+            Self::Home(ToHome::SignOut) => "sign-out",
+            Self::Home(ToHome::Seek { .. }) => "seek",
+            Self::Home(ToHome::Claim(_)) => "park-claim",
+            Self::Home(ToHome::Recall(_)) => "recall",
             Self::Station(ToStation::SignedIn) => "signed-in",
-            Self::Station(ToStation::Wake(_)) => "wake-sharer",
+            Self::Station(ToStation::Pending) => "pending",
+            Self::Station(ToStation::Passed { .. }) => "claim-passed",
             Self::Station(ToStation::Answer { .. }) => "connection-answer",
             Self::Claim { .. } => "connection-claim",
             Self::Report(_) => "report",
