@@ -15,7 +15,7 @@ use crate::budget::Budget;
 use crate::call::{CallError, CallId, Framing, Reply};
 use crate::directory::Reach;
 use crate::driver::Effect;
-use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
+use crate::id::{InboxId, Mint, NodeId, ProcessId, ReferenceId};
 use crate::limits::{BEAT, HURRY, Limits, RETRY, ms};
 use crate::marks::{Mark, Marks};
 use crate::names::Name;
@@ -122,7 +122,6 @@ pub(crate) enum Parting {
 
 /// Who is waiting for the arbiter.
 pub(crate) enum Asker {
-    Move(MoveId),
     Inbox(InboxId, Question),
     Name(Name),
     /// With the name that it proposed, if any.

@@ -181,7 +181,7 @@ impl Node {
         let (cx, endpoints, usage) = (&self.cx, &self.processes.endpoints, self.usage());
         Holdings {
             processes: usage.processes,
-            moves: self.moves.unfinished(cx) as u64,
+            moves: self.moves.unfinished() as u64,
             inboxes: usage.inboxes,
             references: endpoints.references.ownerless() as u64,
             mirrors: usage.mirrors,
@@ -329,9 +329,8 @@ impl Node {
     }
 
     fn on_answer(&mut self, query: QueryId, answer: Answer) {
-        let Self { cx, processes, moves, .. } = self;
+        let Self { cx, processes, .. } = self;
         match cx.take_asker(query) {
-            Some(Asker::Move(id)) => moves.on_answer(cx, processes, id, &answer),
             Some(Asker::Inbox(inbox, question)) => {
                 processes.endpoints.inboxes.on_answer(cx, inbox, question, &answer)
             }

@@ -502,14 +502,6 @@ impl SealedInbox {
         }
     }
 
-    /// When each writer that could be lost was last in touch.
-    pub fn countdowns(&self, cx: &Context) -> impl Iterator<Item = Time> {
-        let seats = self.ledger.seats.values();
-        seats
-            .filter(|seat| seat.writing().is_some_and(|it| !it.closed))
-            .map(|seat| seat.in_touch(cx))
-    }
-
     pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
         let address = self.address.next_epoch(target);
         self.tell_seats(cx, since, |since| ToReference::Moved { address, since });

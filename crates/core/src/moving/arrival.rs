@@ -3,26 +3,18 @@
 use std::mem::replace;
 use std::time::Duration;
 
-use super::cargo::{Cargo, Unsettled};
-use super::{ASK_SUSPECTED, Doubt, RESERVE_PATIENCE, Winner, is_hopeless};
-use crate::arbiter::Answer;
+use super::cargo::Unsettled;
+use super::{RESERVE_PATIENCE, SEAL_PATIENCE};
 use crate::budget::{Account, Held};
 use crate::call::MoveRefusal;
 use crate::context::Context;
 use crate::driver::{Effect, MoveStep};
-use crate::id::{MoveId, NodeId, ProcessId};
-use crate::limits::{DEADLINE, RETRY, SIGN_PERIOD, ms};
-use crate::marks::Mark;
+use crate::id::{InboxId, MoveId, NodeId, ProcessId};
+use crate::limits::{DEADLINE, SIGN_PERIOD, ms};
 use crate::process::Processes;
 use crate::time::Time;
 use crate::wire::*;
 
-/// Later than the source asks; see there.
-const ASK_AFTER: Duration = ms(1_250);
-/// With a loss due, likewise.
-const ASK_URGENTLY: Duration = ms(300);
-/// A target whose question has gone unanswered this long gives way to a source that it can hear.
-const YIELD_AFTER: Duration = ms(300);
 /// Outlasts the source's own limit on saving and copying.
 const RESERVATION_MAX: Duration = ms(700_000);
 
@@ -38,8 +30,9 @@ pub(super) struct Arrival {
     since: Time,
     /// When it last asked whether the move is still on.
     reminded: Time,
-    /// What is to be remembered, for a source that may still be in doubt.
-    pub winner: Option<Winner>,
+    expected: Vec<InboxId>,
+    /// It gave up by itself, so a seal that comes after all is to be refused.
+    pub gave_up: bool,
 }
 
 enum Phase {
@@ -48,12 +41,6 @@ enum Phase {
     Reserved,
     Restoring,
     Ready,
-    /// From here on the target may not discard the process alone.
-    Prepared {
-        seal: Box<Seal>,
-        doubt: Option<Doubt>,
-        yielded: bool,
-    },
     Settling(Unsettled),
     Over,
 }
@@ -82,7 +69,8 @@ impl Arrival {
             phase,
             since: cx.now,
             reminded: cx.now,
-            winner: None,
+            expected: Vec::new(),
+            gave_up: false,
         }
     }
 
@@ -98,13 +86,8 @@ impl Arrival {
         matches!(self.phase, Phase::Linking(_) | Phase::Settling(_))
     }
 
-    pub fn cargo(&self) -> Option<&Cargo> {
-        if let Phase::Prepared { seal, .. } = &self.phase { Some(&seal.cargo) } else { None }
-    }
-
     pub fn held(&self) -> Held {
         match &self.phase {
-            Phase::Prepared { seal, .. } => Held { bytes: seal.cargo.bytes(), ..self.reserved },
             Phase::Settling(_) | Phase::Over => Held::NOTHING,
             _ => self.reserved,
         }
@@ -133,35 +116,14 @@ impl Arrival {
                 if let Some(sealed) = seal.cargo.sealed_at() {
                     cx.peers.note_stamp(cx.now, self.source, sealed);
                 }
-                seal.cargo
-                    .inboxes
-                    .iter()
-                    .for_each(|inbox| processes.endpoints.inboxes.expect(inbox.id));
-                (self.phase, self.since) =
-                    (Phase::Prepared { seal, doubt: None, yielded: false }, cx.now);
                 self.step(cx, MoveStep::Prepared);
-                self.send(cx, ToSource::Prepared);
+                self.run(cx, processes, *seal);
             }
-            (Phase::Prepared { .. }, ToTarget::Seal(_)) => self.send(cx, ToSource::Prepared),
-            (Phase::Prepared { .. }, ToTarget::Commit) => self.run(cx, processes, false),
-            (Phase::Settling(_), ToTarget::Doubt) => self.send(cx, ToSource::Taken),
+            (Phase::Reserved, ToTarget::Expect(inboxes)) if self.expected.is_empty() => {
+                inboxes.iter().for_each(|&inbox| processes.endpoints.inboxes.expect(inbox));
+                self.expected = inboxes;
+            }
             (Phase::Settling(_) | Phase::Over, _) => {}
-            // It may have won, and the source may have heard so. It gives way, but holds on until
-            // the source says which it is.
-            (Phase::Prepared { doubt: Some(doubt), yielded, .. }, ToTarget::Doubt) => {
-                *yielded |= cx.now.since(doubt.since) >= YIELD_AFTER;
-                if *yielded {
-                    cx.mark(Mark::TargetYielded);
-                    self.send(cx, ToSource::Yield);
-                }
-            }
-            // It has not asked and now never will, so the source cannot lose.
-            (_, ToTarget::Doubt) => {
-                cx.mark(Mark::TargetYielded);
-                self.winner = Some(Winner::Source);
-                self.send(cx, ToSource::Yield);
-                self.discard(cx, processes);
-            }
             (_, ToTarget::Abort) => self.discard(cx, processes),
             _ => {} // A repeat, whose answer is still to come.
         }
@@ -182,22 +144,6 @@ impl Arrival {
                 self.refuse(cx, processes, MoveRefusal::RestoreFailed(reason))
             }
             _ => {}
-        }
-    }
-
-    pub fn on_answer(&mut self, cx: &mut Context, processes: &mut Processes, answer: &Answer) {
-        let Phase::Prepared { doubt: Some(doubt), yielded, .. } = &mut self.phase else { return };
-        match doubt.on_answer(cx, answer) {
-            Some(winner) if winner != cx.id => self.discard(cx, processes),
-            Some(_) if !*yielded => {
-                cx.mark(Mark::TargetWon);
-                self.winner = Some(Winner::Target);
-                self.send(cx, ToSource::Taken);
-                self.run(cx, processes, true);
-            }
-            // It has won, but the source may have taken it at its word.
-            Some(_) => doubt.futile = true,
-            None => {}
         }
     }
 
@@ -243,44 +189,18 @@ impl Arrival {
                 }
             }
             Phase::Reserved | Phase::Restoring | Phase::Ready => {
-                if cx.now.since(cx.in_touch(self.source).max(self.since)) >= DEADLINE
+                // Once it has said that it is ready, the source may have given the process up.
+                let sealable = matches!(self.phase, Phase::Ready) && !self.source_dead;
+                let patience = if sealable { SEAL_PATIENCE } else { DEADLINE };
+                if cx.now.since(cx.in_touch(self.source).max(self.since)) >= patience
                     || waited >= RESERVATION_MAX
                 {
-                    self.winner = Some(Winner::Source);
+                    self.gave_up = true;
                     self.refuse(cx, processes, MoveRefusal::TargetSilent);
                 } else if cx.now.since(self.reminded) >= DEADLINE {
                     // A link that broke unnoticed would otherwise keep a whole state here for minutes.
                     self.reminded = cx.now;
                     self.send(cx, ToSource::Ticket(self.ticket));
-                }
-            }
-            Phase::Prepared { doubt, .. }
-                if is_hopeless(doubt.as_ref(), waited, self.source_dead) =>
-            {
-                self.discard(cx, processes)
-            }
-            Phase::Prepared { seal, doubt, yielded } => {
-                cx.hurry();
-                let overdue = || {
-                    waited >= if cx.suspects(self.source) { ASK_SUSPECTED } else { ASK_AFTER }
-                        || waited >= ASK_URGENTLY
-                            && (seal.urgent || seal.cargo.has_loss_due(cx, self.source))
-                };
-                if doubt.is_none() && overdue() && cx.may_suspect() {
-                    cx.mark(Mark::TargetAsked);
-                    cx.effects.push(Effect::MoveStep {
-                        id: self.id,
-                        process: self.process,
-                        step: MoveStep::Asked,
-                    });
-                    *doubt = Some(Doubt::new(cx.now));
-                }
-                if doubt
-                    .as_mut()
-                    .is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question, RETRY))
-                {
-                    let body = if *yielded { ToSource::Yield } else { ToSource::Prepared };
-                    self.send(cx, body);
                 }
             }
             // The source has stopped waiting by now.
@@ -290,16 +210,18 @@ impl Arrival {
         }
     }
 
-    fn run(&mut self, cx: &mut Context, processes: &mut Processes, announce: bool) {
-        let Phase::Prepared { seal, .. } = replace(&mut self.phase, Phase::Over) else { return };
-        let inboxes = seal.cargo.inbox_ids();
-        let unsettled = seal.cargo.install(cx, processes, self.source, self.process, announce);
+    fn run(&mut self, cx: &mut Context, processes: &mut Processes, seal: Seal) {
+        let unsettled = seal.cargo.install(cx, processes, self.source, self.process, false);
         cx.effects.push(Effect::Run { id: self.id, process: self.process });
         processes.thaw(cx, self.process);
-        inboxes
-            .into_iter()
-            .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox, None));
+        self.stop_expecting(cx, processes);
         (self.phase, self.since) = (Phase::Settling(unsettled), cx.now);
+    }
+
+    fn stop_expecting(&mut self, cx: &mut Context, processes: &mut Processes) {
+        for inbox in self.expected.drain(..) {
+            processes.endpoints.inboxes.stop_expecting(cx, inbox, None);
+        }
     }
 
     fn refuse(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
@@ -309,13 +231,8 @@ impl Arrival {
 
     fn discard(&mut self, cx: &mut Context, processes: &mut Processes) {
         let phase = replace(&mut self.phase, Phase::Over);
-        if let Phase::Prepared { seal, .. } = &phase {
-            seal.cargo
-                .inboxes
-                .iter()
-                .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox.id, None));
-        }
-        if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
+        self.stop_expecting(cx, processes);
+        if let Phase::Restoring | Phase::Ready = phase {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });
         }
     }

@@ -10,7 +10,7 @@ use crate::context::{Context, Parting};
 use crate::endpoints::{Description, Endpoints};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::inbox::SealedInbox;
-use crate::limits::{DEADLINE, RETRY, SUSPECT_UNPROVEN};
+use crate::limits::SUSPECT_UNPROVEN;
 use crate::listener::Listener;
 use crate::process::{Process, Processes};
 use crate::reference::Reference;
@@ -138,14 +138,6 @@ impl Cargo {
         self.process.sealed
     }
 
-    /// Whether a loss is due, which the process cannot be told of until it runs. `source` sealed it.
-    pub(super) fn has_loss_due(&self, cx: &Context, source: NodeId) -> bool {
-        let seats = self.inboxes.iter().flat_map(|inbox| inbox.countdowns(cx));
-        let references = self.references.iter().filter_map(|reference| reference.countdown(cx));
-        let earliest = references.chain(seats).min();
-        earliest.is_some_and(|since| cx.now.since(cx.local(source, since)) >= DEADLINE - RETRY)
-    }
-
     pub fn bytes(&self) -> u64 {
         let inboxes = self.inboxes.iter().map(|inbox| inbox.ledger.bytes());
         self.references.iter().map(Reference::bytes).chain(inboxes).fold(0, u64::saturating_add)
@@ -155,8 +147,10 @@ impl Cargo {
         self.references.iter().all(Reference::is_sound)
     }
 
-    pub(super) fn inbox_ids(&self) -> Vec<InboxId> {
-        self.inboxes.iter().map(|inbox| inbox.id).collect()
+    pub(super) fn travelling(endpoints: &Endpoints, process: ProcessId) -> Vec<InboxId> {
+        let halves = endpoints.references.owned_by(process);
+        let read = halves.filter(|it| it.direction() == Direction::Read).map(|it| it.tether.inbox);
+        read.filter(|&inbox| endpoints.inboxes.travelling(inbox).is_some()).collect()
     }
 
     fn listeners(&self) -> impl Iterator<Item = &Listener> {

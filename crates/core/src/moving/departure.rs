@@ -1,27 +1,22 @@
 //! A move, on its source.
 
-use std::mem::replace;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::cargo::Cargo;
-use super::{ASK_SUSPECTED, Doubt, RESERVE_PATIENCE, Winner, is_hopeless};
-use crate::arbiter::{Answer, Question};
+use super::{RESERVE_PATIENCE, SEAL_PATIENCE};
 use crate::budget::Account;
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
 use crate::driver::{Effect, MoveStep};
 use crate::id::{MoveId, NodeId, ProcessId};
-use crate::limits::{DEADLINE, RETRY, STATE_BYTES_MAX, SUSPECT_UNPROVEN, ms};
+use crate::limits::{DEADLINE, STATE_BYTES_MAX, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
 use crate::wire::*;
 
-/// Sooner than the target asks, so that a cut between the two leaves the process where it was.
-/// Any sooner, and a target that is only short of CPU loses moves; an election at the arbiter is over by then.
-const ASK_AFTER: Duration = ms(1_000);
 /// A frozen process hears of no loss. So while it has one waiting, its move may stall only this long.
 const URGENT_PATIENCE: Duration = ms(200);
 /// From here on, peers are told to count down from the seal.
@@ -43,8 +38,6 @@ pub(super) struct Departure {
     begun: Time,
     /// When the phase began. From the seal on, the seal's time.
     since: Time,
-    /// What is to be remembered, for a target that may still be in doubt.
-    pub winner: Option<Winner>,
     killed: bool,
     quieting: Quieting,
     /// The peers have been told to count down.
@@ -71,10 +64,8 @@ enum Phase {
     Copying(Ticket, Bytes),
     /// The target is ready; waits until every reader may leave.
     Sealing(Ticket),
-    /// From here on the source may not resume alone.
-    Sealed(Box<Seal>, Option<Doubt>),
-    /// The cargo stays as the second copy until the target reports.
-    Committed(Cargo, Time),
+    /// The process is the target's. The cargo stays as the second copy until the target reports.
+    Committed(Box<Seal>),
     Over,
 }
 
@@ -98,7 +89,6 @@ impl Departure {
             phase,
             begun: since,
             since,
-            winner: None,
             killed: false,
             quieting: Quieting::NotYet,
             warned: false,
@@ -126,8 +116,7 @@ impl Departure {
 
     pub fn cargo(&self) -> Option<&Cargo> {
         match &self.phase {
-            Phase::Sealed(seal, _) => Some(&seal.cargo),
-            Phase::Committed(cargo, _) => Some(cargo),
+            Phase::Committed(seal) => Some(&seal.cargo),
             _ => None,
         }
     }
@@ -151,10 +140,12 @@ impl Departure {
                     + processes.get(process).map_or(0, |it| it.held().references);
                 ToTarget::Reserve { process, account, bytes, references, peers }
             }
-            Phase::Copying(_, state) => ToTarget::State(state.clone()),
-            Phase::Sealed(seal, None) => ToTarget::Seal(seal.clone()),
-            Phase::Sealed(_, Some(_)) => ToTarget::Doubt,
-            Phase::Committed(..) => ToTarget::Commit,
+            Phase::Copying(_, state) => {
+                let inboxes = Cargo::travelling(&processes.endpoints, self.process);
+                self.send(cx, ToTarget::Expect(inboxes));
+                ToTarget::State(state.clone())
+            }
+            Phase::Committed(seal) => ToTarget::Seal(seal.clone()),
             Phase::Quieting(_) | Phase::Freezing(_) | Phase::Sealing(_) | Phase::Over => return,
         };
         self.send(cx, body);
@@ -166,24 +157,10 @@ impl Departure {
                 self.enter(cx, Phase::Quieting(ticket));
             }
             (&Phase::Copying(ticket, _), ToSource::Ready) => self.enter(cx, Phase::Sealing(ticket)),
-            (Phase::Sealed(_, None), ToSource::Prepared) | (Phase::Sealed(..), ToSource::Taken) => {
-                self.commit(cx, processes)
-            }
-            // It has run the process and moved on, and the word that it had won was lost.
-            (Phase::Sealed(..), ToSource::Settled { attached }) => {
-                self.commit(cx, processes);
-                self.settle(cx, Some(attached));
-            }
-            (Phase::Sealed(_, Some(_)), ToSource::Yield) => self.resume(cx, processes),
-            // Not even a target that disowns the move lets the source resume: it may have run the
-            // process and forgotten. And a source that has proposed itself may have won.
-            (Phase::Sealed(..), _) => {}
             (Phase::Committed(..), ToSource::Settled { attached }) => {
                 self.settle(cx, Some(attached))
             }
-            (Phase::Committed(..), ToSource::Prepared | ToSource::Yield) => {
-                self.repeat(cx, processes)
-            }
+            (Phase::Committed(..), ToSource::Refuse(_)) => self.settle(cx, None),
             (Phase::Committed(..) | Phase::Over, _) => {}
             (_, ToSource::Refuse(refusal)) => self.call_off(cx, processes, refusal),
             _ => {} // The answer to a repeat.
@@ -209,19 +186,7 @@ impl Departure {
         }
     }
 
-    pub fn on_answer(&mut self, cx: &mut Context, processes: &mut Processes, answer: &Answer) {
-        let Phase::Sealed(_, Some(doubt)) = &mut self.phase else { return };
-        match doubt.on_answer(cx, answer) {
-            Some(winner) if winner == cx.id => {
-                cx.mark(Mark::SourceWon);
-                self.resume(cx, processes);
-            }
-            Some(_) => self.commit(cx, processes),
-            None => {}
-        }
-    }
-
-    /// The process has died. If it is sealed, that counts only should the source resume.
+    /// The process has died.
     pub fn on_killed(&mut self, cx: &mut Context, processes: &mut Processes) {
         self.killed = true;
         if self.cargo().is_none() {
@@ -252,15 +217,9 @@ impl Departure {
                 self.enter(cx, Phase::Freezing(ticket));
             }
             Phase::Sealing(ticket) if self.may_seal(cx, processes) => {
-                let urgent = processes.losses(self.process) > self.losses;
                 let Some(cargo) = Cargo::seal(cx, processes, self.process) else { return };
                 self.step(cx, MoveStep::Sealed { buffered: cargo.bytes() });
-                let question = Question { era: cx.era, subject: self.id.0 };
-                self.enter(
-                    cx,
-                    Phase::Sealed(Box::new(Seal { ticket, question, cargo, urgent }), None),
-                );
-                self.repeat(cx, processes);
+                self.commit(cx, processes, Seal { ticket, cargo });
             }
             _ => {}
         }
@@ -277,33 +236,13 @@ impl Departure {
             return self.call_off(cx, processes, refusal);
         }
         match &mut self.phase {
-            Phase::Sealed(seal, doubt) => {
-                cx.hurry();
-                let overdue = || {
-                    waited >= if suspected { ASK_SUSPECTED } else { ASK_AFTER }
-                        || waited >= URGENT_PATIENCE
-                            && (seal.urgent || seal.cargo.has_loss_due(cx, cx.id))
-                };
-                if doubt.is_none() && overdue() && cx.may_suspect() {
-                    cx.mark(Mark::SourceAsked);
-                    cx.effects.push(Effect::MoveStep {
-                        id: self.id,
-                        process: self.process,
-                        step: MoveStep::Asked,
-                    });
-                    *doubt = Some(Doubt::new(cx.now));
+            // A target that is only paused or cut off may yet get the seal, and nobody else has it.
+            Phase::Committed(_) if waited >= DEADLINE + DEADLINE / 4 => {
+                if self.target_dead || waited >= SEAL_PATIENCE {
+                    self.settle(cx, None)
+                } else if !suspected && waited.subsec_millis() < 250 {
+                    self.repeat(cx, processes)
                 }
-                if is_hopeless(doubt.as_ref(), waited, self.target_dead) {
-                    self.give_up(cx, processes);
-                } else if doubt
-                    .as_mut()
-                    .is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question, RETRY))
-                {
-                    self.repeat(cx, processes);
-                }
-            }
-            &mut Phase::Committed(_, at) if cx.now.since(at) >= DEADLINE + DEADLINE / 4 => {
-                self.settle(cx, None)
             }
             Phase::Committed(..) | Phase::Over => {}
             Phase::Quieting(_) if waited >= DEADLINE + DEADLINE / 2 => {
@@ -370,11 +309,6 @@ impl Departure {
     fn warn(&mut self, cx: &mut Context) {
         let Some(cargo) = self.cargo().filter(|_| !self.warned) else { return };
         cargo.detach(cx, self.since, false);
-        if let Phase::Sealed(..) = self.phase {
-            cargo.inboxes.iter().for_each(|inbox| {
-                inbox.tell_seats(cx, self.since, |since| ToReference::Unsettled { since })
-            });
-        }
         self.warned = true;
     }
 
@@ -391,41 +325,15 @@ impl Departure {
         self.end(cx, MoveOutcome::Refused(refusal));
     }
 
-    fn resume(&mut self, cx: &mut Context, processes: &mut Processes) {
-        let Phase::Sealed(seal, _) = replace(&mut self.phase, Phase::Over) else { return };
-        self.send(cx, ToTarget::Abort);
-        self.winner = Some(Winner::Source);
-        let inboxes = seal.cargo.inbox_ids();
-        seal.cargo.inboxes.iter().for_each(|inbox| inbox.dismiss_mirrors(cx));
-        seal.cargo.install(cx, processes, cx.id, self.process, true);
-        inboxes
-            .into_iter()
-            .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox, None));
-        if self.killed {
-            processes.kill(cx, self.process);
-        } else {
-            cx.effects.push(Effect::Thaw { id: self.id, process: self.process });
-            processes.thaw(cx, self.process);
-        }
-        self.end(cx, MoveOutcome::Refused(MoveRefusal::TargetSilent));
-    }
-
-    fn commit(&mut self, cx: &mut Context, processes: &mut Processes) {
-        let Phase::Sealed(seal, _) = replace(&mut self.phase, Phase::Over) else { return };
+    fn commit(&mut self, cx: &mut Context, processes: &mut Processes, seal: Seal) {
         self.step(cx, MoveStep::Committed);
-        self.send(cx, ToTarget::Commit);
-        for inbox in &seal.cargo.inboxes {
-            let address = inbox.push(cx, self.target, self.since);
+        self.enter(cx, Phase::Committed(Box::new(seal)));
+        self.repeat(cx, processes);
+        for inbox in self.cargo().iter().flat_map(|cargo| &cargo.inboxes) {
+            let address = inbox.push(cx, self.target, cx.now);
             processes.endpoints.inboxes.stop_expecting(cx, inbox.id, Some(address));
         }
         cx.effects.push(Effect::Departed { id: self.id, process: self.process });
-        self.phase = Phase::Committed(seal.cargo, cx.now);
-    }
-
-    /// Nobody can say who has the process. To drop it is safe whoever does.
-    fn give_up(&mut self, cx: &mut Context, processes: &mut Processes) {
-        self.commit(cx, processes);
-        self.settle(cx, None);
     }
 
     /// `attached` is what the target reported, if it did.
@@ -441,7 +349,6 @@ impl Departure {
             self.step(cx, MoveStep::Settled);
             self.end(cx, MoveOutcome::Completed);
         } else {
-            self.winner = Some(Winner::Target);
             self.end(cx, MoveOutcome::Unconfirmed);
         }
     }

@@ -1,6 +1,7 @@
-//! Moves of processes to and from this node: copy, seal, prepared, commit, settled.
+//! Moves of processes to and from this node: copy, seal, settled.
 //!
-//! `models/move.pml` checks the part from the seal on.
+//! The seal is itself the commit. No move is ever in doubt and none needs the arbiter, but around the
+//! seal the crash of either node loses the process.
 
 mod arrival;
 mod cargo;
@@ -14,10 +15,9 @@ use bytes::Bytes;
 use self::arrival::Arrival;
 pub(crate) use self::cargo::Cargo;
 use self::departure::Departure;
-use crate::arbiter::{Answer, Query, Question};
 use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
-use crate::context::{Asker, Context};
+use crate::context::Context;
 use crate::driver::Effect;
 use crate::id::{MoveId, NodeId, ProcessId};
 use crate::limits::ms;
@@ -29,10 +29,8 @@ use crate::wire::{Message, ToSource, ToTarget};
 
 /// Outlasts a short pause or cut.
 const RESERVE_PATIENCE: Duration = ms(2_500);
-/// A move stays in doubt this long at most, when neither the arbiter nor the other side will say.
-const DOUBT_MAX: Duration = ms(600_000);
-/// One lost datagram is enough for suspicion, so the other side's answer must be overdue too.
-const ASK_SUSPECTED: Duration = ms(250);
+/// How long each side waits for the other around the seal. The streams are lost long before.
+const SEAL_PATIENCE: Duration = ms(30_000);
 const MOVES_MAX: usize = 10_000;
 
 #[derive(Default)]
@@ -41,85 +39,22 @@ pub(crate) struct Moves {
     arrivals: BTreeMap<MoveId, Arrival>,
     /// Moves whose phase ends by something other than a message of their own.
     waiting: BTreeSet<MoveId>,
-    /// How moves ended that the other side may not know to have ended.
-    remembered: BTreeMap<MoveId, (Winner, Time)>,
-    /// Those of them that left here, with their targets. One that gave way waits for our word alone.
-    unconfirmed: BTreeMap<MoveId, NodeId>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Winner {
-    Source,
-    Target,
-}
-
-/// One side's question to the arbiter.
-struct Doubt {
-    since: Time,
-    /// The question is in flight, or has had an answer that will not change.
-    asked: bool,
-    /// Only the other side can end the doubt now.
-    futile: bool,
-    said: Time,
-}
-
-/// Nobody will ever say who has the process, so there is nothing to wait for.
-fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: bool) -> bool {
-    waited >= DOUBT_MAX || (other_dead && doubt.is_some_and(|doubt| doubt.futile))
-}
-
-impl Doubt {
-    fn new(now: Time) -> Self {
-        Self { since: now, asked: false, futile: false, said: Time::LONG_AGO }
-    }
-
-    /// Asks until there is an answer. Returns whether the other side is due another word.
-    fn pursue(
-        &mut self,
-        cx: &mut Context,
-        id: MoveId,
-        question: Question,
-        period: Duration,
-    ) -> bool {
-        if !std::mem::replace(&mut self.asked, true) {
-            cx.ask(Asker::Move(id), Query::Propose(question));
-        }
-        let due = cx.now.since(self.said) >= period;
-        if due {
-            self.said = cx.now;
-        }
-        due
-    }
-
-    fn on_answer(&mut self, cx: &mut Context, answer: &Answer) -> Option<NodeId> {
-        match answer {
-            Answer::Verdict(winner) => return Some(*winner),
-            Answer::Refused => {
-                cx.mark(Mark::QuestionRefused);
-                self.futile = true;
-            }
-            _ => self.asked = false,
-        }
-        None
-    }
+    /// Moves that this node gave up as their target.
+    given_up: BTreeMap<MoveId, Time>,
 }
 
 impl Moves {
     pub fn len(&self) -> usize {
-        self.departures.len() + self.arrivals.len() + self.remembered.len()
+        self.departures.len() + self.arrivals.len() + self.given_up.len()
     }
 
     /// Those for which another node may still need this one.
-    pub fn unfinished(&self, cx: &Context) -> usize {
-        let awaited = self.unconfirmed.values().filter(|&&target| cx.roster.contains(target));
-        self.departures.len() + self.arrivals.len() + awaited.count()
+    pub fn unfinished(&self) -> usize {
+        self.departures.len() + self.arrivals.len()
     }
 
     pub fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
-        self.departures
-            .values()
-            .filter_map(Departure::cargo)
-            .chain(self.arrivals.values().filter_map(Arrival::cargo))
+        self.departures.values().filter_map(Departure::cargo)
     }
 
     pub fn begin(
@@ -156,18 +91,9 @@ impl Moves {
         if self.departures.get(&id).is_some_and(|departure| departure.target == from) {
             return self.depart(cx, id, |departure, cx| departure.on_message(cx, processes, body));
         }
-        if let ToSource::Settled { .. } = body {
-            self.unconfirmed.remove(&id);
+        if let ToSource::Ticket(_) | ToSource::Ready = body {
+            cx.send(from, Message::ToTarget { id, body: ToTarget::Abort });
         }
-        let body = match (self.remembered.get(&id), body) {
-            (Some((Winner::Target, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Commit,
-            (Some((Winner::Source, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Abort,
-            (None | Some((Winner::Source, _)), ToSource::Ticket(_) | ToSource::Ready) => {
-                ToTarget::Abort
-            }
-            _ => return,
-        };
-        cx.send(from, Message::ToTarget { id, body });
     }
 
     pub fn on_to_target(
@@ -186,7 +112,7 @@ impl Moves {
         }
         let free = cx.budget.free_bytes(Account::UNLIMITED);
         let full = free == 0 || self.arrivals.len() >= MOVES_MAX;
-        let body = match (self.remembered.get(&id), body) {
+        let body = match (self.given_up.get(&id), body) {
             (_, ToTarget::Reserve { .. }) if cx.duty != Duty::Open => {
                 ToSource::Refuse(MoveRefusal::Cordoned)
             }
@@ -206,13 +132,11 @@ impl Moves {
                 self.waiting.insert(id);
                 return cx.budget.record(account, Held::NOTHING, held);
             }
-            (Some((Winner::Source, _)), ToTarget::Doubt) => ToSource::Yield,
-            (Some((Winner::Target, _)), ToTarget::Doubt | ToTarget::Seal(_)) => {
-                ToSource::Settled { attached: false }
+            (_, ToTarget::State(_)) | (Some(_), ToTarget::Seal(_)) => {
+                ToSource::Refuse(MoveRefusal::TargetSilent)
             }
-            (_, ToTarget::State(_)) => ToSource::Refuse(MoveRefusal::TargetSilent),
-            // Only a target that was prepared is told to commit, so it has run the process.
-            (_, ToTarget::Commit) => ToSource::Settled { attached: false },
+            // Only a target that was ready gets a seal, so it has run the process.
+            (None, ToTarget::Seal(_)) => ToSource::Settled { attached: false },
             _ => return,
         };
         cx.send(from, Message::ToSource { id, body });
@@ -236,17 +160,6 @@ impl Moves {
         result: Result<(), String>,
     ) {
         self.arrive(cx, id, |arrival, cx| arrival.on_restored(cx, processes, result));
-    }
-
-    pub fn on_answer(
-        &mut self,
-        cx: &mut Context,
-        processes: &mut Processes,
-        id: MoveId,
-        answer: &Answer,
-    ) {
-        self.depart(cx, id, |departure, cx| departure.on_answer(cx, processes, answer));
-        self.arrive(cx, id, |arrival, cx| arrival.on_answer(cx, processes, answer));
     }
 
     pub fn on_killed(&mut self, cx: &mut Context, processes: &mut Processes, process: ProcessId) {
@@ -302,14 +215,7 @@ impl Moves {
         targets
             .chain(self.arrivals.values().map(|arrival| arrival.source))
             .for_each(|node| cx.watch(node, false));
-        self.remembered.retain(|_, (_, ended)| cx.now.since(*ended) < DOUBT_MAX);
-        self.unconfirmed.retain(|id, _| self.remembered.contains_key(id));
-        for (&id, &target) in &self.unconfirmed {
-            if cx.duty == Duty::Draining && cx.roster.contains(target) {
-                cx.watch(target, false);
-                cx.send(target, Message::ToTarget { id, body: ToTarget::Commit });
-            }
-        }
+        self.given_up.retain(|_, ended| cx.now.since(*ended) < 4 * SEAL_PATIENCE);
     }
 
     fn departure_of(&self, process: ProcessId) -> Option<MoveId> {
@@ -329,14 +235,11 @@ impl Moves {
         let before = departure.bytes();
         change(departure, cx);
         cx.budget.record(departure.account, Held::bytes(before), Held::bytes(departure.bytes()));
-        let (waiting, winner) = (departure.is_waiting_on_node(), departure.winner);
+        let waiting = departure.is_waiting_on_node();
         if departure.is_over() {
-            if winner == Some(Winner::Target) {
-                self.unconfirmed.insert(id, departure.target);
-            }
             self.departures.remove(&id);
         }
-        self.note(cx.now, id, waiting, winner);
+        self.note(id, waiting);
     }
 
     fn arrive(
@@ -349,19 +252,21 @@ impl Moves {
         let before = arrival.held();
         change(arrival, cx);
         cx.budget.record(arrival.account, before, arrival.held());
-        let (waiting, winner) = (arrival.is_waiting_on_node(), arrival.winner);
+        let waiting = arrival.is_waiting_on_node();
+        if arrival.gave_up {
+            self.given_up.insert(id, cx.now);
+        }
         if arrival.is_over() {
             self.arrivals.remove(&id);
         }
-        self.note(cx.now, id, waiting, winner);
+        self.note(id, waiting);
     }
 
-    fn note(&mut self, now: Time, id: MoveId, waiting: bool, winner: Option<Winner>) {
+    fn note(&mut self, id: MoveId, waiting: bool) {
         if waiting {
             self.waiting.insert(id);
         } else {
             self.waiting.remove(&id);
         }
-        self.remembered.extend(winner.map(|winner| (id, (winner, now))));
     }
 }

@@ -147,12 +147,6 @@ impl Reference {
         self.tether.is_restless(cx) || self.is_forewarned()
     }
 
-    /// The start of the earliest countdown that would end in news of a loss.
-    pub fn countdown(&self, cx: &Context) -> Option<Time> {
-        let own = self.tether.ending().is_none().then(|| self.tether.in_touch(cx));
-        own.into_iter().chain(self.forewarned.as_ref().and_then(|it| it.since())).min()
-    }
-
     /// How many losses it knows of.
     pub fn losses(&self) -> u64 {
         let mut status = Status::default();

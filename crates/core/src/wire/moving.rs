@@ -4,10 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Ticket;
-use crate::arbiter::Question;
 use crate::budget::Account;
 use crate::call::MoveRefusal;
-use crate::id::{NodeId, ProcessId};
+use crate::id::{InboxId, NodeId, ProcessId};
 use crate::moving::Cargo;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,22 +19,19 @@ pub(crate) enum ToTarget {
         references: u64,
         peers: Vec<NodeId>,
     },
+    /// The inboxes that are to come along. A writer that was pushed can be there before the seal.
+    Expect(Vec<InboxId>),
     State(Bytes),
+    /// The source has given the process up for good.
     Seal(Box<Seal>),
-    Commit,
     /// The source runs the process, or is sure to.
     Abort,
-    /// The source has asked the arbiter, and would as gladly settle it by agreement.
-    Doubt,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Seal {
     pub ticket: Ticket,
-    pub question: Question,
     pub cargo: Cargo,
-    /// The process has news of a loss waiting.
-    pub urgent: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,11 +39,6 @@ pub(crate) enum ToSource {
     Ticket(Ticket),
     Ready,
     Refuse(MoveRefusal),
-    Prepared,
-    /// The target will not run the process unless the source commits.
-    Yield,
-    /// The target runs the process, by the arbiter's verdict.
-    Taken,
     /// `attached` is false if a reference ended without attaching from the target.
     Settled {
         attached: bool,
@@ -60,9 +51,8 @@ impl ToTarget {
             Self::Reserve { .. } => "reserve",
             Self::State(_) => "state",
             Self::Seal(_) => "seal",
-            Self::Commit => "commit",
+            Self::Expect(_) => "expect",
             Self::Abort => "abort",
-            Self::Doubt => "doubt",
         }
     }
 }
@@ -73,9 +63,6 @@ impl ToSource {
             Self::Ticket(_) => "ticket",
             Self::Ready => "ready",
             Self::Refuse(_) => "refuse",
-            Self::Prepared => "prepared",
-            Self::Yield => "yield",
-            Self::Taken => "taken",
             Self::Settled { .. } => "settled",
         }
     }
