@@ -14,7 +14,7 @@ use bytes::Bytes;
 use self::arrival::Arrival;
 pub(crate) use self::cargo::Cargo;
 use self::departure::Departure;
-use crate::arbiter::{Answer, Query, Question};
+use crate::arbiter::{Answer, Era, Query, Question};
 use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::{Asker, Context};
@@ -43,6 +43,10 @@ pub(crate) struct Moves {
     waiting: BTreeSet<MoveId>,
     /// How moves ended that the other side may not know to have ended.
     remembered: BTreeMap<MoveId, (Winner, Time)>,
+    /// When the arbiter last dropped questions before their time, while a doubt can be that old.
+    amnesia: Option<Time>,
+    /// Nodes that are known to be dead, and since when, for as long.
+    superseded: BTreeMap<NodeId, Time>,
     /// Those of them that left here, with their targets. One that gave way waits for our word alone.
     unconfirmed: BTreeMap<MoveId, NodeId>,
 }
@@ -111,11 +115,8 @@ impl Moves {
 
     /// Those for which another node may still need this one.
     pub fn unfinished(&self, cx: &Context) -> usize {
-        let awaited = self.unconfirmed.values().filter(|&&target| cx.roster.contains(target));
-        self.departures.len()
-            + self.arrivals.len()
-            + awaited.count()
-            + self.uninformed_sources(cx).count()
+        let awaited = self.unconfirmed.values().filter(|&&target| self.may_need_us(cx, target));
+        self.departures.len() + self.arrivals.len() + awaited.count() + self.yielded(cx).count()
     }
 
     pub fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
@@ -210,6 +211,10 @@ impl Moves {
                 return cx.budget.record(account, Held::NOTHING, held);
             }
             (Some((Winner::Source, _)), ToTarget::Doubt) => ToSource::Yield,
+            (Some((Winner::Source, _)), ToTarget::Abort) => {
+                self.remembered.remove(&id);
+                return;
+            }
             (Some((Winner::Target, _)), ToTarget::Doubt | ToTarget::Seal(_)) => {
                 ToSource::Settled { attached: false }
             }
@@ -266,7 +271,15 @@ impl Moves {
         self.arrivals.values().for_each(|arrival| arrival.on_reset(cx, node));
     }
 
-    pub fn on_superseded(&mut self, node: NodeId) {
+    pub fn on_era(&mut self, cx: &mut Context, era: Era) {
+        if era.generation != cx.era.generation || era.number.saturating_sub(cx.era.number) > 1 {
+            self.amnesia = Some(cx.now);
+        }
+        cx.era = era;
+    }
+
+    pub fn on_superseded(&mut self, now: Time, node: NodeId) {
+        self.superseded.insert(node, now);
         self.departures.values_mut().for_each(|it| it.target_dead |= it.target == node);
         self.arrivals.values_mut().for_each(|it| it.source_dead |= it.source == node);
     }
@@ -305,10 +318,15 @@ impl Moves {
         targets
             .chain(self.arrivals.values().map(|arrival| arrival.source))
             .for_each(|node| cx.watch(node, false));
-        if cx.duty.is_leaving() {
-            let sources: Vec<_> = self.uninformed_sources(cx).collect();
-            sources.into_iter().for_each(|source| cx.watch(source, false));
+        if cx.duty == Duty::Draining {
+            // A source that is done with the move answers this with an abort.
+            for id in self.yielded(cx).collect::<Vec<_>>() {
+                cx.watch(id.0.birth, false);
+                cx.send(id.0.birth, Message::ToSource { id, body: ToSource::Ready });
+            }
         }
+        self.amnesia.take_if(|since| cx.now.since(*since) >= DOUBT_MAX);
+        self.superseded.retain(|_, since| cx.now.since(*since) < DOUBT_MAX);
         self.remembered.retain(|_, (_, ended)| cx.now.since(*ended) < DOUBT_MAX);
         self.unconfirmed.retain(|id, _| self.remembered.contains_key(id));
         for (&id, &target) in &self.unconfirmed {
@@ -319,13 +337,17 @@ impl Moves {
         }
     }
 
-    /// Sources that have been out of touch since a move of theirs ended here. One may be in doubt,
-    /// with an arbiter that has forgotten, and then only this node can give it its process back.
-    fn uninformed_sources(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
-        let sources = self.remembered.iter().map(|(id, &(_, ended))| (id.0.birth, ended));
-        sources
-            .filter(|&(source, ended)| cx.roster.contains(source) && cx.in_touch(source) < ended)
-            .map(|(source, _)| source)
+    /// Moves that this node has yielded to a source that has not said that it knows. That one may be
+    /// in doubt, with an arbiter that has forgotten, and then only this node can give it its process back.
+    fn yielded(&self, cx: &Context) -> impl Iterator<Item = MoveId> {
+        let lost = self.remembered.iter().filter(|(_, (winner, _))| *winner == Winner::Source);
+        lost.map(|(&id, _)| id).filter(|id| id.0.birth != cx.id && self.may_need_us(cx, id.0.birth))
+    }
+
+    /// A node that has left the roster is dead, or gets its verdict when it is back. But an arbiter
+    /// that has forgotten has none to give.
+    fn may_need_us(&self, cx: &Context, node: NodeId) -> bool {
+        cx.roster.contains(node) || self.amnesia.is_some() && !self.superseded.contains_key(&node)
     }
 
     fn departure_of(&self, process: ProcessId) -> Option<MoveId> {

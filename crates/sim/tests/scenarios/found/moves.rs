@@ -105,18 +105,21 @@ fn a_sign_that_sat_out_a_pause_does_not_put_off_the_countdown_of_what_arrives() 
 
 #[test]
 fn a_target_is_not_drained_while_only_it_can_end_its_sources_doubt() {
-    let mut s = Scenario::new(4);
-    let process = s.spawn(0);
-    let tag = s.start_move(process, 1);
-    s.stop_at(MoveStep::Sealed { buffered: 0 });
-    s.lose(frames("seal"));
-    let cut = s.strike(Fault::cut(0, 1));
-    s.strike(Fault::ArbiterForgets);
-    s.run(LONG);
-    s.set_duty(1, Duty::Draining);
-    s.run(2 * LONG);
-    assert_eq!(s.node(1).duty(), Duty::Draining);
-    s.heal(cut);
-    assert!(matches!(s.outcome(tag), MoveOutcome::Refused(_)));
-    s.until("it is drained", |s| s.node(1).duty() == Duty::Drained);
+    // The partition takes the source out of the roster.
+    for fault in [Fault::cut(0, 1), Fault::Partition(vec![0])] {
+        let mut s = Scenario::new(4);
+        let process = s.spawn(0);
+        let tag = s.start_move(process, 1);
+        s.stop_at(MoveStep::Sealed { buffered: 0 });
+        s.lose(frames("seal"));
+        let cut = s.strike(fault);
+        s.strike(Fault::ArbiterForgets);
+        s.run(LONG);
+        s.set_duty(1, Duty::Draining);
+        s.run(2 * LONG);
+        assert_eq!(s.node(1).duty(), Duty::Draining);
+        s.heal(cut);
+        assert!(matches!(s.outcome(tag), MoveOutcome::Refused(_)));
+        s.until("it is drained", |s| s.node(1).duty() == Duty::Drained);
+    }
 }
