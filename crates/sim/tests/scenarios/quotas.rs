@@ -73,6 +73,8 @@ fn a_process_does_not_move_in_over_either_quota() {
 #[test]
 fn an_account_cannot_fill_a_node_even_from_the_reserve() {
     let mut s = metered();
+    // It stands for many nodes, so that it is the readers' node that has to say no.
+    s.set_quota(2, Quota { bytes: 100 * QUOTA.bytes, ..QUOTA });
     let pipes: Vec<_> = (0..12).map(|index| pipe_of(&mut s, GREEDY, 1 + index % 2, 0)).collect();
     for &(writer, reader) in &pipes {
         s.start_read(reader, 1);
