@@ -35,6 +35,8 @@ pub struct Quota {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Held {
     pub bytes: u64,
+    /// Those of the bytes that are in inboxes and mirrors, and so are freed by reading alone.
+    pub queued_bytes: u64,
     pub references: u64,
 }
 
@@ -49,11 +51,15 @@ impl Held {
     pub const NOTHING: Self = Self::bytes(0);
 
     pub const fn references(references: u64) -> Self {
-        Self { bytes: 0, references }
+        Self { references, ..Self::NOTHING }
     }
 
     pub const fn bytes(bytes: u64) -> Self {
-        Self { bytes, references: 0 }
+        Self { bytes, queued_bytes: 0, references: 0 }
+    }
+
+    pub const fn queued(bytes: u64) -> Self {
+        Self { bytes, queued_bytes: bytes, references: 0 }
     }
 }
 
@@ -78,6 +84,7 @@ impl Budget {
         if account != Account::UNLIMITED && before != after {
             let held = self.accounts.entry(account).or_default();
             held.bytes = change(held.bytes, before.bytes, after.bytes);
+            held.queued_bytes = change(held.queued_bytes, before.queued_bytes, after.queued_bytes);
             held.references = change(held.references, before.references, after.references);
             if *held == Held::NOTHING {
                 self.accounts.remove(&account);
@@ -96,19 +103,21 @@ impl Budget {
         }
     }
 
-    /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes, or
-    /// the writes that wait could keep themselves from being read.
+    /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes.
     pub fn may_queue(&self, account: Account, bytes: u64) -> bool {
         let most = self.quota.bytes - self.quota.bytes / 4;
         bytes <= SMALL_WRITE_BYTES
             || self.held(account).is_none_or(|held| held.bytes.saturating_add(bytes) <= most)
     }
 
-    /// Whether its inboxes may take no write at all.
+    /// Whether its inboxes may take no write at all. Outboxes alone never make it so, or the writes
+    /// that wait would keep themselves from being read.
     pub fn is_spent(&self, account: Account) -> bool {
         let Quota { bytes, references } = self.quota;
-        self.held(account)
-            .is_some_and(|held| held.bytes >= bytes || held.references / 2 > references)
+        self.held(account).is_some_and(|held| {
+            (held.bytes >= bytes && held.queued_bytes > bytes / 4)
+                || held.references / 2 > references
+        })
     }
 
     pub fn has_bytes_for(&self, account: Account, more: u64) -> bool {

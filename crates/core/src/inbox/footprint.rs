@@ -19,7 +19,7 @@ impl Footprint {
     }
 
     pub fn change_to(self, cx: &mut Context, after: Self, parting: Parting) {
-        let (before, now) = (Held::bytes(self.bytes), Held::bytes(after.bytes));
+        let (before, now) = (Held::queued(self.bytes), Held::queued(after.bytes));
         if self.account == after.account {
             cx.budget.record(self.account, before, now);
         } else {

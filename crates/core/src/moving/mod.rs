@@ -204,7 +204,7 @@ impl Moves {
                 ToSource::Refuse(MoveRefusal::OverQuota)
             }
             (_, ToTarget::Reserve { process, account, bytes, references, peers }) => {
-                let held = Held { bytes, references };
+                let held = Held { references, ..Held::bytes(bytes) };
                 let arrival = Arrival::begin(cx, from, id, process, (account, held), peers);
                 self.arrivals.insert(id, arrival);
                 self.waiting.insert(id);

@@ -101,7 +101,7 @@ impl Reference {
     }
 
     pub fn held(&self) -> Held {
-        Held { bytes: self.bytes(), references: 1 }
+        Held { references: 1, ..Held::bytes(self.bytes()) }
     }
 
     pub fn parcels(&self) -> impl Iterator<Item = &Parcel> {

@@ -108,3 +108,16 @@ fn an_account_that_is_tight_still_feeds_its_blocked_readers() {
     assert_eq!(s.read(b_in, 31_900), Ok(31_900));
     s.finish();
 }
+
+/// Small writes are always queued, and a move or a lower quota can take an account over too.
+#[test]
+fn writes_that_wait_do_not_keep_themselves_from_being_read() {
+    let mut s = metered();
+    s.set_quota(0, Quota { bytes: 2_000, ..QUOTA });
+    let pipes: Vec<_> = (0..4).map(|_| pipe_of(&mut s, GREEDY, 0, 0)).collect();
+    pipes.iter().for_each(|&(writer, _)| _ = s.start_write(writer, 1_000));
+    for (_, reader) in pipes {
+        assert_eq!(s.read(reader, 1_000), Ok(1_000));
+    }
+    s.finish();
+}
