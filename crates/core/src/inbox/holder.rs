@@ -11,7 +11,6 @@ use super::seat::Seat;
 use super::turns::Turns;
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event};
-use crate::directory::{self, Reach};
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{AILING, DEADLINE, SUSPECT_UNHEARD, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
@@ -34,7 +33,7 @@ pub(crate) struct Holder {
     /// Writers that are due a receipt.
     pub(super) receipts: Vec<ReferenceId>,
     /// When the detached seats were last told, through the directory too, where the inbox is.
-    announced: Time,
+    pub(super) announced: Time,
     /// When the references were last forewarned and of how many writers and readers, unless that has
     /// been taken back.
     pub(super) forewarned: Option<(Time, [usize; 2])>,
@@ -236,38 +235,6 @@ impl Holder {
                 self.announce(cx);
                 self.publish(cx);
             }
-        }
-    }
-
-    /// Tells the directory, if a reference may have no other way to find the inbox.
-    fn publish(&self, cx: &mut Context) {
-        let patient = cx.now.since(self.arrived) < directory::PATIENCE;
-        let astray = self.ledger.seats.values().filter(|seat| {
-            !seat.is_attached() && !seat.knows_address && (!patient || cx.suspects(seat.node))
-        });
-        if let Some(oldest) = astray.map(|seat| seat.in_touch(cx)).min() {
-            cx.raise(Event::Publish(self.id, self.address, Reach::after(cx.now.since(oldest))));
-        }
-    }
-
-    /// Pushes the address to the seats that are not attached. Each gets its seat's countdown: one
-    /// that was beside a deposed holder has none running yet.
-    pub(super) fn announce(&mut self, cx: &mut Context) {
-        self.announce_to(cx, |_, _| true);
-    }
-
-    pub(super) fn announce_to(
-        &mut self,
-        cx: &mut Context,
-        chosen: impl Fn(&Context, &Seat) -> bool,
-    ) {
-        self.announced = cx.now;
-        for (reference, seat) in self.ledger.seats.iter().filter(|(_, seat)| !seat.is_attached()) {
-            if !chosen(cx, seat) {
-                continue;
-            }
-            let body = ToReference::Moved { address: self.address, since: seat.in_touch(cx) };
-            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
         }
     }
 

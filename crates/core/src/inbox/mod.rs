@@ -16,6 +16,7 @@ mod replication;
 mod sealed;
 mod seat;
 mod turns;
+mod whereabouts;
 
 use std::collections::BTreeSet;
 use std::mem::take;
