@@ -29,10 +29,15 @@ nodes fill inboxes on one; and mirrors lie on nodes where the user has no proces
 every benchmark's is, costs a comparison.
 
 That was not enough. A full node still takes one write for a reader that waits, so that pipelines cannot deadlock. A reader that takes one byte leaves the
-rest of 4 MiB behind, on each of thousands of streams. So an account has a hard limit too. Outboxes stop at three quarters of it, or the writes that wait
-would keep the inboxes from taking any. Passed endpoints had cost nothing; each now costs 512 bytes.
+rest of 4 MiB behind, on each of thousands of streams. So an account has a hard limit too. Outboxes stop at three quarters of it, to leave
+room for inboxes. Passed endpoints had cost nothing; each now costs 512 bytes.
 
 The simulator's processes all carry accounts, with no quota, and every run ends by requiring that the books are empty.
+
+**A wrong guess:** that the last quarter was enough to keep a user's own pipelines going. Small writes, moves and a lowered quota all get past it, and then
+the writes that wait keep the inboxes from taking any. A sweep with each quota set to the seed's own budget, by a local edit, hung in 1,300 of 30,000 seeds.
+Now an account's inboxes stop only if they themselves hold a quarter of it, and 2 of 30,000 hang. In both, a quota of under 300 bytes is taken up by an
+inbox that nobody reads, which is what a hard limit means.
 
 Quotas are for one node. One for the cluster would put the arbiter in the way of opening a pipe.
 
