@@ -314,9 +314,10 @@ impl Watch<'_> {
     }
 
     /// News on a shared stream passes through its holder and its standby. So its time starts again
-    /// with each further fault that is severe or on a reader's node, and when it moves into a cut.
+    /// with each further fault on a reader's node, twice at most with one elsewhere (the standby
+    /// and its successor), and when it moves into a cut.
     fn deadline(&self, since: Nanos) -> Nanos {
-        let (model, mut deadline) = (self.model, since + PROMISED);
+        let (model, mut deadline, mut elsewhere) = (self.model, since + PROMISED, 0..2);
         let owner = model.owner(&model.holds[self.row]);
         let further = model.faults.during(span(since, NEVER)).filter(|_| self.stream.is_shared());
         for strike in
@@ -329,7 +330,8 @@ impl Watch<'_> {
                     .nodes_in(span(during.from, during.from).widened(PROMISED, PROMISED))
             });
             if during.from < deadline
-                && (strike.is_severe() || nodes.any(|node| strike.strikes(node)))
+                && (nodes.any(|node| strike.strikes(node))
+                    || strike.is_severe() && elsewhere.next().is_some())
             {
                 // One that struck just before may have held the inbox back from its reader's node.
                 let earlier =

@@ -175,3 +175,17 @@ fn a_further_fault_puts_a_watch_off_only_if_it_comes_before_the_forewarning() {
         s.end(watch, Ok(Reply::Ready(interest)));
     });
 }
+
+#[test]
+fn a_chain_of_bystanders_crashes_puts_a_shared_read_off_only_twice() {
+    planted(LateError, |s, bug| {
+        let [_, reader, _] = shared(s);
+        let read = s.begin_read(reader);
+        for node in [0, 7, 8, 9] {
+            s.crash(node);
+            s.wait(2_000);
+        }
+        s.wait(if bug { 1_100 } else { 900 });
+        s.end(read, Err(Failure::WriterLost));
+    });
+}
