@@ -122,7 +122,7 @@ changed after the table of verdicts was drawn up; tests were only added.
 
 - Seed 101: in a partition, a `connect` on the small side was neither accepted nor refused for 6.7 s, until the healing. The one sharer in
   reach was busy for 4.4 s of that, and then took other connections. The caller moved three times meanwhile. No node was starved. The cause is
-  not known, and the rule is unchanged.
+  not known, and the rule is unchanged. [late-errors.md](late-errors.md) has two cures that fit it.
 
 Seeds 201 and 202 exited 1 only because a planted violation landed where it is rightly excused. Plants now avoid such places.
 

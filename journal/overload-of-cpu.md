@@ -20,8 +20,7 @@ and spent them on its ticks.
 **Decision.** All three. While either of two nodes is behind, and their signs still prove both directions, an unanswered attach, claim or pulse does not count
 down, and retries slow to one a second. A node that dies stops signing, so it is still reported in time.
 
-**Cost.** A seat whose reference was *moving* counts on its old node's signs. If the move's target dies while the holder or that old node is behind, the loss is
-reported only once they have caught up. Under such overload moves are still refused or left unconfirmed, and reads can wait over 5 s; `bench` counts those as violations,
+**Cost.** A seat whose reference was *moving* counted on its old node's signs, which made errors late; [late-errors.md](late-errors.md) has the cure. Under such overload moves are still refused or left unconfirmed, and reads can wait over 5 s; `bench` counts those as violations,
 because it cannot know that the machine was overloaded.
 
 ## Chasing late signs fed the shortage
