@@ -34,8 +34,8 @@ All by reading, except for the refusals in 3.
 2. **Every node is trusted fully.** A move names the user to run as, so any node's certificate is root on every node that runs as root.
 3. **A seal must arrive within a second**, whatever its size. A process with 8,000 sockets was twice refused its placement on a busy machine, probably for that.
    It loses nothing, but a large enough one could never move.
-4. **Local users could crowd a node out** (since cured: [users.md](users.md), [hostile-users.md](hostile-users.md)). Stages count against no limit on clients or processes, and each takes a thread and descriptors of the daemon. Parcels are
-   not charged to the budget. Slow savers can fill the eight places for moves.
+4. **Local users could crowd a node out** (since cured: [users.md](users.md), [hostile-users.md](hostile-users.md)). Stages counted against no limit on clients or processes, parcels were
+   not charged to the budget, and slow savers could fill the eight places for moves.
 5. **Each reset of a link walks all references and inboxes.** A node with 100,000 that loses hundreds of peers at once may stop for seconds.
 6. **Room is cleared at about a roomful a second**, so eight or more senders that pause together, with all their lanes busy, could still hold an attach past its deadline.
 7. Signs of life are collected only on ticks, so at the kernel's default `net.core.rmem_max` a node with over a thousand peers may drop some, and chase them
@@ -48,3 +48,33 @@ freezing, thawing and killing. Two verdicts on one question: an incarnation runs
 that forgets it. `Behind`, beyond the cost that [overload-of-cpu.md](overload-of-cpu.md) records.
 
 **Wrong guess.** That a long uptime would bring trouble. Every table that was followed has a limit or an expiry, and a shared inbox renews its question.
+
+## A second reading, for shape
+
+**Problem.** Much was added at once after `7fdcec5`. Someone who had written none of it read it against the rules of style: imports run one way,
+nothing is written twice, nothing is dead, and the map is true.
+
+**Read:** what was added since then to the sources of every crate, to `audit/`, `python/`, `scripts/` and `deploy/`, and to most of `crates/cli/tests`; the opening
+comment of every source file; the README, `ARCHITECTURE.md`, `SECURITY.md` and `docs/`, but for `performance.md`. **Not read:** older code, which was only
+scanned by programs for sizes, twins, cycles and unused names; the tests of the node, the simulator, the checker and the arbiter; `models/`, `fuzz/`, the workloads
+and the rest of this journal.
+
+**One bug.** A node that still waited for its arbiter ignored SIGTERM, since it caught the signal before it began to wait. It now stops
+(`sigterm_stops_a_node_that_still_waits_for_its_arbiter`).
+
+**Mended.** Loops of files that import each other were ended in the arbiter (one ran through 14 files), the node, the lab, the command and the core. Three files of the
+core were split at 500 lines. After the largest of these changes, 2,000 seeds of the simulator took the same 12,247,688 steps as before. The map had one crate twice and
+two invariants that were false, and the design's rule for publishing to the directory was out of date.
+
+**Nothing found.** Every arrow between crates runs one way, and no dependency is unused. Of 122 pairs of places with six lines of the same shape, 7 were the same
+text. The core's and the checker's lists of calls are twins on purpose, and the others are set-ups of tests, signatures and lists of flags.
+
+**Left.**
+
+- Nine loops: the core's three, which the map names; in the lab, `mover` and `rig`, `fleet` and `keeper`, and `faults`, `site` and `machines`; in the simulator, `profile` with
+  `nemesis` and `program`, and `host` and `rules`; and the files of `cli/benches/peers`.
+- Seven functions have 71 to 85 lines, the longest being the checker's `check_call`, and one file of the checker's tests has over 500. No test watches these sizes.
+- `Daemon`, `Host` and `Holder` each have their methods in several files. `Pace` names four different things. `Ration` lives in the arbiter's crate, though the node uses it too.
+- The command asks in several places whether versions match. It says that every node is cordoned also when none answered, and `driftline events` ends when one node refuses.
+- `Links` never forgets a shunned node that has left. `ProcessInfo.owner` is optional and always present, and no command shows `shared_with`.
+- The test of revocation prints how long it took, and does not hold that to the promised 5 s. Some tests need `ss`, and one needs Linux 6.16.
