@@ -13,14 +13,16 @@ A node is one thread. Once users could not touch each other's things, the questi
 | Hang in `exec` on a FUSE file's flush, so that reading `/proc/PID/stat` for `ps` blocks. | Nothing, on Linux 7.3. Older kernels were not tried. | None. |
 
 Opening the FUSE files for appending would have made `splice` fail and programs fall back, at no cost. But it stops only the innocent: there are other ways to
-sleep with a pipe's lock. The threads do cost. 500 MB through `dd | cat | wc`, test build, load average near 300, alternately, in seconds:
+sleep with a pipe's lock. The threads do cost. 500 MB through `dd | cat | wc`, test build, alternately, in seconds:
 
 | | before | after |
 | --- | --- | --- |
-| `--buffered-writes` | 2.76, 2.62, 2.67 | 3.52, 3.71, 3.72 |
-| strict | 2.76, 3.06, 4.19 | 4.77, 3.96, 4.57 |
+| `--buffered-writes`, load average near 300 | 2.76, 2.62, 2.67 | 3.52, 3.71, 3.72 |
+| strict, load average near 300 | 2.76, 3.06, 4.19 | 4.77, 3.96, 4.57 |
+| `--buffered-writes`, load average 9 | 2.13, 3.03, 1.94 | 2.18, 2.79, 2.65 |
+| strict, load average 9 | 2.68, 3.97, 3.38 | 3.81, 3.00, 3.70 |
 
-On so busy a machine each extra waking waits for a core.
+On a busy machine each extra waking waits for a core.
 
 ## Floods
 
