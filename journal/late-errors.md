@@ -19,7 +19,7 @@ The 711th vigil was the 11.2 s. Failures in 40,000, before any cure:
 
 ## What was cured
 
-Each has a scenario in `scenarios/late.rs`.
+Each row has a scenario in `scenarios/late.rs` that fails without its cure.
 
 | cause | cure |
 | --- | --- |
@@ -69,7 +69,7 @@ holder was overdue on arrival.
 
 [docs/history.md](../docs/history.md) has the rules. A lasting fault used to excuse any wait on a shared stream for as long as it lasted. With 5 s from its start
 instead, about 30 seeds in a million failed, with waits of 5.0 to 6.3 s: connections that were refused late, and streams that failed over and then ran out of time.
-Those are real misses, and are not cured. The bound is 7.5 s, which still catches the 13.6 s that the old rule hid.
+Those are real misses, and not all are cured. The bound is 7.5 s, which still catches the 13.6 s that the old rule hid.
 
 # A shared pipe whose readers all move at once
 

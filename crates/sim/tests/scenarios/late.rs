@@ -183,5 +183,6 @@ fn a_move_that_has_waited_freezes_nothing_for_a_target_that_has_died() {
     s.run(SECOND);
     s.strike(Fault::PowerLoss(3));
     assert_eq!(s.within(SECOND, read), Err(CallError::WriterLost));
+    s.run(PROMPT);
     assert!(s.can_act(reader.process));
 }
