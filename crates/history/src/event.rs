@@ -92,6 +92,8 @@ pub enum What {
         node: Node,
         until: Nanos,
     },
+    /// The clocks of two machines may have differed by this much.
+    Skew(Nanos),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

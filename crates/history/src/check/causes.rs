@@ -75,7 +75,9 @@ pub fn may_be_detached(model: &Model, hold: &Hold, at: Nanos) -> bool {
 
 /// Whether every hold in `end` may be gone by `at`, in order or not.
 pub fn may_all_be_gone(model: &Model, end: &[usize], during: Span) -> bool {
-    let gone = |hold: &Hold| hold.may_have_closed(during.to) || may_be_lost(model, hold, during.to);
+    let gone = |hold: &Hold| {
+        hold.may_have_closed(during.to + model.skew) || may_be_lost(model, hold, during.to)
+    };
     model.holds_of(end).filter(|hold| hold.opened < during.from).all(gone)
 }
 

@@ -134,7 +134,7 @@ impl<'a> Delivery<'a> {
         if piece.left > write.record.len || piece.len > piece.left || piece.len == 0 {
             return breach(Broken::Corrupt, at, evidence(format!("which is outside {write}")));
         }
-        if self.is_refused(write) || at < write.during.from {
+        if self.is_refused(write) || at + self.model.skew < write.during.from {
             let mut tries =
                 self.stream.writes.iter().filter(|other| other.record.id == piece.record);
             return match tries.find(|write| self.is_refused(write)) {
@@ -234,7 +234,9 @@ impl<'a> Delivery<'a> {
             let inside = !self.model.holds[write.hold].outside;
             let (saved, begun) = (inside && write.is_saved(), inside && self.fates[row].bytes > 0);
             let own = furthest.get(&write.hold).copied().filter(|own| own.write >= row);
-            let follows = |next: &&Taken| saved && writes[next.write].during.from > write.during.to;
+            let follows = |next: &&Taken| {
+                saved && writes[next.write].during.from > write.during.to + self.model.skew
+            };
             let next =
                 own.filter(|own| own.write > row).or(in_order.last().copied().filter(follows));
             let closed = loss == NEVER && !self.stream.is_shared();

@@ -36,7 +36,7 @@ pub fn check(delivery: &Delivery) -> Verdict {
             (Got::Data(_) | Got::Failed(Failure::WriterLost), Some(ending)) => {
                 return wrong(Broken::AfterEnd, &format!("after {ending:?}"));
             }
-            (Got::Data(_), _) if read.during.from > first_ending => {
+            (Got::Data(_), _) if read.during.from > first_ending + model.skew => {
                 return wrong(
                     Broken::AfterEnd,
                     &format!("after the end at {}", Seconds(first_ending)),
@@ -87,7 +87,7 @@ fn check_clean(model: &Model, stream: &Stream, end: &Read) -> Verdict {
     // A named pipe may end while another writer is still opening it.
     let counted = |writer: &Hold| if writer.adrift { writer.asked } else { writer.opened };
     let open = writers.find(|writer| {
-        counted(writer) < at && writer.opened != NEVER && !writer.may_have_closed(at)
+        counted(writer) < at && writer.opened != NEVER && !writer.may_have_closed(at + model.skew)
     });
     let Some(writer) = open else { return Ok(()) };
     let lost = [writer, &model.holds[end.hold]].iter().any(|hold| may_be_lost(model, hold, at));
@@ -111,7 +111,7 @@ fn check_writes(delivery: &Delivery, first_ending: Nanos) -> Verdict {
                 format!("{write}, though {} failed at {}", model.name(hold), Seconds(told));
             return breach(Broken::ErrorNotFinal, began, evidence);
         }
-        if took_effect && began > first_ending && !hold.outside {
+        if took_effect && began > first_ending + model.skew && !hold.outside {
             let evidence = format!("{write}, though the stream ended at {}", Seconds(first_ending));
             return breach(Broken::AfterEnd, began, evidence);
         }

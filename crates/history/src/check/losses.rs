@@ -144,7 +144,7 @@ fn writing_may_be_lost(model: &Model, writer: &Hold, during: Span) -> bool {
 }
 
 fn may_be_broken(model: &Model, stream: &Stream, during: Span) -> bool {
-    model.holds_of(&stream.readers).any(|reader| reader.may_have_closed(during.to))
+    model.holds_of(&stream.readers).any(|reader| reader.may_have_closed(during.to + model.skew))
         && may_all_be_gone(model, &stream.readers, during)
 }
 

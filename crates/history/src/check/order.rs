@@ -44,7 +44,9 @@ fn check_across_readers(delivery: &Delivery) -> Verdict {
     by_start.sort_by_key(|taken| taken.read.during.from);
     let (mut frontier, mut returned) = (Frontier::default(), delivery.taken.iter().peekable());
     for taken in by_start {
-        while let Some(earlier) = returned.next_if(|e| e.read.during.to < taken.read.during.from) {
+        while let Some(earlier) =
+            returned.next_if(|e| e.read.during.to + delivery.model.skew < taken.read.during.from)
+        {
             frontier.advance(delivery, earlier);
         }
         frontier.admit(delivery, taken)?;
@@ -86,8 +88,10 @@ impl<'a> Frontier<'a> {
         let write = &writes[taken.write];
         let own = self.of_writer.get(&write.hold).copied();
         let ahead = own.filter(|seen| (seen.write, seen.from) > (taken.write, taken.from));
-        let newer =
-            |seen: &&Taken| write.is_saved() && writes[seen.write].during.from > write.during.to;
+        let newer = |seen: &&Taken| {
+            write.is_saved()
+                && writes[seen.write].during.from > write.during.to + delivery.model.skew
+        };
         let Some(seen) = ahead.or(self.newest.filter(newer)) else { return Ok(()) };
         let evidence =
             format!("{}; and then {}", delivery.describe(seen), delivery.describe(taken));

@@ -33,6 +33,8 @@ pub struct Model {
     pub processes: Processes,
     pub faults: Faults,
     pub gaps: Gaps,
+    /// What two processes did less than this far apart may have happened in either order.
+    pub skew: Nanos,
     pub streams: Vec<Stream>,
     pub holds: Vec<Hold>,
     /// The calls that failed, were slow, never returned, or used a name.

@@ -1,4 +1,4 @@
-//! Records that were lost with a machine's power raise no false alarm, and hide only what they must.
+//! Lost records, and clocks that differ, raise no false alarm and hide only what they must.
 
 use driftline_history::Broken::*;
 use driftline_history::*;
@@ -109,6 +109,37 @@ fn a_move_off_the_record_excuses_no_wrong_byte() {
             };
             s.read(reader, read);
             s.gets(reader, Ok(Reply::End));
+        });
+    }
+}
+
+#[test]
+fn clocks_that_differ_excuse_only_what_is_within_their_skew() {
+    let skewed = |s: &mut Script| {
+        s.note(What::Skew(2_000_000));
+        s.pipe(0, 1)
+    };
+    planted(Misrouted, |s, bug| {
+        let ((writer, reader), record) = (skewed(s), s.record());
+        s.read(reader, &[record]);
+        s.wait(if bug { 3 } else { 1 });
+        let write = s.begin_write(writer, record, &[]);
+        s.end(write, Ok(Reply::Saved { redirects: 0 }));
+    });
+    planted(EarlyEnd, |s, bug| {
+        let (writer, reader) = skewed(s);
+        s.gets(reader, Ok(Reply::End));
+        s.wait(if bug { 3 } else { 1 });
+        s.close(writer);
+    });
+    for one_writer in [false, true] {
+        planted(Reordered, |s, bug| {
+            let (writer, reader) = skewed(s);
+            let other = s.share(writer, 2);
+            let first = s.write(writer);
+            s.wait(if bug && !one_writer { 3 } else { 1 });
+            let second = s.write(if bug && one_writer { writer } else { other });
+            s.read(reader, &[second, first]);
         });
     }
 }

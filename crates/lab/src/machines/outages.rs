@@ -58,6 +58,7 @@ pub fn record(
 ) -> Result<Seen, BenchError> {
     let slack = logs.iter().flat_map(|log| &log.notes.errors).copied().max().unwrap_or(0);
     let mut chronicle = Chronicle { slack, ..Chronicle::default() };
+    chronicle.events.push((0, What::Skew(2 * slack)));
     let nodes = |machine| span.nodes_of(machine).map(|node| Node(node as u32)).collect::<Vec<_>>();
     for (machine, log) in logs.iter().enumerate() {
         match &log.blackout {
