@@ -113,11 +113,23 @@ def _was_frozen(played, call, due):
     return any(it.began < due and call.ended < it.ended + _SLACK for it in moves)
 
 
+def _last_way_round(played, fault, hold, call):
+    """A reader across a cut is served through another, for as long as writes are saved with that one."""
+    writes = (
+        it for writer in played.opposite(hold) for it in writer.calls if it.op == "write" and not hold.writes
+    )
+    saved = (it for it in writes if it.outcome == "OK" and fault.struck < it.began)
+    reads = [
+        it.ended for it in hold.calls if it.op == "read" and it.outcome == "OK" and it.ended < call.ended
+    ]
+    return max([fault.struck, *(it.began for it in saved if reads and it.ended < reads[-1])])
+
+
 def _deadline(played, harm, hold):
     told = min((it.ended for it in hold.calls if not _is_benign(played, it)), default=math.inf)
     for call in calls_owed_an_error(played, harm, hold):
         # A call that begins at the last moment still needs a moment.
-        due = max(harm.fault.struck + DEADLINE, call.began + 0.5)
+        due = max(_last_way_round(played, harm.fault, hold, call) + DEADLINE, call.began + 0.5)
         # Overload may delay the calls of one who has been told.
         if told < call.began and played.is_strained(call.began, call.ended):
             continue
