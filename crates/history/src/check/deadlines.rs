@@ -52,11 +52,16 @@ pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Ver
             writers.clone().chain(readers.clone()).filter(|&other| !std::ptr::eq(other, reader));
         // A FIFO ends only for a reader that looks between two writers. One that waits is owed the end.
         let passes_unseen = |alone: &Span| {
+            // Another reader may open it before the next writer does.
+            let opens = |hold: &&Hold| hold.original.is_none() && hold.asked >= alone.to;
+            let joined = readers.clone().chain(writers.clone()).filter(opens);
+            let next = writers.clone().filter(opens).map(|writer| writer.asked).min();
             let waits = |read: &Read| {
-                let waited = read.during.within(*alone);
+                let waited = read.during.within(span(alone.from, next.unwrap_or(NEVER)));
                 read.hold == row && quiet(model, waited, |_| true).is_some()
             };
-            writers.clone().any(|writer| writer.asked == alone.to && writer.original.is_none())
+            next.is_some()
+                && joined.map(|hold| hold.asked).min() == Some(alone.to)
                 && !stream.reads.iter().any(waits)
         };
         let alone = out_of_reach(model, reader, others)

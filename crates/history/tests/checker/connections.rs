@@ -176,23 +176,28 @@ fn a_client_is_not_told_that_its_worker_died() {
 
 #[test]
 fn a_named_pipes_next_writer_does_not_excuse_a_read_that_outwaited_the_loss_of_the_last() {
-    planted(LateError, |s, bug| {
-        let stream = Some(StreamId(1));
-        let open_on = |s: &mut Script, node, end, reads, writes| {
-            let (process, request) =
-                (s.process(node), Request::OpenFifo { name: "fifo".into(), end });
-            open(s, process, request, Endpoint::Stream { reads, writes })
-        };
-        let reader = open_on(s, 0, Direction::Read, stream, None);
-        open_on(s, 1, Direction::Write, None, stream);
-        s.crash(1);
-        let early = bug.then(|| s.begin_read(reader));
-        s.wait(60_000);
-        let writer = open_on(s, 2, Direction::Write, None, stream);
-        let read = early.unwrap_or_else(|| s.begin_read(reader));
-        let record = s.write(writer);
-        s.end(read, data(&[record.whole()]));
-    });
+    for second_reader in [false, true] {
+        planted(LateError, |s, bug| {
+            let stream = Some(StreamId(1));
+            let open_on = |s: &mut Script, node, end, reads, writes| {
+                let (process, request) =
+                    (s.process(node), Request::OpenFifo { name: "fifo".into(), end });
+                open(s, process, request, Endpoint::Stream { reads, writes })
+            };
+            let reader = open_on(s, 0, Direction::Read, stream, None);
+            open_on(s, 1, Direction::Write, None, stream);
+            s.crash(1);
+            let early = bug.then(|| s.begin_read(reader));
+            s.wait(60_000);
+            if second_reader {
+                open_on(s, 3, Direction::Read, stream, None);
+            }
+            let writer = open_on(s, 2, Direction::Write, None, stream);
+            let read = early.unwrap_or_else(|| s.begin_read(reader));
+            let record = s.write(writer);
+            s.end(read, data(&[record.whole()]));
+        });
+    }
 }
 
 #[test]
