@@ -363,12 +363,14 @@ impl Departure {
         if cx.now.since(cx.in_touch(self.target).max(self.begun)) >= SUSPECT_UNPROVEN {
             cx.chase(self.target);
         }
-        if !processes.has_news(self.process, self.losses) || !cx.may_suspect() {
+        if !processes.has_news(self.process, self.losses) {
             return None;
         }
         cx.probe(self.target);
         let urgent = *self.urgent.get_or_insert(cx.now);
-        let stalled = |since: Time| cx.now.since(since.max(urgent)) >= URGENT_PATIENCE;
+        // After a pause, the probe's time and the time to catch up run side by side.
+        let stalled =
+            |since: Time| cx.may_suspect() && cx.now.since(since.max(urgent)) >= URGENT_PATIENCE;
         if stalled(cx.in_touch(self.target)) {
             return Some(MoveRefusal::TargetSilent);
         }
