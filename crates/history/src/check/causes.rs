@@ -3,6 +3,8 @@
 //! A hold may be lost if its process died, or if it was out of touch with its stream's reading end
 //! for 1.5 s. The faults of other nodes do not count, nor those of a node that a process has left.
 
+use rustc_hash::FxHashSet;
+
 use super::PROMISED;
 use super::reach::{in_doubt, maybe_apart, maybe_off_holder};
 use crate::call::Direction;
@@ -132,10 +134,10 @@ fn hit_adrift(model: &Model, hold: &Hold, window: Span) -> bool {
             .any(|end| end.adrift && end.carrier != hold.carrier && end.asked < during.to);
     let lately = during.widened(PROMISED, 0);
     let places = ends.flat_map(|end| [model.owner(end), model.place(end)]);
-    let nodes = places.clone().flat_map(|process| process.nodes_in(lately));
+    let nodes: FxHashSet<_> = places.clone().flat_map(|it| it.nodes_in(lately)).collect();
     let hits = |strike: &&Strike| {
         strike.disturbance().meets(during)
-            && (anywhere || nodes.clone().any(|node| strike.strikes(node)))
+            && (anywhere || nodes.iter().any(|&node| strike.strikes(node)))
     };
     let faults = model.faults.during(during).filter(hits);
     let parting = faults.clone().filter(|strike| strike.parts_nodes());
@@ -143,7 +145,7 @@ fn hit_adrift(model: &Model, hold: &Hold, window: Span) -> bool {
     faults.clone().any(Strike::is_severe)
         || lasts(&parting.map(|strike| strike.maybe).collect())
         || kills.any(|&at| anywhere || places.clone().any(|it| it.killed == at || it.exiting <= at))
-        || nodes.clone().any(|node| lasts(&model.faults.alone(node, during)))
+        || nodes.iter().any(|&node| lasts(&model.faults.alone(node, during)))
         || streams.clone().any(|it| it.is_shared() && failover_may_fail(model, it, during))
 }
 
