@@ -28,7 +28,7 @@ pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Ver
         let alone = out_of_reach(model, writer, readers.clone());
         verdict = verdict.and_then(|()| check_copies(model, stream, row, &alone));
         let doomed =
-            first_long(&beyond_routing(model, stream, alone.iter()), writer, readers.clone());
+            first_long(&beyond_routing(model, writer, alone.iter()), writer, readers.clone());
         let deserted = readers.clone().map(|reader| gone(model, reader)).max().unwrap_or(NEVER);
         let closes = |reader: &Hold| {
             reader.is_unseen()
@@ -69,7 +69,7 @@ pub fn check(model: &Model, stream: &Stream, errors: &mut Vec<ErrorFact>) -> Ver
             .filter(|alone| !passes_unseen(alone))
             .collect();
         let isolated = first_long(
-            &beyond_routing(model, stream, Spans::iter(&alone)),
+            &beyond_routing(model, reader, Spans::iter(&alone)),
             reader,
             writers.clone(),
         );
@@ -112,10 +112,18 @@ fn out_of_reach<'a>(model: &Model, hold: &Hold, others: impl Iterator<Item = &'a
 
 /// A shared inbox can fail over to a third node that both ends still reach, and then return to its
 /// reader. Their time starts again with that, so a cut between just those two may last twice as long.
-fn beyond_routing(model: &Model, stream: &Stream, spans: impl Iterator<Item = Span>) -> Spans {
+fn beyond_routing(model: &Model, hold: &Hold, spans: impl Iterator<Item = Span>) -> Spans {
+    let stream = &model.streams[hold.stream];
     let may_be_routed = |alone: &Span| {
         let is_pairwise = |cut: &Strike| matches!(&cut.fault, Fault::Cut { from: Nodes::Only(a), to: Nodes::Only(b), .. } if a.len() + b.len() == 2);
-        let ends_it = |cut: &Strike| is_pairwise(cut) && cut.surely.to == alone.to;
+        // It ends by healing, or by the hold's moving away from it.
+        let last = span(alone.to - 1, alone.to);
+        let is_left = |cut: &Strike| {
+            cut.surely.covers(last)
+                && model.owner(hold).nodes_in(last).any(|node| cut.strikes(node))
+        };
+        let ends_it =
+            |cut: &Strike| is_pairwise(cut) && (cut.surely.to == alone.to || is_left(cut));
         stream.is_shared()
             && alone.length() < 2 * PROMISED
             && model.faults.cuts(*alone).any(ends_it)

@@ -514,3 +514,17 @@ fn a_bystanders_crash_loses_no_descriptor_in_a_message() {
         s.status(reader, Status { writers_lost: 1, ..Status::default() });
     });
 }
+
+#[test]
+fn a_shared_stream_may_find_a_way_round_a_cut_that_its_writer_leaves_within_ten_seconds() {
+    planted(LateError, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        s.share(reader, 1);
+        s.strike(cut(0, 1));
+        let record = s.record();
+        let write = s.begin_write(writer, record, &[]);
+        s.wait(if bug { 10_100 } else { 9_000 });
+        s.migrate(writer.process, 2);
+        s.end(write, Ok(Reply::Saved { redirects: 0 }));
+    });
+}
