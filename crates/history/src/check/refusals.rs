@@ -179,7 +179,9 @@ fn is_well_kept(model: &Model, names: &Names, call: &Call) -> bool {
         until_now.filter(|it| it.is_severe() || matches!(it.fault, Fault::ArbiterOut(_)));
     let is_near = |strike: &Strike| nodes.iter().any(|&node| strike.strikes(node));
     let stays_open = |fifo: &Stream| {
-        let open = |it: &Hold| it.closing.min(model.owner(it).dying) > call.during.to;
+        // The failed call itself may stand among the readers, and keeps nothing open.
+        let open =
+            |it: &Hold| it.opened < NEVER && it.closing.min(model.owner(it).dying) > call.during.to;
         let ending = |read: &Read| matches!(read.got, Got::End | Got::Failed(Failure::WriterLost));
         model.holds_of(&fifo.readers).any(open) && !fifo.reads.iter().any(ending)
     };

@@ -366,6 +366,21 @@ fn a_bystanders_crash_leaves_an_open_fifos_name_alone() {
 }
 
 #[test]
+fn a_bystanders_crash_may_hold_the_name_of_a_fifo_that_its_reader_closed() {
+    planted(RefusalWithoutCause, |s, bug| {
+        let (process, name, end) = (s.process(1), "fifo", Direction::Read);
+        let endpoint = Endpoint::Stream { reads: Some(StreamId(1)), writes: None };
+        let reader = open(s, process, Request::OpenFifo { name: name.into(), end }, endpoint);
+        s.crash(2);
+        if !bug {
+            s.close(reader);
+        }
+        let caller = s.process(0);
+        s.call(caller, Request::OpenFifo { name: name.into(), end }, Err(Failure::Lost));
+    });
+}
+
+#[test]
 fn a_connection_waits_beside_an_idle_sharer_on_its_own_side_of_a_partition() {
     planted(Hang, |s, bug| {
         let [sharer, _] = listener(s, "api");
