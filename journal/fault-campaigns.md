@@ -139,3 +139,16 @@ In the runs with a full disk some nodes panicked (status 101). Their logs were e
 `crashes_during_handoffs` failed in the next run of the whole suite, at 855172b, with little else on the machine. At least four errors came
 5.11 s after their fault. The checker excused them, which it does for a frozen process and for a shared stream that meets a further
 fault; the test allows neither. Which it was is **not known**, and the test is unchanged. In 32 further runs the latest error came after 4.61 s.
+
+## The fault tests that failed only in company
+
+**Problem.** In two full runs, five and six of the short fault tests failed together: moves refused with no cause, a shared pipe that took 300 ms a write, and some lost streams.
+The first was put down to a stall of the machine. The second showed that to be a wrong guess, as the machine had cores to spare.
+
+**Cause.** They ran in one binary with the tests of unmodified programs. Each stage of those leads a session, and Linux's *autogroup* shares the CPU out by session. So one
+`gzip` weighed as much as every node of every test. On eight cores, the short `partitions.toml` beside 24 spinning shells had a median wait of 0.24 ms. With the same shells
+in sessions of their own, it had 64 ms. The three stray failures above may well have been the same, though their histories were not kept.
+
+**Decision.** The programs' tests are a binary of their own, which Cargo runs before or after. No limit, workload or seed changed. Starvation is still tested, by the audit, which
+knows when it causes it. A node under systemd has a group of its own. The nodes of `driftline up` share one, and busy stages can slow them in this way; a session for each would
+need a fork for each, and was not built.

@@ -9,7 +9,6 @@ mod faults;
 mod machines;
 mod maintaining;
 mod operating;
-mod programs;
 mod sandbox;
 mod seeing;
 mod serving;

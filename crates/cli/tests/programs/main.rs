@@ -1,9 +1,18 @@
 //! `run` and `serve`, with real programs. These tests need root, FUSE and CRIU.
+//!
+//! They are a binary of their own so that they never run beside the tests of faults. Each stage leads
+//! a session, and a kernel that shares the CPU out by session gives it as much as all our nodes together.
 
+#[allow(dead_code, reason = "the sandbox needs it, and nothing here runs a benchmark")]
+#[path = "../end_to_end/benched.rs"]
+mod benched;
 mod fifos;
 mod loss;
 mod moves;
 mod pipelines;
+#[allow(dead_code, reason = "it is shared with the other tests of the binary")]
+#[path = "../end_to_end/sandbox.rs"]
+mod sandbox;
 mod serve;
 mod shell;
 
