@@ -3,7 +3,7 @@
 //! They are the same for all its inboxes, so the link is warm and signs of life cost one peer.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use crate::time::Time;
 
 const BUDDIES: usize = 16;
 const FORMER: usize = 3;
+/// When buddies in so many zones fail at once, the trouble is likelier to be this zone's.
+const ZONES_SILENT_MAX: usize = 4;
 const SHUN: Duration = ms(2_000);
 
 #[derive(Default)]
@@ -64,6 +66,13 @@ impl Buddies {
     pub fn is_in_stricken_zone(&self, now: Time, roster: &Roster, node: NodeId) -> bool {
         let neighbours = self.shunned.keys().filter(|&&it| roster.zone(it) == roster.zone(node));
         neighbours.filter(|&&it| self.is_shunned(now, it)).count() >= 2
+    }
+
+    /// Whether this node's zone may be cut off from all others.
+    pub fn seems_cut_off(&self, now: Time, roster: &Roster) -> bool {
+        let shunned = self.shunned.keys().filter(|&&it| self.is_shunned(now, it));
+        let zones: BTreeSet<_> = shunned.filter_map(|&it| roster.zone(it)).collect();
+        zones.len() >= ZONES_SILENT_MAX
     }
 
     pub fn shunned_at(&self, node: NodeId) -> Option<Time> {

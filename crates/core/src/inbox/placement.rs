@@ -1,7 +1,5 @@
 //! Where a shared inbox and its standbys ought to be. Only advice: any placement is safe.
 
-use std::cmp::Reverse;
-
 use super::ledger::Ledger;
 use super::replication::Member;
 use super::seat::Seat;
@@ -81,11 +79,12 @@ pub(super) fn plan(cx: &Context, inbox: InboxId, ledger: &Ledger, mirrors: &[Mem
 /// that did so just now is still better than none.
 pub(super) fn buddy(cx: &Context, free: impl Fn(&NodeId) -> bool) -> Option<NodeId> {
     let known = cx.buddies.ranked().iter().chain(cx.buddies.former()).copied();
+    let wants_far = !cx.buddies.seems_cut_off(cx.now, &cx.roster);
     known.filter(|&node| !cx.suspects(node)).filter(free).min_by_key(|&node| {
         let shunned = cx.buddies.is_shunned(cx.now, node);
         let doubtful = (shunned, cx.roster.is_leaving(node), !cx.roster.contains(node));
         let stricken = cx.buddies.is_in_stricken_zone(cx.now, &cx.roster, node);
-        (doubtful, stricken, Reverse(is_far(cx, node)), cx.buddies.shunned_at(node))
+        (doubtful, stricken, is_far(cx, node) != wants_far, cx.buddies.shunned_at(node))
     })
 }
 

@@ -173,3 +173,17 @@ fn a_needless_bid_does_not_pin_an_inbox_while_the_arbiter_is_down() {
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
     s.finish();
 }
+
+/// With so many zones, the first far buddy would be forgiven before the last had been tried.
+#[test]
+fn a_zone_that_is_cut_off_from_many_others_mirrors_its_local_pipes_itself() {
+    let zones = [0].into_iter().chain(0..20).collect();
+    let mut s = Scenario::with(Setup { zones, ..Setup::plain(0) });
+    let (writer, reader) = s.pipe(0, 0);
+    s.strike(Fault::Partition(vec![0, 1]));
+    let began = s.now();
+    s.write(writer, 24).unwrap();
+    assert!(s.now() - began < PROMISED, "the write took {} us", s.now() - began);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
