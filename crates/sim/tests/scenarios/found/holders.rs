@@ -304,3 +304,19 @@ fn a_ticket_that_sat_out_a_pause_is_not_taken_for_the_answer_to_a_later_offer() 
     s.write(writer, 24).unwrap();
     s.finish();
 }
+
+#[test]
+fn a_drain_leaves_a_fifo_without_a_reader_beside_its_writer() {
+    // One of these is the standby.
+    for (cut_off, target) in [(1, 2), (2, 3), (3, 1)] {
+        let mut s = Scenario::new(4);
+        let writer = s.open(0, fifo(Direction::Write));
+        s.strike(Fault::cut(cut_off, target));
+        s.run(SECOND);
+        s.set_duty(0, Duty::Draining);
+        s.run(PROMPT);
+        assert_eq!(s.move_to(writer.process, target), MoveOutcome::Completed);
+        s.run(LONG);
+        assert_eq!(s.status(writer), Status::default());
+    }
+}
