@@ -31,3 +31,4 @@ The simulator's rules of state keep a set of nodes in 128 bits, so a crowd is he
 
 With the peak's 200 streams a node, a node has 196 peers among 200 and about 600 among 2,000, so comparing those would measure peers and not size. Ten separate islands of 200
 would keep the peers equal, but would hide any cost of reaching across the cluster. So `workloads/scaling/` places streams anywhere, and gives each node so few that even 200 nodes leave room.
+Moves add peers: a trial gave 58 and 68 a node. That trial ran on a machine that other work starved, and broke a promise, so it gave no figures.
