@@ -62,6 +62,8 @@ their high-water marks, but half an hour cannot tell it from a slow leak.
 
 ### A million seeds
 
+Later millions, in which none of these seeds fails, are in [simulator-findings.md](simulator-findings.md#what-is-left).
+
 On fe537f5, seeds 0 to 999,999 took 6.4 billion steps, and **28 failed**: 22 under promise 15, 3 under 13, one each
 under 5 and 20, and one on the simulator's own rule about countdowns. Earlier millions had 301, 118, 45, 36 and 32.
 [simulator-findings.md](simulator-findings.md) goes through them; the one under 5 is the checker taking a message

@@ -17,6 +17,11 @@ seeds cover it.
 | 1,000,000 | 45 | |
 | 1,000,000 | 36 | |
 | 1,000,000 | 32 | |
+| 1,000,000 | 28 | |
+| 1,000,000 | 18 | after the causes of those 28 were cured |
+| 1,000,000 | 0 | seeds 0 to 999,999, whose failures had been cured one by one |
+| 1,000,000 | 9 | from 7,000,000, never run before |
+| 1,000,000 | 6 | from 8,000,000, never run before |
 
 The counts include the checker's false alarms and the world's own mistakes. Those are in the commits whose
 subjects start with `checker:` and `test:`.
@@ -108,32 +113,119 @@ excuses that error. An opening now remembers what it proposed (`a_name_that_anot
 
 The run's history was not kept, so this cause is inferred from the code and the report. So is the first lost answer: probably etcd took over a second.
 
+## The tail, cause by cause
+
+Twenty-eight seeds of the million still failed on `c64fbe2`. All were traced and their causes cured. Each further million then showed
+others, at about one seed a cause, so the work went round: sweep, trace, cure. None of these had a wrong, repeated or missing byte.
+
+**Wrong answers, and a lost process.** Those marked * needed no fault, or none that mattered.
+
+| seed | what happened | scenario |
+| --- | --- | --- |
+| 209392* | Each move renewed a connection's trust in a remembered listener, so it was refused by one that had long lost the name. | `a_process_that_keeps_moving_is_not_refused_…` |
+| 38118* | The same, through a desk that had missed a sharer's leaving. | `a_desk_that_missed_…` |
+| 2646998* | In a swap, the old holder released a datagram socket's name before the arbiter had counted the new one. `connect` got `NoSuchName`. | `a_name_has_a_keeper_…` |
+| 281292* | A target looked only at the first thing that was unsettled, so it sat out two deadlines in a row and the move was `Unconfirmed`. | `two_deadlines_in_a_row_…` |
+| 993878*, 1238199* | A proof of both directions went stale while signs still came. One seat was lost, and one move refused, for a dropped datagram. | – |
+| 293780* | An inbox that was shared no more never took its forewarning back, and the writer gave up. | `a_forewarning_is_taken_back_…` |
+| 517420* | A write was reported saved though its reader's close had dropped it before it had a second copy. It is now refused. | `a_write_that_is_dropped_unread_…` |
+| 691879 | A `Listen` whose answer was lost proposed a second listener, though others had joined the first. | `a_listen_whose_answer_was_lost_…` |
+| 539096, 721453 | The standby was demoted as the last reader left, before the writers had heard. They got `Lost` for `BrokenPipe`. | `a_writer_hears_of_a_broken_pipe_…` |
+| 1789570, 1261244 | A standby that had taken over confirmed writes with no reader on its node. | `a_successor_that_no_reader_…` |
+| 1853206 | An opening that was given up counted as a lost writer. It now withdraws. | `a_writer_whose_opening_…` |
+| 139995 | A handover that sat out a cut made a second holder, which took its standby for just heard and reported a living writer lost. | – |
+| 487683 | A source woke, read an old `Ready`, and sealed for a target that had long been dead. With the question's era gone, that lost the process. | `a_source_that_wakes_…` |
+| 38096, 1278694, 1578489 | A node was drained and switched off while only it could end a doubt that the arbiter had forgotten. That lost the process. | `a_target_is_not_drained_…` |
+
+**Errors without need.**
+
+| seed | what happened | scenario |
+| --- | --- | --- |
+| 293362 and six more | A connector moved away while a cut held up its grant. Its move now waits for the first attach. | `a_connector_does_not_leave_…` |
+| 111434, 868885 | A new FIFO was joined from elsewhere, or left by its writer, before it had a standby. | `a_new_fifo_has_a_standby_…` |
+| 121932, 765736 | A FIFO without a reader stayed on a node that everyone had left. | `a_fifo_without_a_reader_…` |
+| 654783, 942444, 918664 | Both ends had moved, and their three shards were out of reach. Near its deadline a search now asks eight. | `ends_that_have_both_moved_…` |
+| 991389 | A roster that was being filled again cost a node all but three of its possible mirrors. | `a_roster_that_the_arbiter_lost_…` |
+| 2846920 | After the loss of a zone, its dead nodes were tried in turn for ever before a living neighbour. | `a_mirror_is_sought_nearby_…` |
+| 826132 | A ticket that sat out a pause passed for the answer to a later offer. | `a_ticket_that_sat_out_…` |
+| 1906454 | An old tombstone led openers of an ended FIFO to a node that had been switched off. | `a_fifo_that_came_back_…` |
+| 278528 | A draining holder handed a FIFO without a reader to a node that its writer could not reach. | `a_drain_leaves_a_fifo_…` |
+| 279226 | A deposed holder's other standby kept the name until it had lost a bid of its own. | – |
+| 306526 | A successor's carried readers attached to the holder that it had deposed. | – |
+| 706293 | A forewarning was taken back 200 ms after a new reader had joined. | – |
+
+**Late errors and hangs.** Nearly all have one shape: something old was taken for new.
+
+| seed | what happened | scenario |
+| --- | --- | --- |
+| 808393 | Word of a successor restarted the countdown of a reference beside the deposed holder. | `word_of_a_successor_…` |
+| 232750, 81985 | The first sample of a peer's clock had sat out a pause, and made all its times look fresh. | `a_greeting_that_sat_out_…` |
+| 1522650 | So had one that waited for a dial. | – |
+| 550625, 985116 | A writer that missed the push was vouched for by a node that no longer had the inbox. A redirect now says since when. | `a_writer_that_missed_the_push_…` |
+| 816681 | A node that counted as busy after a pause revived countdowns that had run out in it. | – |
+| 292349 | A receipt that waited for a failover restarted the countdown of what its write had passed. | – |
+| 439817 | A lead outlived its connector at a desk, and the claim that it drew got a whole deadline. | `a_lead_that_outlives_…` |
+| 916036 | A reference was sealed between running out of time and the tick that would have said so. | – |
+| 96015 | A source that woke in mid-move first caught up and then probed its target, so an error came 0.55 s after the waking. | – |
+| 1104780 | Two inboxes changed places for ever again, because a third reader kept them from tossing their coin. | – |
+
+A dash here means that a short script was tried and passed without the fix too, or that none was found.
+
+**The checker was wrong** in more than a dozen ways, each now with a planted history on either side of the line (the commits start with `checker:`). Most
+were a node without a second one: news of a restart takes a second and needs the arbiter. The rest: a standby cut from the arbiter, a process
+taken for dead before its seal, a close parked in a move, a sharer frozen in one, a name that outlives its listener, a child that stood still with
+its parent, a write confirmed after its reader had closed, a frozen copy that died with its node, a FIFO's reader that did not look between two writers,
+a stream that had gone round a cut, and a failed open that counted as a reader.
+
+**What was tried and dropped.** To keep the name through a swap, the old holder first lingered as after a move. One lost `NameKept` then kept an ended
+FIFO's name for 4 s, and openings failed (1 seed in 20,000). Now the new holder keeps its standbys until the arbiter has answered it. Sealing only for a
+target that is in touch refused 213 moves in 30,000 seeds, as an idle link carries no signs; the move's own start now counts as touch. And a redirect's
+`since` first came from any tombstone, also one older than the reference's hint: 35 failures in 20,000.
+
 ## What is left
 
-The last million above was run on `26a275c`. Of its 32 failures, 28 still fail on `c64fbe2`, and these are their
-seeds there. None is a wrong, repeated or missing byte. The checker has not been taught to excuse any.
+On `0dafe48`, seeds 0 to 999,999 (119,828 calm, 200,963 brief, 679,209 harsh) took 6,157,185,704 steps and **none failed**. But every failure among those
+seeds had been cured in turn, so that is no estimate of the rate. Two millions that had never been run are: **9 failed** from 7,000,000 (on `2183910`, one
+small change earlier; all nine fail on `0dafe48` too), and **6** from 8,000,000. None has a wrong, repeated or missing byte. None is cured.
 
-| seeds | reported as | cause |
+| seeds | what happens | whose fault |
 | --- | --- | --- |
-| 293362, 327581, 350981, 592892, 619658, 721659, 766047 | error without a cause | A cut held up a connection's grant until the deadline, and the connector moved away meanwhile. |
-| 818887, 908062, 991389 | the same | Both ends were on one node. The others had restarted or were cut off, and it had no arbiter to learn of new ones from. |
-| 111434, 868885 | the same | A new FIFO's node failed before the FIFO had a standby. |
-| 539096, 721453 | the same | The holder failed as the last reader left, and the writer got an error in place of a broken pipe. |
-| 654783 | the same | Both ends had moved, and their old node and the stream's directory shards were all paused. |
-| 918664 | the same | A writer moved to a node that was cut from the inbox, which then moved too. |
-| 281292 | the same | A move was reported unconfirmed with no fault, while one reference sought an inbox that had ended. |
-| 691879 | bytes that nobody wrote | A false alarm: a message rightly arrived whole, and the checker took its socket for a byte stream. A `Listen` had lost the arbiter's answer, others had joined that listener, and the call then returned a new one. |
-| 121932, 125790, 765736, 942444, 975379 | error without a cause | Not traced. |
-| 232750, 487683, 808393 | late error | Not traced. |
-| 209392 | connection refused without a cause | Not traced. |
-| 916036 | a reference past its deadline | Not traced. Its process was sealed in a move that was in doubt. |
+| 8374757 | After a pause of 1.47 s and a failover, the inbox is handed back. A new duplicate's attach is evicted there, and the descriptor is `Lost`. **No fault excuses it.** | the core |
+| 7952929, 8315588, 8468251, 8566965 | A move is refused with `PeerUnreachable` a second or less after a drained node was switched off. The source seems still to name that node as a peer. | the core |
+| 7170955, 7376007 | A move is refused with `TargetSilent`, some 5 s after the last fault healed. | not traced |
+| 7664754 | `NoSuchName` while a sharer's new node registers the name. One of the two nodes is cut from the arbiter. | not traced to the end |
+| 7221005, 8216322, 7994885 | `WriterLost` or `Unknown`, under several overlapping cuts that the checker does not connect to the stream. | not traced |
+| 8687661 | A write waits a second, over 5 s after its last reader went. Its process moves all the time. | not traced |
+| 7489713 | Three writers are counted lost. They were on their way from a node that lost power. | probably the checker |
+| 7985338 | A FIFO's reader waits for a living writer, which the checker takes for lost. | probably the checker |
+| 7682422 | "Bytes that nobody wrote". After a thaw, a spawn's answer came before that of an earlier read, and the recorder had given its half-read word to the child. With the word left in place, the seed passes. | the recorder |
+
+Five more from earlier millions still fail. In 1421020, 1977482 and 2287376 an error comes after 5.7 to 6.0 s, under several cuts. In 1307305 an inbox is
+handed to a node as it loses power, with the arbiter down. In 2392369 a holder finds no standby among six partitions. Both end in `Unknown`.
+
+The clean million reached all 54 marks. The rarest:
+
+| mark | count | mark | count |
+| --- | ---: | --- | ---: |
+| `OutboxRetired` | 15,405 | `CycleCollected` | 41,072 |
+| `QuestionRefused` | 28,574 | `HolderGaveUp` | 57,493 |
+| `GrantSetAside` | 32,018 | `SourceWon` | 78,914 |
+| `HolderDeposed` | 33,968 | `StandbyLost` | 81,272 |
+| `GrantRejoined` | 38,309 | `TargetWon` | 85,317 |
+
+On the same commit `cargo test -p driftline-sim` passes: 197 scenarios, of which eight enumerate 26,353 cases of one fault at one step.
 
 ## Fixes that made bugs
 
-Four did. Making a writer that has left answer pushes made it report itself lost (278486).
+Four did at first. Making a writer that has left answer pushes made it report itself lost (278486).
 Keeping a deposed holder from reporting losses left it
 unsettled for ever (18595). Telling a moving reader at once that it had left could be undone by a failover
 (124358). Closing what arrives during an exit hung the exit when that was a listener (250742).
+
+In the tail, four more did, at one to four seeds a million each, so that only the next million showed them. A withdrawn writer that had already
+closed un-ended its FIFO (831533, `a_fifo_that_ended_with_an_opening_…`). Refusing a dropped write closed what it had passed, and that close could find no
+inbox and get no answer (824763, 492220). Proposing the same listener again let an earlier try's release undo it (1037930). And distrusting a stranger's
+clock threw away what the seat's old node had proven (437471).
 
 Several of the worst bugs have one shape: a holder acted on something that its standby did not yet have. Such acts
 now wait in `inbox/replication.rs`, as held answers or as sequels. Anything new that a holder tells the outside
