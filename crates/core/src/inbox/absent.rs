@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::limits::{DEADLINE, TOMBSTONE_LIFE, TOMBSTONES_MAX};
 use crate::time::Time;
-use crate::wire::{Address, Party, ToInbox};
+use crate::wire::{Address, Party, ToInbox, ToReference};
 
 /// Where an inbox went, and since when this node has not vouched for it.
 type Tombstone = (Address, Time);
@@ -32,6 +33,15 @@ pub(super) struct Parked {
     pub node: NodeId,
     pub from: Party,
     pub body: ToInbox,
+}
+
+impl Parked {
+    /// Drops the frame. An attach gets `answer`, so that its sender does not wait for ever.
+    pub fn answer_attach(self, cx: &mut Context, inbox: InboxId, answer: ToReference) {
+        if let ToInbox::Attach { .. } = self.body {
+            cx.tell(self.node, inbox, self.from, answer);
+        }
+    }
 }
 
 impl Absent {
@@ -75,6 +85,12 @@ impl Absent {
         self.expected.entry(inbox).or_default().parked.push((now, frame));
     }
 
+    /// Takes the frames that wait for the inbox, which is still expected.
+    pub fn unpark(&mut self, inbox: InboxId) -> Vec<Parked> {
+        let parked = self.expected.get_mut(&inbox).map(|expected| expected.parked.drain(..));
+        parked.into_iter().flatten().map(|(_, frame)| frame).collect()
+    }
+
     /// Ends one `expect`, and returns the frames to be handled afresh.
     pub fn stop_expecting(&mut self, inbox: InboxId) -> Vec<Parked> {
         let Some(mut expected) = self.expected.remove(&inbox) else { return Vec::new() };
@@ -90,12 +106,19 @@ impl Absent {
         }
     }
 
+    /// Takes the frames that have waited so long that only congestion can have kept their senders.
+    pub fn take_stale(&mut self, now: Time) -> Vec<(InboxId, Parked)> {
+        let mut stale = Vec::new();
+        for (&inbox, expected) in &mut self.expected {
+            let old =
+                expected.parked.extract_if(.., |(since, _)| now.since(*since) >= 2 * DEADLINE);
+            stale.extend(old.map(|(_, frame)| (inbox, frame)));
+        }
+        stale
+    }
+
     pub fn census(&mut self, now: Time) {
         self.gone.retain(|_, since| now.since(*since) < DEADLINE);
-        for expected in self.expected.values_mut() {
-            // Their senders have given up by now.
-            expected.parked.retain(|&(parked, _)| now.since(parked) < 2 * DEADLINE);
-        }
         while let Some(&(inbox, buried)) = self.by_age.front()
             && (now.since(buried) >= TOMBSTONE_LIFE || self.by_age.len() > TOMBSTONES_MAX)
         {

@@ -214,7 +214,8 @@ impl Holder {
         let mut retry = None;
         for seat in self.ledger.seats.values_mut().filter(|seat| !seat.is_attached()) {
             cx.watch(seat.node, false);
-            if !seat.has_left {
+            // One that has not reached this holder yet may be anywhere, and speaks for itself in signs.
+            if !seat.has_left && seat.knows_address {
                 seat.inherit(cx.waiting_since(seat.node, seat.in_touch(cx)));
             }
             retry = Some(cx.retry_period(seat.node).min(retry.unwrap_or(Duration::MAX)));

@@ -216,6 +216,9 @@ impl Inboxes {
 
     pub fn census(&mut self, cx: &mut Context) {
         self.absent.census(cx.now);
+        for (inbox, parked) in self.absent.take_stale(cx.now) {
+            parked.answer_attach(cx, inbox, ToReference::NotHere);
+        }
         self.mirrors.census(cx);
         // In a pass of its own, which is so short that the holders' cache misses overlap.
         let mut peers = Vec::new();
@@ -312,6 +315,13 @@ impl Inboxes {
     /// Parks the inbox's frames until it is installed or given up.
     pub fn expect(&mut self, inbox: InboxId) {
         self.absent.expect(inbox);
+    }
+
+    /// Answers the attaches that wait for a sealed inbox. What followed them is sent again or given up.
+    pub fn answer_parked(&mut self, cx: &mut Context, inbox: InboxId, answer: &ToReference) {
+        for parked in self.absent.unpark(inbox) {
+            parked.answer_attach(cx, inbox, answer.clone());
+        }
     }
 
     /// Starts acting for an inbox that `source` sealed. `announce` if nobody else will push its address.

@@ -15,7 +15,7 @@ use crate::listener::Listener;
 use crate::process::{Process, Processes};
 use crate::reference::Reference;
 use crate::time::Time;
-use crate::wire::{Parcel, ToInbox};
+use crate::wire::{Parcel, ToInbox, ToReference};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Cargo {
@@ -112,6 +112,16 @@ impl Cargo {
     /// in touch at `since`.
     pub(super) fn vouch(&self, cx: &mut Context, since: Time) {
         self.references.iter().for_each(|reference| reference.tether.vouch(cx, since));
+    }
+
+    pub(super) fn answer_parked(
+        &self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        answer: &ToReference,
+    ) {
+        let inboxes = &mut processes.endpoints.inboxes;
+        self.inboxes.iter().for_each(|inbox| inboxes.answer_parked(cx, inbox.id, answer));
     }
 
     /// Makes it live on this node, still frozen. `announce` if nobody else will push the addresses.

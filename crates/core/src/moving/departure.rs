@@ -288,6 +288,10 @@ impl Departure {
                     seal.cargo.watch_peers(cx);
                     seal.cargo.vouch(cx, cx.in_touch(self.target));
                 }
+                // Writers wait on for a node that is slow, and cannot know that its target is gone.
+                if cx.now.since(cx.in_touch(self.target).max(self.since)) >= DEADLINE {
+                    seal.cargo.answer_parked(cx, processes, &ToReference::Evicted);
+                }
                 let overdue = || {
                     waited >= if suspected { ASK_SUSPECTED } else { ASK_AFTER }
                         || waited >= URGENT_PATIENCE
@@ -452,6 +456,10 @@ impl Departure {
 
     /// Nobody can say who has the process. To drop it is safe whoever does.
     fn give_up(&mut self, cx: &mut Context, processes: &mut Processes) {
+        if let Some(cargo) = self.cargo() {
+            let since = cx.in_touch(self.target).max(self.since);
+            cargo.answer_parked(cx, processes, &ToReference::Unsettled { since });
+        }
         self.commit(cx, processes);
         self.settle(cx, None);
     }

@@ -217,6 +217,41 @@ fn a_crawling_move_whose_nodes_die_is_reported_in_time() {
     }
 }
 
+/// The source lives on, behind and in doubt. Nobody is to wait for it once its target is gone.
+#[test]
+fn a_crawling_move_whose_target_dies_is_reported_in_time() {
+    for (mover, restarts) in [(0, false), (1, false), (1, true)] {
+        let (mut s, _, losses) = move_that_crawls(mover);
+        let death = s.strike(Fault::Crash(2));
+        s.run_behind(mover, 3 * SECOND);
+        if restarts {
+            s.heal(death);
+        }
+        s.run_behind(mover, PROMISED - 3 * SECOND);
+        assert!(s.poll(losses[1 - mover]).is_some(), "{mover} moved; restarts: {restarts}");
+    }
+}
+
+/// The inbox leaves while its writer is sealed, so the writer's node cannot say that it has left.
+#[test]
+fn an_inbox_does_not_wait_on_a_busy_node_for_a_writer_that_it_has_never_heard() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 0);
+    let loss = s.watch_for_loss(reader);
+    s.strike(Fault::ArbiterMute);
+    s.hold(frames("seal").to(2));
+    s.hold(frames("seal").to(1));
+    s.start_move(reader.process, 1);
+    s.run(PROMPT / 4);
+    s.start_move(writer.process, 2);
+    s.run(PROMPT / 4);
+    s.release(frames("seal").to(1));
+    s.run(PROMPT);
+    s.strike(Fault::Crash(2));
+    s.run_behind(0, PROMISED);
+    assert!(s.poll(loss).is_some());
+}
+
 #[test]
 fn a_large_seal_waits_for_a_node_that_is_behind() {
     let (mut s, [writer, reader], _) = idle_pipe();
