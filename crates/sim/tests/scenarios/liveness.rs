@@ -232,7 +232,7 @@ fn a_crawling_move_whose_target_dies_is_reported_in_time() {
     }
 }
 
-/// The inbox leaves while its writer is sealed, so the writer's node cannot say that it has left.
+/// The inbox leaves while its writer is sealed, and the word that the writer has left is slow to follow.
 #[test]
 fn an_inbox_does_not_wait_on_a_busy_node_for_a_writer_that_it_has_never_heard() {
     let mut s = Scenario::new(4);
@@ -246,6 +246,7 @@ fn an_inbox_does_not_wait_on_a_busy_node_for_a_writer_that_it_has_never_heard() 
     s.start_move(writer.process, 2);
     s.run(PROMPT / 4);
     s.release(frames("seal").to(1));
+    s.hold(frames("detach"));
     s.run(PROMPT);
     s.strike(Fault::Crash(2));
     s.run_behind(0, PROMISED);
