@@ -85,3 +85,17 @@ rare search that is real: both ends have moved, and their old nodes have gone si
 **What still fails there.** 10 to 30 of 126,000 ends were lost in each of four runs. Trimming the heap, which all nodes did in the same second, was suspected
 and now waits for calm; that did not cure it. Timing each phase of the loop did explain it. Phases that do nothing were charged 20 ms of CPU, as happens when the host takes a
 virtual core away, and a scheduler that owes 125 other tasks as much then keeps the node waiting for 2 s. That is a pause, and is treated as one.
+
+## Patience in a move, and too much of it
+
+The audit starved nodes to 2 ms in every 400, and the streams of moving processes were lost with no fault. Three causes were found, and each has a scenario.
+
+- A source whose ticks are always late always seems to have just woken, so it never asked the arbiter. A strained one now does.
+- A seal of megabytes crawled while its streams counted down. One of over 128 KiB now waits until neither node is congested.
+- Nobody spoke for a sealed reference. Its source now does, for as long as it hears the target.
+
+That patience then made a bug of its own, which a starved run of the tests showed: **an error after 8.3 s.** The target had died and the arbiter had lost its quorum, so the source
+stayed sealed. It was alive and said that it was slow, so the writers waited on for it. The source now turns them away 4.4 s after it last heard the target, and an inbox
+extends no countdown for a reference that has never reached it.
+
+**What is left.** A large seal that begins in the moment before its node knows that it is starved can still lose its streams: once in four rounds of the audit.
