@@ -91,6 +91,13 @@ are from one run.
 | directory-never-told | A holder never publishes its address. | 454 (promise 15) |
 | repeated-claim-gets-another-connection | A repeated claim is granted a second connection. | 1699 (no error without a fault) |
 
+## The latest run
+
+On `2183910`, **71 of 72 were caught**: 55 by their scenarios and 16 by the random simulator, the slowest (`directory-never-told`) at the 7,822nd seed.
+**`sent-write-times-out` was missed** in 100,000 seeds, and no scenario fails with it. The edit may have stopped being a bug: a write that was sent before
+is now sent again in the step that rewinds it, and 34,464 seeds take the same 211,953,359 steps with the edit and without. That is no proof, so it
+stays in the table, and the tool fails until it is replaced by an edit that does harm.
+
 ## What this found
 
 **Two scenarios could not fail.** The replayed seal was stopped by the source's abort and not by the ticket. And of two sharers that
