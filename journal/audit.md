@@ -35,7 +35,7 @@ rounds has a fresh cast of 48 programs. Dice give each a library: Python, blocki
 time and cannot move (`crates/audit`). They use pipes (idle, stalled, local, with many writers, with many readers), half-closed sockets,
 descriptors in messages, a FIFO, a datagram socket, a shared listener and an outbound door, under about 12 moves a second. Beside them run
 plain TCP clients and a server, 3 shell pipelines under `driftline run`, and a shell echo service under `driftline serve`. Each call is
-appended to a file before and after it is made. `scripts/test` plays three rounds. The seed fixes the faults and the placement, but not the timing.
+appended to a file before and after it is made. `--user` runs the cast under a quota. `scripts/test` plays three rounds. The seed fixes the faults and the placement, but not the timing.
 
 **One fault a round** is what makes the rules strict: it is known exactly who may suffer. The faults are in `audit/faults.py`. One round
 has a storm, in which any error is excused, and only wrong answers, hangs and late news of a death count.
@@ -51,7 +51,7 @@ programs in their restore, then lets source and target run in turns with `SIGSTO
 
 **A busy machine.** The record has each node's waits for a processor. A late answer is put down to that only if one unbroken wait was half a second
 longer than the answer was late, and a needless error only if one lasted 3 s. Those are printed, but do not fail the run. Nor does a miss
-within a limit that the guarantees state: a process frozen in a move, an accept that claimed from a dead node, a name whose holders are cut from the arbiter, or up to 6 s across a leaky cut.
+within a limit that the guarantees state: a process frozen in a move, an accept that claimed from a dead node, a name whose holders are cut from the arbiter, a sharer that was served for a while round a cut, or up to 6 s across a leaky cut.
 
 **Not covered:** clocks that differ, more than 12 nodes, descriptors passed from Rust, `--buffered-writes`, `run` on FIFOs, the quotas of streams
 and processes, a second user's attempts on processes, certificates, a cordon alone, and the number of copies except by killing one. An idle reader
@@ -150,8 +150,33 @@ Read as diffs. The seeds were not replayed.
 | --- | --- |
 | **Too lax, put right.** Once a process had moved off the record, every breach on its streams became a doubt, even a duplicate. c3079d8 leaves only what a missing record can cause. Doubts still fail no run, and a process stays in doubt to the run's end. | c3d9a76 |
 | **Weaker, put right.** The simulator recorded the switching off of a drained node as a crash, which brought a crash's excuses into a quarter of the calm seeds. Since 505b827 it excuses only a move to that node. | 840c677 |
-| Right about the code, but weaker than the promise. A history does not show the standby, so any node's cut from the arbiter excuses a lost failover; any outage of the arbiter, a copy left frozen; and a sharer in doubt, a refusal. | 7c0c008 309580e 97bdf93 |
-| The rule accused what the promises allow; each has a planted history or a seed | 0529e6f 278b93d 4d85845 |
-| The behaviour changed, and the test followed it; as strict | 29aaf0d 626e433 4ee8ae6 |
+| **Weaker, put right.** Any fault anywhere restarted a shared stream's 5 s, so under steady crashes nothing was ever due. ed61bf6 allows that twice (it was once). The rest of the commit is much stricter. | 7d0b61a |
+| **Weaker, put right.** Two scenarios of late errors were replaced by others, though they still passed. 8b63207 brings them back. | d6a6e93 |
+| **Weaker, and left so.** The load was made gentler after it had lost streams, and the system was not changed. On real machines, replacements and closes are now paced; and the tests of faults no longer run beside programs that starved their nodes. No assertion changed. | 575c794 598cf1e |
+| Needed where clocks differ, and without effect elsewhere. The allowance has no cap. | 179a204 |
+| Stricter | 505b827 2f1fc5b 5e47d6e 4418f56 336b0c9 90fbb9e |
+| Right about the code, but weaker than the promise. A history does not show the standby, so any node's cut from the arbiter excuses a lost failover; any outage of the arbiter, a copy left frozen; and a sharer in doubt, a refusal. A dead listener's name may refuse for 15 s, and a cut of two nodes may take 10 s. | 7c0c008 309580e 97bdf93 1e80ff9 cf5845f |
+| The rule accused what the promises allow; each has a planted history or a seed | 0529e6f 278b93d 4d85845 6ad295c 7b66845 2183910 |
+| The behaviour changed, and the test followed it; as strict | 29aaf0d 626e433 4ee8ae6 5463964 |
 | A little weaker, in tests of no fault, and with no reason given: a status may take 60 s to be healthy; a ballast that must be refused has doubled; a slow attach lasts 3 s and not 3.6 | bf954fb 7a33709 8b017c5 |
-| Set-up, form or additions only | 112a207 8cb22a4 8d88e87 51fba3b ded84a6 bdf9756 57efd2a e2e1937 fb1d920 3b36b46 eeab426 39ba301 b3188e0 358e625 1bee504 |
+| Set-up, form or additions only | 112a207 8cb22a4 8d88e87 51fba3b ded84a6 bdf9756 57efd2a e2e1937 fb1d920 3b36b46 eeab426 39ba301 b3188e0 358e625 1bee504 fa3af5b ba1446f 45403f0, and those that only add tests |
+
+## What the second audit found
+
+No byte was lost, repeated, reordered or misrouted in any round, no process ran twice, and no drain caused an error. The machine was shared, at
+a load of up to 2,600 on 32 cores.
+
+| | what was seen | outcome |
+| --- | --- | --- |
+| 6 | **On nodes that are short of processor time, a slow move loses its process's streams,** with no fault. It came unprovoked in a flood, to a writer with 4 MiB in its seal. `trickle` (each node runs for 2 ms in 400) then did it in 4 rounds of 4. | Rarer since fe65d06 and 7acba3d, and **not cured**; see below. |
+| 7 | An opening whose caller moved twice was refused after 5.03, 5.08 and 5.14 s. | Fixed; not seen since. |
+| 8 | Under `throttle`, a shared pipe's reader heard of its isolated writer after 5.30 s. | Open; seen once. |
+| 9 | A node with a budget of 16 MiB held 20.1 MiB, though the flag called that the most. The documents now call it soft, and the rule allows one write for each flooder. Once, on 2183910, a node held 36.8 MiB, which is past that too. | Open, and not traced. |
+| 10 | A process that is frozen in a move hears nothing until it runs: errors after 5.76, 6.09 and 6.45 s, while interpreters took seconds to start. An accept with a timeout of 0.3 s took 5.05 s. A door's name lapsed in a cut from the arbiter. | Stated limits, and misses of the promises all the same. |
+
+In two rounds at a load near 390, calls also hung for up to 21 s and an echo for 12 s. In those that were looked into, the process or its peer was frozen in a move whose restore took 5 s.
+
+**Its own mistakes.** It took a move that had been called off for one that had reached its phase, did not record its own pauses between turns, and
+timed a call that followed the error under overload (6809975). A developer checked those corrections and the limits of bd06595, and found the limits weaker
+than the promises, so they are counted as misses here. It also accused a reader that was served round a cut until 2.1 s before the healing. The first
+correction of that (7ccbeaf) hid two errors at 5.35 s, which are now printed. Nobody else has checked those two changes.

@@ -129,14 +129,18 @@ def _deadline(played, harm, hold):
     told = min((it.ended for it in hold.calls if not _is_benign(played, it)), default=math.inf)
     for call in calls_owed_an_error(played, harm, hold):
         # A call that begins at the last moment still needs a moment.
-        due = max(_last_way_round(played, harm.fault, hold, call) + DEADLINE, call.began + 0.5)
+        due = max(harm.fault.struck + DEADLINE, call.began + 0.5)
+        # A cut that was routed around needs no error. One that comes all the same is late, within a limit.
+        routed = call.ended < _last_way_round(played, harm.fault, hold, call) + DEADLINE
+        if routed and call.outcome == "OK":
+            continue
         # Overload may delay the calls of one who has been told.
         if told < call.began and played.is_strained(call.began, call.ended):
             continue
         if call.ended > due:
             text = f"{hold.stream}: {call.ended - harm.fault.struck:.3f} s after the fault: {call}"
             frozen = _was_frozen(played, call, due)
-            yield Finding("late-error", due, text, call.ended - due + _SLACK, frozen)
+            yield Finding("late-error", due, text, call.ended - due + _SLACK, frozen or routed)
 
 
 def death_of_the_other_side(played, hold):
