@@ -7,38 +7,51 @@ speed by up to half. The workloads are in `workloads/faults`, with short forms i
 
 ## Results
 
-On fe537f5. The same campaigns had run on 522c00b, without seeds 11 and 12, with no violation in 50 runs and
-4.60 s as the latest error of the two standard workloads.
+On 2183910, in a release build without LTO. Two later commits changed the core: fdd3654 and 637b705.
 
 | workload | seeds | faults | writes | violations | what it showed |
 | --- | --- | --- | --- | --- | --- |
-| `handoff-crashes` | 1-10 | 240 | 15.2 M | 0 | 26,777 errors, the latest after 4.46 s |
-| `partitions` | 1-10 | 100 | 14.2 M | 0 | 49,335 errors; the latest after **6.93 s** on seed 7, 4.94 s on seed 10, and 4.45 s on the rest |
-| `kills-in-moves`, delay 5 ms | 1-12 | 2,328 | 5.1 M | 0 | the latest error after 4.56 s; the kills are below |
-| `brief-faults` | 1-3 | 192 | 1.4 M | 0 | no write or connection failed; the longest wait was 1.85 s; 8 of 96,000 moves were refused |
-| `arbiter-down` | 4, 5 | 2 | 0.5 M | 0 | nothing failed, 34,000 moves completed, and the longest wait was 6.7 ms |
-| `zone-loss` | 8-10 | 30 zones | 1.7 M | 0 | full service 1.32 s after the restarts began, at worst |
-| `healing` | 6, 7 | 26 | 1.0 M | 0 | full service 0.21 s after the healing, at worst of 16 |
-| `overlapping`, delay 1 ms | 1-10 | 780 | 3.5 M | **1** | 57,006 errors; p99 at most 4.42 s, the latest that was excused 8.0 s |
+| `handoff-crashes` | 1-10 | 240 | 15.2 M | 0 | 27,705 errors, the latest after 4.44 s |
+| `partitions` | 1-10 | 100 | 14.1 M | 0 | 49,742 errors, the latest after 4.49 s |
+| `kills-in-moves`, delay 5 ms | 1-6 | 1,164 | 2.5 M | 0 | the latest error after 4.47 s; the kills are below |
+| `brief-faults` | 1-3 | 192 | 1.4 M | 0 | no write or connection failed; the longest wait was 2.82 s (1.85 s on fe537f5); 17 of 96,000 moves were refused |
+| `arbiter-down` | 4, 5 | 2 | 0.5 M | 0 | nothing failed, 34,000 moves completed, and the longest wait was 23 ms |
+| `zone-loss` | 8-10 | 30 zones | 1.6 M | 0 | full service 1.28 s after the restarts began, at worst |
+| `healing` | 6, 7 | 26 | 1.0 M | 0 | full service 0.67 s after the healing, at worst of 16 |
+| `overlapping`, delay 1 ms | 1-10 | 780 | 3.5 M | **1** | 56,747 errors; p99.9 at most 4.49 s, the latest that was excused **8.51 s** |
 
 | kills in `kills-in-moves` | of the source | of the target | in all |
 | --- | --- | --- | --- |
-| with the move in flight | 1,155 | 1,163 | 2,318 |
-| between Seal and Settled | 610 | 622 | 1,232 |
-| and with bytes in the cargo | 591 | 600 | 1,191 |
+| with the move in flight | 594 | 565 | 1,159 |
+| between Seal and Settled | 304 | 298 | 602 |
+| and with bytes in the cargo | 288 | 289 | 577 |
 
-1,213 of that workload's 94,219 moves ended with the process dead, each by a kill that the checker accepts as its cause.
+588 of that workload's 47,067 moves ended with the process dead, each by a kill that the checker accepts as its cause.
+
+On fe537f5, `overlapping` seed 6 had a read fail after 11.2 s, and `partitions` seed 7 an error after 6.93 s. Their latest are now 8.51 s, which is excused,
+and 4.43 s. A seed fixes the faults and not the timing, so the evidence for the cures is in [late-errors.md](late-errors.md).
 
 ### Not fixed
 
-**A read failed 11.2 s after its peer died** (`overlapping`, seed 6; promise 13). The writer's new node was killed just
-after its move committed. The reader then moved, was paused for 3 s, and moved again. Its watch showed the socket's
-loss on waking, at 5.0 s, but the blocked read went on waiting: its inbox's countdown for the writer must have begun
-afresh, and where is not known. No byte was harmed.
+**A read failed 8.1 s after a cut parted it from its writer** (`overlapping`, seed 7). No byte was harmed. The writer moved to a node whose signs the reader's
+node had had until a second, one-way cut. Its attach got through, and its seat took those older signs for its own. This scenario shows it:
 
-**`partitions` seed 7 misses the 5 s.** At most four of its 4,856 errors came after 4.41 s, and the checker excused
-them, as it does for a frozen process or a shared stream (`docs/guarantees.md`). The history was not kept, so which
-case it was is not known. Six more runs of the seed, made only to catch it, had nothing later than 4.53 s.
+```rust
+let (mut s, [writer, reader]) = fresh_pipe();
+s.pipe(2, 1);
+let loss = s.watch_for_loss(reader);
+s.write(writer, 24).unwrap();
+s.strike(Fault::cut(0, 1));
+let limit = s.now() + PROMISED;
+s.run(3_500 * MS);
+s.strike(Fault::cut_one_way(1, 2));
+s.start_move(writer.process, 2);
+s.within(limit - s.now(), loss).unwrap();
+```
+
+Ignoring signs from before the attach passes it, but then `a_pause_or_cut_under_a_second_and_a_half_causes_no_error` loses a stream. That was not landed.
+
+**Four more of those ten runs had errors after 5 s, which the checker excuses.** The one at 8.51 s was a sealed process that was in doubt. Those at 6.1, 6.0 and 6.0 s were not traced.
 
 ### The soak
 
@@ -59,6 +72,9 @@ seed 1's means over five minutes, summed over the nodes.
 Every count is flat, verdicts once their 12 minutes are full. **Memory is not quite.** Over the last 15 minutes the
 nodes gained 5%, about 11 KiB a minute each. With the tables flat that may be buffers and the allocator reaching
 their high-water marks, but half an hour cannot tell it from a slow leak.
+
+An accelerated soak (8 nodes, 194,000 moves in ten minutes) showed 1.3 to 2.1 MB of live heap a node, and 7 to 8 MB that glibc kept though it was free. Nodes now
+give that back every 30 s. In a second, of 26 minutes, the live heap of the four nodes that were sampled reached 2.3 MB and three of them stayed there for the last 12 minutes. A very slow leak is not excluded.
 
 ### A million seeds
 
@@ -134,13 +150,15 @@ was shared with other work. Its history was not kept, the cause is **not known**
 
 In 68 further runs, 8 to 20 at a time, the figure was at most 0.96 s. With 32 at a time, which overloaded the machine and filled its disk,
 it was mostly 3 to 12 s, and many runs broke a promise. Any one wait of 500 ms in the calm sets this figure, so a stall of the machine
-would explain it. So would a claim or a seat that waited out its 4.4 s just after the healing. The tests should keep the history of a run that fails.
+would explain it. So would a claim or a seat that waited out its 4.4 s just after the healing. The tests now keep the history of a run that fails.
 
-In the runs with a full disk some nodes panicked (status 101). Their logs were empty, so where is not known; the history's recorder is the likely place.
+In the runs with a full disk some nodes panicked (status 101). Their logs were empty, so where is not known; the history's recorder is the likely place, and a full disk is now a clean error there.
 
 `crashes_during_handoffs` failed in the next run of the whole suite, at 855172b, with little else on the machine. At least four errors came
 5.11 s after their fault. The checker excused them, which it does for a frozen process and for a shared stream that meets a further
 fault; the test allows neither. Which it was is **not known**, and the test is unchanged. In 32 further runs the latest error came after 4.61 s.
+
+On 2183910 and machines of their own, 100 runs of the first read 0.21 s at most, and 30 of the second 4.45 s.
 
 ## The fault tests that failed only in company
 

@@ -57,8 +57,9 @@ holder was overdue on arrival.
 
 ## What remains, and why
 
-- **A process that is sealed, and reaches neither the other node nor the arbiter,** must not run. This is the late error that `overlapping.toml` still
-  shows: 6.1, 8.6 and 10.0 s in the three that were traced.
+- **A process that is sealed, and reaches neither the other node nor the arbiter,** must not run. `overlapping.toml` still
+  shows it: 6.1, 8.5, 8.6 and 10.0 s in the four that were traced.
+- **A moved writer's seat takes up its new node's older signs.** That is a defect: see [the last campaigns](fault-campaigns.md#not-fixed).
 - **A blocked read on a shared stream waits for a failover,** since that may bring saved bytes.
 - **A sharer that is cut from its holder before the forewarning** cannot know of the first loss, and has only its own deadline.
 - **A cut of TCP alone** is unchanged. Counting from the first unacknowledged byte would bring the sender under 5 s, but not the receiver.
