@@ -215,6 +215,8 @@ The clean million reached all 54 marks. The rarest:
 
 On the same commit `cargo test -p driftline-sim` passes: 197 scenarios, of which eight enumerate 26,353 cases of one fault at one step.
 
+The core changed once more (`637b705`). On `dcfb989`, which has that change, seeds 0 to 999,999 pass again, and so do the 199 scenarios. The other two millions were not repeated.
+
 ## Fixes that made bugs
 
 Four did at first. Making a writer that has left answer pushes made it report itself lost (278486).
