@@ -171,7 +171,7 @@ a load of up to 2,600 on 32 cores.
 | 6 | **On nodes that are short of processor time, a slow move loses its process's streams,** with no fault. It came unprovoked in a flood, to a writer with 4 MiB in its seal. `trickle` (each node runs for 2 ms in 400) then did it in 4 rounds of 4. | Rarer since fe65d06 and 7acba3d, and **not cured**; see below. |
 | 7 | An opening whose caller moved twice was refused after 5.03, 5.08 and 5.14 s. | Fixed; not seen since. |
 | 8 | Under `throttle`, a shared pipe's reader heard of its isolated writer after 5.30 s. | Open; seen once. |
-| 9 | A node with a budget of 16 MiB held 20.1 MiB, though the flag called that the most. The documents now call it soft, and the rule allows one write for each flooder. Once, on 2183910, a node held 36.8 MiB, which is past that too. | Open, and not traced. |
+| 9 | A node with a budget of 16 MiB held 20.1 MiB, though the flag called that the most. The documents now call it soft, and the rule allows one write for each flooder. Twice a node was past that too: 36.8 MiB on 2183910, and **50.6 MiB** on the final code. | Open, and not traced. |
 | 10 | A process that is frozen in a move hears nothing until it runs: errors after 5.76, 6.09 and 6.45 s, while interpreters took seconds to start. An accept with a timeout of 0.3 s took 5.05 s. A door's name lapsed in a cut from the arbiter. | Stated limits, and misses of the promises all the same. |
 
 In two rounds at a load near 390, calls also hung for up to 21 s and an echo for 12 s. In those that were looked into, the process or its peer was frozen in a move whose restore took 5 s.
@@ -180,3 +180,25 @@ In two rounds at a load near 390, calls also hung for up to 21 s and an echo for
 timed a call that followed the error under overload (6809975). A developer checked those corrections and the limits of bd06595, and found the limits weaker
 than the promises, so they are counted as misses here. It also accused a reader that was served round a cut until 2.1 s before the healing. The first
 correction of that (7ccbeaf) hid two errors at 5.35 s, which are now printed. Nobody else has checked those two changes.
+
+## The second audit's last runs
+
+New seeds, each run once. A third of the rounds on fdd3654 and half of those on 06082ce had the cast under a quota. 06082ce has the last change to the core (637b705).
+
+| commit | seeds | rounds | writes | of them from Rust | moves | nodes drained | deaths |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| fdd3654 | 301 to 303 | 99 | 633,416 | 288,969 | 10,479 | 31 | 202 |
+| 06082ce | 401 to 403, 411 to 413 | 66 | 508,631 | 230,742 | 7,164 | 20 | 128 |
+
+No wrong byte, and every kind of planted violation was caught. **These runs did not all pass.** Misses within a stated limit are counted too.
+
+| | fdd3654 | 06082ce |
+| --- | --- | --- |
+| Streams lost with no fault, in `trickle` (promise 15) | 2 rounds of 3, with 2 and 57 errors | 0 of 2, which is too few to call it cured |
+| Memory past the budget and its allowance | none | 1 round: 50.6 MiB of 16 |
+| Answers later than 5 s across a leaky cut (13) | 4, at most 5.40 s | 6, at most 5.33 s |
+| Other errors later than 5 s (13) | 2 sharers across a cut, 5.35 s | 1 process frozen in a move, 5.58 s |
+| Under a quota, `flood-throttle` filled no node, and so fails as a plot that tested too little | 1 round | 1 round |
+| The audit's own mistake | none | 1 round: it expected an outbound door to outlive its node |
+
+That last rule was corrected after the run, and nobody else has checked the correction.

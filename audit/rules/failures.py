@@ -202,6 +202,10 @@ def _openings(played, harm):
         fault, others = harm.fault, sharers[call.name]
         if not slow and any(_is_without_arbiter(played, it, call) for it in played.faults):
             continue
+        # A door does not come back with its node.
+        at_door = all(played.actors[it].outside for it in others) and fault and fault.began < call.ended
+        if at_door and not slow and any(harm.places(it) <= set(fault.dead) for it in others):
+            continue
         if fault and fault.began < call.ended and call.began < fault.ended + DEADLINE:
             here = harm.places(call.actor)
             if here & set(fault.paused) or (
