@@ -179,7 +179,7 @@ In two rounds at a load near 390, calls also hung for up to 21 s and an echo for
 **Its own mistakes.** It took a move that had been called off for one that had reached its phase, did not record its own pauses between turns, and
 timed a call that followed the error under overload (6809975). A developer checked those corrections and the limits of bd06595, and found the limits weaker
 than the promises, so they are counted as misses here. It also accused a reader that was served round a cut until 2.1 s before the healing. The first
-correction of that (7ccbeaf) hid two errors at 5.35 s, which are now printed. Nobody else has checked those two changes.
+correction of that (7ccbeaf) hid two errors at 5.35 s, which are now printed. A developer has since read both, and found them true to the promise.
 
 ## The second audit's last runs
 
@@ -201,4 +201,4 @@ No wrong byte, and every kind of planted violation was caught. **These runs did 
 | Under a quota, `flood-throttle` filled no node, and so fails as a plot that tested too little | 1 round | 1 round |
 | The audit's own mistake | none | 1 round: it expected an outbound door to outlive its node |
 
-That last rule was corrected after the run, and nobody else has checked the correction.
+That last rule was corrected after the run. A developer read the correction, and agrees: it excuses only a door whose node was killed.
