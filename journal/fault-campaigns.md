@@ -20,6 +20,9 @@ On 2183910, in a release build without LTO. Two later commits changed the core: 
 | `healing` | 6, 7 | 26 | 1.0 M | 0 | full service 0.67 s after the healing, at worst of 16 |
 | `overlapping`, delay 1 ms | 1-10 | 780 | 3.5 M | **1** | 56,747 errors; p99.9 at most 4.49 s, the latest that was excused **8.51 s** |
 
+The two standard workloads ran again on 06082ce, which has the final core, on seeds 1 to 10 and with no violation. `handoff-crashes` had 240 faults, 15.2 M writes
+and its latest error after 4.44 s; `partitions` had 100, 14.1 M and 4.45 s.
+
 | kills in `kills-in-moves` | of the source | of the target | in all |
 | --- | --- | --- | --- |
 | with the move in flight | 594 | 565 | 1,159 |
@@ -75,6 +78,10 @@ their high-water marks, but half an hour cannot tell it from a slow leak.
 
 An accelerated soak (8 nodes, 194,000 moves in ten minutes) showed 1.3 to 2.1 MB of live heap a node, and 7 to 8 MB that glibc kept though it was free. Nodes now
 give that back every 30 s. In a second, of 26 minutes, the live heap of the four nodes that were sampled reached 2.3 MB and three of them stayed there for the last 12 minutes. A very slow leak is not excluded.
+
+`soak.toml` ran again on 3022c20, on seed 1: 358,985 moves and 5.4 M writes, with no violation, and its latest error after 4.49 s. Those figures are from
+`driftline check`. **The bench's own report had not come 13 minutes after the run, so its memory is unmeasured.** In the accelerated soak the report stuck in
+`report/touched.rs`, where `touch` goes through all of a stream's spans for each write. Seed 2 was stopped unfinished.
 
 ### A million seeds
 
