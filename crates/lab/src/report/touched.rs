@@ -36,7 +36,8 @@ pub struct Survivors {
 /// Tells which writes a fault touched.
 pub(super) struct Classifier<'a> {
     run: &'a Run<'a>,
-    /// By label: from and until when a fault on one of its processes mattered.
+    /// By label: from and until when a fault on one of its processes mattered. They are in
+    /// order, and each lasts as long as any before it, so that a long soak's can be searched.
     struck: FxHashMap<u32, Vec<(Nanos, Nanos)>>,
 }
 
@@ -45,6 +46,10 @@ impl<'a> Classifier<'a> {
         let mut struck = FxHashMap::<u32, Vec<_>>::default();
         for fact in &run.checked.touches {
             struck.entry(fact.label).or_default().push((fact.from, fact.to));
+        }
+        for spans in struck.values_mut() {
+            spans.sort_unstable();
+            (1..spans.len()).for_each(|at| spans[at].1 = spans[at].1.max(spans[at - 1].1));
         }
         Self { run, struck }
     }
@@ -57,8 +62,8 @@ impl<'a> Classifier<'a> {
 
     fn of_slot(&self, slot: Slot, due: Nanos, read: Option<Nanos>) -> Option<Touch> {
         let spans = self.struck.get(&slot.label(self.run.workload))?;
-        let meets = |&(from, to): &(Nanos, Nanos)| due <= to && read.is_none_or(|at| from <= at);
-        spans.iter().any(meets).then_some(Touch::End)
+        let begun = spans.partition_point(|&(from, _)| read.is_none_or(|at| from <= at));
+        spans[..begun].last().filter(|&&(_, to)| due <= to).map(|_| Touch::End)
     }
 }
 
