@@ -57,3 +57,15 @@ The kernel's part alone comes to 14 cores at the peak. So 16 are out of reach fo
 
 **Rejected without trying.** A writer's node could leave a receipt unread until it wakes for something else, which would save a third of the wake-ups. The headline, which ends when
 the bytes are read, would not notice. But every `write` would return 10 ms later.
+
+## The outcome
+
+[The performance page](../docs/performance.md#the-peak) has every run. The 27 cores that carry 60% of the writes are little more than the 23.6 that carried a fifth. But the peak still does not fit:
+at 80% the machine is full and waits are seconds, and the full rate gave no report in 370 s.
+
+Five seconds of the full rate at `67ca841`, by `perf record -a -F 99`: the kernel 49%, the binary 40%, libc 10.5%, etcd 0.1%. It is flat. The top symbols are `_raw_spin_unlock_irqrestore` 4.1%,
+`malloc` and `_int_malloc` 3.9%, and `memmove` 3.0%. At least 3.2% is the curve arithmetic of handshakes, so links were still being made two minutes in.
+
+**Wrong guess: that 60% holds.** One run of 40 s kept 5 ms, so the final runs were made at that rate. On another host, and with the last changes to the core, 40 s gave 19.8 ms, a control without
+moves 39 ms, and the whole 120 s collapsed with 1,949,980 violations while the host withheld 1,332 core-seconds. Five idle cores are too little slack, and a cluster that runs out of CPU does more than wait.
+That is [the open defect](overload-of-cpu.md). The collapse was not traced, and its history was not kept.
