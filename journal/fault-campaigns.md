@@ -81,7 +81,7 @@ give that back every 30 s. In a second, of 26 minutes, the live heap of the four
 
 `soak.toml` ran again on 3022c20, on seed 1: 358,985 moves and 5.4 M writes, with no violation, and its latest error after 4.49 s. Those figures are from
 `driftline check`. **The bench's own report had not come 13 minutes after the run, so its memory is unmeasured.** In the accelerated soak the report stuck in
-`report/touched.rs`, where `touch` goes through all of a stream's spans for each write. Seed 2 was stopped unfinished.
+`report/touched.rs`, where `touch` went through all of a stream's spans for each write. It now searches them, but the soak has not been run since. Seed 2 was stopped unfinished.
 
 ### A million seeds
 
