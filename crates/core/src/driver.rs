@@ -26,6 +26,11 @@ pub enum Input {
         from: NodeId,
         frame: Frame,
     },
+    /// What the mesh has found out about a node that this one watches.
+    Peer {
+        node: NodeId,
+        event: PeerEvent,
+    },
     /// It is enough to collect these just before each `Tick`.
     Sign {
         from: NodeId,
@@ -84,12 +89,30 @@ pub enum Input {
     },
 }
 
+/// The mesh's findings about a watched node. They come in order with that node's frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerEvent {
+    /// The node is overdue. This is advice: it may start questions, and never a loss.
+    Suspected,
+    /// The node that was suspected has answered.
+    Cleared,
+    /// Frames may have been lost in either direction. The node is told the same.
+    Reset,
+    /// The session is over, and with it the watch. If the node lives, it is told the same before
+    /// any frame of a later session.
+    Lost,
+}
+
 #[derive(Clone, Debug)]
 pub enum Effect {
     Send {
         to: NodeId,
         frame: Frame,
     },
+    /// Watch this node, as sending it a frame would.
+    Watch(NodeId),
+    /// Nothing here depends on this node any more: stop watching it, and close the link.
+    Release(NodeId),
     /// Send as an authenticated datagram, which may be lost or late.
     Signal {
         to: NodeId,

@@ -5,7 +5,7 @@ use crate::budget::{Account, Quota};
 use crate::context::{Asker, Caller, Context, Event};
 use crate::directory::Directory;
 use crate::drain::{Drain, Holdings};
-use crate::driver::{Effect, Input};
+use crate::driver::{Effect, Input, PeerEvent};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::limits::{BEAT, CENSUS, Limits};
 use crate::marks::{Mark, Marks};
@@ -204,7 +204,8 @@ impl Node {
                 _ => {}
             },
             Input::Sign { from, sign } => self.on_sign(from, sign, false),
-            Input::LinkReset(node) => {
+            Input::Peer { event: PeerEvent::Suspected | PeerEvent::Cleared, .. } => {}
+            Input::LinkReset(node) | Input::Peer { node, .. } => {
                 cx.mark(Mark::LinkReset);
                 if let Some(time) = cx.peers.on_link_reset(cx.now, node, &mut cx.effects) {
                     cx.tick_by(time);

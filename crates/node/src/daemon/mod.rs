@@ -363,7 +363,8 @@ impl Daemon {
             Effect::Signal { to, sign } => {
                 self.signs.send(to, &mut self.peers, |into| sign.encode(into));
             }
-            Effect::Disconnect(peer) => self.links.disconnect(peer),
+            Effect::Watch(_) => {}
+            Effect::Disconnect(peer) | Effect::Release(peer) => self.links.disconnect(peer),
             Effect::Revived(peer) => self.links.on_revived(peer),
             Effect::Query { id, query } => self.arbiter.query(id, query),
             Effect::Announce(duty) => self.announce(duty),

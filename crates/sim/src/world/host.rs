@@ -225,7 +225,8 @@ impl World {
         match effect {
             Effect::Send { to, frame } => self.send(host, to, frame)?,
             Effect::Signal { to, sign } => self.signal(host, to, sign)?,
-            Effect::Disconnect(peer) => {
+            Effect::Watch(_) => {}
+            Effect::Disconnect(peer) | Effect::Release(peer) => {
                 let peer = self.host_of(peer)?;
                 self.network.disconnect(&mut self.env, host, peer);
             }
