@@ -17,8 +17,9 @@ use crate::block::{Block, NODES_MAX};
 use crate::child::{Child, Launcher, cpu_time, family, log_tail};
 use crate::dir::{ClusterDir, Tenancy};
 use crate::error::{ClusterError, Doing};
-use crate::network::{Cut, Filter};
+use crate::network::{Cut, Impairment, Traffic, Wiring};
 use crate::plan::{ArbiterKind, Layout, Plan};
+use crate::starvation::Starvation;
 
 /// How long any one node may keep us waiting. Generous, for a busy machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -30,7 +31,7 @@ pub struct Cluster {
     machines: Vec<Mutex<Machine>>,
     launcher: Launcher,
     embedded: Option<Embedded>,
-    filter: Option<Mutex<Filter>>,
+    wiring: Option<Wiring>,
     crashes: Mutex<Vec<ClusterError>>,
     credentials: Credentials,
     layout: Layout,
@@ -68,7 +69,7 @@ impl Cluster {
             None => Tenancy::scratch()?,
         };
         let block = Block::claim(plan.port)?;
-        let filter = plan.network.as_ref().map(|network| network.furnish(&block)).transpose()?;
+        let wiring = plan.network.as_ref().map(|network| network.furnish(&block)).transpose()?;
         let layout = Layout { plan, dir: tenancy.dir.clone(), block };
         let credentials = layout.issue_certificates()?;
         let embedded = (layout.plan.arbiter == ArbiterKind::Embedded)
@@ -79,7 +80,7 @@ impl Cluster {
             machines: (0..layout.plan.nodes).map(|_| Mutex::default()).collect(),
             embedded,
             launcher: Launcher::new(layout.plan.same_addresses)?,
-            filter: filter.map(Mutex::new),
+            wiring,
             crashes: Mutex::default(),
             credentials,
             layout,
@@ -222,12 +223,22 @@ impl Cluster {
     }
 
     /// In force, all at once, when this returns.
-    pub fn cut(&self, cut: &Cut) -> Result<(), ClusterError> {
-        self.filter()?.cut(cut, &self.layout.block)
+    pub fn cut(&self, cut: &Cut, traffic: Traffic) -> Result<(), ClusterError> {
+        lock(&self.wiring()?.filter).cut(cut, traffic, &self.layout.block)
     }
 
-    pub fn heal(&self, cut: &Cut) -> Result<(), ClusterError> {
-        self.filter()?.heal(cut, &self.layout.block)
+    pub fn heal(&self, cut: &Cut, traffic: Traffic) -> Result<(), ClusterError> {
+        lock(&self.wiring()?.filter).heal(cut, traffic, &self.layout.block)
+    }
+
+    /// Replaces the impairment of the node's link. It needs `Network::impairable`.
+    pub fn impair(&self, node: usize, impairment: Impairment) -> Result<(), ClusterError> {
+        self.wiring()?.impair(self.layout.block.node(node), impairment)
+    }
+
+    /// Confines the nodes' daemons to one core, together with so many `rivals` that never rest.
+    pub fn starve(&self, nodes: &[usize], rivals: u32) -> Result<Starvation, ClusterError> {
+        Starvation::begin(nodes.iter().filter_map(|&node| self.node(node).pid).collect(), rivals)
     }
 
     fn add_machine(&mut self) -> Result<usize, ClusterError> {
@@ -293,8 +304,8 @@ impl Cluster {
         lock(&self.machines[node])
     }
 
-    fn filter(&self) -> Result<MutexGuard<'_, Filter>, ClusterError> {
-        self.filter.as_ref().map(lock).ok_or(ClusterError::NoNetwork)
+    fn wiring(&self) -> Result<&Wiring, ClusterError> {
+        self.wiring.as_ref().ok_or(ClusterError::NoNetwork)
     }
 }
 
@@ -331,6 +342,6 @@ pub fn allow_many_files() {
 }
 
 /// A panic elsewhere must not keep us from ending our processes.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -13,14 +13,16 @@ mod network;
 mod plan;
 mod reach;
 mod reception;
+mod starvation;
 mod zone;
 
 pub use child::{cpu_time, die_with_supervisor, pss_bytes};
 pub use cluster::{Cluster, NodeInfo, allow_many_files};
 pub use dir::ClusterDir;
 pub use error::ClusterError;
-pub use network::{Cut, Network};
+pub use network::{Cut, Impairment, LARGE_PACKET_BYTES_MIN, Network, Traffic};
 pub use plan::{ArbiterKind, PORT_DEFAULT, Plan, ZONES};
 pub use reach::{Asked, Member};
 pub use reception::Reception;
+pub use starvation::Starvation;
 pub use zone::{Span, Zone};

@@ -12,6 +12,19 @@ use crate::block::Block;
 use crate::error::{ClusterError, Doing};
 
 const TABLE: &str = "driftline";
+/// The smallest IP packet that a wrong MTU loses: more than the 1,280 bytes that every path must
+/// carry, and less than Ethernet's 1,500.
+pub const LARGE_PACKET_BYTES_MIN: usize = 1401;
+
+/// Which packets a cut loses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    All,
+    /// As under a firewall's rule. Datagrams pass.
+    Tcp,
+    /// Those of `LARGE_PACKET_BYTES_MIN` or more, as under a wrong MTU that nothing reports.
+    Large,
+}
 
 /// A silent loss of traffic between nodes. With `one_way`, only what victims send is lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,29 +49,15 @@ pub(crate) struct Filter {
 
 impl Filter {
     pub(super) fn install(block: &Block) -> Result<Self, ClusterError> {
-        let cluster = block.cidr();
-        nft(&format!(
-            "table ip {TABLE} {{
-                 set severed {{ type ipv4_addr . ipv4_addr; }}
-                 map side {{ type ipv4_addr : mark; }}
-                 set together {{ type mark . ipv4_addr; }}
-                 set mute {{ type ipv4_addr; }}
-                 set deaf {{ type ipv4_addr; }}
-                 chain arriving {{
-                     type filter hook prerouting priority 0;
-                     ip saddr . ip daddr @severed drop
-                     meta mark set ip saddr map @side meta mark . ip daddr @together accept
-                     ip saddr @mute ip daddr {cluster} drop
-                     ip daddr @deaf ip saddr {cluster} drop
-                 }}
-             }}"
-        ))?;
+        let kinds = [Traffic::All, Traffic::Tcp, Traffic::Large];
+        let rules = kinds.map(|traffic| rules(traffic, &block.cidr())).concat();
+        nft(&format!("table ip {TABLE} {{\n{rules}}}"))?;
         let netlink = Netlink::open(TABLE).doing("reach the packet filter")?;
         Ok(Self { netlink, needed: BTreeMap::new() })
     }
 
-    pub fn cut(&mut self, cut: &Cut, block: &Block) -> Result<(), ClusterError> {
-        let mut elements = elements(cut, block);
+    pub fn cut(&mut self, cut: &Cut, traffic: Traffic, block: &Block) -> Result<(), ClusterError> {
+        let mut elements = elements(cut, traffic, block);
         for element in &elements {
             *self.needed.entry(element.clone()).or_default() += 1;
         }
@@ -66,8 +65,8 @@ impl Filter {
         self.netlink.apply(Change::Add, &elements).doing("start dropping packets")
     }
 
-    pub fn heal(&mut self, cut: &Cut, block: &Block) -> Result<(), ClusterError> {
-        let mut elements = elements(cut, block);
+    pub fn heal(&mut self, cut: &Cut, traffic: Traffic, block: &Block) -> Result<(), ClusterError> {
+        let mut elements = elements(cut, traffic, block);
         elements.retain(|element| {
             self.needed.get_mut(element).is_some_and(|cuts| {
                 *cuts -= 1;
@@ -79,8 +78,37 @@ impl Filter {
     }
 }
 
-fn elements(cut: &Cut, block: &Block) -> Vec<Element> {
-    let member = |set, key: &[[u8; 4]]| Element { set, key: key.concat(), value: None };
+/// A chain, and the sets that it looks in, for the cuts of one kind of traffic.
+fn rules(traffic: Traffic, cluster: &str) -> String {
+    let spared = match traffic {
+        Traffic::All => String::new(),
+        Traffic::Tcp => "ip protocol != tcp accept".to_owned(),
+        Traffic::Large => format!("meta length < {LARGE_PACKET_BYTES_MIN} accept"),
+    };
+    format!(
+        "set severed{traffic:?} {{ type ipv4_addr . ipv4_addr; }}
+         map side{traffic:?} {{ type ipv4_addr : mark; }}
+         set together{traffic:?} {{ type mark . ipv4_addr; }}
+         set mute{traffic:?} {{ type ipv4_addr; }}
+         set deaf{traffic:?} {{ type ipv4_addr; }}
+         chain arriving{traffic:?} {{
+             type filter hook prerouting priority 0;
+             {spared}
+             ip saddr . ip daddr @severed{traffic:?} drop
+             meta mark set ip saddr map @side{traffic:?} \
+                 meta mark . ip daddr @together{traffic:?} accept
+             ip saddr @mute{traffic:?} ip daddr {cluster} drop
+             ip daddr @deaf{traffic:?} ip saddr {cluster} drop
+         }}\n"
+    )
+}
+
+fn elements(cut: &Cut, traffic: Traffic, block: &Block) -> Vec<Element> {
+    let member = |set: &str, key: &[[u8; 4]]| Element {
+        set: format!("{set}{traffic:?}"),
+        key: key.concat(),
+        value: None,
+    };
     let address = |node| block.node(node).octets();
     let mut elements = Vec::new();
     match *cut {
@@ -106,8 +134,11 @@ fn elements(cut: &Cut, block: &Block) -> Vec<Element> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{Ipv4Addr, UdpSocket};
+    use std::net::{Ipv4Addr, SocketAddrV4, TcpListener, UdpSocket};
     use std::time::Duration;
+
+    use rustix::net::sockopt::Timeout;
+    use rustix::net::{self, AddressFamily, SocketType};
 
     use super::*;
     use crate::network::Network;
@@ -139,7 +170,7 @@ mod tests {
     fn each_cut_loses_exactly_its_packets_until_healed() {
         let network = Network::enter(Duration::ZERO).unwrap();
         let block = Block::claim(7400).unwrap();
-        let mut filter = network.furnish(&block).unwrap();
+        let mut filter = network.furnish(&block).unwrap().filter.into_inner().unwrap();
         let apart = |victims: &[usize], one_way| Cut::Apart { victims: victims.into(), one_way };
         let between = |victim, other, one_way| Cut::Between { victim, other, one_way };
         for (cut, expected) in [
@@ -150,15 +181,50 @@ mod tests {
             (between(2, 0, false), "0>2 2>0"),
             (between(2, 0, true), "2>0"),
         ] {
-            filter.cut(&cut, &block).unwrap();
+            filter.cut(&cut, Traffic::All, &block).unwrap();
             assert_eq!(losses(&block), expected, "{cut:?}");
-            filter.heal(&cut, &block).unwrap();
+            filter.heal(&cut, Traffic::All, &block).unwrap();
             assert_eq!(losses(&block), "", "{cut:?} healed");
         }
 
-        filter.cut(&between(0, 1, false), &block).unwrap();
-        filter.cut(&between(1, 0, true), &block).unwrap();
-        filter.heal(&between(0, 1, false), &block).unwrap();
+        filter.cut(&between(0, 1, false), Traffic::All, &block).unwrap();
+        filter.cut(&between(1, 0, true), Traffic::All, &block).unwrap();
+        filter.heal(&between(0, 1, false), Traffic::All, &block).unwrap();
         assert_eq!(losses(&block), "1>0", "healing one cut leaves another of the same pair");
+    }
+
+    #[test]
+    fn a_cut_of_some_traffic_spares_the_rest() {
+        let network = Network::enter(Duration::ZERO).unwrap();
+        let block = Block::claim(7400).unwrap();
+        let mut filter = network.furnish(&block).unwrap().filter.into_inner().unwrap();
+        let [a, b] = [0, 1].map(|node| UdpSocket::bind((block.node(node), 0)).unwrap());
+        let listener = TcpListener::bind((block.node(1), 0)).unwrap();
+        let patience = Duration::from_millis(200);
+        b.set_read_timeout(Some(patience)).unwrap();
+        let passes = |packet_bytes: usize| {
+            let payload = vec![0; packet_bytes - 28];
+            a.send_to(&payload, b.local_addr().unwrap()).unwrap();
+            b.recv(&mut [0]).is_ok()
+        };
+        let connects = || {
+            let socket = net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+            net::bind(&socket, &SocketAddrV4::new(block.node(0), 0)).unwrap();
+            net::sockopt::set_socket_timeout(&socket, Timeout::Send, Some(patience)).unwrap();
+            net::connect(&socket, &listener.local_addr().unwrap()).is_ok()
+        };
+        let large = LARGE_PACKET_BYTES_MIN;
+        let between = Cut::Between { victim: 0, other: 1, one_way: false };
+        for cut in [between, Cut::Apart { victims: vec![1], one_way: false }] {
+            for (traffic, expected) in
+                [(Traffic::Tcp, [true, true, false]), (Traffic::Large, [true, false, true])]
+            {
+                filter.cut(&cut, traffic, &block).unwrap();
+                let passed = [passes(large - 1), passes(large), connects()];
+                assert_eq!(passed, expected, "{traffic:?} {cut:?}");
+                filter.heal(&cut, traffic, &block).unwrap();
+                assert!(passes(large) && connects(), "{traffic:?} {cut:?} healed");
+            }
+        }
     }
 }

@@ -3,26 +3,42 @@
 //! Only `Network::enter` makes a `Network`, and everything that touches a filter, a route or a
 //! device needs one. So nothing here can reach the machine's real network.
 
-mod delay;
 mod filter;
 mod netlink;
+mod shaping;
+mod tap;
 
 use std::fs;
 use std::io::{self, Write};
+use std::net::Ipv4Addr;
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::thread::UnshareFlags;
 
-pub use self::filter::Cut;
-pub(crate) use self::filter::Filter;
+use self::filter::Filter;
+pub use self::filter::{Cut, LARGE_PACKET_BYTES_MIN, Traffic};
+pub use self::shaping::Impairment;
+use self::shaping::Shaper;
 use crate::block::Block;
+use crate::cluster::lock;
 use crate::error::ClusterError;
+
+const ETHERNET_MTU: usize = 1500;
 
 /// Proof that the calling thread, and all that it starts later, are in a private network.
 #[derive(Debug)]
 pub struct Network {
     delay: Duration,
+    impairable: bool,
+}
+
+/// The means to harm one cluster's traffic.
+pub(crate) struct Wiring {
+    pub filter: Mutex<Filter>,
+    /// `None` unless the network is impairable.
+    shaper: Option<Arc<Mutex<Shaper>>>,
 }
 
 impl Network {
@@ -34,14 +50,31 @@ impl Network {
             .or_else(|_| unshare_as_pretend_root())
             .map_err(ClusterError::NoPrivilege)?;
         ip("link set lo up")?;
-        Ok(Self { delay })
+        Ok(Self { delay, impairable: false })
     }
 
-    pub(crate) fn furnish(&self, block: &Block) -> Result<Filter, ClusterError> {
-        if !self.delay.is_zero() {
-            delay::start(block, self.delay)?;
+    /// Lets `Cluster::impair` work. Packets then have Ethernet's size, so that a rate and a loss
+    /// mean what they do on real networks, and all pass through threads of ours, which costs CPU.
+    pub fn impairable(self) -> Self {
+        Self { impairable: true, ..self }
+    }
+
+    pub(crate) fn furnish(&self, block: &Block) -> Result<Wiring, ClusterError> {
+        let shaper = Arc::new(Mutex::new(Shaper::new(self.delay)));
+        if self.impairable {
+            tap::start(block, ETHERNET_MTU, &shaper)?;
+        } else if !self.delay.is_zero() {
+            tap::start(block, tap::MTU_MAX, &shaper)?;
         }
-        Filter::install(block)
+        let filter = Mutex::new(Filter::install(block)?);
+        Ok(Wiring { filter, shaper: self.impairable.then_some(shaper) })
+    }
+}
+
+impl Wiring {
+    pub fn impair(&self, node: Ipv4Addr, impairment: Impairment) -> Result<(), ClusterError> {
+        lock(self.shaper.as_ref().ok_or(ClusterError::NoNetwork)?).impair(node, impairment);
+        Ok(())
     }
 }
 

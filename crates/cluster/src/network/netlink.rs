@@ -23,7 +23,7 @@ const ELEMENTS_PER_MESSAGE: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Element {
-    pub set: &'static str,
+    pub set: String,
     pub key: Vec<u8>,
     /// What the key maps to, if the set is a map.
     pub value: Option<[u8; 4]>,

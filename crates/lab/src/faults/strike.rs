@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, ClusterError, Cut};
+use driftline_cluster::{Cluster, ClusterError, Cut, Traffic};
 use driftline_history::{Fault, Nanos, Node, Nodes, What, now};
 
 use crate::process::Recording;
@@ -107,7 +107,7 @@ impl Blow {
         match self {
             Self::Kill(node) => cluster.kill(*node),
             Self::Pause(node) => cluster.pause(*node),
-            Self::Cut(cut) => cluster.cut(cut)?,
+            Self::Cut(cut) => cluster.cut(cut, Traffic::All)?,
             Self::Arbiter(_) => cluster.kill_arbiter(),
         }
         Ok(())
@@ -117,7 +117,7 @@ impl Blow {
         match self {
             Self::Kill(node) => cluster.restart(*node)?,
             Self::Pause(node) => cluster.resume(*node),
-            Self::Cut(cut) => cluster.heal(cut)?,
+            Self::Cut(cut) => cluster.heal(cut, Traffic::All)?,
             Self::Arbiter(_) => cluster.restart_arbiter()?,
         }
         Ok(())
