@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arbiter::{Answer, Era, Query, QueryId};
 use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
-use crate::id::{MoveId, NodeId, ProcessId};
+use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId};
 use crate::roster::{Duty, Roster};
 use crate::wire::{Frame, Sign};
 
@@ -178,6 +178,34 @@ pub enum Effect {
         process: ProcessId,
         step: MoveStep,
     },
+    /// For histories only.
+    Placement(Placement),
+}
+
+/// Says which nodes a stream or a name depends on, so that a checker can tell whose faults matter.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// This node has taken the role. One `Left` follows for each, unless the node dies.
+    Took(Role),
+    Left(Role),
+    /// The holder has asked `node` to take a copy, and may wait for it.
+    Recruits {
+        inbox: InboxId,
+        node: NodeId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    Holder(InboxId),
+    /// It has a copy, and could take over.
+    Standby(InboxId),
+    /// It has a copy, and could not.
+    Mirror(InboxId),
+    /// It keeps the name alive at the arbiter, or has yet to release it.
+    Keeper(String),
+    /// It knows of some of the listener's sharers, and matches callers with them.
+    Matchmaker(ListenerId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

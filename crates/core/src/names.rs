@@ -5,11 +5,12 @@
 //! moves or fails over waits for it.
 
 use std::collections::BTreeMap;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use crate::arbiter::{Answer, Name, Query};
 use crate::context::{Asker, Context, Event, Parting};
+use crate::driver::{Effect, Placement, Role};
 use crate::id::{NodeId, ProcessId};
 use crate::limits::{LINGER, ms};
 use crate::time::Time;
@@ -41,6 +42,8 @@ struct Keeping {
     watchers: Vec<ProcessId>,
     /// Nodes that linger until this one is counted.
     predecessors: Vec<NodeId>,
+    /// The history has been told that this node is a keeper.
+    recorded: bool,
 }
 
 impl Names {
@@ -156,6 +159,10 @@ impl Names {
             else {
                 continue;
             };
+            let role = || Role::Keeper(name.text.clone());
+            if !replace(&mut keeping.recorded, true) {
+                cx.effects.push(Effect::Placement(Placement::Took(role())));
+            }
             let wanted = keeping.users > 0 || keeping.linger.is_some();
             if keeping.counted != Some(wanted) {
                 keeping.asking = Some(wanted);
@@ -171,6 +178,7 @@ impl Names {
                 cx.send(predecessor, Message::NameKept(name.clone()));
             }
             if !wanted && keeping.recheck.is_none() {
+                cx.effects.push(Effect::Placement(Placement::Left(role())));
                 self.names.remove(&name);
             }
         }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Failure, Reply, Request};
-use crate::id::{MoveId, Nanos, Node, ProcessId};
+use crate::id::{ListenerId, MoveId, Nanos, Node, ProcessId, StreamId};
 
 /// Events are in order of time. Among events of one instant, their order in the history counts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +94,41 @@ pub enum What {
     },
     /// The clocks of two machines may have differed by this much.
     Skew(Nanos),
+    /// Recorded before another node can hear of it.
+    Placement(Placement),
+    /// From `since` until now, the node had more work than it could do, or no memory for more. It is
+    /// no fault: it excuses waits and whole refusals, and no loss. Repeat it every second or so.
+    Overloaded {
+        node: Node,
+        since: Nanos,
+    },
+}
+
+/// Says which nodes a stream or a name depends on, besides those of its processes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    /// This node has the role until it leaves it or crashes.
+    Took(Role),
+    Left(Role),
+    /// The stream's holder has asked `node` to take a copy, and may wait for it.
+    Recruits {
+        stream: StreamId,
+        node: Node,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    /// It has the stream's queue, and decides its order.
+    Holder(StreamId),
+    /// It has a copy of the queue, and could take over.
+    Standby(StreamId),
+    /// It has a copy of the queue, and could not.
+    Mirror(StreamId),
+    /// It keeps the name alive at the arbiter, or has yet to release it.
+    Keeper(String),
+    /// It knows of some of the listener's sharers, and matches callers with them.
+    Matchmaker(ListenerId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +203,12 @@ pub enum Fault {
     /// No fault: the node is drained, and may be switched off. That excuses only a move to it that
     /// goes unanswered, and the wait of a node that has no other left to turn to.
     Drained(Node),
+    /// No fault: the links between them are slow, or lose up to 5% of their packets. That excuses
+    /// waits and whole refusals, and no loss.
+    Slow { from: Nodes, to: Nodes },
+    /// As `Cut`, but heartbeats pass, and so do messages of up to `passes` bytes: a firewall on TCP
+    /// passes none, and a wrong MTU about a thousand.
+    DataCut { from: Nodes, to: Nodes, one_way: bool, passes: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ mod tail;
 pub use call::{Direction, Endpoint, Failure, Interest, Opened, Reply, Request, Status};
 pub use check::{check, check_files};
 pub use clock::{Correction, machine_time, now};
-pub use event::{Event, Fault, MoveOutcome, MoveRefusal, MoveStep, Nodes, What};
+pub use event::{Event, Fault, MoveOutcome, MoveRefusal, MoveStep, Nodes, Placement, Role, What};
 pub use file::{FileError, dump, read_files, write_file};
 pub use id::{Descriptor, ListenerId, MoveId, Nanos, Node, ProcessId, StreamId};
 pub use record::{Parser, Piece, Record, RecordId, Records};

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use driftline_core::{
-    Call, CallError, CallId, Descriptor, MoveId, MoveRefusal, MoveStep, NodeId, ProcessId, Reply,
-    Request,
+    Call, CallError, CallId, Descriptor, MoveId, MoveRefusal, MoveStep, NodeId, Placement,
+    ProcessId, Reply, Request,
 };
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
@@ -145,12 +145,14 @@ pub enum Step {
 
 type Make = Box<dyn Fn(Bytes) -> Result<Box<dyn Program>, String>>;
 type Observer = Box<dyn FnMut(&Identity, ProcessId, Step)>;
+type PlacementObserver = Box<dyn FnMut(Placement, Option<Identity>)>;
 
 /// The kinds of program that a node can run. Every node of a cluster should know the same ones.
 #[derive(Default)]
 pub struct Programs {
     kinds: BTreeMap<String, Kind>,
     observers: Vec<Observer>,
+    placement_observers: Vec<PlacementObserver>,
 }
 
 struct Kind {
@@ -183,6 +185,20 @@ impl Programs {
 
     pub fn observe(&mut self, observer: impl FnMut(&Identity, ProcessId, Step) + 'static) {
         self.observers.push(Box::new(observer));
+    }
+
+    /// For histories. The observer is also given the node that a `Placement::Recruits` names.
+    pub fn observe_placements(
+        &mut self,
+        observer: impl FnMut(Placement, Option<Identity>) + 'static,
+    ) {
+        self.placement_observers.push(Box::new(observer));
+    }
+
+    pub(crate) fn report_placement(&mut self, placement: &Placement, recruit: Option<Identity>) {
+        for observer in &mut self.placement_observers {
+            observer(placement.clone(), recruit.clone());
+        }
     }
 
     pub(crate) fn launch(&self, kind: &str, arguments: Bytes) -> Result<Box<dyn Program>, String> {

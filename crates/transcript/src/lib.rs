@@ -128,6 +128,35 @@ pub fn move_step(
     }
 }
 
+/// `number` gives a node's number in the history.
+pub fn placement(
+    placement: core::Placement,
+    number: impl FnOnce(core::NodeId) -> history::Node,
+) -> history::Placement {
+    let role = |role| match role {
+        core::Role::Holder(inbox) => history::Role::Holder(stream(inbox)),
+        core::Role::Standby(inbox) => history::Role::Standby(stream(inbox)),
+        core::Role::Mirror(inbox) => history::Role::Mirror(stream(inbox)),
+        core::Role::Keeper(name) => history::Role::Keeper(name),
+        core::Role::Matchmaker(id) => history::Role::Matchmaker(listener(id)),
+    };
+    match placement {
+        core::Placement::Took(it) => history::Placement::Took(role(it)),
+        core::Placement::Left(it) => history::Placement::Left(role(it)),
+        core::Placement::Recruits { inbox, node } => {
+            history::Placement::Recruits { stream: stream(inbox), node: number(node) }
+        }
+    }
+}
+
+fn stream(id: core::InboxId) -> history::StreamId {
+    history::StreamId::of(id.0.birth.0, id.0.serial)
+}
+
+fn listener(id: core::ListenerId) -> history::ListenerId {
+    history::ListenerId::of(id.0.birth.0, id.0.serial)
+}
+
 fn failure(error: &core::CallError) -> history::Failure {
     namesake!(
         error, core::CallError => history::Failure:
@@ -138,14 +167,11 @@ fn failure(error: &core::CallError) -> history::Failure {
 }
 
 fn opened(opened: &core::Opened) -> history::Opened {
-    let stream = |id: core::InboxId| history::StreamId::of(id.0.birth.0, id.0.serial);
     let endpoint = match opened.endpoint {
         core::Endpoint::Stream { reads, writes } => {
             history::Endpoint::Stream { reads: reads.map(stream), writes: writes.map(stream) }
         }
-        core::Endpoint::Listener(id) => {
-            history::Endpoint::Listener(history::ListenerId::of(id.0.birth.0, id.0.serial))
-        }
+        core::Endpoint::Listener(id) => history::Endpoint::Listener(listener(id)),
     };
     history::Opened { descriptor: descriptor(opened.descriptor), endpoint }
 }

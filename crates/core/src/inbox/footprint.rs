@@ -1,21 +1,29 @@
-//! What a copy of an inbox, a holder's or a mirror's, takes of the node's budget and of the names.
+//! What a copy of an inbox, a holder's or a mirror's, takes of the node's budget and of the names,
+//! and which role it gives the node.
 
 use super::holder::Holder;
 use crate::arbiter::Name;
 use crate::budget::{Account, Held};
 use crate::context::{Context, Event, Parting};
+use crate::driver::{Effect, Placement, Role};
 
 #[derive(Default)]
 pub(super) struct Footprint {
     pub account: Account,
     pub bytes: u64,
     pub name: Option<Name>,
+    pub role: Option<Role>,
 }
 
 impl Footprint {
     pub fn of(holder: &Holder) -> Self {
         let Holder { ledger, .. } = holder;
-        Self { account: ledger.account, bytes: ledger.bytes(), name: ledger.name().cloned() }
+        Self {
+            account: ledger.account,
+            bytes: ledger.bytes(),
+            name: ledger.name().cloned(),
+            role: Some(Role::Holder(holder.id)),
+        }
     }
 
     pub fn change_to(self, cx: &mut Context, after: Self, parting: Parting) {
@@ -25,6 +33,10 @@ impl Footprint {
         } else {
             cx.budget.record(self.account, before, Held::NOTHING);
             cx.budget.record(after.account, Held::NOTHING, now);
+        }
+        if self.role != after.role {
+            let changes = [after.role.map(Placement::Took), self.role.map(Placement::Left)];
+            cx.effects.extend(changes.into_iter().flatten().map(Effect::Placement));
         }
         if self.name != after.name {
             cx.events.extend(after.name.map(Event::KeepName));

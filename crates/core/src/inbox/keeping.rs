@@ -14,6 +14,7 @@ use super::replication::Member;
 use super::seat::Seat;
 use crate::arbiter::{Era, Question};
 use crate::context::Context;
+use crate::driver::{Effect, Placement};
 use crate::id::NodeId;
 use crate::limits::{BEAT, DEADLINE, HURRY, ms};
 use crate::marks::Mark;
@@ -327,6 +328,7 @@ impl Holder {
             // Without signs of life, nothing would notice a cut heal and revive the link.
             cx.watch(node, false);
             cx.tick_by(cx.now + OFFER_PATIENCE);
+            cx.effects.push(Effect::Placement(Placement::Recruits { inbox: self.id, node }));
             cx.send(node, Message::Offer { inbox: self.id, stamp: cx.now });
         }
     }

@@ -11,6 +11,7 @@ use super::replication::Replication;
 use super::turns::Turns;
 use crate::arbiter::{Answer, Name, Question};
 use crate::context::{Context, Custody, Parting};
+use crate::driver::Role;
 use crate::id::{InboxId, NodeId};
 use crate::limits::DEADLINE;
 use crate::marks::Mark;
@@ -208,13 +209,13 @@ impl Mirrors {
 
     fn insert(&mut self, cx: &mut Context, key: Key, mirror: Mirror) {
         cx.watch(mirror.holder(), false);
-        Footprint::default().change_to(cx, footprint(&mirror), Parting::ForGood);
+        Footprint::default().change_to(cx, footprint(key.0, &mirror), Parting::ForGood);
         self.mirrors.insert(key, Box::new(mirror));
     }
 
     fn remove(&mut self, cx: &mut Context, key: Key) -> Option<Mirror> {
         let mirror = self.mirrors.remove(&key)?;
-        footprint(&mirror).change_to(cx, Footprint::default(), Parting::ForGood);
+        footprint(key.0, &mirror).change_to(cx, Footprint::default(), Parting::ForGood);
         Some(*mirror)
     }
 
@@ -225,9 +226,9 @@ impl Mirrors {
         change: impl FnOnce(&mut Mirror, &mut Context) -> T,
     ) -> Option<T> {
         let mirror = self.mirrors.get_mut(&key)?;
-        let before = footprint(mirror);
+        let before = footprint(key.0, mirror);
         let result = change(mirror, cx);
-        before.change_to(cx, footprint(mirror), Parting::ForGood);
+        before.change_to(cx, footprint(key.0, mirror), Parting::ForGood);
         Some(result)
     }
 }
@@ -238,7 +239,13 @@ fn say_gone(cx: &mut Context, holder: NodeId, (inbox, ticket): Key) {
 }
 
 /// A standby keeps the name too, so that it outlives the holder.
-fn footprint(mirror: &Mirror) -> Footprint {
+fn footprint(inbox: InboxId, mirror: &Mirror) -> Footprint {
     let name: Option<&Name> = mirror.ledger.name().filter(|_| mirror.is_standby());
-    Footprint { account: mirror.ledger.account, bytes: mirror.ledger.bytes(), name: name.cloned() }
+    let role = if mirror.is_standby() { Role::Standby(inbox) } else { Role::Mirror(inbox) };
+    Footprint {
+        account: mirror.ledger.account,
+        bytes: mirror.ledger.bytes(),
+        name: name.cloned(),
+        role: Some(role),
+    }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::SIGN_IN_PERIOD;
 use crate::context::Context;
+use crate::driver::{Effect, Placement, Role};
 use crate::id::{ListenerId, NodeId};
 use crate::limits::ms;
 use crate::time::Time;
@@ -23,6 +24,8 @@ pub(super) struct Desk {
     /// Connectors for which no station was idle, with how many connections wait on each.
     connectors: VecMap<NodeId, Seek>,
     wakes: u64,
+    /// The history has been told that this node is a matchmaker.
+    recorded: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +81,15 @@ impl Desk {
                     );
                 }
             }
+        }
+    }
+
+    /// Tells the history when the first station has signed in, and when the last has gone.
+    pub fn record(&mut self, cx: &mut Context, id: ListenerId) {
+        if self.recorded == self.is_empty() {
+            self.recorded = !self.recorded;
+            let change = if self.recorded { Placement::Took } else { Placement::Left };
+            cx.effects.push(Effect::Placement(change(Role::Matchmaker(id))));
         }
     }
 

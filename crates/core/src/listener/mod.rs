@@ -132,7 +132,9 @@ impl Listeners {
         match body {
             Matching::Desk(body) => {
                 cx.mark(Mark::DeskMessage);
-                self.desks.entry(id).or_default().on_message(cx, id, from, body);
+                let desk = self.desks.entry(id).or_default();
+                desk.on_message(cx, id, from, body);
+                desk.record(cx, id);
             }
             Matching::Station(body) => match (self.station(id), body) {
                 (Some(station), _) => station.on_message(cx, from, body),
@@ -183,8 +185,9 @@ impl Listeners {
         self.stations.values_mut().for_each(|station| station.tick(cx));
         self.changed.extend(self.stations.keys());
         self.backlogs.retain(|_, backlog| backlog.tick(cx));
-        self.desks.retain(|_, desk| {
+        self.desks.retain(|&id, desk| {
             desk.expire(cx.now);
+            desk.record(cx, id);
             !desk.is_empty()
         });
     }

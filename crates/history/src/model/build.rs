@@ -83,6 +83,7 @@ impl Builder {
             What::Unrecorded { node, until } => {
                 self.model.gaps.add(node, span(at, until.min(NEVER)))
             }
+            What::Placement(_) | What::Overloaded { .. } => {}
             What::Skew(skew) => self.model.skew = skew.min(NEVER / 2),
             What::Zone(member, zone) => self.model.faults.set_zone(member, zone),
             What::ArbiterMember(member) => self.model.faults.add_arbiter_member(member),

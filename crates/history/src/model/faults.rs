@@ -37,6 +37,10 @@ pub struct Faults {
 impl Faults {
     pub fn strike(&mut self, id: u32, fault: Fault, began: Nanos, at: Nanos) {
         let row = self.all.len();
+        let fault = match fault {
+            Fault::DataCut { from, to, .. } => Fault::Flaky { from, to },
+            other => other,
+        };
         match fault {
             Fault::Crash(node) | Fault::Pause(node) | Fault::Drained(node) => {
                 self.nodes.insert(node);
@@ -53,6 +57,8 @@ impl Faults {
             Fault::ArbiterOut(_)
             | Fault::Overload(_)
             | Fault::MovesRefused(_)
+            | Fault::Slow { .. }
+            | Fault::DataCut { .. }
             | Fault::Cordon(_) => {}
         }
         self.unhealed.insert(id, row);
@@ -219,9 +225,10 @@ impl Strike {
         let listed = |nodes: &Nodes| matches!(nodes, Nodes::Only(nodes) if nodes.contains(&node));
         match &self.fault {
             Fault::Crash(victim) | Fault::Pause(victim) => *victim == node,
-            Fault::Cut { from, to, .. } | Fault::Flaky { from, to } => {
-                listed(from) || listed(to) || self.isolates(node)
-            }
+            Fault::Slow { from, to } => from.contains(node) || to.contains(node),
+            Fault::Cut { from, to, .. }
+            | Fault::Flaky { from, to }
+            | Fault::DataCut { from, to, .. } => listed(from) || listed(to) || self.isolates(node),
             Fault::ArbiterOut(nodes) | Fault::Overload(nodes) => nodes.contains(node),
             Fault::MovesRefused(_) | Fault::Cordon(_) | Fault::Drained(_) => false,
         }

@@ -52,6 +52,8 @@ pub fn register(programs: &mut Programs, cluster_dir: &Path) {
     programs.register(Simulated::KIND, maker(Simulated::launch), maker(Simulated::restore));
     programs.register(Launcher::KIND, maker(Launcher::launch), pinned);
     programs.register(Opener::KIND, maker(Opener::launch), pinned);
+    let placements = scribe.clone();
+    programs.observe_placements(move |it, recruit| placements.observe_placement(it, recruit));
     programs.observe(move |_, process, step| scribe.observe(process, step));
 }
 

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, ProcessId, Reply, Request};
+use driftline_core::{CallError, CallId, Placement, ProcessId, Reply, Request};
 use driftline_history::{Correction, MoveStep, Nanos, Node, RecordId, Recorder, What};
+use driftline_node::Identity;
 use driftline_node::program::{Context, Launch, Program, Step};
 use driftline_transcript as transcript;
 use serde::{Deserialize, Serialize};
@@ -98,6 +99,11 @@ impl Scribe {
     /// `None` if nothing is recorded.
     pub fn record_id(&self, probe: bool) -> Option<RecordId> {
         self.recording.borrow_mut().as_mut().map(|recording| recording.numbering.next(probe))
+    }
+
+    pub fn observe_placement(&self, placement: Placement, recruit: Option<Identity>) {
+        let recruit = |_| recruit.map_or(Node::OUTSIDE, |node| number(&node.name));
+        self.record(|| What::Placement(transcript::placement(placement, recruit)));
     }
 
     pub fn observe(&self, process: ProcessId, step: Step) {

@@ -385,6 +385,7 @@ impl Daemon {
                 self.turnstile.on_ended(tag);
                 self.host.on_move_ended(process, tag, outcome);
             }
+            Effect::Placement(placement) => self.host.on_placement(&placement, &mut self.peers),
             Effect::MoveStep { id, process, step } => {
                 self.host.on_move_step(id, process, step, &mut self.peers)
             }

@@ -6,7 +6,9 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use driftline_core::{Input, MoveId, MoveOutcome, MoveRefusal, MoveStep, NodeId, ProcessId};
+use driftline_core::{
+    Input, MoveId, MoveOutcome, MoveRefusal, MoveStep, NodeId, Placement, ProcessId,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Host;
@@ -92,6 +94,14 @@ impl Host {
         if let Some(target) = peers.find(target) {
             self.report(id, Step::Begun(attempt, Identity::from(target)));
         }
+    }
+
+    pub fn on_placement(&mut self, placement: &Placement, peers: &mut Peers) {
+        let recruit = match *placement {
+            Placement::Recruits { node, .. } => peers.find(node).map(Identity::from),
+            Placement::Took(_) | Placement::Left(_) => None,
+        };
+        self.programs.report_placement(placement, recruit);
     }
 
     pub fn on_freeze(&mut self, attempt: MoveId, id: ProcessId) {

@@ -279,6 +279,13 @@ impl World {
                 self.notices.push_back(Notice::MoveEnded { process, tag, outcome });
             }
             Effect::MoveStep { id, process, step } => self.move_step(host, id, process, step)?,
+            Effect::Placement(placement) => {
+                let machine = |node| self.host_of(node).map(|host| self.env.hosts[host].machine);
+                let number =
+                    |node| machine(node).map_or(driftline_history::Node::OUTSIDE, recording::node);
+                let placement = transcript::placement(placement, number);
+                self.recording.placement(&self.env, host, placement);
+            }
         }
         Ok(())
     }

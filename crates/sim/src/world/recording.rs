@@ -182,6 +182,10 @@ impl Recording {
         self.push(env, host, What::MoveEnded { process, tag, outcome });
     }
 
+    pub fn placement(&mut self, env: &Env, host: HostId, placement: history::Placement) {
+        self.push(env, host, What::Placement(placement));
+    }
+
     pub fn struck(&mut self, now: Micros, fault: &Fault) {
         let mut switched_off = None;
         if let Fault::Crash(machine) | Fault::PowerLoss(machine) = *fault {
