@@ -147,6 +147,8 @@ pub enum Interest {
     Writable,
     /// `Status::shows_loss` holds.
     Loss,
+    /// The stream that it writes has ended: `Status::broken` or `Status::writing_lost` holds.
+    Broken,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -220,7 +220,7 @@ impl Endpoints {
         }
         let needs = match interest {
             Interest::Readable => Some(Direction::Read),
-            Interest::Writable => Some(Direction::Write),
+            Interest::Writable | Interest::Broken => Some(Direction::Write),
             Interest::Loss => None,
         };
         if needs.is_some_and(|direction| description.half(direction).is_none()) {

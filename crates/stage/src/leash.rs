@@ -20,12 +20,14 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Input, Plan, WARDEN_ARGUMENT};
+use crate::{Plan, WARDEN_ARGUMENT};
 
 /// A longer message goes in a file, so that sending never has to wait.
 const PACKET_BYTES_MAX: usize = 1 << 10;
 /// The packet that stands for such a file. No encoding is this one byte.
 const IN_FILE: [u8; 1] = [u8::MAX];
+/// One for each port, and one for a long message.
+const FILES_MAX: usize = 3 + Plan::INHERITED_MAX + 1;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ToWarden {
@@ -53,7 +55,7 @@ pub(crate) enum ToWarden {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FromWarden {
-    /// Brings the node's ends of descriptors 0, 1 and 2.
+    /// Brings the node's ends of the plan's ports.
     Plumbed,
     Begun(Result<(), String>),
     Ready(Failure),
@@ -69,7 +71,9 @@ pub(crate) enum FromWarden {
 /// A read or write on a FUSE descriptor that is to fail as it would on a pipe.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Failure {
+    /// Its place among the plan's ports.
     pub stream: usize,
+    pub is_read: bool,
     pub request: u64,
     pub thread: i32,
     pub cause: Cause,
@@ -105,7 +109,7 @@ pub(crate) struct Image {
     /// None if the program has exited.
     pub tree: Option<Tree>,
     /// What was in each kernel pipe.
-    pub piped: [Bytes; 3],
+    pub piped: Vec<Bytes>,
 }
 
 /// CRIU's image of a program and its descendants.
@@ -113,15 +117,9 @@ pub(crate) struct Image {
 pub(crate) struct Tree {
     pub root: i32,
     pub last_pid: i32,
-    /// What the files call descriptors 0, 1 and 2.
-    pub stream_names: [String; 3],
+    /// What the files call each of the plan's ports.
+    pub stream_names: Vec<String>,
     pub files: Vec<(String, Bytes)>,
-}
-
-/// Which of descriptors 0, 1 and 2 are FUSE files. Many programs treat a regular file on their input
-/// differently from a pipe, so that is one only where reading ahead would rob a sharer.
-pub(crate) fn fused(plan: &Plan) -> [bool; 3] {
-    [plan.input == Input::Shared, true, true].map(|strict| strict && !plan.buffered)
 }
 
 /// In memory, and ready to be read.
@@ -165,7 +163,7 @@ impl Leash {
     /// Never waits. Fails once the other side has gone.
     pub fn receive<T: DeserializeOwned>(&self) -> io::Result<Option<(T, Vec<OwnedFd>)>> {
         let mut packet = [0; PACKET_BYTES_MAX];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(FILES_MAX))];
         let mut extras = RecvAncillaryBuffer::new(&mut space);
         let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
         let mut receive = || recvmsg(self, &mut [IoSliceMut::new(&mut packet)], &mut extras, flags);
@@ -195,7 +193,7 @@ impl Leash {
     }
 
     fn send_packet(&self, packet: &[u8], files: &[BorrowedFd]) -> io::Result<()> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(FILES_MAX))];
         let mut extras = SendAncillaryBuffer::new(&mut space);
         if !files.is_empty() {
             extras.push(SendAncillaryMessage::ScmRights(files));

@@ -11,7 +11,7 @@ mod plan;
 mod warden;
 
 use driftline_node::program::Programs;
-pub use plan::{Input, Order, Plan, Report};
+pub use plan::{Inherited, Input, Order, Plan, Report};
 pub use warden::attend;
 
 /// The kind of program that a client launches, with a [`Plan`].

@@ -3,12 +3,12 @@
 use std::ffi::OsString;
 use std::time::Duration;
 
-use driftline_core::NodeId;
+use driftline_core::{Direction, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// What to run. The stage is given, in this order: a socket of messages for [`Order`]s and
-/// [`Report`]s, its standard error, its input and, unless that is a listener, its output.
-/// It kills the program if the socket ends.
+/// [`Report`]s, its standard error, its input and, unless that is a listener, its output and a
+/// stream for each of `inherited`. It kills the program if the socket ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     pub program: OsString,
@@ -19,6 +19,53 @@ pub struct Plan {
     pub input: Input,
     /// Plain kernel pipes everywhere, so that a write returns before it is saved.
     pub buffered: bool,
+    pub inherited: Vec<Inherited>,
+}
+
+/// A pipe that the program has besides its standard three.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inherited {
+    pub number: i32,
+    pub direction: Direction,
+}
+
+/// One of the program's descriptors that leads to a stream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Port {
+    pub number: i32,
+    pub is_input: bool,
+    /// A FUSE file, and not a kernel pipe.
+    pub is_fused: bool,
+}
+
+impl Plan {
+    pub const INHERITED_MAX: usize = 16;
+
+    /// The standard three, and then the inherited ones. An input is a FUSE file only where reading
+    /// ahead would rob another reader.
+    pub(crate) fn ports(&self) -> Vec<Port> {
+        let output = |number| Port { number, is_input: false, is_fused: !self.buffered };
+        let input = |number, is_fused| Port { number, is_input: true, is_fused };
+        let stdin = input(0, self.input == Input::Shared && !self.buffered);
+        let inherited = self.inherited.iter().map(|it| match it.direction {
+            Direction::Read => input(it.number, true),
+            Direction::Write => output(it.number),
+        });
+        [stdin, output(1), output(2)].into_iter().chain(inherited).collect()
+    }
+
+    /// A plan comes from a client, which may have put anything in it.
+    pub(crate) fn check(&self) -> Result<(), &'static str> {
+        if self.inherited.len() > Self::INHERITED_MAX {
+            Err("it inherits too many pipes")
+        } else if self.inherited.iter().any(|it| it.number < 3) {
+            Err("an inherited pipe has the number of a standard descriptor")
+        } else if self.input == Input::Listener && !self.inherited.is_empty() {
+            Err("a worker cannot inherit pipes")
+        } else {
+            Ok(())
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,6 +124,7 @@ impl Crew {
             umask: umask.bits(),
             input,
             buffered: self.options.buffered_writes,
+            inherited: Vec::new(),
         })
     }
 

@@ -161,6 +161,7 @@ impl Reference {
                 ended || (self.tether.can_send() && outbox.is_writable(cx, self.account))
             }
             (Interest::Readable, Side::Writer(_)) | (Interest::Writable, Side::Reader(_)) => false,
+            (Interest::Broken, side) => ended && matches!(side, Side::Writer(_)),
             (Interest::Loss, _) => {
                 let mut status = Status::default();
                 self.add_status(&mut status);
@@ -172,7 +173,7 @@ impl Reference {
     /// Those of the watched conditions that hold, as bits.
     pub fn readiness(&self, cx: &Context) -> u8 {
         let ready = |&interest: &Interest| self.is_watched(interest) && self.is_ready(cx, interest);
-        let interests = [Interest::Readable, Interest::Writable, Interest::Loss];
+        let interests = [Interest::Readable, Interest::Writable, Interest::Loss, Interest::Broken];
         let seated = if self.tether.is_seated() { SEATED } else { 0 };
         interests.into_iter().filter(ready).map(bit).sum::<u8>() | seated
     }

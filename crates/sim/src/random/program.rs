@@ -133,7 +133,7 @@ impl Program<'_> {
             (_, Ok(Reply::Ready(ready))) => match *ready.first()? {
                 (of, Interest::Readable) => (Op::Read, of, 0.8),
                 (of, Interest::Writable) => (Op::Write, of, 0.8),
-                (of, Interest::Loss) => (Op::Status, of, 0.8),
+                (of, Interest::Loss | Interest::Broken) => (Op::Status, of, 0.8),
             },
             _ => return None,
         };

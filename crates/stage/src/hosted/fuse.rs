@@ -46,6 +46,7 @@ pub(super) struct Fuse(pub OwnedFd);
 pub(super) struct Caller {
     pub request: u64,
     pub thread: i32,
+    pub is_read: bool,
 }
 
 pub(super) enum Event {
@@ -83,7 +84,8 @@ impl Fuse {
     fn on_request(&self, bytes: &[u8]) -> Event {
         let (head, mut body) = bytes.split_at(REQUEST_HEAD_BYTES);
         let (opcode, request) = ((&head[4..]).get_u32_ne(), (&head[8..]).get_u64_ne());
-        let caller = Caller { request, thread: (&head[32..]).get_i32_ne() };
+        let caller =
+            Caller { request, thread: (&head[32..]).get_i32_ne(), is_read: opcode == READ };
         match opcode {
             READ => return Event::Read(caller, (&body[16..]).get_u32_ne()),
             WRITE => {

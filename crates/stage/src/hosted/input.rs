@@ -17,6 +17,8 @@ use crate::leash::{Cause, ToWarden};
 #[derive(Serialize, Deserialize)]
 pub(super) struct Input {
     from: Descriptor,
+    /// Its place among the plan's ports.
+    pub stream: usize,
     reading: Option<CallId>,
     /// Read from the stream, and not yet by the program.
     unfed: Bytes,
@@ -29,9 +31,9 @@ pub(super) struct Input {
 }
 
 impl Input {
-    pub fn new(from: Descriptor) -> Self {
+    pub fn new(from: Descriptor, stream: usize) -> Self {
         let (unfed, readers) = Default::default();
-        Self { from, reading: None, unfed, ended: false, end: None, readers }
+        Self { from, stream, reading: None, unfed, ended: false, end: None, readers }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
@@ -106,7 +108,7 @@ impl Input {
                     let Some((caller, _)) = at.and_then(|at| self.readers.remove(at)) else {
                         continue;
                     };
-                    turn.fail(0, caller, Cause::Signal)?;
+                    turn.fail(self.stream, caller, Cause::Signal)?;
                     // Across a move the call stays, for the read that starts again.
                     if let Some(call) = self.reading.filter(|_| !turn.frozen) {
                         turn.cx.cancel(call);

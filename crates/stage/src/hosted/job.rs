@@ -1,11 +1,11 @@
-//! One run of a program: its three streams, and the leash of its warden.
+//! One run of a program: its streams, and the leash of its warden.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
 
-use driftline_core::{CallError, CallId, Descriptor, Direction, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, Reply};
 use driftline_node::program::Context;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -16,15 +16,16 @@ use super::output::Output;
 use super::pipe::Pipe;
 use super::turn::{End, Turn};
 use crate::Plan;
-use crate::leash::{Cause, Failure, FromWarden, Leash, Mend, ToWarden, file_of, fused};
+use crate::leash::{Cause, Failure, FromWarden, Leash, Mend, ToWarden, file_of};
+use crate::plan::Port;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Job {
-    input: Input,
-    output: Output,
-    errors: Output,
-    fused: [bool; 3],
-    output_shut: bool,
+    ports: Vec<Port>,
+    /// Standard input, and then the inherited inputs.
+    inputs: Vec<Input>,
+    /// Standard output and error, and then the inherited outputs.
+    outputs: Vec<Output>,
     status: Option<u8>,
     /// While a move has the program.
     #[serde(skip)]
@@ -49,13 +50,20 @@ pub(super) enum Progress {
 }
 
 impl Job {
-    pub fn new(plan: &Plan, [input, output, errors]: [Descriptor; 3]) -> Self {
+    /// `streams` has one for each of the plan's ports.
+    pub fn new(plan: &Plan, streams: impl IntoIterator<Item = Descriptor>) -> Self {
+        let (ports, mut inputs, mut outputs) = (plan.ports(), Vec::new(), Vec::new());
+        for (stream, (port, descriptor)) in ports.iter().zip(streams).enumerate() {
+            if port.is_input {
+                inputs.push(Input::new(descriptor, stream));
+            } else {
+                outputs.push(Output::new(descriptor, stream));
+            }
+        }
         Self {
-            input: Input::new(input),
-            output: Output::new(output, 1),
-            errors: Output::new(errors, 2),
-            fused: fused(plan),
-            output_shut: false,
+            ports,
+            inputs,
+            outputs,
             status: None,
             image: None,
             leash: None,
@@ -83,12 +91,12 @@ impl Job {
     }
 
     pub fn output(&self) -> Descriptor {
-        self.output.to
+        self.outputs[0].to
     }
 
     /// The program's exit status, once all that it wrote is saved.
     pub fn outcome(&self) -> Option<u8> {
-        self.status.filter(|_| self.output.is_done() && self.errors.is_done())
+        self.status.filter(|_| self.outputs.iter().all(Output::is_done))
     }
 
     /// If the warden has gone, the next `pump` finds out.
@@ -116,17 +124,19 @@ impl Job {
         call: CallId,
         result: Result<Reply, CallError>,
     ) -> Result<(), String> {
-        if self.input.awaits(call) {
-            self.input.completed(result).map_err(|error| format!("its input failed: {error}"))
-        } else if self.output.awaits(call) {
-            let result = self.output.completed(call, result.map(drop));
-            result.map_err(|error| format!("its output failed: {error}"))
-        } else if self.errors.awaits(call) {
-            let result = self.errors.completed(call, result.map(drop));
-            result.map_err(|error| format!("its standard error failed: {error}"))
+        let (stream, result) = if let Some(it) = self.inputs.iter_mut().find(|it| it.awaits(call)) {
+            (it.stream, it.completed(result))
+        } else if let Some(it) = self.outputs.iter_mut().find(|it| it.awaits(call)) {
+            (it.stream, it.completed(call, result.map(drop)))
         } else {
-            Ok(())
-        }
+            return Ok(());
+        };
+        result.map_err(|error| match self.ports.get(stream).map_or(0, |port| port.number) {
+            0 => format!("its input failed: {error}"),
+            1 => format!("its output failed: {error}"),
+            2 => format!("its standard error failed: {error}"),
+            number => format!("its descriptor {number} failed: {error}"),
+        })
     }
 
     /// Does whatever can be done now. After a failure the job is of no more use.
@@ -139,12 +149,8 @@ impl Job {
         let progress = self.hear_warden(cx)?;
         let Some(leash) = &self.leash else { return Ok(progress) };
         let mut turn = Turn { cx, leash, frozen, may_call };
-        self.input.pump(&mut turn)?;
-        self.output.pump(&mut turn)?;
-        self.errors.pump(&mut turn)?;
-        if !frozen && self.output.is_done() && !std::mem::replace(&mut self.output_shut, true) {
-            cx.call(Request::Shutdown(self.output.to, Direction::Write));
-        }
+        self.inputs.iter_mut().try_for_each(|input| input.pump(&mut turn))?;
+        self.outputs.iter_mut().try_for_each(|output| output.pump(&mut turn))?;
         if !self.pipes().any(Pipe::is_busy) {
             self.say_still();
         }
@@ -158,8 +164,7 @@ impl Job {
     }
 
     fn pipes(&self) -> impl Iterator<Item = &Pipe> {
-        [&self.input.end, &self.output.end, &self.errors.end]
-            .into_iter()
+        (self.inputs.iter().map(|it| &it.end).chain(self.outputs.iter().map(|it| &it.end)))
             .filter_map(|end| if let Some(End::Pipe(pipe)) = end { Some(pipe) } else { None })
     }
 
@@ -177,8 +182,8 @@ impl Job {
                 }
                 FromWarden::Ready(failure) => self.answer(failure),
                 FromWarden::Mend(Mend { stream, thread, remedy }) => {
-                    if stream == 1 { &mut self.output } else { &mut self.errors }
-                        .mend(thread, remedy)?;
+                    let output = self.outputs.iter_mut().find(|it| it.stream == stream);
+                    output.map_or(Ok(()), |output| output.mend(thread, remedy))?;
                     leash.send(&ToWarden::Mended(thread), &[])?;
                 }
                 FromWarden::Dumped { attempt, result } if attempt == self.dumps => {
@@ -193,10 +198,13 @@ impl Job {
     }
 
     fn connect(&mut self, cx: &mut Context, files: Vec<OwnedFd>) -> io::Result<()> {
-        let files: [OwnedFd; 3] = files.try_into().map_err(|_| Errno::MFILE)?;
-        let fused = self.fused;
-        for ((file, fused), end) in files.into_iter().zip(fused).zip(self.ends()) {
-            match end.insert(if fused {
+        if files.len() != self.ports.len() {
+            return Err(Errno::MFILE.into());
+        }
+        for (stream, file) in files.into_iter().enumerate() {
+            let is_fused = self.ports[stream].is_fused;
+            let Some(end) = self.end(stream) else { continue };
+            match end.insert(if is_fused {
                 End::Fuse(Fuse(file))
             } else {
                 End::Pipe(Pipe::new(file)?)
@@ -209,12 +217,14 @@ impl Job {
     }
 
     fn answer(&mut self, Failure { stream, request, cause, .. }: Failure) {
-        if let Some(Some(End::Fuse(fuse))) = self.ends().get(stream) {
+        if let Some(Some(End::Fuse(fuse))) = self.end(stream) {
             fuse.fail(request, if cause == Cause::BrokenPipe { Errno::PIPE } else { Errno::INTR });
         }
     }
 
-    fn ends(&mut self) -> [&mut Option<End>; 3] {
-        [&mut self.input.end, &mut self.output.end, &mut self.errors.end]
+    fn end(&mut self, stream: usize) -> Option<&mut Option<End>> {
+        let inputs = self.inputs.iter_mut().map(|it| (it.stream, &mut it.end));
+        let outputs = self.outputs.iter_mut().map(|it| (it.stream, &mut it.end));
+        inputs.chain(outputs).find_map(|(it, end)| (it == stream).then_some(end))
     }
 }

@@ -59,9 +59,11 @@ enum Work {
 
 impl Stage {
     pub fn launch(plan: Bytes) -> Result<Box<dyn Program>, String> {
+        let plan: Plan =
+            postcard::from_bytes(&plan).map_err(|it| format!("its plan is malformed: {it}"))?;
+        plan.check()?;
         Ok(Box::new(Self {
-            plan: postcard::from_bytes(&plan)
-                .map_err(|it| format!("its plan is malformed: {it}"))?,
+            plan,
             line: Line::default(),
             work: Work::Accepting(None),
             watching: None,
@@ -84,7 +86,8 @@ impl Stage {
     }
 
     fn run(&mut self, cx: &mut Context, input: Descriptor, output: Descriptor) {
-        self.work = Work::Running(Box::new(Job::new(&self.plan, [input, output, ERRORS])));
+        let streams = [input, output, ERRORS].into_iter().chain((OUTPUT.0 + 1..).map(Descriptor));
+        self.work = Work::Running(Box::new(Job::new(&self.plan, streams)));
         if let Err(error) = self.begin(cx) {
             self.on_failure(cx, &error);
         }

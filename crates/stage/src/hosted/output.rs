@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, Request};
+use driftline_core::{CallError, CallId, Descriptor, Direction, Request};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,10 @@ use crate::leash::{Cause, Remedy};
 #[derive(Serialize, Deserialize)]
 pub(super) struct Output {
     pub to: Descriptor,
-    stream: usize,
+    /// Its place among the plan's ports.
+    pub stream: usize,
+    /// The stream has been told that nothing more will come.
+    is_shut: bool,
     /// From a kernel pipe, one at most.
     writes: Vec<Write>,
     /// For each thread that repeats a long system call, how much of that was saved the first time.
@@ -61,7 +64,17 @@ struct Waiter {
 impl Output {
     pub fn new(to: Descriptor, stream: usize) -> Self {
         let (writes, repeats, unpiped) = Default::default();
-        Self { to, stream, writes, repeats, unpiped, broken: false, end: None, closed: false }
+        Self {
+            to,
+            stream,
+            is_shut: false,
+            writes,
+            repeats,
+            unpiped,
+            broken: false,
+            end: None,
+            closed: false,
+        }
     }
 
     /// Nothing more will come, and all that came is saved, or never will be.
@@ -117,7 +130,13 @@ impl Output {
                 self.writes.push(write);
             }
         }
-        self.empty_pipe(turn)
+        self.empty_pipe(turn)?;
+        // A connection's standard error is that of the worker's later jobs too.
+        if self.stream != 2 && !turn.frozen && self.is_done() && !self.is_shut {
+            self.is_shut = true;
+            turn.cx.call(Request::Shutdown(self.to, Direction::Write));
+        }
+        Ok(())
     }
 
     fn take_requests(&mut self, turn: &mut Turn) -> io::Result<()> {

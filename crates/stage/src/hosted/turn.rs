@@ -46,7 +46,8 @@ impl Turn<'_, '_> {
 
     /// The job answers the request, once the warden has seen to the thread.
     pub fn fail(&self, stream: usize, caller: Caller, cause: Cause) -> io::Result<()> {
-        let Caller { request, thread } = caller;
-        self.leash.send(&ToWarden::Prepare(Failure { stream, request, thread, cause }), &[])
+        let Caller { request, thread, is_read } = caller;
+        self.leash
+            .send(&ToWarden::Prepare(Failure { stream, is_read, request, thread, cause }), &[])
     }
 }

@@ -61,7 +61,7 @@ impl Criu {
     }
 
     /// The processes are stopped, and stay so whatever happens.
-    pub fn dump(&self, root: Pid, stream_names: &[String; 3]) -> io::Result<Command> {
+    pub fn dump(&self, root: Pid, stream_names: &[String]) -> io::Result<Command> {
         let mut command = self.command("dump")?;
         command.args(["--leave-running", "--tree", &root.to_string()]);
         for name in stream_names.iter().filter(|name| name.starts_with("file")) {
@@ -71,7 +71,7 @@ impl Criu {
     }
 
     /// The processes come back stopped, as they were dumped.
-    pub fn restore(&self, tree: &Tree, streams: &[OwnedFd; 3]) -> io::Result<Command> {
+    pub fn restore(&self, tree: &Tree, streams: &[OwnedFd]) -> io::Result<Command> {
         for (name, bytes) in &tree.files {
             let bytes =
                 if name == "files.img" { forget_positions(bytes)?.into() } else { bytes.clone() };

@@ -26,7 +26,7 @@ use self::criu::Criu;
 use self::plumbing::Plumbing;
 use self::threads::Threads;
 use crate::Plan;
-use crate::leash::{FromWarden, Image, Leash, ToWarden, Tree, file_of, fused};
+use crate::leash::{FromWarden, Image, Leash, ToWarden, Tree, file_of};
 
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// The parent of a `vfork` cannot stop while its child is stopped, so after this long everything is
@@ -194,10 +194,10 @@ impl Warden {
         &mut self,
         plan: &Plan,
         owner: &Owner,
-        piped: [bytes::Bytes; 3],
-    ) -> io::Result<[OwnedFd; 3]> {
+        piped: Vec<bytes::Bytes>,
+    ) -> io::Result<Vec<OwnedFd>> {
         let hand_over = |ends: &[BorrowedFd]| self.leash.send(&FromWarden::Plumbed, ends);
-        self.plumbing.lay(fused(plan), owner, piped, hand_over)
+        self.plumbing.lay(&plan.ports(), owner, &piped, hand_over)
     }
 
     fn dump(&mut self, attempt: u64) -> io::Result<File> {

@@ -1,4 +1,4 @@
-//! A program's descriptors 0, 1 and 2: each a kernel pipe, or a FUSE file system of one file.
+//! A program's descriptors that lead to streams: each a kernel pipe, or a FUSE file system of one file.
 //!
 //! Such a file system is never attached anywhere. So nothing can be left mounted, and it ends when
 //! its last descriptor is closed, which is how the node learns of that.
@@ -18,15 +18,17 @@ use rustix::pipe::{
     PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, tee,
 };
 
+use crate::plan::Port;
+
 /// Enough to keep a program busy while the next bytes cross the network.
 const PIPE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Plumbing {
     /// What CRIU calls each.
-    names: [String; 3],
+    names: Vec<String>,
     /// Paths to the pipes, which count as neither reader nor writer.
-    pipes: [Option<OwnedFd>; 3],
+    pipes: Vec<Option<OwnedFd>>,
     /// A second writer of the input, so that the node's death does not look like its end.
     input_writer: Option<OwnedFd>,
 }
@@ -35,14 +37,16 @@ impl Plumbing {
     /// Fills the pipes with `piped`, gives `hand_over` the node's ends, and returns the program's.
     pub fn lay(
         &mut self,
-        fused: [bool; 3],
+        ports: &[Port],
         owner: &Owner,
-        piped: [Bytes; 3],
+        piped: &[Bytes],
         hand_over: impl FnOnce(&[BorrowedFd]) -> io::Result<()>,
-    ) -> io::Result<[OwnedFd; 3]> {
+    ) -> io::Result<Vec<OwnedFd>> {
         let (mut nodes, mut programs) = (Vec::new(), Vec::new());
-        for (stream, contents) in piped.iter().enumerate() {
-            let (node, program) = if fused[stream] {
+        self.names.resize_with(ports.len(), String::new);
+        self.pipes.resize_with(ports.len(), || None);
+        for (stream, port) in ports.iter().enumerate() {
+            let (node, program) = if port.is_fused {
                 mount_fuse().map_err(|error| {
                     io::Error::other(format!(
                         "writes that return only once saved need FUSE, and a node that runs as \
@@ -50,7 +54,7 @@ impl Plumbing {
                     ))
                 })?
             } else {
-                self.make_pipe(stream, owner, contents)?
+                self.make_pipe(stream, owner, piped.get(stream).map_or(&[], |it| it))?
             };
             nodes.push(node);
             programs.push(program);
@@ -58,15 +62,18 @@ impl Plumbing {
         hand_over(&nodes.iter().map(AsFd::as_fd).collect::<Vec<_>>())?;
         // Opening waits for the node, and must fail if that dies.
         drop(nodes);
-        for (stream, program) in programs.iter_mut().enumerate().filter(|(it, _)| fused[*it]) {
-            *program = reopen(program, if stream == 0 { OFlags::RDONLY } else { OFlags::WRONLY })?;
+        for (stream, program) in
+            programs.iter_mut().enumerate().filter(|(it, _)| ports[*it].is_fused)
+        {
+            let access = if ports[stream].is_input { OFlags::RDONLY } else { OFlags::WRONLY };
+            *program = reopen(program, access)?;
             self.names[stream] =
                 format!("file[{:x}:{:x}]", mount_id(program)?, fstat(&program)?.st_ino);
         }
-        Ok(programs.try_into().expect("there is one for each of three"))
+        Ok(programs)
     }
 
-    pub fn names(&self) -> [String; 3] {
+    pub fn names(&self) -> Vec<String> {
         self.names.clone()
     }
 
@@ -75,8 +82,8 @@ impl Plumbing {
     }
 
     /// A copy of what is in each pipe, which stays there in case the move is called off.
-    pub fn contents(&self) -> io::Result<[Bytes; 3]> {
-        let mut contents: [Bytes; 3] = Default::default();
+    pub fn contents(&self) -> io::Result<Vec<Bytes>> {
+        let mut contents = vec![Bytes::new(); self.pipes.len()];
         for (path, bytes) in self.pipes.iter().zip(&mut contents) {
             let Some(path) = path else { continue };
             let pipe = reopen(path, OFlags::RDONLY | OFlags::NONBLOCK)?;

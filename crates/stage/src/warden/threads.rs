@@ -33,6 +33,7 @@ pub(super) struct Threads {
 enum Purpose {
     Restart {
         stream: usize,
+        is_read: bool,
         cause: Cause,
     },
     Finish {
@@ -49,23 +50,23 @@ impl Threads {
     }
 
     /// A thread that cannot be traced is dying, or has a debugger, and gets the plain `EINTR`.
-    pub fn prepare(&mut self, Failure { stream, thread, cause, .. }: Failure) {
+    pub fn prepare(&mut self, Failure { stream, is_read, thread, cause, .. }: Failure) {
         if cause == Cause::BrokenPipe {
             // SAFETY: the call takes two numbers.
             unsafe { libc::syscall(libc::SYS_tkill, thread, libc::SIGPIPE) };
         } else {
-            self.seize(thread, Purpose::Restart { stream, cause });
+            self.seize(thread, Purpose::Restart { stream, is_read, cause });
         }
     }
 
     /// If the thread was stopped in a write to one of these pipes.
-    pub fn finish_write(&mut self, thread: i32, stream_names: &[String; 3]) {
+    pub fn finish_write(&mut self, thread: i32, stream_names: &[String]) {
         let Some(call) = WriteCall::of(thread) else { return };
         let file = fs::read_link(format!("/proc/{thread}/fd/{}", call.descriptor));
         let is_it = |&stream: &usize| {
             file.as_ref().is_ok_and(|it| it.as_os_str() == &*stream_names[stream])
         };
-        if let Some(stream) = (1..3).find(is_it) {
+        if let Some(stream) = (1..stream_names.len()).find(is_it) {
             self.seize(thread, Purpose::Finish { stream, call });
         }
     }
@@ -101,7 +102,7 @@ impl Threads {
             }
             // These have used up what they wrote, and their callers expect a short count.
             Purpose::Restart { .. } if is_in_a_transfer(thread) => None,
-            Purpose::Restart { stream, .. } if self.stopping && stream != 0 => {
+            Purpose::Restart { stream, is_read: false, .. } if self.stopping => {
                 let remedy = Remedy::Skip(done?);
                 set_result(-ERESTARTNOINTR);
                 Some(Mend { stream, thread, remedy })
