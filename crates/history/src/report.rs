@@ -1,5 +1,6 @@
 //! What the checker found: broken promises, and the facts that benchmarks report.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::event::{MoveOutcome, Seconds};
@@ -11,6 +12,10 @@ pub struct Report {
     pub events: u64,
     /// How many promises were broken.
     pub violation_count: u64,
+    /// The same, by the promise's number.
+    pub by_promise: BTreeMap<u8, u64>,
+    /// How many calls, streams and moves would have broken a promise but for a limit, by its letter.
+    pub excused_by_limit: BTreeMap<char, u64>,
     /// The earliest few of each kind, in order of time.
     pub violations: Vec<Violation>,
     /// What looks like a violation, but could be explained by records that were lost.
@@ -222,16 +227,17 @@ impl Docket {
     }
 
     pub fn into_report(self) -> Report {
+        let by_promise = self.violations.counts.clone();
         let (violation_count, violations) = self.violations.finish();
         let (doubt_count, doubts) = self.doubts.finish();
-        Report { violation_count, violations, doubt_count, doubts, ..Report::default() }
+        Report { violation_count, by_promise, violations, doubt_count, doubts, ..Report::default() }
     }
 }
 
 /// Collects violations: counts them all, and keeps the earliest of each kind.
 #[derive(Default)]
 pub(crate) struct Findings {
-    count: u64,
+    counts: BTreeMap<u8, u64>,
     kept: Vec<Violation>,
 }
 
@@ -239,7 +245,7 @@ impl Findings {
     const KEPT_OF_A_KIND: usize = 10;
 
     pub fn add(&mut self, broken: Broken, at: Nanos, evidence: String) {
-        self.count += 1;
+        *self.counts.entry(broken.promise().0).or_default() += 1;
         self.kept.push(Violation { broken, at, evidence });
         if self.kept.len() >= 1_000 {
             self.prune();
@@ -247,14 +253,16 @@ impl Findings {
     }
 
     pub fn merge(&mut self, mut other: Findings) {
-        self.count += other.count;
+        for (promise, count) in other.counts {
+            *self.counts.entry(promise).or_default() += count;
+        }
         self.kept.append(&mut other.kept);
     }
 
     fn finish(mut self) -> (u64, Vec<Violation>) {
         self.prune();
         self.kept.sort_by_key(|violation| violation.at);
-        (self.count, self.kept)
+        (self.counts.values().sum(), self.kept)
     }
 
     fn prune(&mut self) {
