@@ -28,7 +28,7 @@ pub struct Options {
     /// What a node holds for each user, in streams and in the images of moving processes
     #[arg(long, env = "DRIFTLINE_QUOTA_MEMORY", default_value_t = ByteSize(Quota::DEFAULT.memory_bytes), value_name = "SIZE", value_parser = memory)]
     quota_memory: ByteSize,
-    /// The data that each program which a node starts for a user may map [default: no limit]
+    /// The memory of each program that a node starts for a user, with its descendants [default: no limit]
     #[arg(long, env = "DRIFTLINE_QUOTA_PROGRAM_MEMORY", value_name = "SIZE")]
     quota_program_memory: Option<ByteSize>,
     /// Such a program cannot fork once its user has this many processes and threads on the machine

@@ -3,6 +3,7 @@
 
 #![deny(unsafe_code)]
 
+mod cgroup;
 pub mod clients;
 mod clock;
 mod config;

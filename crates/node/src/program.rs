@@ -3,9 +3,11 @@
 //! A program is a state machine on the daemon's thread, so it must never block. It acts through a
 //! [`Context`], whose orders are carried out, in order, once the callback returns.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -18,6 +20,7 @@ use mio::{Interest, Registry};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
+use crate::cgroup::{Cgroups, Lease};
 use crate::token::Source;
 use crate::users::{Owner, Tenants, Warrant};
 
@@ -229,6 +232,8 @@ pub struct Context<'a> {
     pub(crate) process: ProcessId,
     pub(crate) owner: &'a Owner,
     pub(crate) tenants: &'a Tenants,
+    pub(crate) cgroups: &'a Cgroups,
+    pub(crate) cgroup: &'a OnceCell<Arc<Lease>>,
     /// Its spawns in progress.
     pub(crate) spawns: usize,
     pub(crate) calls_made: &'a mut u64,
@@ -264,9 +269,16 @@ impl Context<'_> {
         self.process
     }
 
-    /// For starting a program of the operating system as this process's user.
+    /// For starting a program of the operating system as this process's user. All that joins the
+    /// warrant's cgroup is killed when this process ends or leaves.
     pub fn warrant(&self) -> Warrant {
-        self.tenants.users.warrant_for(self.owner)
+        self.tenants.users.warrant_for(self.owner, self.cgroup().cgroup.clone())
+    }
+
+    /// The killing waits for every copy of this to be dropped.
+    pub(crate) fn cgroup(&self) -> &Arc<Lease> {
+        let limit = || self.tenants.users.quota_of(self.owner)?.program_bytes;
+        self.cgroup.get_or_init(|| self.cgroups.lease(limit()))
     }
 
     /// A process's calls are numbered 0, 1, 2... through all its moves.

@@ -72,7 +72,7 @@ pub enum Command {
     /// What a node starts as the parent of each unmodified program
     #[command(name = driftline_stage::WARDEN_ARGUMENT, hide = true)]
     Warden,
-    /// What a node starts to become another user's program
+    /// What a node starts to become a user's program
     #[command(name = driftline_node::clients::USHER_ARGUMENT, hide = true)]
     Usher,
 }

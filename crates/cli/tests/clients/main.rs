@@ -56,6 +56,7 @@ fn main() -> std::io::Result<()> {
         moves::TESTS,
         python::TESTS,
         security::certificates::TESTS,
+        security::confinement::TESTS,
         security::quotas::TESTS,
         security::siege::TESTS,
         security::users::TESTS,

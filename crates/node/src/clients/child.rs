@@ -4,9 +4,7 @@
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, Read};
-use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -16,10 +14,13 @@ use std::time::Duration;
 use driftline_arbiter::Ration;
 use driftline_local::{Command, SOCKET_VARIABLE, STARTED_VARIABLE};
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process_group, waitid};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process, kill_process_group, waitid,
+};
 use tracing::info;
 
-use super::usher::{self, describe_failure, prepare};
+use super::usher;
+use crate::cgroup::Lease;
 use crate::sys;
 use crate::users::Warrant;
 
@@ -33,11 +34,13 @@ const LINE_BYTES_MAX: u64 = 1 << 10;
 /// Each thread that a child costs the node holds a copy, so that they can be counted.
 pub(super) type Permit = Arc<()>;
 
-/// Kills the program when dropped, unless it has been released.
+/// Kills the program and its descendants when dropped. Those of a program that has been released are
+/// killed only when it ends.
 pub(super) struct Child {
     fate: Arc<Mutex<Fate>>,
     released: bool,
     permit: Permit,
+    cgroup: Arc<Lease>,
 }
 
 enum Fate {
@@ -51,23 +54,26 @@ impl Child {
     /// Returns the node's end of the connection as well.
     pub fn start(
         command: &Command,
-        warrant: &Warrant,
+        (warrant, cgroup): (Warrant, Arc<Lease>),
         socket: &Path,
         permit: Permit,
     ) -> io::Result<(Self, UnixStream)> {
         let (ours, theirs) = UnixStream::pair()?;
         sys::refuse_passed_descriptors(&ours).ok();
-        let (mut command, warrant) = (command.clone(), warrant.clone());
+        let mut command = command.clone();
         command.environment.extend([
             OsString::from_iter([SOCKET_VARIABLE.as_ref(), "=".as_ref(), socket.as_os_str()]),
             format!("{STARTED_VARIABLE}={}", process::id()).into(),
         ]);
-        let child = Self { fate: Arc::new(Mutex::new(Fate::Starting)), released: false, permit };
-        let (fate, permit) = (child.fate.clone(), child.permit.clone());
+        let fate = Arc::new(Mutex::new(Fate::Starting));
+        let child = Self { fate, released: false, permit, cgroup };
+        let (fate, permit, cgroup) =
+            (child.fate.clone(), child.permit.clone(), child.cgroup.clone());
         in_background(&child.permit, move || match spawn(&command, &warrant, &theirs, permit) {
             Ok(started) => {
                 drop((command, theirs));
                 attend(started, &fate);
+                drop(cgroup);
             }
             // Before `theirs` is dropped, for then the node asks why.
             Err(error) => *lock(&fate) = Fate::Over(error.to_string()),
@@ -101,6 +107,7 @@ impl Drop for Child {
         if self.released || matches!(*lock(&self.fate), Fate::Over(_)) {
             return;
         }
+        // Once the first process has died, the last copy of the cgroup's lease kills the rest.
         let fate = self.fate.clone();
         let later = in_background(&self.permit, move || {
             thread::sleep(GRACE);
@@ -120,15 +127,13 @@ fn spawn(
 ) -> io::Result<process::Child> {
     let uid = warrant.owner.uid;
     if uid == geteuid().as_raw() {
-        let input = OwnedFd::from(connection.try_clone()?);
-        let spawned = prepare(command).stdin(input).process_group(0).spawn();
-        return spawned.map_err(|error| io::Error::other(describe_failure(command, &error)));
+        return usher::start(command, warrant, connection, io::stderr().into());
     }
     warrant.check()?;
     // The node's own output may be root's terminal, or a file that could be truncated.
     let (output, log) = io::pipe()?;
     in_background(&permit, move || relay(uid, output))?;
-    usher::start(command, warrant, connection, log)
+    usher::start(command, warrant, connection, log.into())
 }
 
 fn in_background(permit: &Permit, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
@@ -167,7 +172,11 @@ fn kill(fate: &Mutex<Fate>) {
     let mut fate = lock(fate);
     match *fate {
         Fate::Starting => *fate = Fate::Unwanted,
-        Fate::Running(pid) => drop(kill_process_group(pid, Signal::KILL)),
+        // It may have left the group that it began with.
+        Fate::Running(pid) => {
+            kill_process_group(pid, Signal::KILL).ok();
+            kill_process(pid, Signal::KILL).ok();
+        }
         Fate::Unwanted | Fate::Over(_) => {}
     }
 }

@@ -120,8 +120,8 @@ impl Guest {
             let uid = cx.owner.uid;
             self.commons.accounts.borrow().check_place(uid).map_err(std::io::Error::other)?;
             let permit = self.commons.accounts.borrow_mut().permit(self.papers.calls.payer())?;
-            let (child, socket) =
-                Child::start(command, &cx.warrant(), &self.commons.socket, permit)?;
+            let confinement = (cx.warrant(), cx.cgroup().clone());
+            let (child, socket) = Child::start(command, confinement, &self.commons.socket, permit)?;
             let wire = Wire::new(self.commons.clone(), socket, uid, self.papers.calls.payer());
             (self.child, self.wire) = (Some(child), Some(wire));
         }

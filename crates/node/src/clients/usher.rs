@@ -1,4 +1,4 @@
-//! The process that turns into another user's program.
+//! The process that turns into a user's program.
 //!
 //! A fork of the node would do, but from the moment that it is the user's they can stop it, with a
 //! copy of every socket of the node in its hands. An usher is a fresh process, and holds nothing.
@@ -26,7 +26,7 @@ pub(super) fn start(
     command: &Command,
     warrant: &Warrant,
     connection: &UnixStream,
-    log: io::PipeWriter,
+    log: process::Stdio,
 ) -> io::Result<Child> {
     let (mut ours, theirs) = UnixStream::pair()?;
     let mut child = (process::Command::new("/proc/self/exe").arg0("driftline"))
@@ -51,15 +51,19 @@ pub fn usher() -> io::Result<()> {
     let (command, warrant): (Command, Warrant) =
         postcard::from_bytes(&orders).map_err(io::Error::other)?;
     sys::close_inherited_on_exec();
-    // So that it has no hold on the node's terminal. It leads a process group too.
-    rustix::process::setsid()?;
+    if warrant.owner.uid == rustix::process::geteuid().as_raw() {
+        rustix::process::setpgid(None, None)?;
+    } else {
+        // So that it has no hold on the node's terminal. It leads a process group too.
+        rustix::process::setsid()?;
+    }
     // The directory is entered last, so that it takes the user's rights to get there.
-    let error = warrant.assume().err().unwrap_or_else(|| prepare(&command).exec());
+    let settled = warrant.join_cgroup().and_then(|()| warrant.assume());
+    let error = settled.err().unwrap_or_else(|| prepare(&command).exec());
     node.write_all(describe_failure(&command, &error).as_bytes())
 }
 
-/// The node starts its own user's programs in the same way.
-pub(super) fn prepare(command: &Command) -> process::Command {
+fn prepare(command: &Command) -> process::Command {
     let mut prepared = process::Command::new(&command.program);
     prepared.args(&command.arguments).current_dir(&command.directory).env_clear();
     for pair in command.environment.iter().map(|pair| pair.as_bytes()) {
@@ -71,6 +75,6 @@ pub(super) fn prepare(command: &Command) -> process::Command {
     prepared
 }
 
-pub(super) fn describe_failure(command: &Command, error: &io::Error) -> String {
+fn describe_failure(command: &Command, error: &io::Error) -> String {
     format!("cannot run {} in {}: {error}", command.program.display(), command.directory.display())
 }

@@ -24,6 +24,7 @@ use self::books::Books;
 use self::moves::Moves;
 use self::process::{Body, Process, Wake};
 use crate::Identity;
+use crate::cgroup::Cgroups;
 use crate::control::{Asker, Event, Notice, Refusal, Response};
 use crate::program::{Anchor, Context, Launch, Order, Program, Programs, Step};
 use crate::users::{Owner, Tenants, Users};
@@ -39,6 +40,7 @@ pub(crate) struct Host {
     registry: Registry,
     processes: FxHashMap<ProcessId, Process>,
     tenants: Tenants,
+    cgroups: Cgroups,
     moves: Moves,
     books: Books,
     timers: BTreeSet<(Instant, ProcessId, u64)>,
@@ -89,7 +91,8 @@ impl Host {
         parked_bytes_max: usize,
         users: Users,
     ) -> Self {
-        Self {
+        let host = Self {
+            cgroups: Cgroups::find(identity.id),
             identity,
             programs,
             registry,
@@ -106,7 +109,9 @@ impl Host {
             inputs: VecDeque::new(),
             notices: Vec::new(),
             evacuated: Vec::new(),
-        }
+        };
+        host.warn_of_weak_quota();
+        host
     }
 
     pub fn identity(&self) -> &Identity {
@@ -294,7 +299,7 @@ impl Host {
 
     fn run(&mut self, id: ProcessId, callback: impl FnOnce(&mut dyn Program, &mut Context)) {
         let backlogged = self.is_backlogged();
-        let Some(Process { passport, body: Body::Alive(program), watch, .. }) =
+        let Some(Process { passport, body: Body::Alive(program), watch, cgroup, .. }) =
             self.processes.get_mut(&id).or_else(|| self.moves.arriving(id))
         else {
             return;
@@ -304,6 +309,8 @@ impl Host {
             process: id,
             owner: &passport.owner,
             tenants: &self.tenants,
+            cgroups: &self.cgroups,
+            cgroup,
             spawns: passport.spawns.len(),
             calls_made: &mut passport.calls_made,
             orders: Vec::new(),

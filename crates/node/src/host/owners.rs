@@ -17,6 +17,16 @@ impl Host {
     /// What runs here already stays, even if it could not come now.
     pub fn set_users(&mut self, users: Users) {
         self.tenants.users = users;
+        self.warn_of_weak_quota();
+    }
+
+    pub(super) fn warn_of_weak_quota(&self) {
+        if self.users().quota.program_bytes.is_some() && !self.cgroups.can_limit_memory() {
+            tracing::warn!(
+                "this node has no cgroup with the memory controller to itself, so \
+                 `quota-program-memory` bounds only each process's private mappings"
+            );
+        }
     }
 
     /// False too if the process does not run here.

@@ -1,7 +1,9 @@
 //! One hosted process: its program, what the host knows about it, and its form in transit.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -9,6 +11,7 @@ use driftline_core::{CallId, MoveId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::books::Entry;
+use crate::cgroup::Lease;
 use crate::control::Asker;
 use crate::program::{Anchor, CLIENT, Launch, OFFERED, Program, Programs};
 use crate::users::{Owner, Who};
@@ -32,6 +35,8 @@ pub(super) struct Process {
     pub opener: Option<Asker>,
     /// It counts against its user's quota.
     pub has_place: bool,
+    /// For the programs of the operating system that it starts.
+    pub cgroup: OnceCell<Arc<Lease>>,
     pub books: Entry,
 }
 
@@ -89,6 +94,7 @@ impl Process {
             watch: None,
             opener: None,
             has_place: false,
+            cgroup: OnceCell::new(),
             books: Entry::new(),
         }
     }

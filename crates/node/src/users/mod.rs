@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::names::Use;
 pub(crate) use self::tenants::Tenants;
 pub use self::warrant::Warrant;
+use crate::cgroup::Cgroup;
 use crate::sys;
 
 /// A user, as the kernel told a node.
@@ -58,7 +59,7 @@ pub struct Quota {
     pub processes: usize,
     /// What the node holds for the user: bytes in streams, and the states of processes that move.
     pub memory_bytes: u64,
-    /// The data that each program which the node starts may map.
+    /// The memory of each program that the node starts, with all its descendants.
     pub program_bytes: Option<u64>,
     /// The user's processes and threads on the machine, past which such programs cannot fork.
     pub tasks: u64,
@@ -112,9 +113,14 @@ impl Users {
         (!self.is_admin(user)).then_some(self.quota)
     }
 
-    pub(crate) fn warrant_for(&self, user: &Owner) -> Warrant {
+    pub(crate) fn warrant_for(&self, user: &Owner, cgroup: Cgroup) -> Warrant {
         let is_trusted = user.uid == 0 || user.is_among(&self.trusted);
-        Warrant { owner: user.clone(), is_trusted, quota: self.quota_of(user) }
+        Warrant {
+            owner: user.clone(),
+            is_trusted,
+            quota: self.quota_of(user),
+            cgroup: cgroup.into(),
+        }
     }
 
     pub(crate) fn account_of(&self, user: &Owner) -> Account {

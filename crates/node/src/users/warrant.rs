@@ -7,6 +7,7 @@ use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 use serde::{Deserialize, Serialize};
 
 use super::{Owner, Quota};
+use crate::cgroup::Cgroup;
 
 /// As whom a program is to run, and within what.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +16,7 @@ pub struct Warrant {
     /// With root's files, that is.
     pub is_trusted: bool,
     pub(super) quota: Option<Quota>,
+    pub(super) cgroup: Box<Cgroup>,
 }
 
 impl Warrant {
@@ -28,6 +30,12 @@ impl Warrant {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
         }
         Ok(())
+    }
+
+    /// Puts this process, which must have one thread, in the program's cgroup. Call it first in
+    /// whatever is to become or to restore the program, while that still has the node's rights.
+    pub fn join_cgroup(&self) -> io::Result<()> {
+        self.cgroup.join()
     }
 
     /// The process must have one thread.

@@ -13,6 +13,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
@@ -182,7 +183,10 @@ impl Warden {
         let Some(tree) = tree else { return Ok(()) };
         self.cell.check_movable()?;
         let criu = Criu::new(warrant)?;
-        let status = self.run(criu.restore(&tree, &streams)?)?;
+        let (mut restore, warrant) = (criu.restore(&tree, &streams)?, warrant.clone());
+        // SAFETY: the warden has one thread, so its child may do anything.
+        unsafe { restore.pre_exec(move || warrant.join_cgroup()) };
+        let status = self.run(restore)?;
         criu.check(status)?;
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });

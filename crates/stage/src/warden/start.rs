@@ -26,6 +26,7 @@ pub(super) fn start(plan: &Plan, warrant: &Warrant, mut streams: Vec<OwnedFd>) -
     command.stdin(input).stdout(output).stderr(errors);
     let (warrant, directory, umask) = (warrant.clone(), plan.directory.clone(), plan.umask);
     let settle = move || {
+        warrant.join_cgroup()?;
         rustix::process::setsid()?;
         rustix::process::umask(Mode::from_bits_truncate(umask));
         // A node that a script put in the background ignores SIGINT, and its children would too.

@@ -3,6 +3,7 @@
 //! The users are only numbers. A thread takes one on to connect, since that is when the kernel notes it.
 
 pub mod certificates;
+pub mod confinement;
 pub mod quotas;
 pub mod siege;
 pub mod users;
@@ -10,7 +11,7 @@ pub mod users;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
@@ -18,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use driftline_client::{Node, ProcessId};
 use driftline_core::NodeId;
-use driftline_node::control::{Client, ClientError, Refusal, Request, Response};
+use driftline_node::control::{Client, ClientError, ProcessInfo, Refusal, Request, Response};
 use rustix::process::{Gid, Uid};
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
@@ -99,6 +100,18 @@ fn relay(rig: &Rig) -> Command {
     let mut command = Command::new(within_reach(rig, &std::env::current_exe().unwrap()));
     command.env(ROLE, "relay").current_dir("/");
     command
+}
+
+/// A directory in which every user may write.
+fn open_directory(rig: &Rig) -> PathBuf {
+    let path = rig.0.dir().join("open");
+    std::fs::create_dir_all(&path).unwrap();
+    std::fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    path
+}
+
+fn log_of(rig: &Rig, node: usize) -> String {
+    std::fs::read_to_string(rig.0.node(node).log).unwrap()
 }
 
 fn id_of(rig: &Rig, node: usize) -> NodeId {

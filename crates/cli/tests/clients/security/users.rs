@@ -4,7 +4,6 @@ use std::fs;
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
 use std::thread;
 
 use driftline_client::{Cause, Direction, Framing};
