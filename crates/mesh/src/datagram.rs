@@ -1,0 +1,149 @@
+//! Every datagram between two meshes, and its encoding.
+//!
+//! A datagram may be lost, late or repeated. Each holds its sender's time as a *stamp*, which only
+//! the sender can read, and proves something only by *echoing* a stamp of its receiver's.
+
+use serde::{Deserialize, Serialize};
+
+use crate::driver::{Epoch, NodeId};
+use crate::limits::DATAGRAM_BYTES_MAX;
+use crate::time::Time;
+
+/// What a table's runs may take up, leaving room for the longest header.
+pub(crate) const RUN_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Datagram(pub(crate) Body);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a malformed datagram: {0}")]
+pub struct Malformed(&'static str);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// From any node to one of its witnesses. `roster` is the version that it can read best.
+    Heartbeat { stamp: Time, echo: Option<Time>, roster: u64 },
+    /// A witness's answer to a heartbeat: all that it has heard, at first or second hand.
+    Evidence { stamp: Time, echo: Time, ages: Ages },
+    /// Between witnesses: what the sender has heard at first hand. `wanted` asks for the same back.
+    Gossip { stamp: Time, echo: Option<Echo>, wanted: bool, ages: Ages },
+    /// Asks the target for an answer, and tells it the origin's epoch.
+    Probe { path: Path, stamp: Time, epoch: Epoch },
+    /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop.
+    Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub stamp: Time,
+    /// How long the sender had the stamp before it echoed it.
+    pub held_micros: u32,
+}
+
+/// The ages of the latest proofs of some nodes, at the time of sending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ages {
+    /// The version of the roster whose places the runs count.
+    pub roster: u64,
+    pub runs: Vec<Run>,
+}
+
+/// After `skip` places of which nothing is said, `len` nodes that are no older than `age` units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub skip: u32,
+    pub len: u32,
+    pub age: u8,
+}
+
+/// The way of a probe, from the node that asks to the node that is asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Path {
+    pub origin: NodeId,
+    pub target: NodeId,
+    pub hops: Hops,
+}
+
+/// The nodes that have passed a probe on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Hops {
+    None,
+    One(NodeId),
+    /// The origin's witness, and the witness from which that one has its evidence of the target.
+    Two(NodeId, NodeId),
+}
+
+impl Datagram {
+    /// Appends at most [`DATAGRAM_BYTES_MAX`] bytes.
+    pub fn encode(&self, into: &mut Vec<u8>) {
+        let start = into.len();
+        postcard::to_io(&self.0, &mut *into).expect("a vector takes any bytes");
+        assert!(into.len() - start <= DATAGRAM_BYTES_MAX, "{self:?} is too long");
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        if bytes.len() > DATAGRAM_BYTES_MAX {
+            return Err(Malformed("it is too long"));
+        }
+        let Ok((body, [])) = postcard::take_from_bytes(bytes) else {
+            return Err(Malformed("it does not parse"));
+        };
+        match &body {
+            Body::Heartbeat { .. } => {}
+            Body::Evidence { ages, .. } | Body::Gossip { ages, .. } => ages.validate()?,
+            Body::Probe { path, .. } | Body::Answer { path, .. } => path.validate()?,
+        }
+        Ok(Self(body))
+    }
+
+    /// For traces and counters.
+    pub fn kind(&self) -> &'static str {
+        match self.0 {
+            Body::Heartbeat { .. } => "heartbeat",
+            Body::Evidence { .. } => "evidence",
+            Body::Gossip { .. } => "gossip",
+            Body::Probe { .. } => "probe",
+            Body::Answer { .. } => "answer",
+        }
+    }
+}
+
+impl Ages {
+    fn validate(&self) -> Result<(), Malformed> {
+        let mut counts = self.runs.iter().flat_map(|run| [run.skip, run.len]);
+        counts.try_fold(0, u32::checked_add).map(drop).ok_or(Malformed("its runs overflow"))
+    }
+}
+
+impl Run {
+    pub fn encoded_bytes(self) -> usize {
+        let varint = |number: u32| number.max(1).ilog2() as usize / 7 + 1;
+        varint(self.skip) + varint(self.len) + 1
+    }
+}
+
+impl Path {
+    /// The node before `node` on this path, to which it sends the answer.
+    pub fn before(self, node: NodeId) -> Option<NodeId> {
+        self.nodes().zip(self.nodes().skip(1)).find(|pair| pair.1 == node).map(|pair| pair.0)
+    }
+
+    pub fn contains(self, node: NodeId) -> bool {
+        self.nodes().any(|other| other == node)
+    }
+
+    fn nodes(self) -> impl Iterator<Item = NodeId> {
+        let (first, second) = match self.hops {
+            Hops::None => (None, None),
+            Hops::One(first) => (Some(first), None),
+            Hops::Two(first, second) => (Some(first), Some(second)),
+        };
+        [Some(self.origin), first, second, Some(self.target)].into_iter().flatten()
+    }
+
+    /// An answer would go round a loop for ever.
+    fn validate(self) -> Result<(), Malformed> {
+        let repeats = |node| self.nodes().filter(|&other| other == node).count() > 1;
+        if self.nodes().any(repeats) { Err(Malformed("its path has a loop")) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,118 @@
+//! The contract between the mesh and whatever drives it.
+//!
+//! # Threads
+//!
+//! There is one [`Mesh`](crate::Mesh) for each node, behind a lock that no frame needs.
+//!
+//! - The **heartbeat thread** calls `set_lag`, `on_datagram` and `on_time`, and sends what
+//!   `poll_datagram` returns. When `has_orders`, it wakes the main loop.
+//! - The **main loop** makes every other call, and carries out what `poll_order` returns. Its calls
+//!   send no datagram, except `on_carried` and `on_time`, but any may bring `next_deadline` forward.
+//!
+//! The main loop takes **one order at a time**, and gives the core the event in it, and carries out
+//! the core's effects, before it takes the next. It takes all orders before it gives the core a
+//! frame. If `next_deadline` is long past, the whole node may have been paused, so the main loop
+//! calls `on_time` itself before it gives the core a frame.
+//!
+//! # Links
+//!
+//! For each peer the link layer has a queue of frames, any number of dials, and at most one open
+//! link. It moves bytes, and the mesh decides which connection is the link.
+//!
+//! A dialler sends a *hello* that holds the [`Epoch`] of its order. The other side reports that with
+//! `on_greeting`, and on [`Order::Open`] sends a *welcome*, which the dialler reports in the same
+//! way. Frames follow only `Order::Open`, so dials that cross or race lose nothing.
+//!
+//! A *test* comes after the TLS handshake and before any hello. The dialler sends enough padding to
+//! fill a packet, and the other side answers with as much, without telling its mesh.
+
+use serde::{Deserialize, Serialize};
+
+/// One run of one daemon.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+/// How often two nodes have started afresh. Each side adopts the highest that it hears of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Rises when either node gives the other up.
+    pub session: u32,
+    /// Rises when a link of this session ends. An epoch has one link at most.
+    pub link: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Route {
+    Direct,
+    /// A detour: this relay splices the connection, which is encrypted from end to end.
+    Via(NodeId),
+}
+
+/// A hello or a welcome has come. The connection waits for `Order::Open` or `Order::Refuse`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Greeting {
+    pub peer: NodeId,
+    /// The driver's own number for the connection.
+    pub connection: u64,
+    /// That of the hello, whichever side sent it.
+    pub epoch: Epoch,
+    pub route: Route,
+    /// This node dialled, so the greeting is a welcome.
+    pub dialled: bool,
+}
+
+/// What the main loop is to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// Dial by this route, beside any other dials to the peer, and start again after each failure,
+    /// until `Open` or `Close`. If `tested`, the hello waits until a test has passed.
+    Dial { peer: NodeId, route: Route, epoch: Epoch, tested: bool },
+    /// This connection is the link. Welcome it if the peer dialled, drop every other dial to the
+    /// peer, and send the queue. If the connection has died meanwhile, call `on_link_broken`.
+    Open { peer: NodeId, connection: u64, epoch: Epoch },
+    /// Drop this connection. If it was a dial of ours, that dial goes on as after any failure.
+    Refuse { connection: u64 },
+    /// Drop the link, the dials, the queue, and any frames that the core has not yet been given.
+    /// Then give the core the event, which is `Reset` or `Lost`, if there is one.
+    Close { peer: NodeId, event: Option<PeerEvent> },
+    /// Give the core the event, which is `Suspected` or `Cleared`.
+    Report { peer: NodeId, event: PeerEvent },
+    /// Connect by this route, once, make a test and hang up. If it passes, call `on_test_passed`.
+    Test { peer: NodeId, route: Route },
+    /// Send this over the open link, if there is one, ahead of the frames. The peer's link layer
+    /// gives it to `on_carried`. Two nodes so stay in touch where datagrams alone are blocked.
+    Carry { peer: NodeId, datagram: crate::Datagram },
+}
+
+/// The mesh's findings about a watched node. They come in order with that node's frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerEvent {
+    /// The node has left a probe unanswered. This is only advice.
+    Suspected,
+    /// The node that was suspected has answered.
+    Cleared,
+    /// Frames may have been lost in either direction. The node is told the same.
+    Reset,
+    /// The session is over, and with it the watch and any suspicion. The node is told the same.
+    Lost,
+}
+
+/// A watched or linked peer, for operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerStatus {
+    pub peer: NodeId,
+    pub watched: bool,
+    pub suspected: bool,
+    /// Of the open link.
+    pub route: Option<Route>,
+}
+
+impl Epoch {
+    pub(crate) fn next_link(self) -> Self {
+        Self { link: self.link.saturating_add(1), ..self }
+    }
+
+    pub(crate) fn next_session(self) -> Self {
+        Self { session: self.session.saturating_add(1), link: 0 }
+    }
+}

@@ -1,0 +1,190 @@
+//! What this node knows of every member: the latest time at which it was certainly in touch.
+//!
+//! A *proof* is such a time, on this node's clock. Proofs travel as ages, and each hop can only make
+//! one older, so no delay or pause on the way makes a dead node look alive.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Table;
+use crate::datagram::{Ages, RUN_BYTES_MAX, Run};
+use crate::driver::NodeId;
+use crate::limits::*;
+use crate::roster::{Listing, Roster};
+use crate::time::Time;
+
+pub(crate) struct Evidence {
+    pub roster: Arc<Roster>,
+    old_rosters: VecDeque<Listing>,
+    /// By place in the roster.
+    proofs: Vec<Time>,
+    started: Time,
+    /// When each of those that are too new to have been missed was listed.
+    joined: Table<Time>,
+    /// Those that had fallen silent when they left the roster, and their last proofs.
+    departed: Table<Time>,
+    /// When ages last came in a version of the roster that this node knows, and in one that it does not.
+    informed: Time,
+    baffled: Time,
+}
+
+/// Turns the ages in one datagram into proofs.
+#[derive(Clone, Copy)]
+pub(crate) struct Dating {
+    /// The proof of the hop that the ages came over. Nothing behind that hop is proven later.
+    pub hop: Time,
+    /// The datagram was sent no earlier than this.
+    pub sent: Time,
+}
+
+impl Evidence {
+    pub fn new(now: Time, roster: Arc<Roster>) -> Self {
+        Self {
+            proofs: vec![Time::LONG_AGO; roster.listing().nodes.len()],
+            roster,
+            old_rosters: VecDeque::new(),
+            started: now,
+            joined: Table::default(),
+            departed: Table::default(),
+            informed: now,
+            baffled: Time::LONG_AGO,
+        }
+    }
+
+    pub fn proof(&self, node: NodeId) -> Time {
+        self.roster.place(node).map_or(Time::LONG_AGO, |place| self.proofs[place])
+    }
+
+    pub fn is_fresh(&self, now: Time, node: NodeId) -> bool {
+        now.since(self.proof(node)) < FRESH
+    }
+
+    /// Until when the lack of a proof says nothing against a node, because none could have come.
+    pub fn blind_until(&self, now: Time, node: NodeId) -> Time {
+        if self.roster.place(node).is_none() {
+            self.departed.get(&node).copied().unwrap_or(now)
+        } else if self.baffled.since(self.informed) > HEARTBEAT {
+            self.baffled
+        } else {
+            self.joined.get(&node).copied().unwrap_or(self.started)
+        }
+    }
+
+    pub fn prove(&mut self, node: NodeId, proof: Time) {
+        if let Some(place) = self.roster.place(node) {
+            self.proofs[place] = self.proofs[place].max(proof);
+        }
+    }
+
+    /// Takes in the ages, and shows `each` every place that they cover, with its proof.
+    pub fn absorb(
+        &mut self,
+        now: Time,
+        ages: &Ages,
+        dating: Dating,
+        mut each: impl FnMut(usize, Time),
+    ) {
+        let Some(listing) = self.listing(ages.roster).cloned() else {
+            self.baffled = now;
+            return;
+        };
+        self.informed = now;
+        let is_current = listing.version == self.roster.listing().version;
+        let mut end = 0;
+        for run in &ages.runs {
+            let start = end + run.skip as usize;
+            end = start + run.len as usize;
+            let Some(nodes) = listing.nodes.get(start..end) else { return };
+            let proof = dating.hop.min(dating.sent - AGE_UNIT * u32::from(run.age));
+            let mut raise = |place: usize, known: &mut Time| {
+                *known = proof.max(*known);
+                each(place, proof);
+            };
+            if is_current {
+                (start..).zip(&mut self.proofs[start..end]).for_each(|(at, it)| raise(at, it));
+            } else {
+                for place in nodes.iter().filter_map(|&node| self.roster.place(node)) {
+                    raise(place, &mut self.proofs[place]);
+                }
+            }
+        }
+    }
+
+    /// Writes out `proofs`, which are by place, for a reader of that version of the roster. Each
+    /// part fills at most one datagram and can be read without the others.
+    pub fn tell(&self, now: Time, proofs: &[Time], version: u64) -> Vec<Ages> {
+        let current = self.roster.listing();
+        match self.listing(version).filter(|listing| listing.version != current.version) {
+            None => encode(now, proofs, current.version),
+            Some(old) => {
+                let proof = |&node| self.roster.place(node).map_or(Time::LONG_AGO, |at| proofs[at]);
+                encode(now, &old.nodes.iter().map(proof).collect::<Vec<_>>(), version)
+            }
+        }
+    }
+
+    /// Returns the roster that this one replaces.
+    pub fn set_roster(&mut self, now: Time, roster: Arc<Roster>) -> Arc<Roster> {
+        let old = std::mem::replace(&mut self.roster, roster);
+        let (before, after) = (old.listing(), self.roster.listing());
+        if before.version == after.version {
+            return old;
+        }
+        self.joined.retain(|_, listed| now.since(*listed) < DEADLINE);
+        self.departed.retain(|_, proof| now.since(*proof) < MEMORY);
+        for (&node, &proof) in before.nodes.iter().zip(&self.proofs) {
+            if now.since(proof) >= FRESH && self.roster.place(node).is_none() {
+                self.departed.insert(node, proof.max(now - DEADLINE));
+            }
+        }
+        let newcomers = after.nodes.iter().filter(|&&node| old.place(node).is_none());
+        self.joined.extend(newcomers.map(|&node| (node, now)));
+        self.proofs = rearrange(&self.proofs, &old, &self.roster, Time::LONG_AGO);
+        self.old_rosters.truncate(OLD_ROSTERS_MAX - 1);
+        self.old_rosters.push_front(before.clone());
+        old
+    }
+
+    fn listing(&self, version: u64) -> Option<&Listing> {
+        let mut all = [self.roster.listing()].into_iter().chain(&self.old_rosters);
+        all.find(|listing| listing.version == version)
+    }
+}
+
+/// Moves values from their places in one roster to their places in another.
+pub(crate) fn rearrange<T: Copy>(values: &[T], old: &Roster, new: &Roster, absent: T) -> Vec<T> {
+    let value = |&node| old.place(node).map_or(absent, |place| values[place]);
+    new.listing().nodes.iter().map(value).collect()
+}
+
+fn encode(now: Time, proofs: &[Time], roster: u64) -> Vec<Ages> {
+    let tolerance = if proofs.len() <= EXACT_AGES_MAX { Duration::ZERO } else { AGE_TOLERANCE };
+    let (tolerance, useless) = (tolerance.as_micros() as i64, now - DEADLINE);
+    let (mut parts, mut runs, mut bytes) = (Vec::new(), Vec::new(), 0);
+    let (mut told, mut end) = (0, 0);
+    while let Some(skipped) = proofs[end..].iter().position(|&proof| proof > useless) {
+        let start = end + skipped;
+        let (mut oldest, mut newest) = (proofs[start], proofs[start]);
+        let close = proofs[start..].iter().take_while(|&&proof| {
+            let (low, high) = (oldest.min(proof), newest.max(proof));
+            let fits = proof > useless && high.0 - low.0 <= tolerance;
+            if fits {
+                (oldest, newest) = (low, high);
+            }
+            fits
+        });
+        end = start + close.count();
+        let age = now.since(oldest).as_micros().div_ceil(AGE_UNIT.as_micros()) as u8;
+        let mut run = Run { skip: (start - told) as u32, len: (end - start) as u32, age };
+        if bytes + run.encoded_bytes() > RUN_BYTES_MAX {
+            parts.push(Ages { roster, runs: std::mem::take(&mut runs) });
+            (run.skip, bytes) = (start as u32, 0);
+        }
+        bytes += run.encoded_bytes();
+        runs.push(run);
+        told = end;
+    }
+    parts.push(Ages { roster, runs });
+    parts
+}

@@ -1,0 +1,106 @@
+//! This node's heartbeats, and its choice of the witnesses that get them.
+//!
+//! A node has a witness in each of three neighbouring columns of the roster. It moves down a column
+//! when its witness stops answering, and keeps trying those above, so that all nodes in reach of
+//! each other come to use the same few without having to agree.
+
+use crate::datagram::Body;
+use crate::driver::NodeId;
+use crate::evidence::Evidence;
+use crate::limits::*;
+use crate::output::Output;
+use crate::roster::{Roster, hash};
+use crate::time::Time;
+
+pub(crate) struct Heartbeats {
+    me: NodeId,
+    choices: Vec<Choice>,
+    /// How many have been due.
+    count: usize,
+    pub next: Time,
+}
+
+/// The witness in one column. If that is this node itself, the column needs no heartbeats.
+#[derive(Clone, Copy)]
+struct Choice {
+    column: usize,
+    row: usize,
+    witness: NodeId,
+    their_stamp: Option<Time>,
+    unanswered: u8,
+}
+
+impl Heartbeats {
+    pub fn new(now: Time, me: NodeId, roster: &Roster) -> Self {
+        // Nodes that start together must not beat together.
+        let phase = HEARTBEAT / WITNESSES_PER_NODE as u32 * u32::from(hash(me) as u8) / 256;
+        let mut heartbeats = Self { me, choices: Vec::new(), count: 0, next: now + phase };
+        heartbeats.set_roster(roster);
+        heartbeats
+    }
+
+    /// Those that have answered lately.
+    pub fn witnesses(&self) -> impl Iterator<Item = NodeId> + Clone {
+        let answering = self.choices.iter().filter(|choice| choice.unanswered <= 1);
+        answering.map(|choice| choice.witness).filter(|&witness| witness != self.me)
+    }
+
+    /// Keeps every witness that is still in one of this node's columns.
+    pub fn set_roster(&mut self, roster: &Roster) {
+        let old = std::mem::take(&mut self.choices);
+        for turn in 0..WITNESSES_PER_NODE.min(roster.columns()) {
+            let column = ((hash(self.me) >> 32) as usize + turn) % roster.columns();
+            let kept = roster.column(column).enumerate().find_map(|(row, node)| {
+                let choice = old.iter().find(|choice| choice.witness == node)?;
+                Some(Choice { column, row, ..*choice })
+            });
+            self.choices.push(kept.unwrap_or_else(|| Choice::new(roster, column, 0)));
+        }
+    }
+
+    /// Sends the one heartbeat whose turn it is. Taking turns keeps the freshest evidence fresher.
+    pub fn beat(&mut self, now: Time, evidence: &Evidence, out: &mut Output) {
+        let (roster, turns) = (&*evidence.roster, self.choices.len().max(1));
+        self.next = now + HEARTBEAT / turns as u32;
+        self.count += 1;
+        let Some(choice) = self.choices.get_mut(self.count % turns) else { return };
+        if choice.unanswered >= HEARTBEATS_UNANSWERED_MAX {
+            let column = roster.column(choice.column).enumerate();
+            let (rows, mut below) = (column.len(), column.skip(choice.row + 1));
+            let fresh = below.find(|&(_, node)| node == self.me || evidence.is_fresh(now, node));
+            let row = fresh.map_or((choice.row + 1) % rows, |(row, _)| row);
+            *choice = Choice::new(roster, choice.column, row);
+        }
+        let version = roster.listing().version;
+        let heartbeat = |echo| Body::Heartbeat { stamp: now, echo, roster: version };
+        if choice.witness != self.me {
+            choice.unanswered += 1;
+            out.send(choice.witness, heartbeat(choice.their_stamp));
+        }
+        if let Some(row) = (self.count / turns).checked_rem(choice.row) {
+            let above = Choice::new(roster, choice.column, row);
+            if above.witness == self.me {
+                *choice = above;
+            } else {
+                out.send(above.witness, heartbeat(None));
+            }
+        }
+    }
+
+    pub fn on_answer(&mut self, from: NodeId, stamp: Time, roster: &Roster) {
+        for choice in &mut self.choices {
+            let mut so_far = roster.column(choice.column).take(choice.row + 1);
+            if let Some(row) = so_far.position(|node| node == from) {
+                let their_stamp = Some(stamp);
+                *choice = Choice { row, witness: from, their_stamp, unanswered: 0, ..*choice };
+            }
+        }
+    }
+}
+
+impl Choice {
+    fn new(roster: &Roster, column: usize, row: usize) -> Self {
+        let witness = roster.column(column).nth(row).expect("the column has that row");
+        Self { column, row, witness, their_stamp: None, unanswered: 0 }
+    }
+}

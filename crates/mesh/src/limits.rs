@@ -1,0 +1,99 @@
+//! Every duration and bound of the mesh, with the reasoning that ties them together.
+
+use std::time::Duration;
+
+/// With the driver's 40 bytes of authentication and the headers of IPv6 and UDP, this is under
+/// 1,200 bytes, which any path carries.
+pub const DATAGRAM_BYTES_MAX: usize = 1_100;
+/// A node that is out of touch for this long is lost, and so is one that no frame can reach.
+pub const DEADLINE: Duration = ms(4_400);
+/// The link layer reports a stall once it has lasted this long, and before it has lasted twice that.
+pub const STALL: Duration = ms(300);
+
+// Evidence.
+
+/// A node sends each of its witnesses a heartbeat this often.
+pub(crate) const HEARTBEAT: Duration = ms(500);
+pub(crate) const WITNESSES_PER_NODE: usize = 3;
+/// A witness that leaves so many heartbeats in a row unanswered is replaced.
+pub(crate) const HEARTBEATS_UNANSWERED_MAX: u8 = 3;
+/// Witnesses tell each other what they have heard this often.
+pub(crate) const GOSSIP: Duration = ms(250);
+/// An older echo proves nothing. It would pass two one-way cuts in a row off as a working path.
+pub(crate) const ECHO_AGE_MAX: Duration = ms(1_200);
+/// Ages travel as multiples of this, rounded up.
+pub(crate) const AGE_UNIT: Duration = ms(25);
+/// In a roster too large for exact ages, neighbours whose ages are this close share the greatest.
+pub(crate) const AGE_TOLERANCE: Duration = ms(800);
+pub(crate) const EXACT_AGES_MAX: usize = 256;
+/// Nodes hear of a change to the roster at different times, so each can still read this many
+/// earlier versions.
+pub(crate) const OLD_ROSTERS_MAX: usize = 4;
+
+// Probes.
+
+/// Evidence up to this age is fresh. A watched node whose evidence is older is probed.
+pub(crate) const FRESH: Duration = ms(1_800);
+/// A node that leaves a probe unanswered for this long is suspected.
+pub(crate) const SUSPICION: Duration = ms(250);
+/// A direct probe is repeated this often, however many nodes are being probed.
+pub(crate) const PROBE: Duration = ms(1_000);
+/// A round probes one node by every path. It is repeated this often, as far as the ration allows.
+pub(crate) const ROUND: Duration = ms(100);
+/// While anything is unsettled, the peers are looked over this often.
+pub(crate) const SWEEP: Duration = ms(50);
+/// The ration. It keeps the cost of losing a whole zone to a constant beside the direct probes.
+pub(crate) const ROUNDS_PER_SWEEP: usize = 2;
+/// A node whose evidence was already old when the watch began has this long to answer.
+pub(crate) const LAST_CALL: Duration = ms(350);
+/// A node that wakes from a pause delays its verdicts by this much. A tick that is this late shows
+/// that there was a pause.
+pub(crate) const WAKING: Duration = ms(250);
+/// What is known of a node that is neither watched nor in the roster is kept this long.
+pub(crate) const MEMORY: Duration = ms(15 * 60_000);
+
+// Links.
+
+/// A stalled link has this long to itself before other routes are tested. TCP sends a lost packet
+/// again twice in that time.
+pub(crate) const STALL_PATIENCE: Duration = ms(1_000);
+/// A first dial has this long to itself, which is enough for a round trip of 200 ms.
+pub(crate) const DIAL_PATIENCE: Duration = ms(700);
+/// While frames are stuck, another route is tried this often.
+pub(crate) const NEXT_ROUTE: Duration = ms(200);
+pub(crate) const ROUTES_MAX: usize = 8;
+/// A link on a detour tests the direct route this often.
+pub(crate) const RETURN: Duration = ms(3_000);
+/// A main loop that leaves input waiting for this long may be why frames seem stuck.
+pub(crate) const LAGGING: Duration = ms(200);
+
+const _: () = {
+    const HARMLESS_FAULT: u128 = 1_500;
+    const DETOUR_MAX: u128 = 2_000;
+    const ERROR_DELAY_MAX: u128 = 5_000;
+    let (heartbeat, sweep) = (HEARTBEAT.as_millis(), SWEEP.as_millis());
+
+    // With one witness left, an echo is one period old when it is sent and is the latest for
+    // another. It then waits for the gossip, and for the next answer to the watcher.
+    let calm = 3 * heartbeat + GOSSIP.as_millis();
+    assert!(calm < FRESH.as_millis());
+    // After a harmless fault, there is time for a direct probe even if the ration allows no round.
+    assert!(FRESH.as_millis() + HARMLESS_FAULT + PROBE.as_millis() < DEADLINE.as_millis());
+    // One lost datagram does not void an echo.
+    assert!(2 * heartbeat < ECHO_AGE_MAX.as_millis());
+    // An age that matters fits in a byte.
+    assert!(DEADLINE.as_millis() < 255 * AGE_UNIT.as_millis());
+    // A round comes before a suspicion, and a suspicion before a loss.
+    assert!(ROUND.as_millis() + sweep < SUSPICION.as_millis());
+    assert!(SUSPICION.as_millis() + sweep < LAST_CALL.as_millis());
+    // An error comes in time even if the watch began just before the deadline.
+    assert!(DEADLINE.as_millis() + LAST_CALL.as_millis() + sweep + 200 <= ERROR_DELAY_MAX);
+    assert!(WAKING.as_millis() + sweep <= 300);
+    // A stall is known before it is acted on, and four relays are tried within the time for a detour.
+    assert!(2 * STALL.as_millis() < STALL_PATIENCE.as_millis());
+    assert!(STALL_PATIENCE.as_millis() + 4 * NEXT_ROUTE.as_millis() + sweep < DETOUR_MAX);
+};
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}

@@ -1,0 +1,246 @@
+//! The link to one peer: its dials, its route, and the clock that runs while its frames are stuck.
+//!
+//! A stalled link is not closed until another route has passed a test, so a lossy link is never
+//! traded for a handshake that may fare worse.
+
+use std::time::Duration;
+
+use crate::driver::{Epoch, Greeting, NodeId, Order, Route};
+use crate::limits::*;
+use crate::output::Output;
+use crate::time::Time;
+
+pub(crate) struct Link {
+    peer: NodeId,
+    state: State,
+    /// When the last link ended.
+    ended: Time,
+}
+
+enum State {
+    None,
+    Dialling(Stuck),
+    Open {
+        route: Route,
+        opened: Time,
+        /// When the direct route was last tested, if this is a detour.
+        tested: Time,
+        stall: Option<Stuck>,
+    },
+}
+
+/// Frames are waiting, and none is known to have arrived.
+struct Stuck {
+    since: Time,
+    /// How much of that time a slow main loop may account for.
+    excused: Duration,
+    looked_at: Time,
+    /// The routes that have been dialled or tested.
+    tried: Vec<Route>,
+    /// The reading of the clock at which to try the next.
+    next_route: Duration,
+}
+
+/// What the peer's probes and the driver have shown.
+#[derive(Clone, Copy)]
+pub(crate) struct Circumstances {
+    pub epoch: Epoch,
+    /// The latest proof that the peer was in touch, by any path and by the direct one.
+    pub proof: Time,
+    pub direct_proof: Time,
+    pub own_lag: Duration,
+    pub peer_lags: bool,
+}
+
+/// What to do with a connection whose greeting has come.
+pub(crate) enum Admission {
+    Open,
+    Refuse,
+    /// The peer is dialling although it should have a link, so the link is dead on its side.
+    EndLink,
+}
+
+impl Link {
+    pub fn new(peer: NodeId) -> Self {
+        Self { peer, state: State::None, ended: Time::LONG_AGO }
+    }
+
+    pub fn exists(&self) -> bool {
+        !matches!(self.state, State::None)
+    }
+
+    /// Of the open link.
+    pub fn route(&self) -> Option<Route> {
+        if let State::Open { route, .. } = self.state { Some(route) } else { None }
+    }
+
+    /// Since when frames have been stuck for longer than any healthy link needs.
+    pub fn in_trouble_since(&self, now: Time) -> Option<Time> {
+        let stuck = self.stuck()?;
+        (now.since(stuck.since) >= self.patience(stuck.since).min(STALL)).then_some(stuck.since)
+    }
+
+    /// When `advance` next has anything to do.
+    pub fn due(&self, me: NodeId) -> Time {
+        match self.state {
+            State::Dialling(ref stuck) => stuck.since + NEXT_ROUTE,
+            State::Open { stall: Some(ref stuck), .. } => stuck.since,
+            // One side's tests are enough.
+            State::Open { route: Route::Via(_), tested, .. } if me < self.peer => tested + RETURN,
+            State::Open { .. } | State::None => Time::NEVER,
+        }
+    }
+
+    /// Dials by this route, unless a link is open or that route is being dialled.
+    pub fn dial(&mut self, now: Time, route: Route, epoch: Epoch, out: &mut Output) {
+        if let State::None = self.state {
+            self.state = State::Dialling(Stuck::new(now, now, self.patience(now)));
+        }
+        // The last link may have ended because large packets do not pass. One that was opened by
+        // small packets alone would stall again.
+        let tested = now.since(self.ended) < DEADLINE;
+        if let State::Dialling(stuck) = &mut self.state
+            && !stuck.tried.contains(&route)
+        {
+            stuck.tried.push(route);
+            out.order(Order::Dial { peer: self.peer, route, epoch, tested });
+        }
+    }
+
+    /// Judges a greeting of the present epoch.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        greeting: Greeting,
+        out: &mut Output,
+    ) -> Admission {
+        let Greeting { route, epoch, dialled, .. } = greeting;
+        match (&self.state, dialled) {
+            // When dials cross, the lower id's stands. It may as well use a route that works.
+            (State::Dialling(_), false) if me < self.peer => {
+                self.dial(now, route, epoch, out);
+                Admission::Refuse
+            }
+            (State::Dialling(_), _) | (State::None, false) => {
+                self.state = State::Open { route, opened: now, tested: now, stall: None };
+                Admission::Open
+            }
+            (&State::Open { opened, .. }, false) if now.since(opened) > STALL_PATIENCE => {
+                Admission::EndLink
+            }
+            // Another dial has won the race.
+            (State::Open { .. }, _) | (State::None, true) => Admission::Refuse,
+        }
+    }
+
+    /// Returns since when its frames had been stuck, not counting time that was excused.
+    pub fn end(&mut self, now: Time) -> Option<Time> {
+        let stuck = self.stuck().map(|stuck| stuck.since + stuck.excused);
+        (self.state, self.ended) = (State::None, now);
+        stuck
+    }
+
+    /// Dials in place of a link that ended while it was stuck. Its clock runs on, or a path that
+    /// breaks every link before the deadline would hold the frames up for ever.
+    pub fn redial(&mut self, now: Time, since: Time, epoch: Epoch, out: &mut Output) {
+        self.state = State::Dialling(Stuck::new(since, now, now.since(since) + NEXT_ROUTE));
+        self.dial(now, Route::Direct, epoch, out);
+    }
+
+    pub fn on_stalled(&mut self, now: Time, since: Time) {
+        if let State::Open { stall, .. } = &mut self.state {
+            stall.get_or_insert_with(|| Stuck::new(since, now, STALL_PATIENCE));
+        }
+    }
+
+    pub fn on_flowing(&mut self) {
+        if let State::Open { stall, .. } = &mut self.state {
+            *stall = None;
+        }
+    }
+
+    /// Whether a route that has passed a test is better than the open link.
+    pub fn prefers(&self, tested: Route) -> bool {
+        match &self.state {
+            State::Open { stall: Some(stuck), .. } if stuck.next_route > STALL_PATIENCE => true,
+            State::Open { route, .. } => tested == Route::Direct && *route != Route::Direct,
+            State::Dialling(_) | State::None => false,
+        }
+    }
+
+    /// Runs the clock, and tries the next of `relays` if it is time. Returns the clock's reading.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        known: Circumstances,
+        relays: impl Iterator<Item = NodeId>,
+        out: &mut Output,
+    ) -> Duration {
+        let (peer, open, is_due) = (self.peer, self.route(), self.due(me) <= now);
+        let stuck = match &mut self.state {
+            State::Dialling(stuck) | State::Open { stall: Some(stuck), .. } => stuck,
+            State::Open { tested, .. } if is_due => {
+                *tested = now;
+                out.order(Order::Test { peer, route: Route::Direct });
+                return Duration::ZERO;
+            }
+            State::Open { .. } | State::None => return Duration::ZERO,
+        };
+        let clock = stuck.read(now, open == Some(Route::Direct), known);
+        // No main loop is to blame if the peer's heartbeat thread can be reached only indirectly.
+        let is_cut = stuck.tried == [Route::Direct]
+            && known.direct_proof < stuck.since
+            && now.since(stuck.since) >= stuck.next_route + STALL;
+        // A peer that may be dead is not worth a handshake at each of its relays.
+        if (clock >= stuck.next_route || is_cut) && known.proof >= stuck.since {
+            // Half a sweep less, so that waiting for the sweeps does not stretch every gap.
+            stuck.next_route = clock.max(stuck.next_route) + NEXT_ROUTE - SWEEP / 2;
+            let routes = [Route::Direct].into_iter().chain(relays.map(Route::Via));
+            let route = routes.take(2 * ROUTES_MAX).find(|route| !stuck.tried.contains(route));
+            match (route.filter(|_| stuck.tried.len() < ROUTES_MAX), open) {
+                (Some(route), None) => self.dial(now, route, known.epoch, out),
+                (Some(route), Some(_)) => {
+                    stuck.tried.push(route);
+                    out.order(Order::Test { peer, route });
+                }
+                // A dial goes on by itself, but a test is made once.
+                (None, None) => {}
+                (None, Some(_)) => stuck.tried.clear(),
+            }
+        }
+        clock
+    }
+
+    fn stuck(&self) -> Option<&Stuck> {
+        match &self.state {
+            State::Dialling(stuck) | State::Open { stall: Some(stuck), .. } => Some(stuck),
+            State::Open { .. } | State::None => None,
+        }
+    }
+
+    /// How long the first route of a dial that starts now has to itself.
+    fn patience(&self, now: Time) -> Duration {
+        if now.since(self.ended) < DEADLINE { NEXT_ROUTE } else { DIAL_PATIENCE }
+    }
+}
+
+impl Stuck {
+    fn new(since: Time, now: Time, next_route: Duration) -> Self {
+        Self { since, excused: Duration::ZERO, looked_at: now, tried: Vec::new(), next_route }
+    }
+
+    /// The kernels acknowledge what a direct link carries, whatever the main loops are doing, and
+    /// only the news of that can be late. A handshake or a detour needs both main loops.
+    fn read(&mut self, now: Time, is_direct: bool, known: Circumstances) -> Duration {
+        let elapsed = now.since(std::mem::replace(&mut self.looked_at, now));
+        if is_direct {
+            return (now - known.own_lag).since(self.since);
+        }
+        if known.peer_lags || known.own_lag >= LAGGING {
+            self.excused += elapsed;
+        }
+        now.since(self.since + self.excused)
+    }
+}

@@ -1,0 +1,296 @@
+//! One node's mesh. This file only routes: datagrams and the driver's calls go to the part that
+//! owns the state.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Table;
+use crate::datagram::{Body, Datagram, Path};
+use crate::driver::{Epoch, Greeting, NodeId, Order, PeerStatus, Route};
+use crate::evidence::{Dating, Evidence};
+use crate::heartbeats::Heartbeats;
+use crate::limits::*;
+use crate::output::Output;
+use crate::peer::Peer;
+use crate::probes;
+use crate::roster::Roster;
+use crate::time::Time;
+use crate::witness::Witness;
+
+/// `driver.rs` says which thread makes which call, and in what order.
+pub struct Mesh {
+    me: NodeId,
+    evidence: Evidence,
+    heartbeats: Heartbeats,
+    witness: Option<Witness>,
+    peers: Table<Peer>,
+    lag: Duration,
+    last_tick: Time,
+    next_sweep: Time,
+    /// When the ration allows more rounds of probes.
+    next_rounds: Time,
+    out: Output,
+}
+
+/// How a datagram came, and so how its answer goes back.
+#[derive(Clone, Copy)]
+enum Carrier {
+    Network,
+    Link,
+}
+
+impl Mesh {
+    pub fn new(now: Time, me: NodeId, roster: Arc<Roster>) -> Self {
+        Self {
+            me,
+            heartbeats: Heartbeats::new(now, me, &roster),
+            evidence: Evidence::new(now, roster),
+            witness: None,
+            peers: Table::default(),
+            lag: Duration::ZERO,
+            last_tick: now,
+            next_sweep: Time::NEVER,
+            next_rounds: now,
+            out: Output::default(),
+        }
+    }
+
+    /// How long the oldest input, handshake or order has waited for the main loop; zero if it is idle.
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.lag = lag;
+    }
+
+    /// The driver has authenticated `from`. Datagrams may come late, twice or out of order.
+    pub fn on_datagram(&mut self, now: Time, from: NodeId, datagram: Datagram) {
+        self.receive(now, from, datagram, Carrier::Network);
+    }
+
+    /// What the peer's `Order::Carry` sent over the link.
+    pub fn on_carried(&mut self, now: Time, from: NodeId, datagram: Datagram) {
+        self.receive(now, from, datagram, Carrier::Link);
+    }
+
+    pub fn on_time(&mut self, now: Time) {
+        // After a pause as long as the deadline the peers have given up, so there is no use waiting.
+        if now.since(self.next_deadline()) >= WAKING && now.since(self.last_tick) < DEADLINE {
+            self.peers.values_mut().for_each(|peer| peer.on_waking(now, &self.evidence));
+        }
+        self.last_tick = now;
+        if self.heartbeats.next <= now {
+            self.heartbeats.beat(now, &self.evidence, &mut self.out);
+            self.witness.take_if(|witness| witness.is_idle(now));
+        }
+        if let (true, Some(witness)) = (self.next_gossip() <= now, &mut self.witness) {
+            witness.gossip(now, &self.evidence, &mut self.out);
+        }
+        if self.next_sweep <= now {
+            self.sweep(now);
+        }
+    }
+
+    /// When to call `on_time`.
+    pub fn next_deadline(&self) -> Time {
+        self.heartbeats.next.min(self.next_gossip()).min(self.next_sweep)
+    }
+
+    pub fn poll_datagram(&mut self) -> Option<(NodeId, Datagram)> {
+        self.out.datagrams.pop_front()
+    }
+
+    pub fn has_orders(&self) -> bool {
+        !self.out.orders.is_empty()
+    }
+
+    pub fn poll_order(&mut self) -> Option<Order> {
+        let mut order = self.out.orders.pop_front()?;
+        if let Order::Close { peer, event } = &mut order {
+            *event = self.peers[&*peer].on_close_taken(*event);
+        }
+        Some(order)
+    }
+
+    pub fn set_roster(&mut self, now: Time, roster: Arc<Roster>) {
+        self.peers.retain(|_, peer| {
+            peer.refresh(&self.evidence);
+            !peer.is_forgotten(now, &self.evidence)
+        });
+        let old = self.evidence.set_roster(now, roster);
+        self.heartbeats.set_roster(&self.evidence.roster);
+        if let Some(witness) = &mut self.witness {
+            witness.set_roster(&old, &self.evidence.roster);
+        }
+        self.next_sweep = self.next_sweep.min(now + PROBE);
+    }
+
+    /// A later run of that node has joined, so it is dead and not merely silent.
+    pub fn on_superseded(&mut self, now: Time, peer: NodeId) {
+        self.update(now, peer, |peer, _, out| peer.on_superseded(now, out));
+    }
+
+    /// The core depends on the peer.
+    pub fn watch(&mut self, now: Time, peer: NodeId) {
+        self.update(now, peer, |peer, evidence, _| peer.watch(now, evidence));
+    }
+
+    /// The first frame to or from the peer since the last `Order::Close` or `release`. It watches
+    /// the peer, and dials if there is no link. Repeats are harmless.
+    pub fn use_link(&mut self, now: Time, peer: NodeId) {
+        self.update(now, peer, |peer, evidence, out| {
+            peer.watch(now, evidence);
+            peer.dial(now, out);
+        });
+    }
+
+    /// The core no longer depends on the peer. The driver drops the link, the dials and the queue
+    /// itself, at once.
+    pub fn release(&mut self, now: Time, peer: NodeId) {
+        self.update(now, peer, |peer, _, out| peer.release(now, out));
+    }
+
+    pub fn on_greeting(&mut self, now: Time, greeting: Greeting) {
+        if greeting.peer == self.me {
+            return self.out.order(Order::Refuse { connection: greeting.connection });
+        }
+        self.update(now, greeting.peer, |peer, _, out| peer.on_greeting(now, greeting, out));
+    }
+
+    /// The open link has failed or been closed. Frames for it are dropped by the `Order::Close`
+    /// that follows.
+    pub fn on_link_broken(&mut self, now: Time, peer: NodeId, epoch: Epoch) {
+        self.update(now, peer, |peer, _, out| peer.on_link_broken(now, epoch, out));
+    }
+
+    /// Bytes are outstanding, and none has arrived since `since`. On a direct link the kernel's
+    /// acknowledgements tell, and a closed window is no stall. A detour needs acknowledgements from
+    /// end to end.
+    pub fn on_link_stalled(&mut self, now: Time, peer: NodeId, epoch: Epoch, since: Time) {
+        self.update(now, peer, |peer, _, _| {
+            if let Some(link) = peer.link(epoch) {
+                link.on_stalled(now, since);
+            }
+        });
+    }
+
+    /// A link that was reported as stalled has made progress.
+    pub fn on_link_flowing(&mut self, peer: NodeId, epoch: Epoch) {
+        if let Some(link) = self.peers.get_mut(&peer).and_then(|peer| peer.link(epoch)) {
+            link.on_flowing();
+        }
+    }
+
+    pub fn on_test_passed(&mut self, now: Time, peer: NodeId, route: Route) {
+        self.update(now, peer, |peer, _, out| peer.on_test_passed(now, route, out));
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PeerStatus> {
+        self.peers.values().filter_map(Peer::status)
+    }
+
+    /// How long ago witnesses last proved that the node was in touch.
+    pub fn evidence_age(&self, now: Time, node: NodeId) -> Duration {
+        now.since(self.evidence.proof(node))
+    }
+
+    fn receive(&mut self, now: Time, from: NodeId, Datagram(body): Datagram, carrier: Carrier) {
+        let (me, evidence) = (self.me, &mut self.evidence);
+        match body {
+            _ if from == me => {}
+            Body::Heartbeat { stamp, echo, roster } => {
+                let witness =
+                    self.witness.get_or_insert_with(|| Witness::new(now, me, &evidence.roster));
+                for ages in witness.on_heartbeat(now, from, echo, roster, evidence) {
+                    self.out.send(from, Body::Evidence { stamp: now, echo: stamp, ages });
+                }
+            }
+            Body::Evidence { stamp, echo, ages } if echo <= now => {
+                self.heartbeats.on_answer(from, stamp, &evidence.roster);
+                evidence.prove(from, echo);
+                evidence.absorb(now, &ages, Dating { hop: echo, sent: echo }, |_, _| {});
+            }
+            Body::Evidence { .. } => {}
+            Body::Gossip { stamp, echo, wanted, ages } => {
+                let witness =
+                    self.witness.get_or_insert_with(|| Witness::new(now, me, &evidence.roster));
+                witness.note_partner(now, from, stamp, wanted);
+                witness.on_gossip(now, from, echo, &ages, evidence);
+            }
+            Body::Probe { path, stamp, epoch } if path.target == me => {
+                self.answer(now, path, stamp, epoch, carrier);
+            }
+            Body::Probe { path, stamp, epoch } => {
+                let witness = self.witness.as_ref();
+                let source = witness.and_then(|it| it.source(path.target, &evidence.roster));
+                let probe = |path| Body::Probe { path, stamp, epoch };
+                probes::pass_on(me, path, source, probe, &mut self.out);
+            }
+            Body::Answer { path, echo, epoch, lagging } if path.origin == me => {
+                self.update(now, path.target, |peer, _, out| {
+                    peer.on_epoch(now, epoch, out);
+                    if epoch.session == peer.epoch().session && echo <= now {
+                        peer.on_answer(echo, path.hops, lagging, out);
+                    }
+                });
+            }
+            Body::Answer { path, .. } => {
+                if let Some(previous) = path.before(me) {
+                    self.out.send(previous, body);
+                }
+            }
+        }
+    }
+
+    fn answer(&mut self, now: Time, path: Path, echo: Time, theirs: Epoch, carrier: Carrier) {
+        if theirs > Epoch::default() {
+            self.update(now, path.origin, |peer, _, out| peer.on_epoch(now, theirs, out));
+        }
+        let epoch = self.peers.get(&path.origin).map_or(theirs, Peer::epoch);
+        let answer = Body::Answer { path, echo, epoch, lagging: self.lag >= LAGGING };
+        let peer = path.before(self.me).expect("this node is the path's target");
+        match carrier {
+            Carrier::Network => self.out.send(peer, answer),
+            Carrier::Link => self.out.order(Order::Carry { peer, datagram: Datagram(answer) }),
+        }
+    }
+
+    /// Changes a peer, and plans a sweep for when it next needs one.
+    fn update(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        change: impl FnOnce(&mut Peer, &Evidence, &mut Output),
+    ) {
+        if node == self.me {
+            return;
+        }
+        let peer = self.peers.entry(node).or_insert_with(|| Peer::new(now, self.me, node));
+        let (was_due, epoch) = (peer.due(now, &self.evidence) <= now, peer.epoch());
+        change(peer, &self.evidence, &mut self.out);
+        peer.refresh(&self.evidence);
+        // Answers from a peer that is unsettled anyway must not each cost a sweep of all the others.
+        let earliest = if was_due && epoch == peer.epoch() { now + SWEEP } else { now };
+        self.next_sweep = self.next_sweep.min(peer.due(now, &self.evidence).max(earliest));
+    }
+
+    fn sweep(&mut self, now: Time) {
+        let (mut next, mut queue) = (Time::NEVER, Vec::new());
+        for (index, peer) in self.peers.values_mut().enumerate() {
+            peer.sweep(now, self.lag, &self.evidence, &mut self.out);
+            next = next.min(peer.due(now, &self.evidence));
+            queue.extend(peer.round_due(now).map(|rank| (rank, index)));
+        }
+        self.next_sweep = next.max(now + SWEEP);
+        if self.next_rounds <= now && !queue.is_empty() {
+            self.next_rounds = now + SWEEP;
+            queue.sort_unstable();
+            for &(_, index) in queue.iter().take(ROUNDS_PER_SWEEP) {
+                let witnesses = self.heartbeats.witnesses();
+                self.peers[index].round(now, witnesses, &self.evidence, &mut self.out);
+            }
+        }
+    }
+
+    fn next_gossip(&self) -> Time {
+        let gossiping = self.witness.as_ref().filter(|it| it.gossips(&self.evidence.roster));
+        gossiping.map_or(Time::NEVER, |witness| witness.next_gossip)
+    }
+}

@@ -1,0 +1,130 @@
+//! The probes to one peer, and the passing on of other nodes' probes.
+
+use crate::datagram::{Body, Datagram, Hops, Path};
+use crate::driver::{Epoch, NodeId, Order};
+use crate::limits::*;
+use crate::output::Output;
+use crate::time::Time;
+
+pub(crate) struct Probes {
+    path: Path,
+    inquiry: Option<Inquiry>,
+    /// When the latest probe that was answered had been sent, by any path and by the direct one.
+    pub answered: Time,
+    pub answered_directly: Time,
+    /// A node through which the peer has answered.
+    pub helper: Option<NodeId>,
+    /// What its latest answer said of its main loop.
+    pub peer_lags: bool,
+    rounds: usize,
+}
+
+/// Probes that have not been answered.
+#[derive(Clone, Copy)]
+struct Inquiry {
+    since: Time,
+    last_direct: Time,
+    last_round: Time,
+}
+
+impl Probes {
+    pub fn new(me: NodeId, peer: NodeId) -> Self {
+        Self {
+            path: Path { origin: me, target: peer, hops: Hops::None },
+            inquiry: None,
+            answered: Time::LONG_AGO,
+            answered_directly: Time::LONG_AGO,
+            helper: None,
+            peer_lags: false,
+            rounds: 0,
+        }
+    }
+
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.inquiry.map(|inquiry| inquiry.since)
+    }
+
+    /// When the last round was, if it is time for another.
+    pub fn round_due(&self, now: Time) -> Option<Time> {
+        self.inquiry.map(|inquiry| inquiry.last_round).filter(|&last| now.since(last) >= ROUND)
+    }
+
+    /// The next `ask` probes at once, and the peer has the full time to answer it.
+    pub fn start_over(&mut self) {
+        self.inquiry = None;
+    }
+
+    /// Probes directly, if it is time.
+    pub fn ask(&mut self, now: Time, epoch: Epoch, out: &mut Output) {
+        let new = Inquiry { since: now, last_direct: Time::LONG_AGO, last_round: now };
+        let inquiry = self.inquiry.get_or_insert(new);
+        if now.since(inquiry.last_direct) >= PROBE {
+            inquiry.last_direct = now;
+            out.send(self.path.target, Body::Probe { path: self.path, stamp: now, epoch });
+        }
+    }
+
+    /// Probes directly, over the link, and through the next of this node's witnesses and of the
+    /// pair's relays. The first round goes through the node that last helped.
+    pub fn round(
+        &mut self,
+        now: Time,
+        epoch: Epoch,
+        is_linked: bool,
+        witnesses: impl Iterator<Item = NodeId> + Clone,
+        relays: impl Iterator<Item = NodeId> + Clone,
+        out: &mut Output,
+    ) {
+        let Some(inquiry) = &mut self.inquiry else { return };
+        let is_first = inquiry.last_round == inquiry.since;
+        inquiry.last_round = now;
+        self.rounds += 1;
+        let peer = self.path.target;
+        let witness = in_turn(witnesses.filter(|&node| node != peer), self.rounds);
+        let relay = in_turn(relays.take(ROUTES_MAX), self.rounds);
+        let relay = self.helper.filter(|_| is_first).or(relay).filter(|&it| Some(it) != witness);
+        let probe = Body::Probe { path: self.path, stamp: now, epoch };
+        for to in [Some(peer), witness, relay].into_iter().flatten() {
+            out.send(to, probe.clone());
+        }
+        if is_linked {
+            out.order(Order::Carry { peer, datagram: Datagram(probe) });
+        }
+    }
+
+    pub fn on_answer(&mut self, echo: Time, hops: Hops, lagging: bool) {
+        match hops {
+            Hops::None => self.answered_directly = self.answered_directly.max(echo),
+            Hops::One(helper) => self.helper = Some(helper),
+            Hops::Two(..) => {}
+        }
+        if echo >= self.answered {
+            (self.answered, self.peer_lags) = (echo, lagging);
+        }
+        self.inquiry.take_if(|inquiry| echo >= inquiry.since);
+    }
+}
+
+/// Passes on a probe for another node: straight to it, and also to `source`, the witness from which
+/// this node has its evidence of it.
+pub(crate) fn pass_on(
+    me: NodeId,
+    path: Path,
+    source: Option<NodeId>,
+    probe: impl Fn(Path) -> Body,
+    out: &mut Output,
+) {
+    let (hops, source) = match path.hops {
+        _ if path.contains(me) => return,
+        Hops::None => (Hops::One(me), source.filter(|&source| !path.contains(source))),
+        Hops::One(first) => (Hops::Two(first, me), None),
+        Hops::Two(..) => return,
+    };
+    for to in [Some(path.target), source].into_iter().flatten() {
+        out.send(to, probe(Path { hops, ..path }));
+    }
+}
+
+fn in_turn(mut nodes: impl Iterator<Item = NodeId> + Clone, turn: usize) -> Option<NodeId> {
+    nodes.nth(turn.checked_rem(nodes.clone().count())?)
+}
