@@ -124,19 +124,19 @@ impl Mesh {
 
     /// A later run of that node has joined, so it is dead and not merely silent.
     pub fn on_superseded(&mut self, now: Time, peer: NodeId) {
-        self.update(now, peer, |peer, _, out| peer.on_superseded(now, out));
+        self.update(now, peer, |peer, _, out| peer.on_superseded(out));
     }
 
     /// The core depends on the peer.
     pub fn watch(&mut self, now: Time, peer: NodeId) {
-        self.update(now, peer, |peer, evidence, _| peer.watch(now, evidence));
+        self.update(now, peer, |peer, evidence, out| peer.watch(now, evidence, out));
     }
 
     /// The first frame to or from the peer since the last `Order::Close` or `release`. It watches
     /// the peer, and dials if there is no link. Repeats are harmless.
     pub fn use_link(&mut self, now: Time, peer: NodeId) {
         self.update(now, peer, |peer, evidence, out| {
-            peer.watch(now, evidence);
+            peer.watch(now, evidence, out);
             peer.dial(now, out);
         });
     }

@@ -26,8 +26,9 @@ pub(crate) struct Peer {
     watch: Option<Watch>,
     /// The latest time at which the peer was in touch, or was given the benefit of the doubt.
     proof: Time,
-    /// When it was last given up, or `NEVER` if it is known to be dead.
+    /// When it was last given up.
     lost: Time,
+    is_dead: bool,
     /// How many of its `Order::Close` the driver has yet to take, and whether one of them is a loss.
     /// Until then, what the core asks for was meant for the link or the session that has ended.
     closes_untaken: u32,
@@ -56,6 +57,7 @@ impl Peer {
             watch: None,
             proof: Time::LONG_AGO,
             lost: Time::LONG_AGO,
+            is_dead: false,
             closes_untaken: 0,
             loss_untaken: false,
             link: Link::new(id),
@@ -74,7 +76,7 @@ impl Peer {
         (watched || route.is_some()).then_some(status)
     }
 
-    pub fn watch(&mut self, now: Time, evidence: &Evidence) {
+    pub fn watch(&mut self, now: Time, evidence: &Evidence, out: &mut Output) {
         if self.watch.is_some() || self.loss_untaken {
             return;
         }
@@ -85,6 +87,9 @@ impl Peer {
         self.probes.start_over();
         self.watch =
             Some(Watch { suspected: false, reprieve: now + LAST_CALL, reprieved_on: None });
+        if self.is_dead || now.since(self.proof) >= FRESH {
+            self.suspect(out);
+        }
     }
 
     pub fn dial(&mut self, now: Time, out: &mut Output) {
@@ -112,11 +117,10 @@ impl Peer {
         self.watch.and(event)
     }
 
-    pub fn on_superseded(&mut self, now: Time, out: &mut Output) {
-        if self.watch.is_some() || self.link.exists() {
-            self.give_up(now, out);
-        }
-        (self.proof, self.lost) = (Time::LONG_AGO, Time::NEVER);
+    /// The loss still waits for the deadline, which the core needs for a failover.
+    pub fn on_superseded(&mut self, out: &mut Output) {
+        self.is_dead = true;
+        self.suspect(out);
     }
 
     /// The peer has named its epoch.
@@ -188,9 +192,7 @@ impl Peer {
     }
 
     pub fn refresh(&mut self, evidence: &Evidence) {
-        if self.lost < Time::NEVER {
-            self.proof = self.proof.max(evidence.proof(self.id));
-        }
+        self.proof = self.proof.max(evidence.proof(self.id));
     }
 
     /// Probes, suspects, tries other routes or gives up, as the time requires.
@@ -210,13 +212,11 @@ impl Peer {
             return self.probes.start_over();
         }
         self.probes.ask(now, self.epoch, out);
-        if let Some(watch) = &mut self.watch
+        if self.watch.is_some()
             && is_in_doubt
             && self.probes.unanswered_since().is_some_and(|since| now.since(since) >= SUSPICION)
         {
-            if !std::mem::replace(&mut watch.suspected, true) {
-                out.order(Order::Report { peer: self.id, event: PeerEvent::Suspected });
-            }
+            self.suspect(out);
             // Where datagrams are blocked, or the peer lacks this node's key, only a link gets through.
             self.dial(now, out);
         }
@@ -264,7 +264,7 @@ impl Peer {
     /// The peer has not named the present epoch, and may be alive to hear of it.
     fn has_news(&self, now: Time, evidence: &Evidence) -> bool {
         self.their_epoch < self.epoch
-            && self.lost < Time::NEVER
+            && !self.is_dead
             && (now.since(self.changed) < DEADLINE || evidence.roster.place(self.id).is_some())
     }
 
@@ -294,6 +294,12 @@ impl Peer {
         let helper = helper.filter(|_| now.since(answered_directly) > FRESH);
         let relays = helper.into_iter().chain(relays(now, self.me, self.id, evidence));
         self.link.advance(now, self.me, known, relays, out)
+    }
+
+    fn suspect(&mut self, out: &mut Output) {
+        if self.watch.as_mut().is_some_and(|watch| !std::mem::replace(&mut watch.suspected, true)) {
+            out.order(Order::Report { peer: self.id, event: PeerEvent::Suspected });
+        }
     }
 
     fn give_up(&mut self, now: Time, out: &mut Output) {
