@@ -8,6 +8,7 @@
 mod hosted;
 mod leash;
 mod plan;
+mod preload;
 mod warden;
 
 use driftline_node::program::Programs;

@@ -3,8 +3,11 @@
 use std::ffi::OsString;
 use std::time::Duration;
 
+use bytes::Bytes;
 use driftline_core::{Direction, NodeId};
 use serde::{Deserialize, Serialize};
+
+use crate::preload;
 
 /// What to run. The stage is given, in this order: a socket of messages for [`Order`]s and
 /// [`Report`]s, its standard error, its input and, unless that is a listener, its output and a
@@ -20,6 +23,8 @@ pub struct Plan {
     /// Plain kernel pipes everywhere, so that a write returns before it is saved.
     pub buffered: bool,
     pub inherited: Vec<Inherited>,
+    /// The stage fills this in. It moves along, as a program needs the very bytes that it has mapped.
+    pub preload: Bytes,
 }
 
 /// A pipe that the program has besides its standard three.
@@ -54,8 +59,15 @@ impl Plan {
         [stdin, output(1), output(2)].into_iter().chain(inherited).collect()
     }
 
-    /// A plan comes from a client, which may have put anything in it.
-    pub(crate) fn check(&self) -> Result<(), &'static str> {
+    /// Checks a plan that has come from a client, and adds the preloaded library if it is needed.
+    pub(crate) fn complete(&mut self) -> Result<(), &'static str> {
+        let has_fuse = self.ports().iter().any(|port| port.is_fused);
+        preload::set(&mut self.environment, has_fuse);
+        self.preload = Bytes::from_static(if has_fuse { preload::LIBRARY } else { &[] });
+        self.check()
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
         if self.inherited.len() > Self::INHERITED_MAX {
             Err("it inherits too many pipes")
         } else if self.inherited.iter().any(|it| it.number < 3) {
@@ -95,6 +107,12 @@ pub enum Report {
     Leaving,
     /// The move is off; with the reason, if the client had ordered it.
     Stayed(Option<String>),
+    /// The program waits for this input, by its place in [`Plan::inherited`]. The answer is one write
+    /// of at most so many bytes, or the stream's end.
+    Wants {
+        inherited: usize,
+        bytes: u32,
+    },
     /// Bytes may be missing, in the way that this says.
     Loss(String),
     /// The program could not be run. Like `Exited`, it is the last.

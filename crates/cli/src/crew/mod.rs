@@ -125,6 +125,7 @@ impl Crew {
             input,
             buffered: self.options.buffered_writes,
             inherited: Vec::new(),
+            preload: Default::default(),
         })
     }
 
@@ -247,6 +248,7 @@ impl Crew {
                 }
                 return None;
             }
+            Ok(Some(Report::Wants { .. })) => return None,
             Ok(Some(Report::Loss(how))) => {
                 complain(format!("{who} on {at}: {how}"));
                 return Some(News::Loss);

@@ -2,9 +2,11 @@
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::thread;
 
 use anyhow::{Context, Result};
-use driftline_client::{Cause, Stream};
+use driftline_client::{Cause, Direction, Stream};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
@@ -32,8 +34,24 @@ pub fn feed(to: Stream) -> io::Result<()> {
 /// Until `from` ends, or nobody reads `to`; then its writer gets the broken pipe. The loss of a
 /// writer is not reported here, as that is a stage, and is missed anyway.
 pub fn drain(from: Stream, to: impl AsFd) -> Result<()> {
+    let (done, _running) = io::pipe()?;
+    let (from, watched) = (Arc::new(from), to.as_fd().try_clone_to_owned()?);
+    let stream = from.clone();
+    // A stage that writes nothing is still to learn from `poll` that nobody reads.
+    thread::spawn(move || {
+        let mut both = [watched.as_fd(), done.as_fd()]
+            .map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
+        if rustix::io::retry_on_intr(|| poll(&mut both, None)).is_ok()
+            && both[1].revents().is_empty()
+        {
+            stream.half_close(Direction::Read).ok();
+        }
+    });
     loop {
         let data = match from.receive(CHUNK_BYTES) {
+            Err(error) if matches!(error.cause(), Cause::Cancelled | Cause::BadDescriptor) => {
+                return Ok(());
+            }
             Ok(Some(message)) => message.data,
             Ok(None) => return Ok(()),
             Err(error) if error.cause() == Cause::WriterLost => continue,

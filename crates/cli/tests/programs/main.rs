@@ -6,6 +6,7 @@
 #[allow(dead_code, reason = "the sandbox needs it, and nothing here runs a benchmark")]
 #[path = "../end_to_end/benched.rs"]
 mod benched;
+mod descriptors;
 mod fifos;
 mod loss;
 mod moves;

@@ -1,13 +1,18 @@
-//! The server of a FUSE file system whose root is one file that cannot seek.
+//! The server of a FUSE file system whose root is one file that stands for an end of a pipe.
 //!
-//! It answers at once whatever does not concern the stream. Layouts are those of `linux/fuse.h`.
+//! It answers at once whatever does not concern the stream, and as a pipe would wherever the kernel
+//! lets it. Layouts are those of `linux/fuse.h`.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use bytes::{Buf, BufMut, Bytes};
+use rustix::event::PollFlags;
 use rustix::io::Errno;
+
+use crate::preload::MARK_NANOSECONDS;
 
 /// The kernel splits a longer write, and sends each part once the one before is answered.
 const WRITE_BYTES_MAX: usize = 1 << 20;
@@ -16,6 +21,10 @@ const REQUEST_HEAD_BYTES: usize = 40;
 const WRITE_HEAD_BYTES: usize = 40;
 /// Libraries size their buffers by this, and each write is a round trip.
 const BLOCK_BYTES: u32 = 64 << 10;
+/// The size that an input claims. At size zero the kernel would tell `splice` and `sendfile` that the
+/// input has ended, and programs that trust `fstat` would take it for empty. At this size they fail.
+/// It is a whole number of pages, as `wc -c` believes any other size without reading.
+const INPUT_BYTES: u64 = 1 << 62;
 
 const FORGET: u32 = 2;
 const GETATTR: u32 = 3;
@@ -27,19 +36,33 @@ const STATFS: u32 = 17;
 const RELEASE: u32 = 18;
 const INIT: u32 = 26;
 const INTERRUPT: u32 = 36;
+const POLL: u32 = 40;
 const BATCH_FORGET: u32 = 42;
+const FALLOCATE: u32 = 43;
+const NOTIFY_POLL: i32 = 1;
 
 /// `ATOMIC_O_TRUNC`, `BIG_WRITES` and `MAX_PAGES`.
 const INIT_FLAGS: u32 = 1 << 3 | 1 << 5 | 1 << 22;
 /// `DIRECT_IO`, `NONSEEKABLE`, `STREAM` and `NOFLUSH`.
 const OPEN_FLAGS: u32 = 1 | 1 << 2 | 1 << 4 | 1 << 5;
+const FATTR_SIZE: u32 = 1 << 3;
+/// Set on a program's own read, and not on one by which the kernel fills its page cache.
+const READ_LOCKOWNER: u32 = 1 << 1;
 
 thread_local! {
     /// The kernel wants room for the longest request in every read.
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; WRITE_BYTES_MAX + PAGE_BYTES]);
 }
 
-pub(super) struct Fuse(pub OwnedFd);
+pub(super) struct Fuse {
+    device: OwnedFd,
+    size: u64,
+    opens: u64,
+    /// For each open file that has been polled, the handle by which the kernel wakes its waiters.
+    polled: BTreeMap<u64, u64>,
+    /// What `poll` answers.
+    readiness: PollFlags,
+}
 
 /// A thread that waits in a system call.
 #[derive(Clone, Copy)]
@@ -47,6 +70,8 @@ pub(super) struct Caller {
     pub request: u64,
     pub thread: i32,
     pub is_read: bool,
+    /// Its file has `O_NONBLOCK`.
+    pub is_nonblocking: bool,
 }
 
 pub(super) enum Event {
@@ -54,14 +79,21 @@ pub(super) enum Event {
     Write(Caller, Bytes),
     /// The thread that made this request has a signal, and waits even if that is `SIGKILL`.
     Interrupt(u64),
+    /// A `poll` has been answered.
+    Polled,
     Answered,
     /// The last descriptor was closed.
     Closed,
 }
 
 impl Fuse {
-    pub fn next(&self) -> io::Result<Option<Event>> {
-        BUFFER.with_borrow_mut(|buffer| match rustix::io::read(&self.0, &mut buffer[..]) {
+    pub fn new(device: OwnedFd, is_input: bool) -> Self {
+        let size = if is_input { INPUT_BYTES } else { 0 };
+        Self { device, size, opens: 0, polled: BTreeMap::new(), readiness: PollFlags::empty() }
+    }
+
+    pub fn next(&mut self) -> io::Result<Option<Event>> {
+        BUFFER.with_borrow_mut(|buffer| match rustix::io::read(&self.device, &mut buffer[..]) {
             Ok(size) => Ok(Some(self.on_request(&buffer[..size]))),
             Err(Errno::AGAIN) => Ok(None),
             Err(Errno::NODEV | Errno::CONNABORTED) => Ok(Some(Event::Closed)),
@@ -81,17 +113,43 @@ impl Fuse {
         self.send(request, -error.raw_os_error(), &[]);
     }
 
-    fn on_request(&self, bytes: &[u8]) -> Event {
+    /// Whether some file that is still open has ever been polled.
+    pub fn is_polled(&self) -> bool {
+        !self.polled.is_empty()
+    }
+
+    /// Wakes those who poll, if there is something new for them.
+    pub fn set_readiness(&mut self, readiness: PollFlags) {
+        if !std::mem::replace(&mut self.readiness, readiness).contains(readiness) {
+            self.polled.values().for_each(|it| self.send(0, NOTIFY_POLL, &it.to_ne_bytes()));
+        }
+    }
+
+    fn on_request(&mut self, bytes: &[u8]) -> Event {
         let (head, mut body) = bytes.split_at(REQUEST_HEAD_BYTES);
         let (opcode, request) = ((&head[4..]).get_u32_ne(), (&head[8..]).get_u64_ne());
-        let caller =
-            Caller { request, thread: (&head[32..]).get_i32_ne(), is_read: opcode == READ };
+        let caller = || Caller {
+            request,
+            thread: (&head[32..]).get_i32_ne(),
+            is_read: opcode == READ,
+            is_nonblocking: (&body[32..]).get_i32_ne() & libc::O_NONBLOCK != 0,
+        };
         match opcode {
-            READ => return Event::Read(caller, (&body[16..]).get_u32_ne()),
+            // Bytes in the page cache would be gone from the stream, whether or not anybody read them.
+            // On this error the callers of `splice` and `sendfile` go back to `read`.
+            READ if (&body[20..]).get_u32_ne() & READ_LOCKOWNER == 0 => {
+                self.fail(request, Errno::INVAL);
+            }
+            READ => return Event::Read(caller(), (&body[16..]).get_u32_ne()),
             WRITE => {
-                return Event::Write(caller, Bytes::copy_from_slice(&body[WRITE_HEAD_BYTES..]));
+                return Event::Write(caller(), Bytes::copy_from_slice(&body[WRITE_HEAD_BYTES..]));
             }
             INTERRUPT => return Event::Interrupt(body.get_u64_ne()),
+            POLL => {
+                self.polled.insert(body.get_u64_ne(), body.get_u64_ne());
+                self.reply(request, &structure(8, &[(0, self.readiness.bits().into())]));
+                return Event::Polled;
+            }
             INIT => {
                 let mut init = structure(
                     28,
@@ -101,24 +159,48 @@ impl Fuse {
                 init.resize(64, 0);
                 self.reply(request, &init);
             }
-            GETATTR | SETATTR => {
-                let (inode, mode, links) = ((16, 1), (76, libc::S_IFREG | 0o666), (80, 1));
-                self.reply(request, &structure(104, &[inode, mode, links, (96, BLOCK_BYTES)]));
+            // A program that lengthens its output this way counts on zeroes that would never come.
+            SETATTR if body.get_u32_ne() & FATTR_SIZE != 0 => self.fail(request, Errno::INVAL),
+            FALLOCATE => self.fail(request, Errno::SPIPE),
+            GETATTR | SETATTR => self.reply(request, &self.attributes()),
+            OPEN => {
+                self.opens += 1;
+                let mut opened = structure(16, &[(8, OPEN_FLAGS)]);
+                (&mut opened[..]).put_u64_ne(self.opens);
+                self.reply(request, &opened);
             }
-            OPEN => self.reply(request, &structure(16, &[(8, OPEN_FLAGS)])),
             STATFS => self.reply(request, &structure(80, &[(40, BLOCK_BYTES)])),
-            RELEASE => self.reply(request, &[]),
+            RELEASE => {
+                self.polled.remove(&body.get_u64_ne());
+                self.reply(request, &[]);
+            }
             FORGET | BATCH_FORGET => {}
+            // The kernel then lets `fsync` succeed, which is true: each write that returned is saved.
             _ => self.fail(request, Errno::NOSYS),
         }
         Event::Answered
+    }
+
+    fn attributes(&self) -> Vec<u8> {
+        let (mark, mode, links) = ((68, MARK_NANOSECONDS), (76, libc::S_IFREG | 0o666), (80, 1));
+        let mut attributes = structure(104, &[mark, mode, links, (96, BLOCK_BYTES)]);
+        let mut inode_and_size = &mut attributes[16..];
+        inode_and_size.put_u64_ne(1);
+        inode_and_size.put_u64_ne(self.size);
+        attributes
     }
 
     /// A reply fails only if its request has gone.
     fn send(&self, request: u64, error: i32, body: &[u8]) {
         let mut head = structure(8, &[(0, 16 + body.len() as u32), (4, error.cast_unsigned())]);
         head.put_u64_ne(request);
-        rustix::io::writev(&self.0, &[IoSlice::new(&head), IoSlice::new(body)]).ok();
+        rustix::io::writev(&self.device, &[IoSlice::new(&head), IoSlice::new(body)]).ok();
+    }
+}
+
+impl AsFd for Fuse {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.device.as_fd()
     }
 }
 

@@ -1,17 +1,24 @@
-//! A program's standard input. A kernel pipe is kept full; a FUSE file takes bytes from the stream
+//! One of a program's inputs. A kernel pipe is kept full; a FUSE file takes bytes from the stream
 //! only for a read in progress.
+//!
+//! Behind an inherited input is a pipe of the client's, which others may read too. So the client
+//! takes bytes from that only when the stage asks, which it does for a `poll` as well as for a read.
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use driftline_core::{CallError, CallId, Descriptor, Direction, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
+use rustix::event::PollFlags;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::fuse::{Caller, Event};
 use super::pipe::Errand;
 use super::turn::{CHUNK_BYTES, End, Turn};
+use super::watch::Watch;
+use crate::Report;
 use crate::leash::{Cause, ToWarden};
 
 #[derive(Serialize, Deserialize)]
@@ -19,7 +26,8 @@ pub(super) struct Input {
     from: Descriptor,
     /// Its place among the plan's ports.
     pub stream: usize,
-    reading: Option<CallId>,
+    source: Source,
+    reading: Option<Reading>,
     /// Read from the stream, and not yet by the program.
     unfed: Bytes,
     ended: bool,
@@ -28,20 +36,65 @@ pub(super) struct Input {
     /// With the most that each wants.
     #[serde(skip)]
     readers: VecDeque<(Caller, u32)>,
+    /// A read that would not wait has just found the stream empty.
+    #[serde(skip)]
+    found_empty: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Source {
+    /// Its writers need no asking. It is watched only for a program that polls.
+    Stream { watch: Watch, is_readable: bool },
+    Client {
+        /// The size of the program's last read, which is what a `poll` asks for.
+        read_bytes: u32,
+        /// The program has found nothing to read, and may be waiting in `poll`.
+        is_hungry: bool,
+        /// How many bytes were asked for, if none has come yet.
+        asked: Option<u32>,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Reading {
+    call: CallId,
+    may_wait: bool,
 }
 
 impl Input {
     pub fn new(from: Descriptor, stream: usize) -> Self {
-        let (unfed, readers) = Default::default();
-        Self { from, stream, reading: None, unfed, ended: false, end: None, readers }
+        let source = match stream {
+            0 => Source::Stream { watch: Watch::default(), is_readable: false },
+            _ => Source::Client { read_bytes: 1, is_hungry: false, asked: None },
+        };
+        let (reading, unfed, ended, end, readers, found_empty) = Default::default();
+        Self { from, stream, source, reading, unfed, ended, end, readers, found_empty }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        self.reading == Some(call)
+        self.reading.is_some_and(|it| it.call == call)
+            || matches!(&self.source, Source::Stream { watch, .. } if watch.awaits(call))
     }
 
     /// Fails if the input was cut short. The program sees its end, as a pipe can say no more.
-    pub fn completed(&mut self, result: Result<Reply, CallError>) -> Result<(), CallError> {
+    pub fn completed(
+        &mut self,
+        call: CallId,
+        result: Result<Reply, CallError>,
+    ) -> Result<(), CallError> {
+        match &mut self.source {
+            Source::Stream { watch, is_readable } => {
+                let was_watch = watch.completed(call);
+                *is_readable = was_watch && result != Err(CallError::Overloaded);
+                if was_watch {
+                    return Ok(());
+                }
+            }
+            Source::Client { is_hungry, asked, .. } if result.is_ok() => {
+                (*is_hungry, *asked) = (false, None);
+            }
+            Source::Client { .. } => {}
+        }
         self.reading = None;
         match result {
             Ok(Reply::Data { mut chunks, .. }) if chunks.len() == 1 => {
@@ -52,7 +105,8 @@ impl Input {
                 chunks.iter().for_each(|chunk| joined.extend_from_slice(chunk));
                 self.unfed = joined.freeze();
             }
-            Err(CallError::Cancelled | CallError::WouldBlock | CallError::Overloaded) => {}
+            Err(CallError::WouldBlock | CallError::TimedOut) => self.found_empty = true,
+            Err(CallError::Cancelled | CallError::Overloaded) => {}
             last => {
                 self.ended = true;
                 last?;
@@ -62,20 +116,18 @@ impl Input {
     }
 
     pub fn pump(&mut self, turn: &mut Turn) -> io::Result<()> {
-        let wanted = match self.end {
-            Some(End::Pipe(_)) => self.fill_pipe(turn)?,
-            Some(End::Fuse(_)) => self.serve(turn)?,
-            _ => None,
-        };
-        if let Some(max) = wanted.filter(|_| turn.may_call && self.reading.is_none()) {
-            self.reading = Some(turn.cx.call(Request::Read { from: self.from, max }));
+        if let Some(End::Pipe(_)) = self.end {
+            return self.fill_pipe(turn);
         }
+        self.take_requests(turn)?;
+        self.answer_readers();
+        self.read_for_readers(turn);
+        self.show_readiness(turn);
         Ok(())
     }
 
-    /// Says how much to read next.
-    fn fill_pipe(&mut self, turn: &mut Turn) -> io::Result<Option<u32>> {
-        let Some(End::Pipe(pipe)) = &mut self.end else { return Ok(None) };
+    fn fill_pipe(&mut self, turn: &mut Turn) -> io::Result<()> {
+        let Some(End::Pipe(pipe)) = &mut self.end else { return Ok(()) };
         match pipe.outcome() {
             Some(Ok(written)) => self.unfed.advance(written.len()),
             Some(Err(Errno::PIPE)) if !turn.frozen => self.close(turn),
@@ -83,25 +135,27 @@ impl Input {
             Some(Err(error)) => return Err(error.into()),
         }
         if turn.frozen {
-            return Ok(None);
+            return Ok(());
         }
         if let (Some(End::Pipe(pipe)), false) = (&mut self.end, self.unfed.is_empty()) {
             pipe.begin(Errand::Write(self.unfed.clone()));
-            return Ok(None);
-        }
-        if self.ended {
+        } else if self.ended {
             self.end = None;
             turn.leash.send(&ToWarden::EndInput, &[])?;
+        } else {
+            self.read(turn, CHUNK_BYTES as u32, true);
         }
-        Ok((!self.ended).then_some(CHUNK_BYTES as u32))
+        Ok(())
     }
 
-    /// Says how much to read next.
-    fn serve(&mut self, turn: &mut Turn) -> io::Result<Option<u32>> {
-        let Some(End::Fuse(fuse)) = &self.end else { return Ok(None) };
+    fn take_requests(&mut self, turn: &mut Turn) -> io::Result<()> {
+        let Some(End::Fuse(fuse)) = &mut self.end else { return Ok(()) };
         for event in turn.events(fuse)? {
             match event {
-                Event::Read(caller, max) => self.readers.push_back((caller, max)),
+                // If a read of over 1 MiB got all of its first part, the kernel would wait for more.
+                Event::Read(caller, max) => {
+                    self.readers.push_back((caller, max.min(CHUNK_BYTES as u32)));
+                }
                 Event::Write(caller, _) => fuse.fail(caller.request, Errno::BADF),
                 Event::Interrupt(request) => {
                     let at = self.readers.iter().position(|(it, _)| it.request == request);
@@ -110,24 +164,89 @@ impl Input {
                     };
                     turn.fail(self.stream, caller, Cause::Signal)?;
                     // Across a move the call stays, for the read that starts again.
-                    if let Some(call) = self.reading.filter(|_| !turn.frozen) {
-                        turn.cx.cancel(call);
+                    if let Some(reading) = self.reading.filter(|_| !turn.frozen) {
+                        turn.cx.cancel(reading.call);
+                    }
+                }
+                Event::Polled => {
+                    if let Source::Client { is_hungry, .. } = &mut self.source {
+                        *is_hungry = self.unfed.is_empty();
                     }
                 }
                 Event::Closed if !turn.frozen => {
                     self.end = None;
                     self.close(turn);
-                    return Ok(None);
+                    return Ok(());
                 }
                 Event::Closed | Event::Answered => {}
             }
         }
-        while let Some((caller, max)) =
-            self.readers.pop_front_if(|_| self.ended || !self.unfed.is_empty())
-        {
-            fuse.reply(caller.request, &self.unfed.split_to(self.unfed.len().min(max as usize)));
+        Ok(())
+    }
+
+    fn answer_readers(&mut self) {
+        let Some(End::Fuse(fuse)) = &mut self.end else { return };
+        let would_wait = std::mem::take(&mut self.found_empty)
+            || self.reading.is_some_and(|it| it.may_wait)
+            || matches!(self.source, Source::Client { .. });
+        self.readers.retain(|&(caller, max)| {
+            let count = self.unfed.len().min(max as usize);
+            if count > 0 || self.ended {
+                fuse.reply(caller.request, &self.unfed.split_to(count));
+            } else if caller.is_nonblocking && would_wait {
+                fuse.fail(caller.request, Errno::AGAIN);
+            } else {
+                return true;
+            }
+            // After a short read, the user of an edge-triggered `epoll` waits for the next edge.
+            fuse.set_readiness(PollFlags::empty());
+            if let Source::Client { read_bytes, is_hungry, .. } = &mut self.source {
+                (*read_bytes, *is_hungry) = (max, caller.is_nonblocking && count < max as usize);
+            }
+            false
+        });
+    }
+
+    fn read_for_readers(&mut self, turn: &mut Turn) {
+        let first = self.readers.front().copied();
+        match &mut self.source {
+            _ if self.ended || !turn.may_call => {}
+            Source::Stream { .. } => {
+                first.into_iter().for_each(|(it, max)| self.read(turn, max, !it.is_nonblocking));
+            }
+            Source::Client { read_bytes, is_hungry, asked } => {
+                let wanted = first.map(|(_, max)| max).or(is_hungry.then_some(*read_bytes));
+                let Some(wanted) = wanted else { return };
+                let max = *asked.get_or_insert_with(|| {
+                    turn.line.tell(Report::Wants { inherited: self.stream - 3, bytes: wanted });
+                    wanted
+                });
+                self.read(turn, max, true);
+            }
         }
-        Ok(self.readers.front().map(|&(_, max)| max))
+    }
+
+    fn show_readiness(&mut self, turn: &mut Turn) {
+        let Some(End::Fuse(fuse)) = &mut self.end else { return };
+        let mut has_bytes = !self.unfed.is_empty();
+        if let (Source::Stream { watch, is_readable }, false) = (&mut self.source, self.ended) {
+            has_bytes |= *is_readable;
+            if !has_bytes && fuse.is_polled() && self.reading.is_none() {
+                watch.start(turn, self.from, &[Interest::Readable]);
+            }
+        }
+        let mut readiness = PollFlags::empty();
+        readiness.set(PollFlags::IN | PollFlags::RDNORM, has_bytes);
+        readiness.set(PollFlags::HUP, self.ended);
+        fuse.set_readiness(readiness);
+    }
+
+    fn read(&mut self, turn: &mut Turn, max: u32, may_wait: bool) {
+        if turn.may_call && self.reading.is_none() {
+            let (read, timeout) = (Request::Read { from: self.from, max }, Duration::ZERO);
+            let call = turn.cx.call_within(read, (!may_wait).then_some(timeout));
+            self.reading = Some(Reading { call, may_wait });
+        }
     }
 
     /// The program has closed its input, so the writer is to get a broken pipe.

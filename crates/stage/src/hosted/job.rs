@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fuse::Fuse;
 use super::input::Input;
+use super::line::Line;
 use super::output::Output;
 use super::pipe::Pipe;
 use super::turn::{End, Turn};
@@ -57,7 +58,8 @@ impl Job {
             if port.is_input {
                 inputs.push(Input::new(descriptor, stream));
             } else {
-                outputs.push(Output::new(descriptor, stream));
+                let is_socket = stream == 1 && plan.input == crate::Input::Listener;
+                outputs.push(Output::new(descriptor, stream, is_socket));
             }
         }
         Self {
@@ -96,7 +98,10 @@ impl Job {
 
     /// The program's exit status, once all that it wrote is saved.
     pub fn outcome(&self) -> Option<u8> {
-        self.status.filter(|_| self.outputs.iter().all(Output::is_done))
+        // What it left in the background may hold an inherited pipe without knowing of it.
+        let (standard, inherited) = self.outputs.split_at(2);
+        let is_over = standard.iter().all(Output::is_done) && inherited.iter().all(Output::is_idle);
+        self.status.filter(|_| is_over)
     }
 
     /// If the warden has gone, the next `pump` finds out.
@@ -125,9 +130,9 @@ impl Job {
         result: Result<Reply, CallError>,
     ) -> Result<(), String> {
         let (stream, result) = if let Some(it) = self.inputs.iter_mut().find(|it| it.awaits(call)) {
-            (it.stream, it.completed(result))
+            (it.stream, it.completed(call, result))
         } else if let Some(it) = self.outputs.iter_mut().find(|it| it.awaits(call)) {
-            (it.stream, it.completed(call, result.map(drop)))
+            (it.stream, it.completed(call, result))
         } else {
             return Ok(());
         };
@@ -143,12 +148,13 @@ impl Job {
     pub fn pump(
         &mut self,
         cx: &mut Context,
+        line: &mut Line,
         frozen: bool,
         may_call: bool,
     ) -> io::Result<Option<Progress>> {
         let progress = self.hear_warden(cx)?;
         let Some(leash) = &self.leash else { return Ok(progress) };
-        let mut turn = Turn { cx, leash, frozen, may_call };
+        let mut turn = Turn { cx, leash, line, frozen, may_call };
         self.inputs.iter_mut().try_for_each(|input| input.pump(&mut turn))?;
         self.outputs.iter_mut().try_for_each(|output| output.pump(&mut turn))?;
         if !self.pipes().any(Pipe::is_busy) {
@@ -202,14 +208,14 @@ impl Job {
             return Err(Errno::MFILE.into());
         }
         for (stream, file) in files.into_iter().enumerate() {
-            let is_fused = self.ports[stream].is_fused;
+            let Port { is_fused, is_input, .. } = self.ports[stream];
             let Some(end) = self.end(stream) else { continue };
             match end.insert(if is_fused {
-                End::Fuse(Fuse(file))
+                End::Fuse(Fuse::new(file, is_input))
             } else {
                 End::Pipe(Pipe::new(file)?)
             }) {
-                End::Fuse(Fuse(device)) => cx.watch(device)?,
+                End::Fuse(fuse) => cx.watch(fuse)?,
                 End::Pipe(pipe) => cx.watch(pipe)?,
             }
         }

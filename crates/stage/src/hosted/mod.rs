@@ -10,6 +10,7 @@ mod line;
 mod output;
 mod pipe;
 mod turn;
+mod watch;
 
 use std::io;
 use std::time::{Duration, Instant, SystemTime};
@@ -59,9 +60,9 @@ enum Work {
 
 impl Stage {
     pub fn launch(plan: Bytes) -> Result<Box<dyn Program>, String> {
-        let plan: Plan =
+        let mut plan: Plan =
             postcard::from_bytes(&plan).map_err(|it| format!("its plan is malformed: {it}"))?;
-        plan.check()?;
+        plan.complete()?;
         Ok(Box::new(Self {
             plan,
             line: Line::default(),
@@ -101,7 +102,9 @@ impl Stage {
     fn pump(&mut self, cx: &mut Context) {
         let frozen = self.frozen_at.is_some();
         let may_call = !frozen && !self.resting;
-        match self.job().map(|job| job.pump(cx, frozen, may_call)) {
+        let Self { work, line, .. } = self;
+        let job = if let Work::Running(job) = work { Some(job) } else { None };
+        match job.map(|job| job.pump(cx, line, frozen, may_call)) {
             Some(Ok(Some(Progress::Restored))) if self.restoring => cx.restored(Ok(())),
             Some(Ok(Some(Progress::Dumped(result)))) => cx.saved(result),
             Some(Err(error)) => self.on_failure(cx, &error),

@@ -1,4 +1,4 @@
-//! A program's standard output or error. A write to a FUSE file is answered once it is saved; a
+//! One of a program's outputs. A write to a FUSE file is answered once it is saved; a
 //! kernel pipe is emptied as fast as its contents are.
 //!
 //! A thread cannot be dumped inside a FUSE request, and a write that meets a move cannot be called
@@ -7,22 +7,31 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, Direction, Request};
+use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
+use rustix::event::PollFlags;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::fuse::{Caller, Event};
 use super::pipe::{Errand, Outcome};
 use super::turn::{CHUNK_BYTES, End, Turn};
+use super::watch::Watch;
 use crate::leash::{Cause, Remedy};
+
+/// A kernel pipe takes this much whatever its reader does, so a program that writes less need not
+/// expect `EAGAIN`. Until then a non-blocking write waits like any other.
+const PIPE_BYTES: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Output {
     pub to: Descriptor,
     /// Its place among the plan's ports.
     pub stream: usize,
+    /// It is a connection, which the program also reads.
+    is_socket: bool,
     /// The stream has been told that nothing more will come.
     is_shut: bool,
     /// From a kernel pipe, one at most.
@@ -31,7 +40,13 @@ pub(super) struct Output {
     repeats: BTreeMap<i32, usize>,
     /// What comes before the contents of the kernel pipe.
     unpiped: Bytes,
+    saved_bytes: usize,
     broken: bool,
+    /// Waits for the reader to go, of which an idle program learns from `poll`.
+    reader: Watch,
+    /// A non-blocking write has been refused, and `room` has not ended since.
+    is_full: bool,
+    room: Watch,
     #[serde(skip)]
     pub end: Option<End>,
     /// The program has closed it, or it is a broken kernel pipe.
@@ -52,6 +67,8 @@ struct Write {
 enum Progress {
     Unsent,
     Sent(CallId),
+    /// It was not to wait, and would have had to.
+    Refused,
     Saved,
 }
 
@@ -62,16 +79,20 @@ struct Waiter {
 }
 
 impl Output {
-    pub fn new(to: Descriptor, stream: usize) -> Self {
-        let (writes, repeats, unpiped) = Default::default();
+    pub fn new(to: Descriptor, stream: usize, is_socket: bool) -> Self {
         Self {
             to,
             stream,
+            is_socket,
             is_shut: false,
-            writes,
-            repeats,
-            unpiped,
+            writes: Vec::new(),
+            repeats: BTreeMap::new(),
+            unpiped: Bytes::new(),
+            saved_bytes: 0,
             broken: false,
+            reader: Watch::default(),
+            is_full: false,
+            room: Watch::default(),
             end: None,
             closed: false,
         }
@@ -79,32 +100,52 @@ impl Output {
 
     /// Nothing more will come, and all that came is saved, or never will be.
     pub fn is_done(&self) -> bool {
-        self.closed && !self.writes.iter().any(|write| write.progress != Progress::Saved)
+        self.closed && self.is_idle()
+    }
+
+    /// All that has come so far is saved, or never will be. A kernel pipe cannot say so until it ends.
+    pub fn is_idle(&self) -> bool {
+        !matches!(self.end, Some(End::Pipe(_)))
+            && self.writes.iter().all(|write| write.progress == Progress::Saved)
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
         self.writes.iter().any(|write| write.progress == Progress::Sent(call))
+            || self.reader.awaits(call)
+            || self.room.awaits(call)
     }
 
     /// Fails if the reader was lost. The program gets a broken pipe, as if that had closed.
     pub fn completed(
         &mut self,
         call: CallId,
-        result: Result<(), CallError>,
+        result: Result<Reply, CallError>,
     ) -> Result<(), CallError> {
-        let (progress, result) = match result {
-            Ok(()) => (Progress::Saved, Ok(())),
-            Err(CallError::Cancelled | CallError::WouldBlock | CallError::Overloaded) => {
-                (Progress::Unsent, Ok(()))
+        if self.room.completed(call) {
+            self.is_full = false;
+            return Ok(());
+        }
+        self.reader.completed(call);
+        let (progress, ending) = match result {
+            Ok(Reply::Saved { .. }) => (Progress::Saved, None),
+            Ok(Reply::Ready(ready)) if ready.contains(&(self.to, Interest::Loss)) => {
+                (Progress::Unsent, Some(CallError::Lost))
             }
-            Err(error) => {
-                self.broken = true;
-                (Progress::Unsent, if error == CallError::BrokenPipe { Ok(()) } else { Err(error) })
-            }
+            Ok(Reply::Ready(_)) => (Progress::Unsent, Some(CallError::BrokenPipe)),
+            Ok(_) | Err(CallError::Cancelled | CallError::Overloaded) => (Progress::Unsent, None),
+            Err(CallError::WouldBlock | CallError::TimedOut) => (Progress::Refused, None),
+            Err(error) => (Progress::Unsent, Some(error)),
         };
-        let write = self.writes.iter_mut().find(|write| write.progress == Progress::Sent(call));
-        write.into_iter().for_each(|write| write.progress = progress);
-        result
+        if let Some(write) = self.writes.iter_mut().find(|it| it.progress == Progress::Sent(call)) {
+            write.progress = progress;
+            if progress == Progress::Saved {
+                self.saved_bytes = self.saved_bytes.saturating_add(write.data.len());
+            }
+        }
+        self.is_full |= progress == Progress::Refused;
+        let Some(ending) = ending else { return Ok(()) };
+        let is_news = !std::mem::replace(&mut self.broken, true);
+        if is_news && ending != CallError::BrokenPipe { Err(ending) } else { Ok(()) }
     }
 
     pub fn mend(&mut self, thread: i32, remedy: Remedy) -> io::Result<()> {
@@ -131,6 +172,7 @@ impl Output {
             }
         }
         self.empty_pipe(turn)?;
+        self.show_readiness(turn);
         // A connection's standard error is that of the worker's later jobs too.
         if self.stream != 2 && !turn.frozen && self.is_done() && !self.is_shut {
             self.is_shut = true;
@@ -139,8 +181,28 @@ impl Output {
         Ok(())
     }
 
+    fn show_readiness(&mut self, turn: &mut Turn) {
+        if self.closed || self.broken {
+            self.reader.stop(turn);
+            self.room.stop(turn);
+        } else {
+            // On a connection, a loss may concern only what the program reads.
+            let interests = [Interest::Broken, Interest::Loss];
+            self.reader.start(turn, self.to, &interests[..if self.is_socket { 1 } else { 2 }]);
+            if self.is_full {
+                self.room.start(turn, self.to, &[Interest::Writable]);
+            }
+        }
+        if let Some(End::Fuse(fuse)) = &mut self.end {
+            let mut readiness = PollFlags::empty();
+            readiness.set(PollFlags::OUT | PollFlags::WRNORM, !self.is_full);
+            readiness.set(PollFlags::ERR, self.broken);
+            fuse.set_readiness(readiness);
+        }
+    }
+
     fn take_requests(&mut self, turn: &mut Turn) -> io::Result<()> {
-        let Some(End::Fuse(fuse)) = &self.end else { return Ok(()) };
+        let Some(End::Fuse(fuse)) = &mut self.end else { return Ok(()) };
         for event in turn.events(fuse)? {
             match event {
                 Event::Write(caller, data) => match self.repeats.remove(&caller.thread) {
@@ -165,7 +227,7 @@ impl Output {
                     }
                 }
                 Event::Closed => self.closed = true,
-                Event::Answered => {}
+                Event::Polled | Event::Answered => {}
             }
         }
         if self.closed {
@@ -184,6 +246,12 @@ impl Output {
                 return Ok(false);
             }
             (Progress::Saved, None) => return Ok(write.thread != 0),
+            (Progress::Refused, waiter) => {
+                if let (Some(End::Fuse(fuse)), Some(waiter)) = (&self.end, waiter) {
+                    fuse.fail(waiter.caller.request, Errno::AGAIN);
+                }
+                return Ok(false);
+            }
             (Progress::Sent(_), Some(waiter)) if waiter.interrupted && turn.frozen => Cause::Move,
             (Progress::Sent(_), _) => return Ok(true),
             // Its thread will ask again.
@@ -228,7 +296,10 @@ impl Output {
         if turn.may_call {
             let (to, data) = (self.to, write.data.clone());
             let request = Request::Write { to, data, pass: Vec::new(), chained: false };
-            write.progress = Progress::Sent(turn.cx.call(request));
+            let is_nonblocking = write.waiter.is_some_and(|it| it.caller.is_nonblocking);
+            let timeout =
+                (is_nonblocking && self.saved_bytes >= PIPE_BYTES).then_some(Duration::ZERO);
+            write.progress = Progress::Sent(turn.cx.call_within(request, timeout));
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Instant;
 use driftline_node::program::Context;
 
 use super::fuse::{Caller, Event, Fuse};
+use super::line::Line;
 use super::pipe::Pipe;
 use crate::leash::{Cause, Failure, Leash, ToWarden};
 
@@ -24,6 +25,7 @@ pub(super) enum End {
 pub(super) struct Turn<'a, 'b> {
     pub cx: &'a mut Context<'b>,
     pub leash: &'a Leash,
+    pub line: &'a mut Line,
     /// No call completes, and the kernel pipes must stay as the warden finds them.
     pub frozen: bool,
     /// False while frozen, and for a moment after the node said that it is overloaded.
@@ -31,7 +33,7 @@ pub(super) struct Turn<'a, 'b> {
 }
 
 impl Turn<'_, '_> {
-    pub fn events(&mut self, fuse: &Fuse) -> io::Result<Vec<Event>> {
+    pub fn events(&mut self, fuse: &mut Fuse) -> io::Result<Vec<Event>> {
         let mut events = Vec::new();
         while !matches!(events.last(), Some(Event::Closed)) {
             if events.len() == EVENTS_MAX {
@@ -46,7 +48,7 @@ impl Turn<'_, '_> {
 
     /// The job answers the request, once the warden has seen to the thread.
     pub fn fail(&self, stream: usize, caller: Caller, cause: Cause) -> io::Result<()> {
-        let Caller { request, thread, is_read } = caller;
+        let Caller { request, thread, is_read, .. } = caller;
         self.leash
             .send(&ToWarden::Prepare(Failure { stream, is_read, request, thread, cause }), &[])
     }

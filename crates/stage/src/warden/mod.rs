@@ -201,7 +201,7 @@ impl Warden {
         piped: Vec<bytes::Bytes>,
     ) -> io::Result<Vec<OwnedFd>> {
         let hand_over = |ends: &[BorrowedFd]| self.leash.send(&FromWarden::Plumbed, ends);
-        self.plumbing.lay(&plan.ports(), owner, &piped, hand_over)
+        self.plumbing.lay(plan, owner, &piped, hand_over)
     }
 
     fn dump(&mut self, attempt: u64) -> io::Result<File> {

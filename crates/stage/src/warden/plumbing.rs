@@ -18,7 +18,7 @@ use rustix::pipe::{
     PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, tee,
 };
 
-use crate::plan::Port;
+use crate::{Plan, preload};
 
 /// Enough to keep a program busy while the next bytes cross the network.
 const PIPE_BYTES: usize = 256 << 10;
@@ -37,12 +37,13 @@ impl Plumbing {
     /// Fills the pipes with `piped`, gives `hand_over` the node's ends, and returns the program's.
     pub fn lay(
         &mut self,
-        ports: &[Port],
+        plan: &Plan,
         owner: &Owner,
         piped: &[Bytes],
         hand_over: impl FnOnce(&[BorrowedFd]) -> io::Result<()>,
     ) -> io::Result<Vec<OwnedFd>> {
         let (mut nodes, mut programs) = (Vec::new(), Vec::new());
+        let ports = plan.ports();
         self.names.resize_with(ports.len(), String::new);
         self.pipes.resize_with(ports.len(), || None);
         for (stream, port) in ports.iter().enumerate() {
@@ -58,6 +59,9 @@ impl Plumbing {
             };
             nodes.push(node);
             programs.push(program);
+        }
+        if !plan.preload.is_empty() {
+            preload::install(&plan.preload)?;
         }
         hand_over(&nodes.iter().map(AsFd::as_fd).collect::<Vec<_>>())?;
         // Opening waits for the node, and must fail if that dies.
