@@ -30,6 +30,7 @@ const IN_FILE: [u8; 1] = [u8::MAX];
 const FILES_MAX: usize = 3 + Plan::INHERITED_MAX + 1;
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "only a few are ever in memory at once")]
 pub(crate) enum ToWarden {
     /// Comes first. If it brings a file, that is an [`Image`], whose program is left stopped.
     Begin {
