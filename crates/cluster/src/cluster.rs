@@ -112,6 +112,12 @@ impl Cluster {
         }
     }
 
+    /// Each node that is not killed, with its daemon's pid.
+    pub fn daemon_pids(&self) -> Vec<(u32, u32)> {
+        let pid = |node| Some((node as u32, self.machine(node).daemon.as_ref()?.pid()));
+        (0..self.size()).filter_map(pid).collect()
+    }
+
     /// The nodes with which an etcd member sits.
     pub fn member_nodes(&self) -> Range<usize> {
         0..self.layout.members()
@@ -147,6 +153,17 @@ impl Cluster {
         // A kill must not hide an earlier crash.
         lock(&self.crashes).extend(machine.check().err());
         machine.signal(Signal::KILL);
+    }
+
+    /// Returns once every node is gone.
+    pub fn kill_all(&self) {
+        lock(&self.crashes).extend(self.machines.iter().filter_map(|it| lock(it).check().err()));
+        // Stopping them first keeps the last from spending the machine on mourning the others. None
+        // is waited for until all have their signals, since on a full machine each wait is long.
+        for signal in [Signal::STOP, Signal::KILL] {
+            self.machines.iter().for_each(|machine| lock(machine).signal(signal));
+        }
+        self.machines.iter().for_each(|machine| *lock(machine) = Machine::default());
     }
 
     /// Starts a killed node again, empty. Returns once it is in the cluster.
@@ -311,11 +328,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        // All die at once, and are then waited for one by one. Stopping them first keeps the last
-        // from spending the machine on mourning the others.
-        for signal in [Signal::STOP, Signal::KILL] {
-            self.machines.iter().for_each(|machine| lock(machine).signal(signal));
-        }
+        self.kill_all();
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::{fs, hint};
 
-use rustix::process::Pid;
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::error::{ClusterError, Doing};
@@ -26,11 +26,15 @@ impl Starvation {
         let cores = sched_getaffinity(None).doing("find our cores")?;
         let mut last = CpuSet::new();
         last.set((0..CpuSet::MAX_CPU).rfind(|&core| cores.is_set(core)).unwrap_or(0));
+        // The rivals must not inherit a priority that the caller has over its victims.
+        let first = victims.first().and_then(|&pid| Pid::from_raw(pid.cast_signed()));
+        let niceness = getpriority_process(first).unwrap_or(0);
         let mut starvation = Self { victims, cores, over: Arc::default(), rivals: Vec::new() };
         for _ in 0..rivals {
             let over = Arc::clone(&starvation.over);
             let spin = move || {
                 sched_setaffinity(None, &last).expect("the core is one of ours");
+                let _ = setpriority_process(None, niceness);
                 while !over.load(Ordering::Relaxed) {
                     hint::spin_loop();
                 }

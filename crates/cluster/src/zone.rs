@@ -109,6 +109,11 @@ impl Zone {
         self.ready == self.daemons.len()
     }
 
+    /// Each node, with its daemon's pid.
+    pub fn daemon_pids(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.daemons.iter().map(|(node, daemon)| (*node as u32, daemon.pid()))
+    }
+
     pub fn pids(&self) -> Vec<u32> {
         let member = self.member.iter().flat_map(|member| family(member.pid()));
         self.daemons.iter().map(|(_, daemon)| daemon.pid()).chain(member).collect()

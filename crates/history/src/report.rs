@@ -169,6 +169,8 @@ pub struct MoveFact {
     pub settled: Option<Nanos>,
     /// Missing if the source died first.
     pub ended: Option<(Nanos, MoveOutcome)>,
+    /// The process had begun to exit, or may have been dead, when the move ended.
+    pub exited: bool,
     /// The process died in this move.
     pub lost: bool,
     /// When a fault first struck the source or the target between `asked` and the move's end.

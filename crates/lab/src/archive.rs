@@ -1,10 +1,12 @@
 //! The files of one run's history: one for each start of each node, and each thread of the harness.
 
 use std::cell::Cell;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
+use driftline_cluster::ClusterDir;
 use driftline_history::Node;
+use tempfile::TempDir;
 
 use crate::BenchError;
 use crate::process::{Assignment, Numbering, Recording, history_in};
@@ -42,6 +44,15 @@ impl Archive {
     /// A new file for a thread of the harness.
     pub fn record_outside(&self) -> Result<Recording, BenchError> {
         Ok(self.assign(Node::OUTSIDE)?.open(&self.dir)?)
+    }
+
+    /// Moves the files, and the nodes' logs if they are here, to a directory that outlives the run.
+    pub fn keep(&self) -> io::Result<PathBuf> {
+        let kept = TempDir::with_prefix("driftline-failed-")?.keep();
+        fs::rename(&self.dir, history_in(&kept))?;
+        let logs = ClusterDir::new(self.dir.parent().unwrap_or(&self.dir)).logs();
+        let _ = fs::rename(logs, ClusterDir::new(&kept).logs());
+        Ok(kept)
     }
 
     pub fn files(&self) -> Result<Vec<PathBuf>, BenchError> {

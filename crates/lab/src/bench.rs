@@ -18,6 +18,8 @@ use crate::faults;
 use crate::harness::{Harness, Ledger};
 use crate::machines::{Fleet, MachinesOptions, Survey};
 use crate::meter::{self, Readings};
+use crate::overload::Watcher;
+use crate::priority::Raised;
 use crate::progress::Progress;
 use crate::report::{Report, Run};
 use crate::site::Site;
@@ -36,6 +38,8 @@ pub struct BenchOptions {
     pub delay: Duration,
     /// `None` means etcd if the workload has faults, so that they strike the arbiter too.
     pub arbiter: Option<ArbiterKind>,
+    /// How long a backlog may take to clear after an overload. `None` is ten times the load's length.
+    pub drain_limit: Option<Duration>,
     /// `None` runs it all on this machine.
     pub machines: Option<MachinesOptions>,
     /// Show progress, if standard error is a terminal.
@@ -67,6 +71,8 @@ pub enum BenchError {
     Certificates(#[from] driftline_pki::Error),
     #[error("the harness failed: {0}")]
     Io(#[from] io::Error),
+    #[error("{cause}\nthe run's history and logs are kept in {}", kept.display())]
+    Kept { cause: Box<Self>, kept: PathBuf },
 }
 
 /// Call this on the main thread, before any other exists: it may enter a network namespace.
@@ -80,24 +86,50 @@ pub fn bench(mut options: BenchOptions) -> Result<Report, BenchError> {
         let problem = "on other machines the faults are yours to make; leave out every [[fault]]";
         return Err(BenchError::Machines(problem.to_owned()));
     }
-    let needs_network = faults::need_network(&workload) || !options.delay.is_zero();
-    let network = needs_network.then(|| Network::enter(options.delay)).transpose()?;
+    let network = faults::network(&workload, options.delay)?;
     let progress = Progress::new(options.progress, options.machines.is_some());
     progress.say(format!("starting {} nodes", workload.nodes));
     let (_scratch, site, archive) = start(&workload, &mut options, network)?;
-    let harness = Harness::new(&workload, options.seed, &site, &archive, &progress)?;
-    let (timeline, mut ledger, mut readings) = drive(&workload, harness, site.cluster())?;
-    let survey = finish(&site, &archive, &mut ledger)?;
+    // A run with real faults cannot be had again, so whatever goes wrong keeps its evidence.
+    match run(&workload, &options, &site, &archive, &progress) {
+        Ok(report) if report.violations == 0 => Ok(report),
+        Ok(report) => Ok(Report { kept: archive.keep().ok(), ..report }),
+        Err(cause) => {
+            site.cluster().into_iter().for_each(Cluster::kill_all);
+            match archive.keep() {
+                Ok(kept) => Err(BenchError::Kept { cause: Box::new(cause), kept }),
+                Err(_) => Err(cause),
+            }
+        }
+    }
+}
+
+fn run(
+    workload: &Workload,
+    options: &BenchOptions,
+    site: &Site,
+    archive: &Archive,
+    progress: &Progress,
+) -> Result<Report, BenchError> {
+    let (seed, raised) = (options.seed, Raised::new());
+    let harness = Harness::new(workload, seed, site, archive, progress)?;
+    let drain_limit = options.drain_limit.map(|limit| limit.as_nanos() as Nanos);
+    let (timeline, mut ledger, mut readings) =
+        drive(workload, harness, site.cluster(), drain_limit)?;
+    let survey = finish(site, archive, &mut ledger)?;
+    drop(raised);
     if let Some(survey) = &survey {
-        readings.cluster = survey.usage(timeline, &reading_times(&workload, timeline));
+        readings.cluster = survey.usage(timeline, &reading_times(workload, timeline));
     }
     progress.say("checking the history".to_owned());
     let files = archive.files()?;
-    if let Some(path) = &options.history {
-        driftline_history::write_file(&files, path)?;
-    }
-    let (seed, checked) = (options.seed, driftline_history::check_files(&files)?);
-    Ok(Report::of(&Run { workload: &workload, seed, timeline, ledger, readings, checked, survey })?)
+    let checked = thread::scope(|scope| {
+        let merge = |path| driftline_history::write_file(&files, path);
+        let merging = options.history.as_deref().map(|path| scope.spawn(move || merge(path)));
+        let checked = driftline_history::check_files(&files);
+        merging.map(join).transpose().and(checked)
+    })?;
+    Ok(Report::of(&Run { workload, seed, timeline, ledger, readings, checked, survey })?)
 }
 
 /// The archive is in the cluster's directory, or else in the one that is returned.
@@ -117,7 +149,9 @@ fn start(
     let arbiter = options.arbiter.unwrap_or(usual);
     let cluster = Cluster::start(Plan { network, arbiter, same_addresses: true, ..plan })?;
     let archive = Archive::create(cluster.dir())?;
-    Ok((None, Site::Here(Arc::new(cluster)), archive))
+    let (cluster, _raised) = (Arc::new(cluster), Raised::new());
+    let watcher = Arc::new(Watcher::start(&cluster)?);
+    Ok((None, Site::Here(cluster, watcher), archive))
 }
 
 /// Ends the nodes, and leaves their files.
@@ -127,16 +161,14 @@ fn finish(
     ledger: &mut Ledger,
 ) -> Result<Option<Survey>, BenchError> {
     match site {
-        Site::Here(cluster) => {
-            ledger.violations.extend(cluster.crashed().iter().map(ClusterError::to_string));
-            // The files go with the cluster's directory, so its nodes are ended one by one.
-            (0..cluster.size()).for_each(|node| cluster.pause(node));
-            (0..cluster.size()).for_each(|node| cluster.kill(node));
+        Site::Here(cluster, _) => {
+            cluster.kill_all();
+            cluster.crashed().iter().for_each(|crash| ledger.violate(0, crash.to_string()));
             Ok(None)
         }
         Site::Machines(fleet) => {
             let survey = fleet.finish(archive)?;
-            ledger.violations.extend(survey.violations());
+            survey.violations().into_iter().for_each(|evidence| ledger.violate(0, evidence));
             ledger.faults_injected = survey.seen.outages.len() as u64;
             ledger.outages.clone_from(&survey.seen.outages);
             Ok(Some(survey))
@@ -153,6 +185,7 @@ fn drive(
     workload: &Workload,
     mut harness: Harness,
     cluster: Option<&Cluster>,
+    drain_limit: Option<Nanos>,
 ) -> Result<(Timeline, Ledger, Readings), BenchError> {
     let timeline = harness.open()?;
     let times = reading_times(workload, timeline);
@@ -164,9 +197,10 @@ fn drive(
         let sampler = cluster
             .filter(|_| !workload.faults.is_empty())
             .map(|cluster| scope.spawn(move || trend::follow(cluster, timeline, &abort)));
-        let ledger = harness.run(timeline)?;
+        let ledger = harness.run(timeline, drain_limit)?;
+        drop(sampling);
         let readings = Readings { trend: sampler.map(join).unwrap_or_default(), ..join(meter) };
-        drop((running, sampling));
+        drop(running);
         Ok((timeline, ledger, readings))
     })
 }

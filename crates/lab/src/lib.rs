@@ -9,6 +9,8 @@ mod faults;
 mod harness;
 mod machines;
 mod meter;
+mod overload;
+mod priority;
 mod process;
 mod progress;
 mod random;

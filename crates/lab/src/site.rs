@@ -10,10 +10,11 @@ use driftline_node::control::{Client, Incoming, Request, RequestId};
 
 use crate::BenchError;
 use crate::machines::{self, Fleet};
+use crate::overload::{Overload, Watcher};
 
 #[derive(Clone)]
 pub enum Site {
-    Here(Arc<Cluster>),
+    Here(Arc<Cluster>, Arc<Watcher>),
     Machines(Arc<Fleet>),
 }
 
@@ -26,7 +27,7 @@ pub enum Line {
 impl Site {
     pub fn connect(&self, node: u32) -> Result<Line, BenchError> {
         Ok(match self {
-            Self::Here(cluster) => {
+            Self::Here(cluster, _) => {
                 Line::Here(Client::connect(&cluster.node(node as usize).socket)?)
             }
             Self::Machines(fleet) => Line::Far(Box::new(fleet.connect(node)?)),
@@ -35,14 +36,14 @@ impl Site {
 
     pub fn ip(&self, node: u32) -> IpAddr {
         match self {
-            Self::Here(cluster) => cluster.node(node as usize).ip.into(),
+            Self::Here(cluster, _) => cluster.node(node as usize).ip.into(),
             Self::Machines(fleet) => fleet.span().machines[self.zone(node) as usize].ip(),
         }
     }
 
     pub fn zone(&self, node: u32) -> u32 {
         match self {
-            Self::Here(_) => node % ZONES as u32,
+            Self::Here(..) => node % ZONES as u32,
             Self::Machines(fleet) => fleet.span().machine_of(node as usize) as u32,
         }
     }
@@ -50,7 +51,7 @@ impl Site {
     /// Nodes with a lower number than this share their faults with a member of the arbiter.
     pub fn members(&self) -> u32 {
         match self {
-            Self::Here(cluster) => cluster.member_nodes().end as u32,
+            Self::Here(cluster, _) => cluster.member_nodes().end as u32,
             Self::Machines(fleet) => fleet.span().members() as u32,
         }
     }
@@ -58,14 +59,22 @@ impl Site {
     /// The nodes that have come back, since the last call, from a fault that was not ours.
     pub fn take_returned(&self) -> Result<Vec<u32>, BenchError> {
         match self {
-            Self::Here(_) => Ok(Vec::new()),
+            Self::Here(..) => Ok(Vec::new()),
             Self::Machines(fleet) => fleet.take_ready(),
+        }
+    }
+
+    /// The overloads that have been found since the last call.
+    pub fn take_overloads(&self) -> Vec<Overload> {
+        match self {
+            Self::Here(_, watcher) => watcher.take(),
+            Self::Machines(fleet) => fleet.take_overloads(),
         }
     }
 
     pub fn cluster(&self) -> Option<&Cluster> {
         match self {
-            Self::Here(cluster) => Some(cluster),
+            Self::Here(cluster, _) => Some(cluster),
             Self::Machines(_) => None,
         }
     }

@@ -117,7 +117,7 @@ impl PipelinePlan {
     fn blueprint(self, places: &[NodeId], first_member: u32, random: &mut Random) -> Blueprint {
         let records = Records::new(random.number());
         let mut arrivals = Arrivals::new(random.fork(), vec![(self.record_bytes, 1.0)], 1, false);
-        arrivals.load(0, self.rate);
+        arrivals.load(0, self.rate, None);
         let mut arrivals = Some(Box::new(arrivals));
         let child = |(position, &node): (usize, &NodeId)| {
             let brief = Brief {

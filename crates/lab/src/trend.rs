@@ -1,7 +1,7 @@
 //! Samples, all through a run, everything that a leak would make grow.
 
 use std::fs;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError};
 use std::time::Duration;
 
 use driftline_cluster::{Cluster, NodeInfo, pss_bytes};
@@ -45,19 +45,23 @@ pub fn follow(cluster: &Cluster, timeline: Timeline, abort: &Receiver<()>) -> Ve
         abort.recv_timeout(pause) == Err(RecvTimeoutError::Timeout)
     };
     let times = (timeline.zero..timeline.end).step_by(period as usize).take_while(await_time);
-    times.map(|_| Sample::take(cluster, seconds(now() - timeline.zero))).collect()
+    times.map_while(|_| Sample::take(cluster, seconds(now() - timeline.zero), abort)).collect()
 }
 
 impl Sample {
-    fn take(cluster: &Cluster, at_s: f64) -> Self {
+    /// `None` if it was aborted. With thousands of busy nodes, one sample can take minutes.
+    fn take(cluster: &Cluster, at_s: f64, abort: &Receiver<()>) -> Option<Self> {
         let mut sample = Self { at_s, ..Self::default() };
         for node in (0..cluster.size()).map(|node| cluster.node(node)) {
+            if abort.try_recv() == Err(TryRecvError::Disconnected) {
+                return None;
+            }
             if let (Some(pid), Some(usage)) = (node.pid, usage(&node)) {
                 sample.add(pid, usage);
             }
         }
         sample.arbiter_memory_bytes = cluster.arbiter_pids().into_iter().map(pss_bytes).sum();
-        Self { verdicts: cluster.verdicts(), ..sample }
+        Some(Self { verdicts: cluster.verdicts(), ..sample })
     }
 
     fn add(&mut self, pid: u32, usage: Usage) {

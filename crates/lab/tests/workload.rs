@@ -74,7 +74,9 @@ fn firings_are_evenly_spaced_and_stop_before_the_limit() {
 fn rates_are_multiplied_and_a_control_has_no_moves() {
     let text = format!("{START}kind = 'rpc'\nrate = 10\n[[move]]\nrate = 2\n[[move]]");
     let workload: Workload = text.parse().unwrap();
-    let scaled = |writes, moves| workload.clone().scaled(driftline_lab::Scale { writes, moves });
+    let scaled = |writes, moves| {
+        workload.clone().scaled(driftline_lab::Scale { writes, moves, until_s: None })
+    };
 
     let faster = scaled(0.5, 3.0).unwrap();
     assert_eq!(faster.groups[0].rate, 5.0);

@@ -40,6 +40,12 @@ pub struct Args {
     /// Multiply the rate of every repeated move; 0 leaves out all moves, as a control
     #[arg(long, default_value_t = 1.0, value_name = "TIMES")]
     move_rate: f64,
+    /// Multiply the rates only until this second of the measured time, to see a backlog clear
+    #[arg(long, value_name = "SECONDS")]
+    surge_until: Option<u32>,
+    /// After an overload, give up on the backlog after this long [default: ten times the load's length]
+    #[arg(long, value_name = "TIME")]
+    drain_limit: Option<humantime::Duration>,
     /// Show no progress
     #[arg(long, short)]
     quiet: bool,
@@ -102,7 +108,12 @@ impl Args {
             binary,
             delay: delay.into(),
             arbiter: arbiter.map(Into::into),
-            scale: Scale { writes: write_rate, moves: move_rate },
+            scale: Scale {
+                writes: write_rate,
+                moves: move_rate,
+                until_s: self.surge_until.map(f64::from),
+            },
+            drain_limit: self.drain_limit.map(Into::into),
             machines: self.machines.options()?,
             progress: !self.quiet,
         })?;

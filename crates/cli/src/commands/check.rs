@@ -18,7 +18,7 @@ use crate::options::Format;
   driftline check run.history
   driftline check run.history --dump | less")]
 pub struct Args {
-    /// The file that `driftline bench --history` wrote; several are merged
+    /// The file that `driftline bench --history` wrote, or those that a failed run kept
     #[arg(required = true)]
     history: Vec<PathBuf>,
     /// Print the events instead, one a line

@@ -69,6 +69,7 @@ pub fn of_moves(model: &Model) -> Vec<MoveFact> {
             running: step(|attempt| attempt.running),
             settled: step(|attempt| attempt.settled),
             ended: ask.outcome.map(|(outcome, _)| (ask.during.to, outcome)),
+            exited: process.exiting.min(process.dying) <= during.to,
             lost: process.dying != NEVER && (stranded || attempt.is_some_and(Attempt::is_in_doubt)),
             struck: strikes.map(|strike| strike.maybe.from).find(|&at| at >= during.from),
             crash: attempt.and_then(|attempt| crash_in(model, ask, attempt)),

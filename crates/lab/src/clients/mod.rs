@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use self::client::{Client, Errand, Next, Tools};
 use crate::clock::{Agenda, Poller, SECOND, Timeline, nanos, now};
-use crate::process::{Arrivals, Recording};
+use crate::process::{Arrivals, Recording, Surge};
 use crate::random::Random;
 use crate::workload::{Shape, Slot, Workload, instance_name};
 
@@ -36,7 +36,7 @@ pub enum Order {
         node: u32,
         address: SocketAddr,
     },
-    Begin(Timeline),
+    Begin(Timeline, Option<Surge>),
     Probe {
         slot: Slot,
         due: Nanos,
@@ -186,9 +186,9 @@ impl Crowd {
                     listener.doors.insert(place, (node, address));
                 }
             }
-            Order::Begin(timeline) => {
+            Order::Begin(timeline, surge) => {
                 for (&slot, listener) in &mut self.listeners {
-                    listener.arrivals.load(timeline.start, listener.rate);
+                    listener.arrivals.load(timeline.start, listener.rate, surge);
                     listener.arrivals.stop(timeline.end);
                     self.agenda.add(timeline.start, Alarm::Arrival(slot));
                 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use driftline_cluster::{ClusterError, Cut, ZONES};
+use driftline_cluster::{ClusterError, Cut, Impairment, Network, ZONES};
 use driftline_history::{Node, What};
 
 pub use self::strike::Outage;
@@ -17,10 +17,12 @@ use crate::clock::{Agenda, MILLISECOND, Nanos, SECOND, nanos, now};
 use crate::process::Recording;
 use crate::random::Random;
 use crate::site::Site;
-use crate::workload::{Eligibility, FaultKind, FaultPlan, Role, Victim, Workload};
+use crate::workload::{Eligibility, FaultKind, FaultPlan, Role, Traffic, Victim, Workload};
 
 /// Lets every strike's thread start, so that a zone's nodes are struck together.
 const MUSTER: Nanos = 20 * MILLISECOND;
+
+const RIVALS_DEFAULT: u32 = 20;
 
 /// Where the processes are.
 pub trait Scene {
@@ -66,9 +68,13 @@ enum Step {
     },
 }
 
-/// Whether the workload drops packets, and so needs a network of its own.
-pub fn need_network(workload: &Workload) -> bool {
-    workload.faults.iter().any(|plan| plan.kind.drops_packets())
+/// Enters a network of our own, if the workload harms packets or they are to take `delay`.
+pub fn network(workload: &Workload, delay: Duration) -> Result<Option<Network>, ClusterError> {
+    let has = |wanted: fn(FaultKind) -> bool| workload.faults.iter().any(|plan| wanted(plan.kind));
+    if has(|kind| kind == FaultKind::Slow) {
+        return Ok(Some(Network::enter(delay)?.impairable()));
+    }
+    (has(FaultKind::is_cut) || !delay.is_zero()).then(|| Network::enter(delay)).transpose()
 }
 
 impl<'a> Faults<'a> {
@@ -224,7 +230,9 @@ impl<'a> Faults<'a> {
     }
 
     fn can_strike(&self, plan: &FaultPlan, node: u32) -> bool {
-        let struck = |strike: &Strike| strike.blow.victims().contains(&(node as usize));
+        let struck = |strike: &Strike| {
+            strike.blow.excludes(plan.kind) && strike.blow.victims().contains(&(node as usize))
+        };
         plan.eligibility().admits_node(node) && !self.strikes.iter().any(struck)
     }
 
@@ -239,10 +247,15 @@ impl<'a> Faults<'a> {
     }
 }
 
-/// One for each victim, but that a partition, or the arbiter's loss, is one for all.
+/// One for each victim, but a partition, the arbiter's loss, slow links or starvation is one for all.
 fn blows(plan: &FaultPlan, victims: &[(u32, Option<u32>)]) -> Vec<Blow> {
     let one_way = plan.one_way;
-    let apart = |victims| Blow::Cut(Cut::Apart { victims, one_way });
+    let traffic = match plan.traffic {
+        Traffic::All => driftline_cluster::Traffic::All,
+        Traffic::Tcp => driftline_cluster::Traffic::Tcp,
+        Traffic::Large => driftline_cluster::Traffic::Large,
+    };
+    let apart = |victims| Blow::Cut(Cut::Apart { victims, one_way }, traffic);
     let nodes = victims.iter().map(|&(node, _)| node as usize);
     match plan.kind {
         _ if victims.is_empty() => Vec::new(),
@@ -251,13 +264,21 @@ fn blows(plan: &FaultPlan, victims: &[(u32, Option<u32>)]) -> Vec<Blow> {
         FaultKind::Isolate => nodes.map(|node| apart(vec![node])).collect(),
         FaultKind::Partition => vec![apart(nodes.collect())],
         FaultKind::Arbiter => vec![Blow::Arbiter(nodes.collect())],
+        FaultKind::Starve => {
+            vec![Blow::Starve(nodes.collect(), plan.rivals.unwrap_or(RIVALS_DEFAULT))]
+        }
+        FaultKind::Slow => {
+            let impairment = Impairment {
+                mbit_s: plan.mbit_s,
+                loss_percent: plan.loss_percent.unwrap_or(0.0),
+                round_trip: Duration::from_secs_f64(plan.round_trip_ms.unwrap_or(0.0) / 1e3),
+            };
+            vec![Blow::Slow(nodes.collect(), impairment)]
+        }
         FaultKind::Cut => {
             let between = |&(victim, other): &(u32, Option<u32>)| {
-                Some(Blow::Cut(Cut::Between {
-                    victim: victim as usize,
-                    other: other? as usize,
-                    one_way,
-                }))
+                let (victim, other) = (victim as usize, other? as usize);
+                Some(Blow::Cut(Cut::Between { victim, other, one_way }, traffic))
             };
             victims.iter().filter_map(between).collect()
         }

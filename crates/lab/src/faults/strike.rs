@@ -8,18 +8,27 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, ClusterError, Cut, Traffic};
+use driftline_cluster::{Cluster, ClusterError, Cut, Impairment, Starvation, Traffic};
 use driftline_history::{Fault, Nanos, Node, Nodes, What, now};
 
 use crate::process::Recording;
 use crate::site::Site;
+use crate::workload::FaultKind;
+
+/// Up to this, losing packets is no fault, and excuses only delay.
+const SLOW_LOSS_PERCENT_MAX: f64 = 5.0;
+/// What surely crosses a wrong MTU in one packet, with room for every header.
+const SMALL_FRAME_BYTES: u32 = 1_000;
 
 /// What is done, and to which nodes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) enum Blow {
     Kill(usize),
     Pause(usize),
-    Cut(Cut),
+    Cut(Cut, Traffic),
+    Slow(Vec<usize>, Impairment),
+    /// With this many rivals for their core.
+    Starve(Vec<usize>, u32),
     /// The etcd members that sit with these nodes.
     Arbiter(Vec<usize>),
 }
@@ -59,12 +68,13 @@ impl Strike {
         let live = move || {
             thread::sleep(Duration::from_nanos(at.saturating_sub(now())));
             let (fault, from) = (struck.as_fault(), now());
-            struck.apply(stage.cluster())?;
+            let starvation = struck.apply(stage.cluster())?;
             stage.record(&What::Struck { id, fault, began: from });
 
             let _ = released.recv_timeout(lasts.unwrap_or(Duration::MAX));
 
             let to = now();
+            drop(starvation);
             struck.undo(stage.cluster())?;
             stage.record(&What::Healed { id, began: to });
             Ok(Outage { what: struck.describe(), from, to })
@@ -96,64 +106,97 @@ impl Stage {
 impl Blow {
     pub fn victims(&self) -> &[usize] {
         match self {
-            Self::Kill(victim) | Self::Pause(victim) | Self::Cut(Cut::Between { victim, .. }) => {
-                std::slice::from_ref(victim)
-            }
-            Self::Cut(Cut::Apart { victims, .. }) | Self::Arbiter(victims) => victims,
+            Self::Kill(victim)
+            | Self::Pause(victim)
+            | Self::Cut(Cut::Between { victim, .. }, _) => std::slice::from_ref(victim),
+            Self::Cut(Cut::Apart { victims, .. }, _)
+            | Self::Arbiter(victims)
+            | Self::Slow(victims, _)
+            | Self::Starve(victims, _) => victims,
         }
     }
 
-    fn apply(&self, cluster: &Cluster) -> Result<(), ClusterError> {
+    /// Whether its victims are spared a fault of this kind. A slow or starved node may still fail.
+    pub fn excludes(&self, kind: FaultKind) -> bool {
+        match self {
+            Self::Slow(..) => kind == FaultKind::Slow,
+            Self::Starve(..) => kind == FaultKind::Starve,
+            _ => !matches!(kind, FaultKind::Slow | FaultKind::Starve),
+        }
+    }
+
+    /// Starvation is undone by dropping what is returned.
+    fn apply(&self, cluster: &Cluster) -> Result<Option<Starvation>, ClusterError> {
         match self {
             Self::Kill(node) => cluster.kill(*node),
             Self::Pause(node) => cluster.pause(*node),
-            Self::Cut(cut) => cluster.cut(cut, Traffic::All)?,
+            Self::Cut(cut, traffic) => cluster.cut(cut, *traffic)?,
             Self::Arbiter(_) => cluster.kill_arbiter(),
+            Self::Slow(nodes, how) => nodes.iter().try_for_each(|&it| cluster.impair(it, *how))?,
+            Self::Starve(nodes, rivals) => return cluster.starve(nodes, *rivals).map(Some),
         }
-        Ok(())
+        Ok(None)
     }
 
     fn undo(&self, cluster: &Cluster) -> Result<(), ClusterError> {
         match self {
             Self::Kill(node) => cluster.restart(*node)?,
             Self::Pause(node) => cluster.resume(*node),
-            Self::Cut(cut) => cluster.heal(cut, Traffic::All)?,
+            Self::Cut(cut, traffic) => cluster.heal(cut, *traffic)?,
             Self::Arbiter(_) => cluster.restart_arbiter()?,
+            Self::Slow(nodes, _) => {
+                nodes.iter().try_for_each(|&node| cluster.impair(node, Impairment::default()))?
+            }
+            Self::Starve(..) => {}
         }
         Ok(())
     }
 
     fn describe(&self) -> String {
-        let kind = match self {
-            Self::Kill(_) => "kill",
-            Self::Pause(_) => "pause",
-            Self::Arbiter(_) => return "kill the arbiter".to_owned(),
-            Self::Cut(Cut::Apart { .. }) => "cut off",
-            Self::Cut(Cut::Between { victim, other, .. }) => {
-                return format!("cut n{victim} from n{other}");
-            }
+        let whom = match self.victims() {
+            [victim] => format!("n{victim}"),
+            victims => format!("{} nodes", victims.len()),
         };
-        match self.victims() {
-            [victim] => format!("{kind} n{victim}"),
-            victims => format!("{kind} {} nodes", victims.len()),
+        let only = match self {
+            Self::Cut(_, Traffic::Tcp) => ", for TCP alone",
+            Self::Cut(_, Traffic::Large) => ", for large packets alone",
+            _ => "",
+        };
+        match self {
+            Self::Kill(_) => format!("kill {whom}"),
+            Self::Pause(_) => format!("pause {whom}"),
+            Self::Arbiter(_) => "kill the arbiter".to_owned(),
+            Self::Cut(Cut::Apart { .. }, _) => format!("cut off {whom}{only}"),
+            Self::Cut(Cut::Between { other, .. }, _) => format!("cut {whom} from n{other}{only}"),
+            Self::Slow(..) => format!("slow the links of {whom}"),
+            Self::Starve(..) => format!("starve {whom}"),
         }
     }
 
     fn as_fault(&self) -> Fault {
         let node = |&index: &usize| Node(index as u32);
         let victims = || self.victims().iter().map(node).collect();
-        match *self {
-            Self::Kill(victim) => Fault::Crash(node(&victim)),
-            Self::Pause(victim) => Fault::Pause(node(&victim)),
-            Self::Arbiter(_) => Fault::ArbiterOut(Nodes::All),
-            Self::Cut(Cut::Apart { one_way, .. }) => {
-                Fault::Cut { from: Nodes::Only(victims()), to: Nodes::AllBut(victims()), one_way }
+        let from = Nodes::Only(victims());
+        let (to, one_way, traffic) = match *self {
+            Self::Kill(victim) => return Fault::Crash(node(&victim)),
+            Self::Pause(victim) => return Fault::Pause(node(&victim)),
+            Self::Arbiter(_) => return Fault::ArbiterOut(Nodes::All),
+            Self::Starve(..) => return Fault::Overload(from),
+            Self::Slow(_, how) if how.loss_percent > SLOW_LOSS_PERCENT_MAX => {
+                return Fault::Flaky { from, to: Nodes::All };
             }
-            Self::Cut(Cut::Between { other, one_way, .. }) => Fault::Cut {
-                from: Nodes::Only(victims()),
-                to: Nodes::Only(vec![node(&other)]),
-                one_way,
-            },
+            Self::Slow(..) => return Fault::Slow { from, to: Nodes::All },
+            Self::Cut(Cut::Apart { one_way, .. }, traffic) => {
+                (Nodes::AllBut(victims()), one_way, traffic)
+            }
+            Self::Cut(Cut::Between { other, one_way, .. }, traffic) => {
+                (Nodes::Only(vec![node(&other)]), one_way, traffic)
+            }
+        };
+        match traffic {
+            Traffic::All => Fault::Cut { from, to, one_way },
+            Traffic::Tcp => Fault::DataCut { from, to, one_way, passes: 0 },
+            Traffic::Large => Fault::DataCut { from, to, one_way, passes: SMALL_FRAME_BYTES },
         }
     }
 }

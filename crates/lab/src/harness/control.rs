@@ -17,6 +17,7 @@ pub enum Asked {
     History,
     Identity,
     Marks,
+    Vitals,
     Launcher(InstanceId),
     Worker(MemberId),
     Door(usize),

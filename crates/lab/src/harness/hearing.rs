@@ -38,7 +38,13 @@ impl Harness<'_> {
                     self.doors.repair(rig, self.site);
                 }
             }
-            (Asked::Marks, Ok(Response::Usage(usage))) => self.marks.answered(node, Some(*usage)),
+            (Asked::Marks, Ok(Response::Usage(usage))) => {
+                self.vitals.note(rig, node, &usage);
+                self.marks.answered(node, Some(*usage));
+            }
+            (Asked::Vitals, Ok(Response::Usage(usage))) => {
+                self.vitals.answered(rig, node, Some(&usage))
+            }
             (Asked::Door(index), Ok(Response::Door { address, .. })) => {
                 self.doors.opened(rig, index, node, address);
             }
@@ -176,6 +182,7 @@ impl Harness<'_> {
                 }
                 Asked::Mail(to, mail) => self.on_returned_mail(node, to, mail, Refusal::Overloaded),
                 Asked::Marks => self.marks.answered(node, None),
+                Asked::Vitals => self.vitals.answered(rig, node, None),
                 _ => {}
             }
         }

@@ -7,6 +7,7 @@
 mod casting;
 mod control;
 mod doors;
+mod drain;
 mod hearing;
 mod marks;
 mod mover;
@@ -14,11 +15,13 @@ mod picker;
 mod population;
 mod post;
 mod rig;
+mod vitals;
 mod world;
 
 use driftline_history::{Nanos, Node, Records, What};
 use driftline_node::control::Request;
 
+pub use drain::{Drained, HUNG_AFTER};
 pub use marks::Counts;
 
 use self::casting::Casting;
@@ -28,20 +31,20 @@ use self::marks::Marks;
 use self::mover::Mover;
 use self::population::Population;
 use self::rig::{Alarm, Rig};
+use self::vitals::Vitals;
 use self::world::World;
 use crate::BenchError;
 use crate::archive::Archive;
 use crate::clients::{Clients, Order, Visit};
 use crate::clock::{MILLISECOND, Poller, SECOND, Timeline, nanos, now, seconds};
 use crate::faults::{Faults, Outage};
-use crate::process::Due;
+use crate::overload::Overload;
+use crate::process::{Due, Surge};
 use crate::progress::Progress;
 use crate::random::Random;
 use crate::site::Site;
-use crate::workload::{GroupKind, Slot, Workload, instance_name};
+use crate::workload::{Slot, Workload, instance_name};
 
-/// Whatever is unfinished this long after the load stopped has hung.
-const DRAIN_LIMIT: Nanos = 15 * SECOND;
 /// Opening the groups fails when no process has started for this long.
 const OPENING_SILENCE_MAX: Nanos = 60 * SECOND;
 /// The longest sleep, so that progress is shown and the end of the clients, or of a fault, is seen.
@@ -57,6 +60,7 @@ pub struct Harness<'w> {
     mover: Mover<'w>,
     doors: Doors,
     marks: Marks,
+    vitals: Vitals,
 }
 
 /// What the harness saw that the history does not hold.
@@ -74,7 +78,25 @@ pub struct Ledger {
     pub faults_injected: u64,
     pub faults_skipped: u64,
     pub outages: Vec<Outage>,
-    pub violations: Vec<String>,
+    /// In the order in which they were found, the opening's included.
+    pub overloads: Vec<Overload>,
+    pub budget_share_peak: f64,
+    pub drain: Drained,
+    pub violations: Vec<Violation>,
+}
+
+/// A broken promise that the history does not show.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// Its number, or 0 for what breaks no one promise, such as a node that died by itself.
+    pub promise: u8,
+    pub evidence: String,
+}
+
+impl Ledger {
+    pub fn violate(&mut self, promise: u8, evidence: String) {
+        self.violations.push(Violation { promise, evidence });
+    }
 }
 
 impl<'w> Harness<'w> {
@@ -109,7 +131,8 @@ impl<'w> Harness<'w> {
             pace: 0,
         };
         let (poller, marks) = (Poller::new()?, Marks::new(workload.nodes));
-        Ok(Self { site, archive, progress, poller, rig, population, mover, doors, marks })
+        let vitals = Vitals::new(workload.nodes, archive.record_outside()?);
+        Ok(Self { site, archive, progress, poller, rig, population, mover, doors, marks, vitals })
     }
 
     /// Opens every group, and sets the time at which the load begins.
@@ -133,21 +156,27 @@ impl<'w> Harness<'w> {
         Ok(timeline)
     }
 
-    /// Runs the warm-up, the measured time and the drain.
-    pub fn run(mut self, timeline: Timeline) -> Result<Ledger, BenchError> {
+    /// Runs the warm-up, the measured time and the drain, to which `drain_limit` may set a bound.
+    pub fn run(
+        mut self,
+        timeline: Timeline,
+        drain_limit: Option<Nanos>,
+    ) -> Result<Ledger, BenchError> {
         self.progress.announce(format!("warming up for {} s", self.rig.world.workload.warmup_s));
         self.population.begin(&mut self.rig, timeline.start);
         self.mover.begin(&mut self.rig);
         self.rig.faults.begin(timeline.zero);
-        self.rig.clients.order(Order::Begin(timeline));
+        self.rig
+            .clients
+            .order(Order::Begin(timeline, Surge::of(self.rig.world.workload, timeline)));
         self.turn_until(timeline.zero, |_| false)?;
         self.progress.announce(format!("measuring for {} s", self.rig.world.workload.duration_s));
         self.rig.ledger.streams_open = self.streams_open();
         self.marks.read_all(&mut self.rig);
         self.turn_until(timeline.end, |_| false)?;
         self.marks.read_all(&mut self.rig);
-        self.drain(timeline.end)?;
-        self.rig.history.record(&What::Finished { drained: true });
+        self.drain(timeline, drain_limit)?;
+        self.rig.history.record(&What::Finished { drained: !self.rig.ledger.drain.cut_short });
         let visits = self.rig.clients.finish()?;
         let (faults_injected, faults_skipped) =
             (self.rig.faults.injected.into(), self.rig.faults.skipped.into());
@@ -175,46 +204,6 @@ impl<'w> Harness<'w> {
         );
         control.ask(node, Asked::Identity, Request::Info);
         Ok(())
-    }
-
-    fn drain(&mut self, end: Nanos) -> Result<(), BenchError> {
-        self.rig.draining = true;
-        self.rig.faults.end();
-        self.rig.clients.order(Order::End);
-        // Closing every stream at once is a burst that a real network does not carry. There they
-        // close at the pace at which they opened.
-        let mut members: Vec<_> = self.rig.world.running().collect();
-        // That interleaves sources and sinks, instance by instance.
-        members.sort_unstable();
-        let (pause, closing) = (self.rig.pace, self.rig.pace * members.len() as Nanos);
-        for (turn, member) in (0..).zip(members) {
-            if end + turn * pause > now() {
-                self.turn_until(end + turn * pause, |_| false)?;
-            }
-            population::wind_down(&mut self.rig, member, end);
-        }
-        let limit = end + closing + DRAIN_LIMIT;
-        self.turn_until(limit, |it| it.rig.clients.are_finished())?;
-        for member in self.rig.world.running().collect::<Vec<_>>() {
-            if self.rig.group(self.rig.world.slot(member)).kind == GroupKind::Listener {
-                population::stop(&mut self.rig, member, end);
-            }
-        }
-        let finished = |it: &mut Self| it.unfinished().next().is_none() && it.mover.is_idle();
-        self.turn_until(limit, |it| finished(it) && it.marks.are_read())?;
-        let hung: Vec<_> = self.unfinished().map(|member| self.describe(member)).collect();
-        self.rig.ledger.violations.extend(hung.into_iter().map(|member| {
-            format!("promise 14: {member} had not finished 15 s after the load stopped")
-        }));
-        if !self.turn_until(limit, |it| !it.rig.faults.any_in_force())? {
-            let violation = "promise 20: a node had not rejoined 15 s after its restart";
-            self.rig.ledger.violations.push(violation.to_owned());
-        }
-        Ok(())
-    }
-
-    fn unfinished(&self) -> impl Iterator<Item = world::MemberId> {
-        self.rig.world.running().chain(self.population.launching())
     }
 
     fn describe(&self, member: world::MemberId) -> String {
@@ -263,6 +252,7 @@ impl<'w> Harness<'w> {
                 self.node_started(node)?;
             }
             self.rig.faults.fire_due(&self.rig.world);
+            self.vitals.turn(&mut self.rig, self.site.take_overloads());
             let done = done(self);
             self.rig.control.flush();
             if done || time >= limit {

@@ -124,9 +124,7 @@ impl<'w> Mover<'w> {
             if let MoveRefusal::RestoreFailed(reason) | MoveRefusal::SaveFailed(reason) = refusal
                 && reason != EARLIER_MOVE_UNENDED
             {
-                rig.ledger
-                    .violations
-                    .push(format!("a move did not carry a process's state: {reason}"));
+                rig.ledger.violate(19, format!("a move did not carry a process's state: {reason}"));
             }
             self.next(rig, member);
             rig.release_mail(member);
@@ -169,8 +167,8 @@ impl<'w> Mover<'w> {
     }
 
     fn schedule(&self, rig: &mut Rig, table: usize, index: u64) {
-        let schedule = self.pickers[table].plan.schedule(rig.world.workload.duration_s);
-        if let (Some(time_s), Some(timeline)) = (schedule.firing_s(index), rig.timeline) {
+        let time_s = rig.world.workload.firing_s(self.pickers[table].plan, index);
+        if let (Some(time_s), Some(timeline)) = (time_s, rig.timeline) {
             rig.agenda.add(timeline.at(time_s), rig::Alarm::Mover(Alarm::Fire { table, index }));
         }
     }

@@ -11,7 +11,7 @@ use super::control::Asked;
 use super::rig::{Alarm, Rig};
 use super::world::{InstanceId, Life, MemberId};
 use crate::clock::{MILLISECOND, now};
-use crate::process::{Blueprint, Mail};
+use crate::process::{Blueprint, Mail, Surge};
 use crate::random::Random;
 use crate::workload::{GroupKind, Role, Slot, Workload, instance_name};
 
@@ -37,6 +37,8 @@ pub struct Population {
     vacancies: BTreeSet<Vacancy>,
     /// When the next instance that died may be replaced.
     next_turn: Nanos,
+    /// When a member last ended during the drain.
+    pub last_exit: Nanos,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +63,7 @@ impl Population {
             predecessors: FxHashMap::default(),
             vacancies: BTreeSet::new(),
             next_turn: 0,
+            last_exit: 0,
         }
     }
 
@@ -114,6 +117,11 @@ impl Population {
         rig.world.gone(member);
         rig.discard_mail(member);
         self.launching.remove(&member);
+        if rig.draining && !was_gone {
+            self.last_exit = now();
+            let exits = rig.ledger.drain.late_exits.entry(rig.world.slot(member));
+            exits.or_default().push(self.last_exit);
+        }
         if was_gone || rig.draining || !is_current(rig, member) {
             return;
         }
@@ -269,7 +277,10 @@ impl Population {
         let (Slot { group, rank }, sources) = (rig.world[instance].slot, rig.sources(instance));
         let rate = self.rates[group][rank] / sources.len() as f64;
         if rate > 0.0 || rig.world.workload.groups[group].bulk {
-            sources.into_iter().for_each(|source| rig.mail(source, Mail::Load { from, rate }));
+            let surge = rig.timeline.and_then(|it| Surge::of(rig.world.workload, it));
+            sources
+                .into_iter()
+                .for_each(|source| rig.mail(source, Mail::Load { from, rate, surge }));
         }
     }
 

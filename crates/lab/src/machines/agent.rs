@@ -21,6 +21,7 @@ use super::shipper::Shipper;
 use super::wire::Wire;
 use crate::clock::{MILLISECOND, Nanos, SECOND, now};
 use crate::meter::Gauge;
+use crate::overload::{SAMPLE_PERIOD, Sampler};
 use crate::process::clock_in;
 
 /// How often the history is sent on, and so about how much of it a loss of power takes.
@@ -178,7 +179,7 @@ impl Agent {
 impl Stint<'_> {
     /// The nodes are ended when this returns.
     fn serve(mut self) -> Result<(), Failure> {
-        let mut gauged = 0;
+        let (mut gauged, mut sampled, mut sampler) = (0, 0, Sampler::default());
         while self.wire.receive_by::<Finish>(now() + SHIPPING)?.is_none() {
             let time = self.board.correction.now();
             if self.wire.flush()? {
@@ -195,6 +196,10 @@ impl Stint<'_> {
             }
             if self.awaited.take_if(|&mut nodes| self.zone.is_ready(nodes)).is_some() {
                 self.wire.send(&Tidings::Ready);
+            }
+            if time >= sampled + SAMPLE_PERIOD {
+                sampled = time;
+                self.wire.send(&Tidings::Overloaded(sampler.sample(self.zone.daemon_pids(), time)));
             }
             if time >= gauged + SECOND {
                 gauged = time;

@@ -22,6 +22,7 @@ use super::wire::Wire;
 use crate::BenchError;
 use crate::archive::Archive;
 use crate::clock::{MILLISECOND, Nanos, SECOND, now};
+use crate::overload::Overload;
 
 const READY_WITHIN: Nanos = 120 * SECOND;
 const NAP: Nanos = 50 * MILLISECOND;
@@ -54,6 +55,7 @@ pub(super) struct Shared {
     machines: Vec<Machine>,
     /// A machine's nodes are ready, or it has failed.
     news: Mutex<Vec<(usize, Result<(), String>)>>,
+    overloads: Mutex<Vec<Overload>>,
 }
 
 #[derive(Default)]
@@ -105,6 +107,7 @@ impl Fleet {
             tls: Arc::new(credentials.client_config()?),
             machines: (0..count).map(|_| Machine::default()).collect(),
             news: Mutex::default(),
+            overloads: Mutex::default(),
         });
         let (authority, probe_port) = (Authority::generate()?, probes.local_addr()?.port());
         let setups = (0..count).map(|machine| shared.setup(machine, &authority, probe_port));
@@ -151,6 +154,10 @@ impl Fleet {
         Ok(nodes)
     }
 
+    pub fn take_overloads(&self) -> Vec<Overload> {
+        mem::take(&mut *lock(&self.shared.overloads))
+    }
+
     /// Ends the nodes, gathers the rest of their histories, and adds the faults that were seen.
     pub fn finish(&self, archive: &Archive) -> Result<Survey, BenchError> {
         let (until, logs) = (now(), self.stop());
@@ -194,6 +201,11 @@ impl Drop for Fleet {
 }
 
 impl Shared {
+    pub fn add_overloads(&self, overloads: Vec<Overload>) {
+        let known = overloads.into_iter().filter(|it| (it.node as usize) < self.span.nodes);
+        lock(&self.overloads).extend(known);
+    }
+
     pub fn dial(&self, machine: usize) -> io::Result<Wire> {
         Wire::connect(self.span.machines[machine], &self.tls)
     }

@@ -158,6 +158,7 @@ impl<'a> Keeper<'a> {
             }
             Tidings::Probed(notes) => log.notes.absorb(notes),
             Tidings::Used(used) => log.used.last_mut().into_iter().for_each(|it| it.push(used)),
+            Tidings::Overloaded(overloads) => self.shared.add_overloads(overloads),
             Tidings::Crashed(crash) if self.shared.is_up(self.setup.machine) => {
                 log.crashes.push(crash)
             }

@@ -8,6 +8,7 @@ use driftline_node::control::Request;
 use driftline_pki::Credentials;
 use serde::{Deserialize, Serialize};
 
+use crate::overload::Overload;
 use crate::process;
 
 /// The first message on each connection, from the harness.
@@ -56,6 +57,7 @@ pub enum Tidings {
     Ready,
     Probed(Notes),
     Used(Used),
+    Overloaded(Vec<Overload>),
     Crashed(String),
     /// Comes last, if the agent gave up.
     Failed(String),

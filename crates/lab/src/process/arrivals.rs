@@ -10,8 +10,9 @@ use driftline_history::Nanos;
 use serde::{Deserialize, Serialize};
 
 use super::Due;
+use crate::clock::Timeline;
 use crate::random::Random;
-use crate::workload::{Group, RECORD_BYTES_MIN};
+use crate::workload::{Group, RECORD_BYTES_MIN, Workload};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Arrivals {
@@ -20,11 +21,26 @@ pub struct Arrivals {
     burst: u32,
     bulk: bool,
     rate: f64,
+    surge: Option<Surge>,
     /// For a bulk source, when it begins.
     next: Option<Nanos>,
     taken_of_burst: u32,
     probes: VecDeque<Nanos>,
     until: Option<Nanos>,
+}
+
+/// Until then, arrivals come this many times as often.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Surge {
+    times: f64,
+    until: Nanos,
+}
+
+impl Surge {
+    pub fn of(workload: &Workload, timeline: Timeline) -> Option<Self> {
+        let scale = workload.surge?;
+        Some(Self { times: scale.writes, until: timeline.at(scale.until_s?) })
+    }
 }
 
 impl Arrivals {
@@ -37,6 +53,7 @@ impl Arrivals {
             burst,
             bulk,
             rate: 0.0,
+            surge: None,
             next: None,
             taken_of_burst: 0,
             probes,
@@ -49,8 +66,8 @@ impl Arrivals {
     }
 
     /// Arrivals that are queued stay so.
-    pub fn load(&mut self, from: Nanos, rate: f64) {
-        self.rate = rate;
+    pub fn load(&mut self, from: Nanos, rate: f64, surge: Option<Surge>) {
+        (self.rate, self.surge) = (rate, surge);
         if self.next.is_none_or(|next| next > from) {
             self.restart(from);
         }
@@ -106,7 +123,12 @@ impl Arrivals {
     }
 
     fn draw(&mut self, after: Nanos) -> Option<Nanos> {
-        self.random.gap(self.rate).map(|gap| after.saturating_add(gap))
+        let Some(Surge { times, until }) = self.surge.filter(|surge| after < surge.until) else {
+            return self.random.gap(self.rate).map(|gap| after.saturating_add(gap));
+        };
+        let within = self.random.gap(self.rate * times).map(|gap| after.saturating_add(gap));
+        // Poisson arrivals have no memory, so the first after the surge is drawn from its end.
+        within.filter(|&at| at < until).or_else(|| self.draw(until))
     }
 }
 
@@ -117,7 +139,7 @@ mod tests {
 
     fn loaded(burst: u32) -> Arrivals {
         let mut arrivals = Arrivals::new(Random::new(1), vec![(64, 3.0), (128, 1.0)], burst, false);
-        arrivals.load(0, 1000.0);
+        arrivals.load(0, 1000.0, None);
         arrivals
     }
 
@@ -134,6 +156,16 @@ mod tests {
         assert!((9_600..10_400).contains(&on_time.len()), "{}", on_time.len());
         let large = on_time.iter().filter(|(_, size)| *size == 128).count();
         assert!((2_300..2_700).contains(&large), "{large}");
+    }
+
+    #[test]
+    fn a_surge_ends_on_time_however_late_the_source_is() {
+        let mut arrivals = Arrivals::new(Random::new(1), vec![(64, 1.0)], 1, false);
+        arrivals.load(0, 1000.0, Some(Surge { times: 4.0, until: SECOND }));
+        let taken = take_all(&mut arrivals, 2 * SECOND);
+        let during = taken.partition_point(|(due, _)| due.at < SECOND);
+        assert!((3_800..4_200).contains(&during), "{during}");
+        assert!((900..1_100).contains(&(taken.len() - during)), "{}", taken.len());
     }
 
     #[test]

@@ -5,7 +5,7 @@ use driftline_node::program::Launch;
 use serde::{Deserialize, Serialize};
 
 use super::simulated::Simulated;
-use super::{Arrivals, Pace, encode};
+use super::{Arrivals, Pace, Surge, encode};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Brief {
@@ -51,7 +51,7 @@ pub struct Due {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Mail {
     /// To a source: from then on, this many arrivals come in a second.
-    Load { from: Nanos, rate: f64 },
+    Load { from: Nanos, rate: f64, surge: Option<Surge> },
     /// To a source: one more record was due then.
     Probe(Nanos),
     /// A source writes what was due until then, and closes. A worker finishes its connections.

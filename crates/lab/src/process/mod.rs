@@ -25,7 +25,7 @@ use driftline_node::program::{Program, Programs};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use arrivals::Arrivals;
+pub(crate) use arrivals::{Arrivals, Surge};
 pub use brief::Tally;
 pub(crate) use brief::{Brief, Due, Mail, News, Part};
 pub(crate) use launcher::Blueprint;

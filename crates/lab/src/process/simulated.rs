@@ -233,7 +233,9 @@ impl State {
 
     fn take_mail(&mut self, caller: &mut Caller, mail: Mail) {
         match (mail, &mut self.brief.arrivals, &mut self.acceptor) {
-            (Mail::Load { from, rate }, Some(arrivals), _) => arrivals.load(from, rate),
+            (Mail::Load { from, rate, surge }, Some(arrivals), _) => {
+                arrivals.load(from, rate, surge)
+            }
             (Mail::Probe(at), Some(arrivals), _) => {
                 if self.lanes.first().is_some_and(Lane::can_write) {
                     arrivals.probe(at);

@@ -20,6 +20,9 @@ pub struct Curves {
     /// The measured time, in equal parts.
     pub timeline: Vec<Moment>,
     pub faults: Vec<FaultSpan>,
+    /// For each second from time 0, to the end of the drain.
+    #[serde(default)]
+    pub saved_bytes_s: Vec<u64>,
 }
 
 /// Points `(n, microseconds)`: one write in `n` waited longer. It stops where waits become infinite.
@@ -99,6 +102,7 @@ pub(super) fn of(run: &Run) -> Curves {
         untouched: untouched.tail(),
         timeline: timeline(run),
         faults,
+        saved_bytes_s: super::overload::saved_bytes_s(run),
     }
 }
 

@@ -126,7 +126,7 @@ fn troubles(run: &Run) -> impl Iterator<Item = (Nanos, Nanos)> {
     let moves = checked
         .moves
         .iter()
-        .filter(move |fact| fact.ended.is_none_or(|(_, outcome)| outcome != exited))
+        .filter(move |fact| !fact.exited || fact.ended.is_none_or(|(_, outcome)| outcome != exited))
         .map(|fact| (fact.due, fact.running));
     let visits = ledger.visits.iter().map(|it| (it.due, it.first_reply.filter(|_| it.served)));
     writes.chain(abandoned).chain(moves).chain(visits).filter_map(|(due, done)| match done {

@@ -23,6 +23,8 @@ impl Report {
         let Self { nodes, streams_open, duration_s, seed, curves, .. } = self;
         let (title, text) = (escape(title), escape(&self.to_string()));
         let (verdict, figures, faults) = (self.verdict(), self.headlines(), self.fault_list());
+        let omission =
+            self.omission().map(|it| format!("<p>{}</p>", escape(&it))).unwrap_or_default();
         let distribution = plot::distribution(&curves.tails());
         let timeline = plot::timeline(curves);
         format!(
@@ -36,6 +38,7 @@ impl Report {
 <p>{nodes} nodes, {streams_open} streams, {duration_s} s measured, seed {seed}</p>
 {verdict}
 <div class=figures>{figures}</div>
+{omission}
 <h2>How long writes waited</h2>
 <p>From when a write was due until its last byte was read. A failed write waits for ever, so a line
 ends where the failures begin.</p>

@@ -6,6 +6,7 @@ mod faults;
 mod groups;
 mod html;
 mod machines;
+mod overload;
 pub mod plot;
 mod spread;
 mod text;
@@ -13,6 +14,7 @@ mod touched;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use driftline_history::{MoveOutcome, MoveRefusal, Nanos, WriteFact};
@@ -23,11 +25,12 @@ pub use curves::{Curves, FaultSpan, Moment, Tail};
 pub use faults::{Faults, KillsInMoves, Sides};
 pub use groups::{GroupFigures, Half, Halves, Writes};
 pub use machines::{Machine, Machines};
+pub use overload::Overload;
 use spread::Samples;
 pub use spread::Spread;
 pub use touched::{ByTouch, Survivors, Untouched};
 
-use crate::clock::{Timeline, seconds};
+use crate::clock::{Timeline, now, seconds};
 use crate::harness::Ledger;
 use crate::machines::Survey;
 use crate::meter::{Readings, Usage};
@@ -38,6 +41,13 @@ const EVIDENCE_MAX: usize = 20;
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub violations: u64,
+    /// By the promise's number. Under 0 is what breaks no one promise, such as a node's crash.
+    pub violations_by_promise: BTreeMap<u8, u64>,
+    /// By the letter of the limit that excused it.
+    pub excused_by_limit: BTreeMap<char, u64>,
+    /// Where a run that broke a promise has left its history and its nodes' logs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kept: Option<PathBuf>,
     /// The first few violations.
     pub evidence: Vec<String>,
     /// What looks like a violation, but records that were lost with a machine's power could explain.
@@ -49,11 +59,17 @@ pub struct Report {
     pub nodes: u32,
     pub streams_open: u64,
     pub opening_s: f64,
+    /// From when the load stopped until the run ended, and from then until this report was made.
+    pub draining_s: f64,
+    pub reporting_s: f64,
+    /// The groups whose waits are in no total, since they are bulk, slow or stalling.
+    pub left_out: Vec<String>,
     pub writes: Writes,
     pub moves: Moves,
     pub location: Location,
     pub connections: Connections,
     pub faults: Faults,
+    pub overload: Overload,
     pub cost: Cost,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub machines: Option<Machines>,
@@ -142,13 +158,27 @@ impl Report {
     pub(crate) fn of(run: &Run) -> io::Result<Self> {
         let Run { workload, ledger, checked, .. } = run;
         let found = checked.violations.iter().map(ToString::to_string);
-        let seen = ledger.violations.iter().take(EVIDENCE_MAX / 2).cloned();
+        let stalls = overload::stalls(run);
+        let seen = ledger.violations.iter().chain(&stalls);
+        let mut violations_by_promise = checked.by_promise.clone();
+        seen.clone().for_each(|it| *violations_by_promise.entry(it.promise).or_default() += 1);
+        let seen = seen.map(|it| format!("promise {}: {}", it.promise, it.evidence));
+        let left_out = workload.groups.iter().filter(|group| group.is_back_pressured());
+        let curves = curves::of(run);
         let caveat =
             run.survey.as_ref().and_then(Survey::caveat).filter(|_| checked.violation_count > 0);
         let (writes, groups) = groups::figures(run)?;
         Ok(Self {
-            violations: checked.violation_count + ledger.violations.len() as u64,
-            evidence: seen.chain(found).take(EVIDENCE_MAX).chain(caveat).collect(),
+            violations: violations_by_promise.values().sum(),
+            violations_by_promise,
+            excused_by_limit: checked.excused_by_limit.clone(),
+            kept: None,
+            evidence: seen
+                .take(EVIDENCE_MAX / 2)
+                .chain(found)
+                .take(EVIDENCE_MAX)
+                .chain(caveat)
+                .collect(),
             doubts: checked.doubt_count,
             doubted: checked.doubts.iter().map(ToString::to_string).collect(),
             seed: run.seed,
@@ -156,11 +186,14 @@ impl Report {
             nodes: workload.nodes,
             streams_open: ledger.streams_open,
             opening_s: seconds(ledger.opening),
+            draining_s: seconds(ledger.drain.took),
+            left_out: left_out.map(|group| group.name.clone()).collect(),
             writes,
             moves: moves(run),
             location: location(run),
             connections: connections(run),
             faults: faults::figures(run),
+            overload: overload::figures(run, &curves.saved_bytes_s),
             cost: Cost {
                 cluster: expense(run, &run.readings.cluster),
                 harness: expense(run, &run.readings.harness),
@@ -170,7 +203,8 @@ impl Report {
             machines: run.survey.as_ref().map(|it| machines::figures(it, run.timeline)),
             groups,
             trend: run.readings.trend.clone(),
-            curves: curves::of(run),
+            curves,
+            reporting_s: seconds(now() - run.timeline.end - ledger.drain.took),
         })
     }
 }
@@ -183,7 +217,7 @@ fn moves(run: &Run) -> Moves {
     for fact in run.checked.moves.iter().filter(|fact| measured(fact.due)) {
         match fact.ended.map(|(_, outcome)| outcome) {
             // It exited while the request was on its way.
-            Some(MoveOutcome::Refused(MoveRefusal::NoSuchProcess)) => {
+            Some(MoveOutcome::Refused(MoveRefusal::NoSuchProcess)) if fact.exited => {
                 skipped += 1;
                 continue;
             }

@@ -1,10 +1,11 @@
 //! The report as a person reads it. What a run did not have is left out.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Formatter};
 
 use super::{
-    ByTouch, Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Report, Sides,
-    Spread, Writes,
+    ByTouch, Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Overload, Report,
+    Sides, Spread, Writes,
 };
 
 impl fmt::Display for Report {
@@ -25,6 +26,8 @@ impl fmt::Display for Report {
         }
         row(f, "fault to error", self.faults.error_delay)?;
         row(f, "healing to full service", self.faults.recovery)?;
+        row(f, "overload to normal waits", self.overload.recovery)?;
+        self.omission().iter().try_for_each(|omission| writeln!(f, "{omission}"))?;
         if let Some(ByTouch { untouched, failover, touched }) = &self.faults.by_touch {
             let (shared, other) = (failover.undelivered, touched.undelivered);
             writeln!(f, "\nby what the faults touched:")?;
@@ -40,15 +43,27 @@ impl fmt::Display for Report {
         for (name, figures) in &self.groups {
             group(f, name, figures)?;
         }
+        if !self.excused_by_limit.is_empty() {
+            writeln!(f, "\nExcused by the limits: {}.", tally("limit", &self.excused_by_limit))?;
+        }
         if self.violations == 0 {
             return writeln!(f, "\n{}", self.acquittal());
         }
         writeln!(f, "\nBROKEN PROMISES: {}. No figure above counts.", self.violations)?;
-        self.evidence.iter().try_for_each(|evidence| writeln!(f, "  {evidence}"))
+        writeln!(f, "  {}", tally("promise", &self.violations_by_promise))?;
+        self.evidence.iter().try_for_each(|evidence| writeln!(f, "  {evidence}"))?;
+        let kept = self.kept.as_ref().map(|kept| kept.display());
+        kept.iter().try_for_each(|kept| writeln!(f, "The history and the logs are kept in {kept}."))
     }
 }
 
 impl Report {
+    /// Says which groups are in none of the totals of waits, if any are.
+    pub(super) fn omission(&self) -> Option<String> {
+        let names = Some(self.left_out.join(", ")).filter(|names| !names.is_empty())?;
+        Some(format!("These waits leave out the groups that are bulk, slow or stalling: {names}."))
+    }
+
     pub(super) fn acquittal(&self) -> String {
         match self.doubts {
             0 => "Every byte was checked, and no promise was broken.".to_owned(),
@@ -91,6 +106,14 @@ impl Report {
             let (sealed, with_bytes) = (sealed.all(), sealed_with_bytes.all());
             writeln!(f, "; {sealed} after the seal, {with_bytes} of those with bytes buffered")?;
         }
+        if let Overload { nodes: nodes @ 1.., share, budget_share_peak, .. } = self.overload {
+            let [share, budget] = [share, budget_share_peak].map(|share| 100.0 * share);
+            write!(f, "overload     {nodes} nodes, {share:.1}% of all nodes' time")?;
+            let [least, most] = [self.overload.saved_bytes_s_min, self.overload.saved_bytes_s_max]
+                .map(|bytes| megabytes(bytes as f64));
+            write!(f, "; {least} to {most} MB saved a second; {budget:.0}% of a budget held")?;
+            writeln!(f, "; drained in {:.1} s", self.draining_s)?;
+        }
         let (cluster, harness) = (expense(&self.cost.cluster), expense(&self.cost.harness));
         writeln!(f, "cost         {cluster}; the harness {harness}")
     }
@@ -129,6 +152,11 @@ fn waits(f: &mut Formatter<'_>, indent: &str, writes: &Writes) -> fmt::Result {
 
 fn row(f: &mut Formatter<'_>, name: &str, spread: Spread) -> fmt::Result {
     if spread.count == 0 { Ok(()) } else { writeln!(f, "{name:<28}{spread}") }
+}
+
+fn tally(kind: &str, counts: &BTreeMap<impl fmt::Display, u64>) -> String {
+    let each = counts.iter().map(|(name, count)| format!("{count} under {kind} {name}"));
+    each.collect::<Vec<_>>().join(", ")
 }
 
 fn expense(expense: &Expense) -> String {

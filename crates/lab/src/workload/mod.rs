@@ -11,7 +11,9 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use group::{Group, GroupKind, RECORD_BYTES_MIN, Role, Shape};
-pub use plan::{Destination, Eligibility, FaultKind, FaultPlan, MovePlan, Pick, Schedule, Victim};
+pub use plan::{
+    Destination, Eligibility, FaultKind, FaultPlan, MovePlan, Pick, Schedule, Traffic, Victim,
+};
 pub(crate) use slot::{Slot, instance_name};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -27,6 +29,9 @@ pub struct Workload {
     pub moves: Vec<MovePlan>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<FaultPlan>,
+    /// A scale that holds for only part of the run, and so is not in the rates above.
+    #[serde(skip)]
+    pub surge: Option<Scale>,
 }
 
 /// Node numbers from `first` to `last`, both included.
@@ -38,11 +43,13 @@ pub struct NodeRange {
 }
 
 /// What to multiply a workload's rates by.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Scale {
     pub writes: f64,
     /// At 0, even the moves that fire once are left out.
     pub moves: f64,
+    /// From this time on, the rates are the workload's own again.
+    pub until_s: Option<f64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,9 +71,18 @@ impl Workload {
             .parse()
     }
 
-    pub fn scaled(mut self, Scale { writes, moves }: Scale) -> Result<Self, WorkloadError> {
+    pub fn scaled(mut self, scale: Scale) -> Result<Self, WorkloadError> {
+        let Scale { writes, moves, until_s } = scale;
         if let Some(&bad) = [writes, moves].iter().find(|it| !(0.0..f64::INFINITY).contains(it)) {
             return Err(WorkloadError::Multiplier(bad));
+        }
+        if until_s.is_some() {
+            let surge = Some(scale);
+            // The rates must be valid during the surge too.
+            return self
+                .clone()
+                .scaled(Scale { until_s: None, ..scale })
+                .map(|_| Self { surge, ..self });
         }
         self.groups.iter_mut().for_each(|group| group.rate *= writes);
         self.moves.iter_mut().for_each(|plan| plan.multiply_rate(moves));
@@ -75,6 +91,20 @@ impl Workload {
         }
         validate::workload(&self)?;
         Ok(self)
+    }
+
+    /// When `plan` fires for the time numbered `index`, from 0, if it does.
+    pub fn firing_s(&self, plan: &MovePlan, index: u64) -> Option<f64> {
+        let usual = plan.schedule(self.duration_s);
+        let Some(Scale { moves, until_s: Some(until_s), .. }) = self.surge else {
+            return usual.firing_s(index);
+        };
+        let surge = Schedule { rate: usual.rate * moves, ..usual };
+        let during = ((until_s - usual.at_s).max(0.0) * surge.rate).ceil() as u64;
+        match index.checked_sub(during).filter(|_| usual.rate > 0.0) {
+            Some(later) => Schedule { at_s: usual.at_s.max(until_s), ..usual }.firing_s(later),
+            None => surge.firing_s(index),
+        }
     }
 
     /// The nodes over which `group` is dealt.

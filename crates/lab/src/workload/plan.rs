@@ -70,6 +70,12 @@ plan! {
         pub for_s: Option<f64>,
         #[serde(default)]
         pub one_way: bool,
+        #[serde(default)]
+        pub traffic: Traffic,
+        pub mbit_s: Option<f64>,
+        pub loss_percent: Option<f64>,
+        pub round_trip_ms: Option<f64>,
+        pub rivals: Option<u32>,
     }
 }
 
@@ -120,6 +126,21 @@ pub enum FaultKind {
     Cut,
     /// Every etcd member is killed, and no node.
     Arbiter,
+    /// The victims' links are narrow, lossy or long.
+    Slow,
+    /// The victims share one core, with each other and with busy threads.
+    Starve,
+}
+
+/// Which packets a cut loses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Traffic {
+    #[default]
+    All,
+    Tcp,
+    /// As under a wrong MTU.
+    Large,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -146,7 +167,7 @@ enum RoleFilter {
 }
 
 impl FaultKind {
-    pub fn drops_packets(self) -> bool {
+    pub fn is_cut(self) -> bool {
         matches!(self, Self::Isolate | Self::Partition | Self::Cut)
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{
     Destination, Eligibility, FaultKind, FaultPlan, Group, GroupKind, MovePlan, NodeRange, Pick,
-    RECORD_BYTES_MIN, Schedule, Shape, Victim, Workload, WorkloadError,
+    RECORD_BYTES_MIN, Schedule, Shape, Traffic, Victim, Workload, WorkloadError,
 };
 
 const NODES_MAX: u32 = 10_000;
@@ -13,6 +13,7 @@ const RECORD_BYTES_MAX: u32 = 4 << 20;
 /// The largest write that never interleaves with another writer's.
 const SHARED_RECORD_BYTES_MAX: u32 = 4096;
 const STATE_BYTES_MAX: u32 = 512 << 20;
+const RIVALS_MAX: u32 = 1_000;
 /// Bounds every time and rate, so that none overflows once it is in nanoseconds.
 const NUMBER_MAX: f64 = 1e7;
 
@@ -159,10 +160,29 @@ fn fault_plan(workload: &Workload, plan: &FaultPlan) -> Checked {
         "an `arbiter` fault strikes every member, so it takes no `victim` or `count`"
     );
     require!(
-        plan.kind.drops_packets() || !plan.one_way,
-        "`one_way` is only for isolate, partition and cut"
+        plan.kind.is_cut() || !plan.one_way && plan.traffic == Traffic::All,
+        "`one_way` and `traffic` are only for isolate, partition and cut"
     );
-    Ok(())
+    require!(
+        plan.kind == FaultKind::Starve || plan.rivals.is_none(),
+        "`rivals` is only for starve"
+    );
+    require!(plan.rivals.unwrap_or(0) <= RIVALS_MAX, "`rivals` may be at most {RIVALS_MAX}");
+    slow_link(plan)
+}
+
+fn slow_link(plan: &FaultPlan) -> Checked {
+    let any = plan.mbit_s.or(plan.loss_percent).or(plan.round_trip_ms).is_some();
+    require!(
+        any == (plan.kind == FaultKind::Slow),
+        "a slow fault, and no other, takes at least one of `mbit_s`, `loss_percent` and `round_trip_ms`"
+    );
+    require!(plan.mbit_s.is_none_or(|it| it >= 0.1), "`mbit_s` must be at least 0.1");
+    require!(
+        plan.loss_percent.is_none_or(|it| (0.0..100.0).contains(&it)),
+        "`loss_percent` must be from 0 to under 100"
+    );
+    not_negative("round_trip_ms", plan.round_trip_ms.unwrap_or(0.0))
 }
 
 fn common(workload: &Workload, schedule: Schedule, eligibility: Eligibility<'_>) -> Checked {
