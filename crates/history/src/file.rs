@@ -68,6 +68,13 @@ pub fn write_file(from: &[PathBuf], to: &Path) -> Result<(), FileError> {
     written.and_then(|()| file.flush()).map_err(failed)
 }
 
+/// Writes events, which must be in order of time, as a history.
+pub fn write_events(events: &[Event], to: &Path) -> Result<(), FileError> {
+    let (mut bytes, mut encoder) = (MAGIC.to_vec(), Encoder::default());
+    events.iter().for_each(|it| bytes.extend(encoder.frame(it.at, it.node, &it.what)));
+    std::fs::write(to, bytes).map_err(|source| FileError::Io { path: to.to_owned(), source })
+}
+
 /// Prints the files' events, one to a line.
 pub fn dump(paths: &[PathBuf], out: &mut impl Write) -> Result<(), FileError> {
     let mut written = Ok(());
@@ -79,7 +86,7 @@ pub fn dump(paths: &[PathBuf], out: &mut impl Write) -> Result<(), FileError> {
     written.map_err(|source| FileError::Io { path: "the output".into(), source })
 }
 
-fn map(path: &Path) -> Result<Mmap, FileError> {
+pub(crate) fn map(path: &Path) -> Result<Mmap, FileError> {
     // SAFETY: recorders only append, and a frame is decoded only once its first byte is set.
     let map = File::open(path).and_then(|file| unsafe { Mmap::map(&file) });
     map.map_err(|source| FileError::Io { path: path.to_owned(), source })
@@ -122,7 +129,22 @@ pub(crate) fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     }
 }
 
-struct Decoder<'a> {
+/// An event that has been decoded once, kept in the little room that its file gives it.
+#[derive(Clone, Copy)]
+pub(crate) struct Frame<'a> {
+    pub at: Nanos,
+    body: &'a [u8],
+}
+
+impl Frame<'_> {
+    pub fn event(self) -> Event {
+        let decoded = postcard::from_bytes::<(Nanos, Node, What)>(self.body);
+        let (_, node, what) = decoded.expect("it has been decoded before");
+        Event { at: self.at, node, what }
+    }
+}
+
+pub(crate) struct Decoder<'a> {
     path: &'a Path,
     len: usize,
     rest: &'a [u8],
@@ -130,7 +152,7 @@ struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    fn new(path: &'a Path, bytes: &'a [u8]) -> Result<Self, FileError> {
+    pub fn new(path: &'a Path, bytes: &'a [u8]) -> Result<Self, FileError> {
         // A node that was killed as it started leaves an empty file.
         if bytes == ABANDONED {
             return Err(FileError::Abandoned(path.to_owned()));
@@ -141,19 +163,24 @@ impl<'a> Decoder<'a> {
     }
 
     fn next(&mut self) -> Result<Option<Event>, FileError> {
+        Ok(self.next_with_frame()?.map(|(event, _)| event))
+    }
+
+    pub fn next_with_frame(&mut self) -> Result<Option<(Event, Frame<'a>)>, FileError> {
         if matches!(self.rest, [] | [0, ..]) {
             return Ok(None);
         }
         let offset = self.len - self.rest.len();
         let damaged = || FileError::Damaged { path: self.path.to_owned(), offset };
-        let (event, rest) = self.decode().ok_or_else(damaged)?;
+        let (body, rest) = split_frame(self.rest).ok_or_else(damaged)?;
+        let event = self.decode(body).ok_or_else(damaged)?;
+        let frame = Frame { at: event.at, body };
         (self.last, self.rest) = (event.at, rest);
-        Ok(Some(event))
+        Ok(Some((event, frame)))
     }
 
-    fn decode(&self) -> Option<(Event, &'a [u8])> {
-        let (body, rest) = split_frame(self.rest)?;
+    fn decode(&self, body: &[u8]) -> Option<Event> {
         let (gap, node, what) = postcard::from_bytes::<(Nanos, Node, What)>(body).ok()?;
-        Some((Event { at: self.last.checked_add(gap)?, node, what }, rest))
+        Some(Event { at: self.last.checked_add(gap)?, node, what })
     }
 }

@@ -15,14 +15,15 @@ mod model;
 mod record;
 mod recorder;
 mod report;
+mod shards;
 mod span;
 mod tail;
 
 pub use call::{Direction, Endpoint, Failure, Interest, Opened, Reply, Request, Status};
-pub use check::{check, check_files};
+pub use check::{check, check_files, check_in_shards};
 pub use clock::{Correction, machine_time, now};
 pub use event::{Event, Fault, MoveOutcome, MoveRefusal, MoveStep, Nodes, Placement, Role, What};
-pub use file::{FileError, dump, read_files, write_file};
+pub use file::{FileError, dump, read_files, write_events, write_file};
 pub use id::{Descriptor, ListenerId, MoveId, Nanos, Node, ProcessId, StreamId};
 pub use record::{Parser, Piece, Record, RecordId, Records};
 pub use recorder::Recorder;

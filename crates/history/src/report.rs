@@ -27,6 +27,47 @@ pub struct Report {
     pub touches: Vec<TouchFact>,
 }
 
+impl Report {
+    /// Joins the reports of a history's shards.
+    pub(crate) fn merge(parts: Vec<Self>) -> Self {
+        let mut all = Self::default();
+        all.writes.reserve(parts.iter().map(|part| part.writes.len()).sum());
+        for part in parts {
+            // Every field is named, so that a new one cannot be forgotten here.
+            let Self {
+                events,
+                violation_count,
+                by_promise,
+                excused_by_limit,
+                violations,
+                doubt_count,
+                doubts,
+                writes,
+                moves,
+                errors,
+                touches,
+            } = part;
+            all.events += events;
+            all.violation_count += violation_count;
+            all.doubt_count += doubt_count;
+            add_counts(&mut all.by_promise, by_promise);
+            add_counts(&mut all.excused_by_limit, excused_by_limit);
+            all.violations.extend(violations);
+            all.doubts.extend(doubts);
+            all.writes.extend(writes);
+            all.moves.extend(moves);
+            all.errors.extend(errors);
+            all.touches.extend(touches);
+        }
+        let earliest = |kept| Findings { kept, ..Findings::default() }.finish().1;
+        Self { violations: earliest(all.violations), doubts: earliest(all.doubts), ..all }
+    }
+}
+
+fn add_counts<K: Ord>(all: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
+    more.into_iter().for_each(|(key, count)| *all.entry(key).or_default() += count);
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
     pub broken: Broken,

@@ -252,3 +252,27 @@ fn waits_are_split_by_what_a_fault_touched_and_plotted() {
     assert!(page.contains(&sandbox.ok("plot first.json --timeline")[..200]));
     sandbox.fails("plot workload.toml", 1, &["is not what `driftline bench --json` prints"]);
 }
+
+/// Leaving the faults out of a real run's history makes a great many violations of every group.
+#[test]
+fn a_history_checked_in_shards_gets_the_verdict_that_it_gets_whole() {
+    let kill = r#"fault = [{ kind = "kill", on = [8, 11], count = 2, at_s = 1 }]"#;
+    let sandbox = Sandbox::new();
+    let load = include_str!("workloads/mixed.toml");
+    let run = sandbox.bench(&format!("{load}duration_s = 7\n{kill}"), "");
+    let (real, forged) = ([run.history.clone()], [sandbox.path().join("forged")]);
+    let mut events = Vec::new();
+    read_files(&real, |event| events.push(event)).unwrap();
+    events.retain(|event| !matches!(event.what, What::Struck { .. } | What::Healed { .. }));
+    driftline_history::write_events(&events, &forged[0]).unwrap();
+    for (paths, is_clean) in [(real, true), (forged, false)] {
+        let [whole, divided] = [1, 7].map(|shards| {
+            let report = driftline_history::check_in_shards(&paths, shards).unwrap();
+            let last_hops = report.writes.iter().filter(|write| write.last_hop).count();
+            let facts = [report.writes.len(), last_hops, report.moves.len(), report.errors.len()];
+            (report.by_promise, report.excused_by_limit, facts)
+        });
+        assert_eq!(whole, divided);
+        assert_eq!(whole.0.is_empty(), is_clean);
+    }
+}

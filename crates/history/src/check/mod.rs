@@ -16,21 +16,22 @@ mod refusals;
 mod touches;
 
 use std::path::PathBuf;
-use std::sync::mpsc;
-use std::{mem, thread};
 
 use rayon::prelude::*;
 
 use crate::event::Event;
-use crate::file::{FileError, read_files};
+use crate::file::FileError;
 use crate::id::Nanos;
 use crate::model::{Builder, Call, Kind, Model, Stream};
 use crate::report::{Broken, Docket, ErrorFact, Report, WriteFact};
+use crate::shards::{Files, Shard};
 use crate::span::SECOND;
 
 /// A loss must show, and service must be back, within this.
 const PROMISED: Nanos = 5 * SECOND;
-const BATCH_EVENTS: usize = 1_024;
+/// A history is divided into shards of about this size, but each shard has to read every fault.
+const SHARD_BYTES: usize = 16 << 20;
+const SHARDS_MAX: usize = 64;
 
 /// Checks events that are in memory, on this thread.
 pub fn check(events: &[Event]) -> Report {
@@ -41,24 +42,23 @@ pub fn check(events: &[Event]) -> Report {
 
 /// Checks the events of all the files together, on all cores.
 pub fn check_files(paths: &[PathBuf]) -> Result<Report, FileError> {
-    let mut builder = Builder::default();
-    // Decoding and merging run beside the building of the model, which cannot be divided.
-    let (batches, decoded) = mpsc::sync_channel::<Vec<Event>>(16);
-    thread::scope(|scope| {
-        scope.spawn(|| decoded.into_iter().flatten().for_each(|event| builder.observe(event)));
-        let (batches, mut batch) = (batches, Vec::new());
-        let read = read_files(paths, |event| {
-            batch.push(event);
-            if batch.len() == BATCH_EVENTS {
-                batches.send(mem::replace(&mut batch, Vec::with_capacity(BATCH_EVENTS))).ok();
-            }
-        });
-        batches.send(batch).ok();
-        read
-    })?;
-    Ok(judge(builder, |model, streams| {
-        streams.par_chunks(16).map(|streams| check_streams(model, streams)).collect()
-    }))
+    let count = Files::open(paths)?.bytes().div_ceil(SHARD_BYTES);
+    check_in_shards(paths, count.min(SHARDS_MAX))
+}
+
+/// As `check_files`, with the independent processes dealt over so many shards.
+pub fn check_in_shards(paths: &[PathBuf], count: usize) -> Result<Report, FileError> {
+    let files = Files::open(paths)?;
+    let (shards, events) = files.divide(count.max(1))?;
+    let check_shard = |shard: Shard| {
+        let mut builder = Builder::default();
+        shard.events().for_each(|event| builder.observe(event));
+        judge(builder, |model, streams| {
+            streams.par_chunks(16).map(|streams| check_streams(model, streams)).collect()
+        })
+    };
+    let reports = shards.into_par_iter().with_max_len(1).map(check_shard).collect();
+    Ok(Report { events, ..Report::merge(reports) })
 }
 
 /// A broken promise, before it is told which stream it was on.
