@@ -21,6 +21,16 @@ pub struct Readings {
     pub cluster: Usage,
     pub harness: Usage,
     pub trend: Vec<Sample>,
+    /// About once a second, from the first of the times to the last.
+    pub packets: Vec<Packets>,
+}
+
+/// What had been sent by some time, by everything in our network namespace.
+#[derive(Clone, Copy, Debug)]
+pub struct Packets {
+    pub at: Nanos,
+    pub datagrams: u64,
+    pub tcp_segments: u64,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +64,7 @@ pub fn measure(cluster: Option<&Cluster>, times: &[Nanos], abort: &Receiver<()>)
             if abort.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
                 return meter.readings;
             }
+            meter.readings.packets.extend(cluster.and_then(|_| packets()));
             let pids = cluster.map(pids).unwrap_or_default();
             let cpu = meter.gauge.cpu(&pids);
             if next == time {
@@ -75,6 +86,18 @@ pub fn measure(cluster: Option<&Cluster>, times: &[Nanos], abort: &Receiver<()>)
 fn pids(cluster: &Cluster) -> Vec<u32> {
     let nodes = (0..cluster.size()).filter_map(|node| cluster.node(node).pid);
     nodes.chain(cluster.arbiter_pids()).collect()
+}
+
+fn packets() -> Option<Packets> {
+    let table = fs::read_to_string("/proc/thread-self/net/snmp").ok()?;
+    // Each protocol has a line of names and then a line of numbers.
+    let counter = |protocol: &str, name: &str| {
+        let mut lines = table.lines().filter(|line| line.starts_with(protocol));
+        let (names, numbers) = (lines.next()?.split(' '), lines.next()?.split(' '));
+        names.zip(numbers).find(|&(it, _)| it == name)?.1.parse::<u64>().ok()
+    };
+    let tcp_segments = counter("Tcp:", "OutSegs")? + counter("Tcp:", "RetransSegs")?;
+    Some(Packets { at: now(), datagrams: counter("Udp:", "OutDatagrams")?, tcp_segments })
 }
 
 impl Meter {

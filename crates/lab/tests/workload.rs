@@ -1,5 +1,6 @@
 //! The standard workloads parse, and a bad one is told what is wrong.
 
+use std::fs;
 use std::path::Path;
 
 use driftline_lab::workload::{Destination, NodeRange, Workload};
@@ -13,13 +14,13 @@ fn standard(name: &str) -> Workload {
 
 #[test]
 fn every_standard_workload_parses() {
-    let names = ["bulk", "handoff-crashes", "partitions", "pipelines", "smoke", "storm"];
-    for name in names.into_iter().chain(["tessel-tenth"]) {
-        standard(&format!("{name}.toml"));
-    }
-    let campaigns = ["arbiter-down", "brief-faults", "healing", "kills-in-moves", "overlapping"];
-    for name in campaigns.into_iter().chain(["soak", "zone-loss", "peak-kills"]) {
-        standard(&format!("faults/{name}.toml"));
+    for directory in ["", "faults", "scaling"] {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(directory);
+        let files = fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+        let files: Vec<_> =
+            files.filter(|it| it.extension().is_some_and(|it| it == "toml")).collect();
+        assert!(!files.is_empty(), "{directory}");
+        files.iter().for_each(|file| drop(standard(file.to_str().unwrap())));
     }
     assert_eq!(
         standard("scaling/nodes-200.toml").nodes * 10,
@@ -49,6 +50,9 @@ fn a_bad_workload_is_told_what_is_wrong() {
         ("kind = 'rpc'\n[[move]]\ngroups = ['b']", "`groups` has `b`"),
         ("kind = 'rpc'\n[[move]]\nto = 'away'", "\"peer\", \"back\" or a range"),
         ("kind = 'rpc'\n[[move]]\nkind = 'kill'", "unknown field `kind`"),
+        ("kind = 'rpc'\n[[fault]]\nkind = 'slow'", "at least one of `mbit_s`"),
+        ("kind = 'rpc'\n[[fault]]\nkind = 'kill'\ntraffic = 'tcp'", "only for isolate"),
+        ("kind = 'rpc'\n[[fault]]\nkind = 'pause'\nrivals = 3", "only for starve"),
         ("kind = 'rpc'\n[[move]]\nat_s = -6", "before the warm-up"),
         ("kind = 'rpc'\n[[fault]]\nkind = 'kill'\nvictim = 'move_source'", "needs a [[move]]"),
     ];
@@ -83,4 +87,14 @@ fn rates_are_multiplied_and_a_control_has_no_moves() {
     assert_eq!(faster.moves[0].schedule(5.0).rate, 6.0);
     assert_eq!(scaled(1.0, 0.0).unwrap().moves, []);
     assert!(scaled(-1.0, 1.0).is_err() && scaled(1.0, f64::NAN).is_err());
+}
+
+#[test]
+fn a_surge_of_moves_ends_on_time() {
+    let workload: Workload = format!("{START}kind = 'rpc'\n[[move]]\nrate = 10").parse().unwrap();
+    let surge = driftline_lab::Scale { writes: 1.0, moves: 4.0, until_s: Some(2.0) };
+    let workload = workload.scaled(surge).unwrap();
+    let times: Vec<_> = (0..).map_while(|it| workload.firing_s(&workload.moves[0], it)).collect();
+    assert!(times.is_sorted());
+    assert_eq!((times.partition_point(|&time_s| time_s < 2.0), times.len()), (80, 110));
 }

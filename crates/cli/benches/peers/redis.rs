@@ -1,5 +1,8 @@
 //! Redis Streams: a primary and a replica, without persistence. `XADD` and `WAIT 1` share a round
 //! trip, and the reader uses the primary, so it may read what is not yet saved.
+//!
+//! The reader trims what it has read, as a user would. An untrimmed stream makes Redis fault in
+//! fresh memory for every write.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -12,6 +15,9 @@ use crate::Servers;
 use crate::clients::{Job, Reader, Writer};
 use crate::process::{Process, free_addresses, persist};
 use crate::text::Text;
+
+/// Trimming in batches keeps the command off most writes' path.
+const UNTRIMMED_BYTES_MAX: usize = 1 << 20;
 
 pub struct Pair {
     processes: [Process; 2],
@@ -57,6 +63,7 @@ pub struct Client {
     key: Bytes,
     last_read: Bytes,
     unread: VecDeque<Bytes>,
+    untrimmed_bytes: usize,
 }
 
 pub async fn clients(job: &Job) -> Result<Vec<Client>> {
@@ -70,7 +77,7 @@ pub async fn clients(job: &Job) -> Result<Vec<Client>> {
 impl Client {
     async fn connect(name: &str, address: &str) -> Result<Self> {
         let (text, key) = (Text::connect(address).await?, name.to_owned().into());
-        Ok(Self { text, key, last_read: "0".into(), unread: VecDeque::new() })
+        Ok(Self { text, key, last_read: "0".into(), unread: VecDeque::new(), untrimmed_bytes: 0 })
     }
 
     async fn ask(&mut self, words: &[&[u8]]) -> Result<()> {
@@ -116,11 +123,20 @@ impl Reader for Client {
                 return Ok(record);
             }
             let (key, after) = (self.key.clone(), self.last_read.clone());
+            let trims = self.untrimmed_bytes >= UNTRIMMED_BYTES_MAX;
+            if trims {
+                self.ask(&[b"XTRIM", &key, b"MINID", b"~", &after]).await?;
+            }
             self.ask(&[b"XREAD", b"COUNT", b"64", b"BLOCK", b"0", b"STREAMS", &key, &after])
                 .await?;
+            if trims {
+                self.reply().await?;
+                self.untrimmed_bytes = 0;
+            }
             // The key, and then each entry's id, field and value.
             for entry in self.reply().await?[1..].chunks_exact(3) {
                 self.last_read = entry[0].clone();
+                self.untrimmed_bytes += entry[2].len();
                 self.unread.push_back(entry[2].clone());
             }
         }

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Run;
 use super::spread::Samples;
 use super::touched::Classifier;
+use super::{PacketRates, Run};
 use crate::clock::{Nanos, seconds};
 use crate::process::Numbering;
 
@@ -23,6 +23,9 @@ pub struct Curves {
     /// For each second from time 0, to the end of the drain.
     #[serde(default)]
     pub saved_bytes_s: Vec<u64>,
+    /// For about each second of the measured time.
+    #[serde(default)]
+    pub packets: Vec<PacketRates>,
 }
 
 /// Points `(n, microseconds)`: one write in `n` waited longer. It stops where waits become infinite.
@@ -102,6 +105,12 @@ pub(super) fn of(run: &Run) -> Curves {
         untouched: untouched.tail(),
         timeline: timeline(run),
         faults,
+        packets: run
+            .readings
+            .packets
+            .windows(2)
+            .map(|it| PacketRates::between(&it[0], &it[1]))
+            .collect(),
         saved_bytes_s: super::overload::saved_bytes_s(run),
     }
 }

@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use driftline_history::{MoveOutcome, MoveRefusal, Nanos, WriteFact};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub use crate::trend::Sample;
 pub use curves::{Curves, FaultSpan, Moment, Tail};
@@ -33,7 +33,7 @@ pub use touched::{ByTouch, Survivors, Untouched};
 use crate::clock::{Timeline, now, seconds};
 use crate::harness::Ledger;
 use crate::machines::Survey;
-use crate::meter::{Readings, Usage};
+use crate::meter::{Packets, Readings, Usage};
 use crate::workload::{Slot, Workload};
 
 const EVIDENCE_MAX: usize = 20;
@@ -113,8 +113,28 @@ pub struct Cost {
     #[serde(flatten)]
     pub cluster: Expense,
     pub harness: Expense,
-    /// How many others a node was exchanging signs of life with at the end, on average.
+    /// How many peers a node had at the end, on average.
     pub peers: f64,
+    /// Absent on other machines.
+    #[serde(flatten)]
+    pub packets: Option<PacketRates>,
+}
+
+/// Sent by everything in the run's network namespace.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PacketRates {
+    pub datagrams_s: u64,
+    pub tcp_segments_s: u64,
+}
+
+impl PacketRates {
+    fn between(first: &Packets, last: &Packets) -> Self {
+        let rate = |count: u64| (count as f64 / seconds(last.at - first.at).max(1e-3)) as u64;
+        Self {
+            datagrams_s: rate(last.datagrams - first.datagrams),
+            tcp_segments_s: rate(last.tcp_segments - first.tcp_segments),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -164,6 +184,7 @@ impl Report {
         seen.clone().for_each(|it| *violations_by_promise.entry(it.promise).or_default() += 1);
         let seen = seen.map(|it| format!("promise {}: {}", it.promise, it.evidence));
         let left_out = workload.groups.iter().filter(|group| group.is_back_pressured());
+        let packets = &run.readings.packets;
         let curves = curves::of(run);
         let caveat =
             run.survey.as_ref().and_then(Survey::caveat).filter(|_| checked.violation_count > 0);
@@ -197,6 +218,10 @@ impl Report {
             cost: Cost {
                 cluster: expense(run, &run.readings.cluster),
                 harness: expense(run, &run.readings.harness),
+                packets: packets
+                    .first()
+                    .zip(packets.last())
+                    .map(|(first, last)| PacketRates::between(first, last)),
                 peers: ledger.counts.iter().map(|it| it.peers as f64).sum::<f64>()
                     / f64::from(workload.nodes),
             },

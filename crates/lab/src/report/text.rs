@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Formatter};
 
 use super::{
-    ByTouch, Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Overload, Report,
-    Sides, Spread, Writes,
+    ByTouch, Connections, Expense, GroupFigures, Half, Halves, Location, Moves, Overload,
+    PacketRates, Report, Sides, Spread, Writes,
 };
 
 impl fmt::Display for Report {
@@ -115,7 +115,13 @@ impl Report {
             writeln!(f, "; drained in {:.1} s", self.draining_s)?;
         }
         let (cluster, harness) = (expense(&self.cost.cluster), expense(&self.cost.harness));
-        writeln!(f, "cost         {cluster}; the harness {harness}")
+        writeln!(f, "cost         {cluster}; the harness {harness}")?;
+        self.cost.packets.iter().try_for_each(|PacketRates { datagrams_s, tcp_segments_s }| {
+            writeln!(
+                f,
+                "packets      {datagrams_s} datagrams and {tcp_segments_s} TCP segments a second"
+            )
+        })
     }
 }
 
