@@ -65,7 +65,7 @@ pub struct Greeting {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Order {
     /// Dial by this route, beside any other dials to the peer, and start again after each failure,
-    /// until `Open` or `Close`. If `tested`, the hello waits until a test has passed.
+    /// until `Open` or `Close`. If `tested`, and after any failure, the hello waits for a test to pass.
     Dial { peer: NodeId, route: Route, epoch: Epoch, tested: bool },
     /// This connection is the link. Welcome it if the peer dialled, drop every other dial to the
     /// peer, and send the queue. If the connection has died meanwhile, call `on_link_broken`.

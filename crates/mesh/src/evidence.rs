@@ -29,13 +29,33 @@ pub(crate) struct Evidence {
     baffled: Time,
 }
 
-/// Turns the ages in one datagram into proofs.
+/// The hop to a witness, as the echoes of this node's stamps have proven it.
 #[derive(Clone, Copy)]
-pub(crate) struct Dating {
-    /// The proof of the hop that the ages came over. Nothing behind that hop is proven later.
-    pub hop: Time,
-    /// The datagram was sent no earlier than this.
-    pub sent: Time,
+pub(crate) struct Hop {
+    since: Time,
+    latest: Time,
+}
+
+impl Hop {
+    pub const UNPROVEN: Self = Self { since: Time::NEVER, latest: Time::LONG_AGO };
+
+    /// One that is taken to have worked until now.
+    pub fn trusted(now: Time) -> Self {
+        Self { since: Time::LONG_AGO, latest: now }
+    }
+
+    pub fn prove(&mut self, echo: Time) {
+        if echo.since(self.latest) > ECHO_AGE_MAX {
+            self.since = echo;
+        }
+        self.latest = self.latest.max(echo);
+    }
+
+    /// What a witness's proof is worth here. It is no later than the hop's own, and nothing if the
+    /// hop was not working then, or two cuts in a row would pass for a path that had worked.
+    fn carry(self, proof: Time) -> Option<Time> {
+        Some(proof.min(self.latest)).filter(|&proof| proof >= self.since)
+    }
 }
 
 impl Evidence {
@@ -77,12 +97,14 @@ impl Evidence {
         }
     }
 
-    /// Takes in the ages, and shows `each` every place that they cover, with its proof.
+    /// Takes in ages that were sent no earlier than `sent`, and shows `each` every place that they
+    /// prove.
     pub fn absorb(
         &mut self,
         now: Time,
         ages: &Ages,
-        dating: Dating,
+        hop: Hop,
+        sent: Time,
         mut each: impl FnMut(usize, Time),
     ) {
         let Some(listing) = self.listing(ages.roster).cloned() else {
@@ -96,7 +118,7 @@ impl Evidence {
             let start = end + run.skip as usize;
             end = start + run.len as usize;
             let Some(nodes) = listing.nodes.get(start..end) else { return };
-            let proof = dating.hop.min(dating.sent - AGE_UNIT * u32::from(run.age));
+            let Some(proof) = hop.carry(sent - AGE_UNIT * u32::from(run.age)) else { continue };
             let mut raise = |place: usize, known: &mut Time| {
                 *known = proof.max(*known);
                 each(place, proof);

@@ -6,7 +6,7 @@
 
 use crate::datagram::Body;
 use crate::driver::NodeId;
-use crate::evidence::Evidence;
+use crate::evidence::{Evidence, Hop};
 use crate::limits::*;
 use crate::output::Output;
 use crate::roster::{Roster, hash};
@@ -28,6 +28,7 @@ struct Choice {
     witness: NodeId,
     their_stamp: Option<Time>,
     unanswered: u8,
+    hop: Hop,
 }
 
 impl Heartbeats {
@@ -35,7 +36,7 @@ impl Heartbeats {
         // Nodes that start together must not beat together.
         let phase = HEARTBEAT / WITNESSES_PER_NODE as u32 * u32::from(hash(me) as u8) / 256;
         let mut heartbeats = Self { me, choices: Vec::new(), count: 0, next: now + phase };
-        heartbeats.set_roster(roster);
+        heartbeats.set_roster(now, roster);
         heartbeats
     }
 
@@ -46,7 +47,7 @@ impl Heartbeats {
     }
 
     /// Keeps every witness that is still in one of this node's columns.
-    pub fn set_roster(&mut self, roster: &Roster) {
+    pub fn set_roster(&mut self, now: Time, roster: &Roster) {
         let old = std::mem::take(&mut self.choices);
         for turn in 0..WITNESSES_PER_NODE.min(roster.columns()) {
             let column = ((hash(self.me) >> 32) as usize + turn) % roster.columns();
@@ -54,7 +55,9 @@ impl Heartbeats {
                 let choice = old.iter().find(|choice| choice.witness == node)?;
                 Some(Choice { column, row, ..*choice })
             });
-            self.choices.push(kept.unwrap_or_else(|| Choice::new(roster, column, 0)));
+            // All nodes may change their witnesses at once, and their evidence must not lapse.
+            let new = Choice { hop: Hop::trusted(now), ..Choice::new(roster, column, 0) };
+            self.choices.push(kept.unwrap_or(new));
         }
     }
 
@@ -87,20 +90,30 @@ impl Heartbeats {
         }
     }
 
-    pub fn on_answer(&mut self, from: NodeId, stamp: Time, roster: &Roster) {
-        for choice in &mut self.choices {
-            let mut so_far = roster.column(choice.column).take(choice.row + 1);
-            if let Some(row) = so_far.position(|node| node == from) {
-                let their_stamp = Some(stamp);
-                *choice = Choice { row, witness: from, their_stamp, unanswered: 0, ..*choice };
+    /// Returns the hop to the witness, if it is one of this node's.
+    pub fn on_answer(
+        &mut self,
+        from: NodeId,
+        stamp: Time,
+        echo: Time,
+        roster: &Roster,
+    ) -> Option<Hop> {
+        self.choices.iter_mut().find_map(|choice| {
+            let row =
+                roster.column(choice.column).take(choice.row + 1).position(|it| it == from)?;
+            if row < choice.row {
+                *choice = Choice::new(roster, choice.column, row);
             }
-        }
+            (choice.their_stamp, choice.unanswered) = (Some(stamp), 0);
+            choice.hop.prove(echo);
+            Some(choice.hop)
+        })
     }
 }
 
 impl Choice {
     fn new(roster: &Roster, column: usize, row: usize) -> Self {
         let witness = roster.column(column).nth(row).expect("the column has that row");
-        Self { column, row, witness, their_stamp: None, unanswered: 0 }
+        Self { column, row, witness, their_stamp: None, unanswered: 0, hop: Hop::UNPROVEN }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::Table;
 use crate::datagram::{Body, Datagram, Path};
 use crate::driver::{Epoch, Greeting, NodeId, Order, PeerStatus, Route};
-use crate::evidence::{Dating, Evidence};
+use crate::evidence::Evidence;
 use crate::heartbeats::Heartbeats;
 use crate::limits::*;
 use crate::output::Output;
@@ -115,7 +115,7 @@ impl Mesh {
             !peer.is_forgotten(now, &self.evidence)
         });
         let old = self.evidence.set_roster(now, roster);
-        self.heartbeats.set_roster(&self.evidence.roster);
+        self.heartbeats.set_roster(now, &self.evidence.roster);
         if let Some(witness) = &mut self.witness {
             witness.set_roster(&old, &self.evidence.roster);
         }
@@ -203,9 +203,10 @@ impl Mesh {
                 }
             }
             Body::Evidence { stamp, echo, ages } if echo <= now => {
-                self.heartbeats.on_answer(from, stamp, &evidence.roster);
                 evidence.prove(from, echo);
-                evidence.absorb(now, &ages, Dating { hop: echo, sent: echo }, |_, _| {});
+                if let Some(hop) = self.heartbeats.on_answer(from, stamp, echo, &evidence.roster) {
+                    evidence.absorb(now, &ages, hop, echo, |_, _| {});
+                }
             }
             Body::Evidence { .. } => {}
             Body::Gossip { stamp, echo, wanted, ages } => {

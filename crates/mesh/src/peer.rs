@@ -134,8 +134,11 @@ impl Peer {
     }
 
     pub fn on_answer(&mut self, echo: Time, hops: Hops, lagging: bool, out: &mut Output) {
+        if echo < self.lost {
+            return;
+        }
         self.probes.on_answer(echo, hops, lagging);
-        self.proof = self.proof.max(echo);
+        self.prove(echo);
         if let Some(watch) = &mut self.watch
             && self.probes.unanswered_since().is_none()
             && std::mem::take(&mut watch.suspected)
@@ -192,7 +195,7 @@ impl Peer {
     }
 
     pub fn refresh(&mut self, evidence: &Evidence) {
-        self.proof = self.proof.max(evidence.proof(self.id));
+        self.prove(evidence.proof(self.id));
     }
 
     /// Probes, suspects, tries other routes or gives up, as the time requires.
@@ -217,8 +220,6 @@ impl Peer {
             && self.probes.unanswered_since().is_some_and(|since| now.since(since) >= SUSPICION)
         {
             self.suspect(out);
-            // Where datagrams are blocked, or the peer lacks this node's key, only a link gets through.
-            self.dial(now, out);
         }
     }
 
@@ -245,6 +246,12 @@ impl Peer {
         evidence: &Evidence,
         out: &mut Output,
     ) {
+        // If no witness answers, datagrams may be blocked, and then only a link gets through.
+        if self.watch.is_some_and(|watch| watch.suspected) && witnesses.clone().next().is_none() {
+            self.dial(now, out);
+        }
+        // Witnesses are few, and of no use in reaching a node that they have not heard themselves.
+        let witnesses = witnesses.filter(|_| evidence.is_fresh(now, self.id));
         let relays = relays(now, self.me, self.id, evidence);
         self.probes.round(now, self.epoch, self.link.route().is_some(), witnesses, relays, out);
     }
@@ -294,6 +301,14 @@ impl Peer {
         let helper = helper.filter(|_| now.since(answered_directly) > FRESH);
         let relays = helper.into_iter().chain(relays(now, self.me, self.id, evidence));
         self.link.advance(now, self.me, known, relays, out)
+    }
+
+    /// A proof from before the peer was given up is too late to count, as when the peer wakes and
+    /// answers the probes that have waited in its socket.
+    fn prove(&mut self, proof: Time) {
+        if proof >= self.lost {
+            self.proof = self.proof.max(proof);
+        }
     }
 
     fn suspect(&mut self, out: &mut Output) {

@@ -26,6 +26,8 @@ pub struct Roster {
     places: Table<u32>,
     /// The rows, one after another.
     servers: Vec<NodeId>,
+    /// The others, which relay only if those cannot.
+    draining: Vec<NodeId>,
     columns: usize,
 }
 
@@ -44,14 +46,15 @@ impl Roster {
         let mut version = Xxh3Default::new();
         nodes.iter().for_each(|node| version.update(&node.0.to_le_bytes()));
 
-        if members.iter().any(|member| !member.draining) {
-            members.retain(|member| !member.draining);
-        }
+        let is_any_open = members.iter().any(|member| !member.draining);
+        let draining = members.extract_if(.., |member| member.draining && is_any_open);
+        let draining = draining.map(|member| member.id).collect();
         let zones = members.chunk_by(|a, b| a.zone == b.zone);
         let mut servers: Vec<_> = zones.flat_map(|zone| zone.iter().enumerate()).collect();
         servers.sort_by_key(|&(rank, _)| rank);
         let root = servers.len().saturating_sub(1).isqrt() + 1;
         Self {
+            draining,
             places: nodes.iter().copied().zip(0..).collect(),
             listing: Listing { version: version.digest(), nodes },
             columns: root.max(WITNESSES_PER_NODE).min(servers.len()),
@@ -88,7 +91,12 @@ impl Roster {
     pub(crate) fn relays(&self, a: NodeId, b: NodeId) -> impl Iterator<Item = NodeId> + Clone {
         let start = (hash(a) ^ hash(b)).checked_rem(self.servers.len() as u64).unwrap_or(0);
         let (before, after) = self.servers.split_at(start as usize);
-        after.iter().chain(before).copied().filter(move |&node| node != a && node != b)
+        after
+            .iter()
+            .chain(before)
+            .chain(&self.draining)
+            .copied()
+            .filter(move |&node| node != a && node != b)
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::Table;
 use crate::datagram::{Ages, Body, Echo};
 use crate::driver::NodeId;
-use crate::evidence::{Dating, Evidence, rearrange};
+use crate::evidence::{Evidence, Hop, rearrange};
 use crate::limits::*;
 use crate::output::Output;
 use crate::roster::Roster;
@@ -34,6 +34,7 @@ struct Partner {
     came: Time,
     /// When it last asked for gossip in return.
     asked: Time,
+    hop: Hop,
 }
 
 impl Witness {
@@ -87,6 +88,16 @@ impl Witness {
         evidence.tell(now, &self.either_hand, version)
     }
 
+    pub fn note_partner(&mut self, now: Time, node: NodeId, stamp: Time, wanted: bool) {
+        let new = Partner { stamp, came: now, asked: Time::LONG_AGO, hop: Hop::UNPROVEN };
+        let partner = self.partners.entry(node).or_insert(new);
+        (partner.stamp, partner.came) = (stamp, now);
+        if wanted {
+            partner.asked = now;
+        }
+    }
+
+    /// Follows `note_partner`.
     pub fn on_gossip(
         &mut self,
         now: Time,
@@ -97,18 +108,14 @@ impl Witness {
     ) {
         let Some(echo) = echo.filter(|echo| is_recent(now, echo.stamp)) else { return };
         self.hear(from, echo.stamp, evidence);
+        let hop = &mut self.partners[&from].hop;
+        hop.prove(echo.stamp);
         let sent = echo.stamp + Duration::from_micros(echo.held_micros.into());
-        evidence.absorb(now, ages, Dating { hop: echo.stamp, sent }, |place, proof| {
+        evidence.absorb(now, ages, *hop, sent, |place, proof| {
             if proof > self.either_hand[place] {
                 (self.either_hand[place], self.sources[place]) = (proof, from);
             }
         });
-    }
-
-    pub fn note_partner(&mut self, now: Time, node: NodeId, stamp: Time, wanted: bool) {
-        let asked = self.partners.get(&node).map_or(Time::LONG_AGO, |partner| partner.asked);
-        let asked = if wanted { now } else { asked };
-        self.partners.insert(node, Partner { stamp, came: now, asked });
     }
 
     pub fn gossip(&mut self, now: Time, evidence: &Evidence, out: &mut Output) {
