@@ -21,6 +21,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} is slowing its streams down. See 'A stuck pipeline'."
+      - alert: DriftlineLinksDetoured
+        expr: driftline_link_detours > 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} reaches some nodes only through others. See 'A detour'."
       - alert: DriftlineLinksRejected
         expr: rate(driftline_link_rejections_total[5m]) > 0
         for: 15m

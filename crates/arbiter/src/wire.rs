@@ -16,9 +16,9 @@ pub struct Entry {
     /// The name in the node's certificate. The roster lists one node for each name.
     pub name: String,
     pub zone: String,
-    /// Where the node takes links and signs of life.
+    /// Where the node takes links and heartbeats.
     pub address: SocketAddr,
-    /// The public key from which peers derive the key for signs of life.
+    /// The public key from which peers derive the key for heartbeats.
     pub sign_key: [u8; 32],
     /// The one part that can change, by a new registration.
     pub duty: Duty,

@@ -9,15 +9,14 @@ mod clock;
 mod config;
 pub mod control;
 mod daemon;
-mod datagrams;
 pub mod door;
 mod host;
 mod link;
+mod liveness;
 pub mod load;
 mod peers;
 pub mod program;
 mod rota;
-mod signs;
 #[allow(unsafe_code)]
 mod sys;
 mod systemd;
@@ -37,7 +36,7 @@ pub use config::{Config, Identity};
 pub mod fuzzing {
     pub use crate::control::fuzzing::control;
     pub use crate::link::fuzzing::link;
-    pub use crate::signs::datagram;
+    pub use crate::liveness::datagram;
 }
 
 /// Runs a node on this thread, until a control client stops it.

@@ -1,8 +1,9 @@
 //! How to reach other nodes: those in the roster, and those still in use that have left it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
@@ -11,16 +12,19 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Identity;
+use crate::liveness::to_mesh;
 
 /// Longer than the core remembers anything about a silent node.
 const UNLISTED_FOR_MAX: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Default)]
 pub(crate) struct Peers {
-    listed: FxHashMap<NodeId, Entry>,
+    listed: FxHashMap<NodeId, Arc<Entry>>,
     /// A node that has left may only be cut off from the arbiter, and a node may dial before its
     /// joining is heard of. Each comes with the time of its last use.
-    unlisted: FxHashMap<NodeId, (Entry, Instant)>,
+    unlisted: FxHashMap<NodeId, (Arc<Entry>, Cell<Instant>)>,
+    /// What the heartbeat thread has yet to be told: the nodes that are new, and those forgotten.
+    pub changes: Vec<(NodeId, Option<Arc<Entry>>)>,
     pub names: Names,
 }
 
@@ -52,9 +56,8 @@ impl Peers {
     /// Returns the nodes whose addresses those that joined have taken over.
     pub fn update(&mut self, joined: Vec<Entry>, left: &[NodeId]) -> Vec<NodeId> {
         let now = Instant::now();
-        self.unlisted.retain(|_, (_, used)| now - *used < UNLISTED_FOR_MAX);
         for entry in left.iter().filter_map(|node| self.listed.remove(node)) {
-            self.unlisted.insert(entry.id, (entry, now));
+            self.unlisted.insert(entry.id, (entry, Cell::new(now)));
         }
         let taken: FxHashSet<_> = joined.iter().map(|entry| entry.address).collect();
         let Listing { nodes: names, duties } = &mut *self.names.0.borrow_mut();
@@ -71,34 +74,43 @@ impl Peers {
                 duty => duties.insert(entry.id, duty),
             };
             self.unlisted.remove(&entry.id);
+            let entry = Arc::new(entry);
+            self.changes.push((entry.id, Some(entry.clone())));
             self.listed.insert(entry.id, entry);
         }
         let unlisted = self.unlisted.values().map(|(entry, _)| entry);
         unlisted.filter(|entry| taken.contains(&entry.address)).map(|entry| entry.id).collect()
     }
 
+    /// Forgets the nodes that left the roster long ago, unless they are still in use.
+    pub fn forget_departed(&mut self, is_in_use: impl Fn(NodeId) -> bool) {
+        let forgotten = self.unlisted.extract_if(|&node, (_, used)| {
+            used.get().elapsed() >= UNLISTED_FOR_MAX && !is_in_use(node)
+        });
+        self.changes.extend(forgotten.map(|(node, _)| (node, None)));
+    }
+
     /// Notes a node that has introduced itself over a link.
     pub fn meet(&mut self, entry: Entry) {
-        if !self.listed.contains_key(&entry.id) {
-            self.unlisted.insert(entry.id, (entry, Instant::now()));
+        if self.find(entry.id).is_none() {
+            let entry = Arc::new(entry);
+            self.changes.push((entry.id, Some(entry.clone())));
+            self.unlisted.insert(entry.id, (entry, Cell::new(Instant::now())));
         }
     }
 
-    pub fn find(&mut self, node: NodeId) -> Option<&Entry> {
-        self.listed.get(&node).or_else(|| {
-            let (entry, used) = self.unlisted.get_mut(&node)?;
-            *used = Instant::now();
-            Some(&*entry)
+    pub fn find(&self, node: NodeId) -> Option<&Entry> {
+        self.listed.get(&node).map(Arc::as_ref).or_else(|| {
+            let (entry, used) = self.unlisted.get(&node)?;
+            used.set(Instant::now());
+            Some(&**entry)
         })
     }
 
-    pub fn has_one_at(&self, ip: IpAddr) -> bool {
+    /// The nodes that have this address.
+    pub fn at(&self, ip: IpAddr) -> impl Iterator<Item = &Arc<Entry>> {
         let unlisted = self.unlisted.values().map(|(entry, _)| entry);
-        self.listed.values().chain(unlisted).any(|entry| entry.address.ip() == ip)
-    }
-
-    pub fn knows(&self, node: NodeId) -> bool {
-        self.listed.contains_key(&node) || self.unlisted.contains_key(&node)
+        self.listed.values().chain(unlisted).filter(move |entry| entry.address.ip() == ip)
     }
 
     /// As the roster shows it.
@@ -107,29 +119,42 @@ impl Peers {
     }
 
     pub fn listed(&self) -> impl ExactSizeIterator<Item = Identity> {
-        self.listed.values().map(Identity::from)
+        self.listed.values().map(|entry| Identity::from(&**entry))
     }
 
     /// Those that have lately left the roster, and whose names nobody has taken since.
     pub fn departed(&self) -> impl Iterator<Item = &Entry> {
         let names: FxHashSet<_> = self.listed.values().map(|entry| &entry.name).collect();
-        let recent = self.unlisted.values().filter(|(_, used)| used.elapsed() < UNLISTED_FOR_MAX);
-        recent.map(|(entry, _)| entry).filter(move |entry| !names.contains(&entry.name))
+        let recent =
+            self.unlisted.values().filter(|(_, used)| used.get().elapsed() < UNLISTED_FOR_MAX);
+        recent.map(|(entry, _)| &**entry).filter(move |entry| !names.contains(&entry.name))
     }
 
     pub fn named(&self, name: &str) -> Option<&Entry> {
         let listed = self.names.find(name).and_then(|node| self.listed.get(&node));
-        listed.or_else(|| {
+        let found = listed.or_else(|| {
             let namesakes = self.unlisted.values().filter(|(entry, _)| entry.name == name);
-            namesakes.max_by_key(|(_, used)| used).map(|(entry, _)| entry)
-        })
+            namesakes.max_by_key(|(_, used)| used.get()).map(|(entry, _)| entry)
+        });
+        found.map(Arc::as_ref)
     }
 
     pub fn roster(&self) -> Roster {
-        let zone = |entry: &Entry| Zone(xxh3_64(entry.zone.as_bytes()) as u32);
         let roster: Roster = self.listed.values().map(|entry| (entry.id, zone(entry))).collect();
         roster.with_duties(self.names.0.borrow().duties.iter().map(|(&node, &duty)| (node, duty)))
     }
+
+    pub fn mesh_roster(&self) -> driftline_mesh::Roster {
+        driftline_mesh::Roster::new(self.listed.values().map(|entry| driftline_mesh::Member {
+            id: to_mesh(entry.id),
+            zone: zone(entry).0,
+            draining: entry.duty.is_leaving(),
+        }))
+    }
+}
+
+fn zone(entry: &Entry) -> Zone {
+    Zone(xxh3_64(entry.zone.as_bytes()) as u32)
 }
 
 impl From<&Entry> for Identity {

@@ -35,10 +35,6 @@ impl<T: Copy + Eq + Hash> Rota<T> {
         self.order.front().map(|&(_, since)| since)
     }
 
-    pub fn contains(&self, member: T) -> bool {
-        self.members.contains(&member)
-    }
-
     pub fn len(&self) -> usize {
         self.order.len()
     }

@@ -90,15 +90,21 @@ pub(crate) fn peer_groups(socket: &impl AsRawFd) -> io::Result<Vec<u32>> {
 
 /// How many times in a row TCP has tried again without an answer. It doubles its wait each time.
 pub(crate) fn unanswered_retries(socket: &impl AsRawFd) -> u8 {
+    let info = tcp_info(socket);
+    info.tcpi_retransmits.max(info.tcpi_probes)
+}
+
+/// What the kernel knows of a TCP connection. Whatever it does not tell is zero.
+pub(crate) fn tcp_info(socket: &impl AsRawFd) -> libc::tcp_info {
     // SAFETY: `tcp_info` holds only integers.
     let mut info: libc::tcp_info = unsafe { zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
     // SAFETY: the kernel writes at most `length` bytes to `info`.
-    let result = unsafe {
+    unsafe {
         let info = (&raw mut info).cast();
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, info, &mut length)
     };
-    if result == 0 { info.tcpi_retransmits.max(info.tcpi_probes) } else { 0 }
+    info
 }
 
 /// How many bytes were written to a TCP socket and not yet acknowledged.

@@ -5,7 +5,7 @@ use mio::Token;
 /// The numbers are never reused, so a late event cannot reach a stranger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
-    /// The alarm, or the arbiter's client. Waking the loop is all that they need.
+    /// The alarm, the heartbeat thread or the arbiter's client. Waking the loop is all that they need.
     Wake,
     LinkListener,
     ControlListener,

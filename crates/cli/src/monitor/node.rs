@@ -79,6 +79,15 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
             "Connections turned away, as for a bad certificate.",
             links.rejected,
         ),
+        ("link_detours", "Its links that go through a third node.", links.detours.len() as u64),
+        ("relayed_links", "Links between other nodes that go through this one.", links.relayed),
+        (
+            "suspected_nodes",
+            "Nodes that it depends on, and that have left a probe unanswered.",
+            links.suspected.len() as u64,
+        ),
+        ("lost_nodes_total", "Times that it gave up a node that it depended on.", links.losses),
+        ("datagrams_sent_total", "Heartbeats, probes and their answers.", links.datagrams_sent),
     ] {
         all.one(name, help, value);
     }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use driftline_cluster::{ClusterDir, Member};
 use driftline_core::{Duty, Mark};
-use driftline_node::control::{ClientError, Info, NodeUsage};
+use driftline_node::control::{ClientError, Detour, Info, NodeUsage};
 use serde::Serialize;
 
 use super::Activity;
@@ -40,6 +40,11 @@ pub struct Node {
     /// Those that it holds.
     pub streams: Option<u64>,
     pub links: Option<u64>,
+    /// The nodes that it depends on, and that have left a probe unanswered.
+    pub suspects: Option<Vec<String>>,
+    pub detours: Option<Vec<Detour>>,
+    /// Links between other nodes that pass through it.
+    pub relayed_links: Option<u64>,
     pub buffered_bytes: Option<u64>,
     pub budget_bytes: Option<u64>,
     /// From it and to it.
@@ -87,6 +92,9 @@ impl Node {
             processes: Some(usage.core.processes),
             streams: Some(usage.core.inboxes),
             links: Some(usage.links.open),
+            suspects: Some(usage.links.suspected.clone()),
+            detours: Some(usage.links.detours.clone()),
+            relayed_links: Some(usage.links.relayed),
             buffered_bytes: Some(usage.core.buffered_bytes),
             budget_bytes: Some(usage.budget_bytes),
             moves_under_way: Some(usage.core.moves),

@@ -1,6 +1,6 @@
 //! The cluster in a few lines, however large it is, and what in it needs attention.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 
@@ -24,6 +24,9 @@ pub struct Status {
     nodes: usize,
     nodes_by_state: BTreeMap<&'static str, usize>,
     cordoned: usize,
+    /// The nodes that some other node suspects.
+    suspected: BTreeSet<String>,
+    detours: BTreeSet<Detour>,
     arbiter: Vec<Member>,
     processes: u64,
     streams: u64,
@@ -40,6 +43,13 @@ struct Member {
     address: SocketAddr,
     serving: bool,
     trouble: Option<String>,
+}
+
+/// Both of its ends report it, so they are put in order.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+struct Detour {
+    between: [String; 2],
+    through: String,
 }
 
 /// With the nodes that it sums up.
@@ -61,8 +71,11 @@ impl Status {
             trouble,
         };
         let arbiter: Vec<_> = roll.into_iter().map(member).collect();
-        let problems: Vec<_> =
-            arbiter_problems(&arbiter).into_iter().chain(node_problems(nodes)).collect();
+        let suspected = nodes.iter().flat_map(|node| node.suspects.clone()).flatten().collect();
+        let detours = nodes.iter().flat_map(detours_of).collect();
+        let problems =
+            [arbiter_problems(&arbiter), node_problems(nodes), path_problems(&suspected, &detours)]
+                .concat();
         let mut nodes_by_state = BTreeMap::new();
         nodes.iter().for_each(|node| *nodes_by_state.entry(node.state.name()).or_default() += 1);
         let sum = |field: fn(&Node) -> Option<u64>| nodes.iter().filter_map(field).sum();
@@ -72,6 +85,8 @@ impl Status {
             nodes: nodes.len(),
             nodes_by_state,
             cordoned: nodes.iter().filter(|node| node.duty == Some(Duty::Cordoned)).count(),
+            suspected,
+            detours,
             arbiter,
             processes: sum(|node| node.processes),
             streams: sum(|node| node.streams),
@@ -82,6 +97,27 @@ impl Status {
             moves_refused: sum(|node| node.moves_refused),
         }
     }
+}
+
+fn detours_of(node: &Node) -> impl Iterator<Item = Detour> {
+    node.detours.iter().flatten().map(|detour| {
+        let mut between = [node.name.clone(), detour.to.clone()];
+        between.sort();
+        Detour { between, through: detour.through.clone() }
+    })
+}
+
+fn path_problems(suspected: &BTreeSet<String>, detours: &BTreeSet<Detour>) -> Vec<String> {
+    let describe = |Detour { between: [a, b], through }: &Detour| format!("{a}-{b} via {through}");
+    let lists: [(_, Vec<_>); 2] = [
+        ("suspected by their peers", suspected.iter().cloned().collect()),
+        ("no direct path, so relayed", detours.iter().map(describe).collect()),
+    ];
+    let problem = |(what, items): (&str, Vec<String>)| {
+        let items: Vec<_> = items.iter().map(String::as_str).collect();
+        (!items.is_empty()).then(|| format!("{what}: {}", some_of(&items)))
+    };
+    lists.into_iter().filter_map(problem).collect()
 }
 
 fn arbiter_problems(members: &[Member]) -> Vec<String> {

@@ -207,7 +207,7 @@ pub struct HostUsage {
     pub frozen_time: Histogram,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkUsage {
     pub open: u64,
     pub queued_bytes: u64,
@@ -215,4 +215,20 @@ pub struct LinkUsage {
     pub resets: u64,
     /// How many connections were turned away before they became links.
     pub rejected: u64,
+    /// The names of the nodes that this one depends on, and that have left a probe unanswered.
+    pub suspected: Vec<String>,
+    pub detours: Vec<Detour>,
+    /// How many links between other nodes pass through this one.
+    pub relayed: u64,
+    /// How often a node that this one depended on was given up as lost.
+    pub losses: u64,
+    /// Heartbeats, probes and their answers.
+    pub datagrams_sent: u64,
+}
+
+/// A link that goes through a third node, since the direct path does not work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detour {
+    pub to: String,
+    pub through: String,
 }

@@ -31,7 +31,6 @@ use crate::host::Host;
 use crate::link::Links;
 use crate::peers::Peers;
 use crate::rota::Rota;
-use crate::signs::Signs;
 use crate::token::Source;
 
 const SLICE: Duration = Duration::from_millis(1);
@@ -57,7 +56,7 @@ pub(crate) struct Daemon {
     clock: Clock,
     peers: Peers,
     links: Links,
-    signs: Signs,
+    signs: Vec<(driftline_core::NodeId, Vec<u8>)>,
     host: Host,
     turnstile: Turnstile,
     /// Only while the node drains.
@@ -119,6 +118,9 @@ impl Daemon {
         let tick = self.clock.instant(self.core.next_deadline());
         let timeout =
             self.clock.wake_by(deadlines.into_iter().flatten().fold(tick, Instant::min))?;
+        if timeout.is_none() {
+            self.links.liveness.on_sleep();
+        }
         let polled = match timeout {
             None => self.spin.wait(&mut self.poll, events),
             Some(_) => self.poll.poll(events, timeout),
@@ -128,6 +130,7 @@ impl Daemon {
             Err(error) if error.kind() == ErrorKind::Interrupted => return self.wait(events),
             polled => polled?,
         }
+        self.links.on_turn();
         for event in events.iter() {
             match event.token().into() {
                 Source::Wake => {}
@@ -151,8 +154,9 @@ impl Daemon {
             let input = match event {
                 Event::Roster { joined, left } => {
                     self.log_departures(&left);
-                    let update = |peers: &mut Peers| peers.update(joined, &left);
-                    for node in self.signs.follow(&mut self.peers, update) {
+                    let superseded = self.peers.update(joined, &left);
+                    self.links.on_roster(&mut self.peers, &superseded);
+                    for node in superseded {
                         self.give(Input::Superseded(node));
                     }
                     Input::Roster(self.peers.roster())
@@ -271,7 +275,7 @@ impl Daemon {
 
     fn keep_time(&mut self) {
         let now = Instant::now();
-        self.links.on_time(now, &mut self.peers);
+        self.links.on_time(now, &self.peers);
         self.give_from_links();
         if self.chores_at <= now {
             self.chores_at = now + CHORES_GAP;
@@ -294,14 +298,14 @@ impl Daemon {
             self.trim_at = self.trim_at.max(now + TRIM_AFTER_CALM);
         }
         let mut signs = Vec::new();
-        self.signs.drain(&mut self.peers, |from, bytes| {
-            signs.extend(Sign::decode(bytes).map(|sign| (from, sign)));
-        });
+        for (from, bytes) in self.links.liveness.exchange_signs(&mut Vec::new()) {
+            signs.extend(Sign::decode(&bytes).map(|sign| (from, sign)));
+        }
         signs.retain(|&(from, _)| !self.links.shuns(from));
         signs.into_iter().for_each(|(from, sign)| self.give(Input::Sign { from, sign }));
         self.give(Input::Tick);
         // On a starved node, the rest of the turn can take longer than a sign may be late.
-        self.signs.flush();
+        self.flush_signs();
     }
 
     fn write(&mut self) {
@@ -311,9 +315,15 @@ impl Daemon {
             true
         });
         self.host.flush();
-        self.signs.flush();
+        self.flush_signs();
         self.post_notices();
         self.control.flush();
+    }
+
+    fn flush_signs(&mut self) {
+        if !self.signs.is_empty() {
+            self.links.liveness.exchange_signs(&mut self.signs);
+        }
     }
 
     fn post_notices(&mut self) {
@@ -345,7 +355,7 @@ impl Daemon {
     }
 
     fn give_from_links(&mut self) {
-        while let Some(input) = self.links.next_input() {
+        while let Some(input) = self.links.next_input(&self.peers) {
             self.handle(input);
         }
     }
@@ -359,13 +369,15 @@ impl Daemon {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Send { to, frame } => self.links.send(to, frame, &mut self.peers),
+            Effect::Send { to, frame } => self.links.send(to, frame),
             Effect::Signal { to, sign } => {
-                self.signs.send(to, &mut self.peers, |into| sign.encode(into));
+                let mut bytes = Vec::new();
+                sign.encode(&mut bytes);
+                self.signs.push((to, bytes));
             }
-            Effect::Watch(_) => {}
-            Effect::Disconnect(peer) | Effect::Release(peer) => self.links.disconnect(peer),
-            Effect::Revived(peer) => self.links.on_revived(peer),
+            Effect::Watch(peer) => self.links.watch(peer),
+            Effect::Disconnect(peer) | Effect::Release(peer) => self.links.release(peer),
+            Effect::Revived(_) => {}
             Effect::Query { id, query } => self.arbiter.query(id, query),
             Effect::Announce(duty) => self.announce(duty),
             Effect::Complete { process, call, result } => {

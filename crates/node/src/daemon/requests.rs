@@ -166,7 +166,7 @@ impl Daemon {
         NodeUsage {
             core: self.core.usage(),
             marks,
-            links: self.links.usage(),
+            links: self.links.usage(&self.peers),
             host: self.host.usage(),
             budget_bytes: self.budget_bytes,
             uptime: self.clock.now().since(Time(0)),

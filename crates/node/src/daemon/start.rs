@@ -1,7 +1,8 @@
 //! Starting a node: its identity, its sockets, and its joining the cluster.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -22,9 +23,9 @@ use crate::control::Server;
 use crate::door::Allowance;
 use crate::host::Host;
 use crate::link::{Introduction, Links};
+use crate::liveness::{self, Keys, Liveness, MainLoop};
 use crate::peers::Peers;
 use crate::program::Programs;
-use crate::signs::Signs;
 use crate::token::Source;
 use crate::{Config, Error, Identity, Reread, sys, tcp};
 
@@ -50,7 +51,8 @@ impl Daemon {
             reread.map(|it| Service::new(config.clone(), it, poll.registry())).transpose()?;
 
         let id = NodeId(u64::from_le_bytes(random()?));
-        let (listener, signs) = listen(id, config.listen)
+        let keys = Keys::new(id, random()?);
+        let (listener, datagrams) = listen(config.listen)
             .map_err(|source| Error::Listen { address: config.listen, source })?;
         let control = Server::bind(&config.control, registry()?, bounds.control_bytes)
             .map_err(|source| Error::Control { path: config.control.clone(), source })?;
@@ -59,18 +61,20 @@ impl Daemon {
             Clients::bind(&config, poll.registry(), peers.names.clone(), descriptors / 4)?;
         clients.register(&mut programs);
         let Config { name, zone, credentials, arbiter: members, budget_bytes, users, .. } = config;
-        let (address, sign_key) = (listener.local_addr()?, signs.public_key());
+        let (address, sign_key) = (listener.local_addr()?, keys.public_key());
         let me = Entry { id, name, zone, address, sign_key, duty: Duty::Open };
         let identity = Identity::from(&me);
         let mut us = Introduction::new(me.clone(), &credentials)?;
 
-        let waker = Waker::new(poll.registry(), Source::Wake.into())?;
+        let waker = Arc::new(Waker::new(poll.registry(), Source::Wake.into())?);
+        let for_arbiter = waker.clone();
         let client = ClientConfig { arbiter: members.clone(), me, credentials };
-        let (arbiter, arbiter_events) = Client::start(client, move || drop(waker.wake()))?;
+        let (arbiter, arbiter_events) = Client::start(client, move || drop(for_arbiter.wake()))?;
         let era = join(&arbiter_events, &mut peers, &mut us, &members)?;
         let service = service.map(|it| it.on_joined(poll.registry())).transpose()?;
         info!(node = identity.name, %id, %address, "joined the cluster");
 
+        let liveness = Liveness::start(datagrams, keys, &mut peers, MainLoop::new(&poll, waker)?)?;
         let clock = Clock::new(poll.registry())?;
         let limits = Limits { budget_bytes, ..Limits::default() };
         let core = driftline_core::Config { id, limits, era, roster: peers.roster() };
@@ -81,7 +85,7 @@ impl Daemon {
             effects: Vec::new(),
             turnstile: Turnstile::default(),
             evacuation: None,
-            links: Links::new(us, listener, registry()?, bounds.reassembly_bytes)?,
+            links: Links::new(us, listener, liveness, registry()?, bounds.reassembly_bytes)?,
             host: Host::new(identity, programs, registry()?, bounds.parked_bytes, users),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
             losses_told: 0,
@@ -100,7 +104,7 @@ impl Daemon {
             poll,
             clock,
             peers,
-            signs,
+            signs: Vec::new(),
             control,
             clients,
             arbiter,
@@ -116,11 +120,11 @@ fn tune_process() {
     }
 }
 
-/// Links and signs of life share a port number.
-fn listen(id: NodeId, address: SocketAddr) -> io::Result<(TcpListener, Signs)> {
+/// Links and heartbeats share a port number.
+fn listen(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
     loop {
         let listener = tcp::listen(address)?;
-        match Signs::bind(id, random()?, listener.local_addr()?) {
+        match liveness::bind(listener.local_addr()?) {
             Err(error) if error.kind() == ErrorKind::AddrInUse && address.port() == 0 => {}
             bound => return Ok((listener, bound?)),
         }

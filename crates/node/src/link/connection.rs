@@ -1,44 +1,104 @@
 //! One TLS connection to another node, as a carrier of frames.
 
 use std::io;
-use std::time::Duration;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
+use std::time::Instant;
 
 use mio::net::TcpStream;
 use socket2::SockRef;
 
+use super::delivery::{Delivery, Flow, Receipts};
 use super::fault::Fault;
-use super::pieces::{Deliver, Reassembly};
+use super::greeting::Greeting;
+use super::pieces::{self, Deliver, Reassembly};
 use super::session::{Received, Scratch, Session, TURN_BYTES, Tls};
-use crate::sys;
+use crate::{sys, tcp};
 
-/// Signs of life do not prove that the link works, so what it sends has a deadline of its own.
-const UNACKNOWLEDGED_FOR_MAX: Duration = Duration::from_secs(4);
-/// TCP retries after 0.2, 0.6, 1.4 and 3 s, so it would stretch a cut that must be harmless to twice
-/// its length. After the second retry we dial afresh instead.
-pub(super) const RETRIES_MAX: u8 = 2;
+/// More than a packet, so that headers stay a small part of what is sent.
+const BURST_BYTES_MIN: usize = 2 << 10;
 
 pub(super) struct Connection {
     pub session: Session,
     pub reassembly: Reassembly,
+    /// How much the kernel may hold that it has not yet sent.
+    burst_bytes: usize,
+    /// Of all pieces but receipts. A receipt is taken off when it is queued, so this can dip.
+    sent_bytes: i64,
+    gauge: Gauge,
+}
+
+enum Gauge {
+    Direct(Delivery),
+    Detour(Receipts),
 }
 
 impl Connection {
     pub fn new(socket: TcpStream, tls: Tls) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         let options = SockRef::from(&socket);
-        options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR_MAX))?;
-        // What the kernel has taken can no longer be overtaken by a small frame.
         options.set_tcp_notsent_lowat(TURN_BYTES as u32)?;
         // Left to itself it grows to megabytes, which is seconds' worth to a starved receiver.
         options.set_recv_buffer_size(2 * TURN_BYTES)?;
-        Ok(Self { session: Session::new(socket, tls), reassembly: Reassembly::default() })
+        let (session, reassembly) = (Session::new(socket, tls), Reassembly::default());
+        let gauge = Gauge::Direct(Delivery::default());
+        Ok(Self { session, reassembly, burst_bytes: TURN_BYTES, sent_bytes: 0, gauge })
     }
 
-    /// Costs a system call only if something was written since everything was last acknowledged.
-    pub fn unanswered_retries(&mut self) -> u8 {
-        let Session { socket, in_flight, .. } = &mut self.session;
-        *in_flight = *in_flight && sys::unacknowledged_bytes(socket).is_ok_and(|bytes| bytes > 0);
-        if *in_flight { sys::unanswered_retries(socket) } else { 0 }
+    pub fn ask_for_receipts(&mut self) {
+        self.gauge = Gauge::Detour(Receipts::default());
+    }
+
+    /// The receipt that the other end is owed, which the caller must queue.
+    pub fn take_receipt(&mut self) -> Option<u64> {
+        let (Gauge::Detour(receipts), bytes) = (&mut self.gauge, self.reassembly.taken_bytes)
+        else {
+            return None;
+        };
+        (std::mem::replace(&mut receipts.given_bytes, bytes) != bytes).then(|| {
+            self.sent_bytes -= pieces::RECEIPT_BYTES as i64;
+            bytes
+        })
+    }
+
+    pub fn on_receipt(&mut self, bytes: u64) {
+        if let Gauge::Detour(receipts) = &mut self.gauge {
+            receipts.confirmed_bytes = bytes;
+        }
+    }
+
+    pub fn inspect(&mut self, now: Instant) -> Flow {
+        match &mut self.gauge {
+            Gauge::Direct(delivery) => delivery.inspect(&self.session.socket, now),
+            Gauge::Detour(receipts) => receipts.inspect(self.sent_bytes.max(0) as u64, now),
+        }
+    }
+
+    pub fn send(&mut self, pieces: &[u8], scratch: &mut Scratch) -> Result<(), Fault> {
+        self.sent_bytes += pieces.len() as i64;
+        self.session.send(pieces, scratch)
+    }
+
+    /// How much of large frames to hand to the kernel at once. A small frame cannot overtake what
+    /// the kernel has taken, so that is kept to what the path carries in about a round trip.
+    pub fn burst_bytes(&mut self) -> io::Result<usize> {
+        let info = sys::tcp_info(&self.session.socket);
+        let window_bytes = info.tcpi_snd_cwnd as usize * info.tcpi_snd_mss as usize;
+        let bytes = 1 << (window_bytes / 2).clamp(BURST_BYTES_MIN, TURN_BYTES).ilog2();
+        if std::mem::replace(&mut self.burst_bytes, bytes) != bytes {
+            SockRef::from(&self.session.socket).set_tcp_notsent_lowat(bytes as u32)?;
+        }
+        Ok(bytes)
+    }
+
+    pub fn greet(&mut self, greeting: &Greeting, scratch: &mut Scratch) -> Result<(), Fault> {
+        let mut pieces = Vec::new();
+        if matches!(greeting, Greeting::Test) {
+            let packet_bytes = sys::tcp_info(&self.session.socket).tcpi_pmtu as usize;
+            pieces::put_padding(&mut pieces, packet_bytes.min(TURN_BYTES / 2));
+        }
+        pieces.extend(greeting.to_piece());
+        self.send(&pieces, scratch)
     }
 
     /// Reads once, and delivers each frame that is then whole.
@@ -49,4 +109,22 @@ impl Connection {
     ) -> Result<Received, Fault> {
         self.session.receive(scratch, &mut |plain| self.reassembly.feed(plain, deliver))
     }
+}
+
+/// Begins a connection to another node, from this node's own address.
+pub(super) fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = tcp::socket(to)?;
+    prefer_bbr(&socket);
+    sys::defer_port_choice(&socket)?;
+    socket.bind(&SocketAddr::new(from, 0).into())?;
+    match socket.connect(&to.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+/// BBR does not take loss for congestion, and keeps the queues on a narrow path short. Where the
+/// kernel lacks it or does not allow it, the default stays. A listener's connections inherit it.
+pub(super) fn prefer_bbr(socket: &impl AsFd) {
+    SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
 }

@@ -22,22 +22,24 @@ pub(crate) enum Fault {
     Revoked,
     #[error("node {0} has ended, and another runs at its address")]
     Restarted(NodeId),
-    #[error("another connection between the same two nodes won")]
-    Crossed,
     #[error("it did not finish its handshake in time")]
     Slow,
-    #[error("it is waiting to retransmit, and a new one will be quicker")]
-    BackingOff,
-    #[error("it has stopped halfway through a huge frame, and others wait for the room")]
+    #[error("this node relays as many links as it may")]
+    RelayFull,
+    #[error("it asked to be put through to a node that is not in the roster")]
+    NoSuchTarget,
+    #[error("it is overdue halfway through a huge frame, and others wait for the room")]
     InTheWay,
 }
 
 impl Fault {
+    /// Whether another try is unlikely to end otherwise.
+    pub fn is_lasting(&self) -> bool {
+        matches!(self, Self::Restarted(_) | Self::Tls(_) | Self::Revoked | Self::Version(_))
+    }
+
     /// Whether it can happen between healthy nodes of one cluster, as they come and go.
     pub fn is_routine(&self) -> bool {
-        matches!(
-            self,
-            Self::Io(_) | Self::Closed | Self::Restarted(_) | Self::Crossed | Self::BackingOff
-        )
+        matches!(self, Self::Io(_) | Self::Closed | Self::Restarted(_))
     }
 }

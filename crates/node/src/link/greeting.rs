@@ -4,24 +4,23 @@
 
 use driftline_arbiter::Entry;
 use driftline_core::{NodeId, PROTOCOL_VERSION};
+use driftline_mesh::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::fault::Fault;
 use super::pieces;
 use crate::users::Owner;
 
-/// A `serial` rises with every greeting that its node sends, so it tells a late hello from a new one.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Greeting {
     /// From the dialler, which sends nothing more until it is welcomed.
     Hello {
         from: Entry,
         to: NodeId,
-        serial: u64,
+        epoch: Epoch,
+        relay: Option<NodeId>,
     },
-    Welcome {
-        serial: u64,
-    },
+    Welcome,
     /// The hello was meant for an earlier run of this node, or was of another version.
     Stranger,
     /// In place of a hello, from a dialler that wants no link but a tunnel for this user.
@@ -30,6 +29,15 @@ pub(super) enum Greeting {
         to: NodeId,
         user: Owner,
     },
+    /// In place of a hello, from a dialler that wants to be put through to `target`.
+    Relay {
+        from: Entry,
+        to: NodeId,
+        target: NodeId,
+    },
+    /// May come before a hello, and is answered in kind. It follows enough padding to fill a packet:
+    /// a path that drops only large packets would otherwise pass every handshake and then stall.
+    Test,
 }
 
 impl Greeting {

@@ -1,27 +1,28 @@
 //! One connection on its way to becoming a link: TCP, then TLS, then the greetings.
+//!
+//! A detour goes through TLS and the greetings twice: with the relay, and then through it with the peer.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
+use driftline_mesh::Epoch;
 use driftline_pki::{Credentials, Trust};
 use mio::net::TcpStream;
 use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
 use rustls::{ClientConfig, ServerConfig};
 
-use super::connection::{Connection, RETRIES_MAX};
+use super::connection::{self, Connection};
+use super::delivery::Delivery;
 use super::fault::Fault;
 use super::greeting::Greeting;
 use super::session::{Received, Scratch, Tls};
+use crate::tcp;
 use crate::users::Owner;
-use crate::{sys, tcp};
-
-const HANDSHAKE_FOR_MAX: Duration = Duration::from_secs(4);
-const RETRANSMISSION_MIN: Duration = Duration::from_millis(200);
 
 /// What this node shows of itself.
 #[derive(Clone)]
@@ -30,60 +31,81 @@ pub(crate) struct Introduction {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     pub trust: Trust,
-    serial: u64,
-    visitor: Option<Owner>,
 }
 
 impl Introduction {
     pub fn new(me: Entry, credentials: &Credentials) -> Result<Self, driftline_pki::Error> {
         let (client, server) = (credentials.client_config()?, credentials.server_config()?);
         let (client, server, trust) = (client.into(), server.into(), credentials.trust()?);
-        Ok(Self { me, client, server, trust, serial: 0, visitor: None })
+        Ok(Self { me, client, server, trust })
     }
 
     /// Says whether some that were trusted may be so no longer.
     pub(super) fn take_credentials_of(&mut self, mut next: Self) -> bool {
         let stricter = next.trust.succeed(&self.trust);
-        *self = Self { serial: self.serial, ..next };
+        *self = next;
         stricter
     }
 
-    /// The same, for dialling a tunnel.
-    pub(super) fn on_behalf_of(&self, visitor: Owner) -> Self {
-        Self { visitor: Some(visitor), ..self.clone() }
+    fn secure(&self, socket: TcpStream, name: &str, scratch: &mut Scratch) -> Result<Stage, Fault> {
+        let name = driftline_pki::server_name(name).map_err(io::Error::other)?;
+        let tls = Tls::Client(UnbufferedClientConnection::new(self.client.clone(), name)?);
+        let mut connection = Box::new(Connection::new(socket, tls)?);
+        connection.session.send(&[], scratch)?;
+        Ok(Stage::Securing(connection))
     }
+}
 
-    pub(super) fn welcome(&mut self) -> Greeting {
-        self.serial += 1;
-        Greeting::Welcome { serial: self.serial }
-    }
-
-    fn hello(&mut self, to: NodeId) -> Greeting {
-        self.serial += 1;
-        let from = self.me.clone();
-        match self.visitor.clone() {
-            Some(user) => Greeting::Visit { from, to, user },
-            None => Greeting::Hello { from, to, serial: self.serial },
-        }
-    }
+/// What we dial for.
+#[derive(Clone)]
+pub(super) enum Errand {
+    Link {
+        epoch: Epoch,
+        is_tested: bool,
+    },
+    /// Only to find out whether packets of full size get through.
+    Test,
+    Tunnel(Owner),
 }
 
 pub(super) struct Handshake {
-    began: Instant,
+    pub began: Instant,
     pub address: SocketAddr,
-    /// Whom we dialled, if it was we who dialled.
-    pub dialled: Option<NodeId>,
+    /// Set if it was we who dialled.
+    call: Option<Call>,
     stage: Stage,
+    delivery: Delivery,
+}
+
+struct Call {
+    peer: (NodeId, String),
+    errand: Errand,
+    relay: Option<(NodeId, String)>,
+    step: Step,
+}
+
+/// What the next answer is to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Relay,
+    Test,
+    Hello,
 }
 
 enum Stage {
-    Connecting {
-        socket: TcpStream,
-        name: String,
-    },
+    Connecting(TcpStream),
     Securing(Box<Connection>),
     /// We wait for the other side's greeting.
     Listening(Box<Connection>),
+}
+
+/// What follows a greeting.
+enum Next {
+    Listen,
+    Say(Greeting),
+    /// Begin TLS afresh, with the node of this name.
+    Secure(String),
+    Finish(Purpose),
 }
 
 pub(super) enum Progress {
@@ -94,35 +116,48 @@ pub(super) enum Progress {
 /// A connection whose other end has proved who it is.
 pub(super) struct Greeted {
     pub connection: Box<Connection>,
+    pub purpose: Purpose,
+}
+
+pub(super) enum Purpose {
+    Link(Box<Offer>),
+    /// The caller wants a tunnel for this user.
+    Visit(Owner),
+    /// The caller wants to be put through to this node.
+    Relay(NodeId),
+    /// Our tunnel has been welcomed.
+    Tunnel,
+    /// Our test of the route has passed.
+    Tested {
+        peer: NodeId,
+        relay: Option<NodeId>,
+    },
+}
+
+/// A connection that could be the link to `peer`.
+pub(super) struct Offer {
     pub peer: NodeId,
-    pub serial: u64,
+    pub epoch: Epoch,
+    pub relay: Option<NodeId>,
     /// Set if it dialled us, and so waits for a welcome.
     pub caller: Option<Entry>,
-    /// Set if it dialled us for a tunnel.
-    pub visitor: Option<Owner>,
     /// Frames that came on the heels of its welcome.
     pub frames: Vec<Vec<u8>>,
 }
 
-impl Greeted {
-    fn by(caller: Entry, connection: Box<Connection>, serial: u64) -> Self {
-        let (peer, caller) = (caller.id, Some(caller));
-        Self { connection, peer, serial, caller, visitor: None, frames: Vec::new() }
-    }
-}
-
 impl Handshake {
-    pub fn dial(from: IpAddr, to: &Entry) -> io::Result<Self> {
-        let socket = tcp::socket(to.address)?;
-        sys::defer_port_choice(&socket)?;
-        socket.bind(&SocketAddr::new(from, 0).into())?;
-        match socket.connect(&to.address.into()) {
-            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
-            _ => {}
-        }
-        let socket = TcpStream::from_std(socket.into());
-        let stage = Stage::Connecting { socket, name: to.name.clone() };
-        Ok(Self { began: Instant::now(), address: to.address, dialled: Some(to.id), stage })
+    pub fn dial(
+        from: IpAddr,
+        peer: &Entry,
+        relay: Option<&Entry>,
+        errand: Errand,
+    ) -> io::Result<Self> {
+        let address = relay.unwrap_or(peer).address;
+        let stage = Stage::Connecting(connection::connect(from, address)?);
+        let named = |entry: &Entry| (entry.id, entry.name.clone());
+        let step = if relay.is_some() { Step::Relay } else { errand.first_step() };
+        let call = Call { peer: named(peer), errand, relay: relay.map(named), step };
+        Ok(Self::new(address, Some(call), stage))
     }
 
     pub fn accept(
@@ -131,69 +166,52 @@ impl Handshake {
         us: &Introduction,
     ) -> Result<Self, Fault> {
         let tls = Tls::Server(UnbufferedServerConnection::new(us.server.clone())?);
-        let stage = Stage::Listening(Box::new(Connection::new(socket, tls)?));
-        Ok(Self { began: Instant::now(), address, dialled: None, stage })
+        Ok(Self::new(address, None, Stage::Listening(Box::new(Connection::new(socket, tls)?))))
+    }
+
+    fn new(address: SocketAddr, call: Option<Call>, stage: Stage) -> Self {
+        let (began, delivery) = (Instant::now(), Delivery::default());
+        Self { began, address, call, stage, delivery }
     }
 
     pub fn socket(&mut self) -> &mut TcpStream {
-        match &mut self.stage {
-            Stage::Connecting { socket, .. } => socket,
-            Stage::Securing(connection) | Stage::Listening(connection) => {
-                &mut connection.session.socket
-            }
-        }
+        self.stage.socket()
+    }
+
+    /// Whom we dialled, if it was we who dialled.
+    pub fn dialled(&self) -> Option<NodeId> {
+        self.call.as_ref().map(|call| call.peer.0)
     }
 
     pub fn is_connected(&self) -> bool {
-        !matches!(self.stage, Stage::Connecting { .. })
+        !matches!(self.stage, Stage::Connecting(_))
     }
 
-    /// A busy peer's kernel still acknowledges what we send, so it is given far longer than a cut.
-    pub fn has_failed_by(&mut self, now: Instant) -> Option<Fault> {
-        let age = now.saturating_duration_since(self.began);
-        if age > HANDSHAKE_FOR_MAX {
-            return Some(Fault::Slow);
-        }
-        (age > RETRANSMISSION_MIN && sys::unanswered_retries(self.socket()) >= RETRIES_MAX)
-            .then_some(Fault::BackingOff)
+    pub fn has_stalled(&mut self, now: Instant) -> bool {
+        self.delivery.inspect(self.stage.socket(), now).is_stalled()
     }
 
-    /// Whether the node that we dialled may already count this connection as the link.
-    pub fn has_said_hello(&self) -> bool {
-        self.dialled.is_some() && matches!(self.stage, Stage::Listening(_))
-    }
-
-    pub fn advance(
-        mut self,
-        us: &mut Introduction,
-        scratch: &mut Scratch,
-    ) -> Result<Progress, Fault> {
+    pub fn advance(mut self, us: &Introduction, scratch: &mut Scratch) -> Result<Progress, Fault> {
         let mut received = Received::Nothing;
-        self.stage = match self.stage {
-            Stage::Connecting { socket, name } if tcp::is_connected(&socket)? => {
-                let name = driftline_pki::server_name(&name).map_err(io::Error::other)?;
-                let tls = Tls::Client(UnbufferedClientConnection::new(us.client.clone(), name)?);
-                let mut connection = Box::new(Connection::new(socket, tls)?);
-                connection.session.send(&[], scratch)?;
-                Stage::Securing(connection)
+        self.stage = match (self.stage, &mut self.call) {
+            (Stage::Connecting(socket), Some(call)) if tcp::is_connected(&socket)? => {
+                us.secure(socket, &call.relay.as_ref().unwrap_or(&call.peer).1, scratch)?
             }
-            waiting @ Stage::Connecting { .. } => waiting,
-            Stage::Securing(mut connection) => {
+            (Stage::Securing(mut connection), Some(call)) => {
                 connection.session.flush()?;
                 let early = &mut |_: &[u8]| Err(Fault::Malformed("a frame before our hello"));
                 received = connection.receive(scratch, early)?;
-                match self.dialled {
-                    _ if us.trust.revoked.covers(connection.session.peer_chain()) => {
-                        return Err(Fault::Revoked);
-                    }
-                    Some(peer) if !connection.session.is_handshaking() => {
-                        connection.session.send(&us.hello(peer).to_piece(), scratch)?;
-                        Stage::Listening(connection)
-                    }
-                    _ => Stage::Securing(connection),
+                if us.trust.revoked.covers(connection.session.peer_chain()) {
+                    return Err(Fault::Revoked);
+                }
+                if connection.session.is_handshaking() {
+                    Stage::Securing(connection)
+                } else {
+                    connection.greet(&call.greeting(us), scratch)?;
+                    Stage::Listening(connection)
                 }
             }
-            Stage::Listening(mut connection) => {
+            (Stage::Listening(mut connection), call) => {
                 connection.session.flush()?;
                 let mut frames = Vec::new();
                 received = connection.receive(scratch, &mut |frame| {
@@ -203,61 +221,118 @@ impl Handshake {
                 if us.trust.revoked.covers(connection.session.peer_chain()) {
                     return Err(Fault::Revoked);
                 }
-                if !frames.is_empty() {
-                    let greeted = match self.dialled {
-                        Some(peer) => on_answer(connection, peer, frames),
-                        None => on_hello(connection, &frames, us, scratch),
-                    };
-                    return greeted.map(Progress::Greeted);
+                let next = match call {
+                    _ if frames.is_empty() => Next::Listen,
+                    Some(call) => call.on_answer(frames, us)?,
+                    None => on_call(&mut connection, &frames, us, scratch)?,
+                };
+                match next {
+                    Next::Listen => Stage::Listening(connection),
+                    Next::Say(greeting) => {
+                        connection.greet(&greeting, scratch)?;
+                        Stage::Listening(connection)
+                    }
+                    Next::Secure(name) => us.secure(connection.session.socket, &name, scratch)?,
+                    Next::Finish(purpose) => {
+                        return Ok(Progress::Greeted(Greeted { connection, purpose }));
+                    }
                 }
-                Stage::Listening(connection)
             }
+            (waiting, _) => waiting,
         };
         Ok(Progress::Pending { handshake: self, received })
     }
 }
 
-fn on_answer(
-    connection: Box<Connection>,
-    peer: NodeId,
-    mut frames: Vec<Vec<u8>>,
-) -> Result<Greeted, Fault> {
-    match Greeting::decode(&frames.remove(0))? {
-        Greeting::Welcome { serial } => {
-            Ok(Greeted { connection, peer, serial, caller: None, visitor: None, frames })
-        }
-        Greeting::Stranger => Err(Fault::Restarted(peer)),
-        Greeting::Hello { .. } | Greeting::Visit { .. } => {
-            Err(Fault::Malformed("a hello in answer to ours"))
+impl Errand {
+    fn first_step(&self) -> Step {
+        match self {
+            Self::Link { is_tested: true, .. } | Self::Test => Step::Test,
+            Self::Link { .. } | Self::Tunnel(_) => Step::Hello,
         }
     }
 }
 
-fn on_hello(
-    mut connection: Box<Connection>,
+impl Stage {
+    fn socket(&mut self) -> &mut TcpStream {
+        match self {
+            Self::Connecting(socket) => socket,
+            Self::Securing(connection) | Self::Listening(connection) => {
+                &mut connection.session.socket
+            }
+        }
+    }
+}
+
+impl Call {
+    fn greeting(&self, us: &Introduction) -> Greeting {
+        let (from, to) = (us.me.clone(), self.peer.0);
+        match (self.step, self.errand.clone(), self.relay_id()) {
+            (Step::Relay, _, Some(relay)) => Greeting::Relay { from, to: relay, target: to },
+            (Step::Hello, Errand::Link { epoch, .. }, relay) => {
+                Greeting::Hello { from, to, epoch, relay }
+            }
+            (Step::Hello, Errand::Tunnel(user), _) => Greeting::Visit { from, to, user },
+            _ => Greeting::Test,
+        }
+    }
+
+    fn relay_id(&self) -> Option<NodeId> {
+        self.relay.as_ref().map(|it| it.0)
+    }
+
+    fn on_answer(&mut self, mut frames: Vec<Vec<u8>>, us: &Introduction) -> Result<Next, Fault> {
+        let (peer, relay) = (self.peer.0, self.relay_id());
+        Ok(match (self.step, Greeting::decode(&frames.remove(0))?, &self.errand) {
+            (Step::Relay, Greeting::Welcome, errand) => {
+                self.step = errand.first_step();
+                Next::Secure(self.peer.1.clone())
+            }
+            (Step::Test, Greeting::Test, Errand::Test) => {
+                Next::Finish(Purpose::Tested { peer, relay })
+            }
+            (Step::Test, Greeting::Test, _) => {
+                self.step = Step::Hello;
+                Next::Say(self.greeting(us))
+            }
+            (Step::Hello, Greeting::Welcome, &Errand::Link { epoch, .. }) => {
+                let offer = Offer { peer, epoch, relay, caller: None, frames };
+                Next::Finish(Purpose::Link(Box::new(offer)))
+            }
+            (Step::Hello, Greeting::Welcome, _) => Next::Finish(Purpose::Tunnel),
+            (Step::Relay, Greeting::Stranger, _) => {
+                return Err(Fault::Restarted(relay.unwrap_or(peer)));
+            }
+            (_, Greeting::Stranger, _) => return Err(Fault::Restarted(peer)),
+            _ => return Err(Fault::Malformed("something other than an answer to our greeting")),
+        })
+    }
+}
+
+fn on_call(
+    connection: &mut Connection,
     frames: &[Vec<u8>],
     us: &Introduction,
     scratch: &mut Scratch,
-) -> Result<Greeted, Fault> {
+) -> Result<Next, Fault> {
     let [frame] = frames else { return Err(Fault::Malformed("a frame before our welcome")) };
-    let fault = match Greeting::decode(frame) {
-        Ok(Greeting::Hello { from, .. } | Greeting::Visit { from, .. })
-            if !connection.session.peer_is(&from.name) =>
-        {
-            return Err(Fault::Impostor(from.name));
+    let mut turn_away = |fault| connection.greet(&Greeting::Stranger, scratch).and(Err(fault));
+    let (from, to, purpose) = match Greeting::decode(frame) {
+        Ok(Greeting::Test) => return Ok(Next::Say(Greeting::Test)),
+        Ok(Greeting::Hello { from, to, epoch, relay }) if from.id != us.me.id => {
+            let (peer, caller, frames) = (from.id, Some(from.clone()), Vec::new());
+            (from, to, Purpose::Link(Box::new(Offer { peer, epoch, relay, caller, frames })))
         }
-        Ok(Greeting::Hello { to, .. } | Greeting::Visit { to, .. }) if to != us.me.id => {
-            Fault::Restarted(to)
-        }
-        Ok(Greeting::Hello { from, serial, .. }) if from.id != us.me.id => {
-            return Ok(Greeted::by(from, connection, serial));
-        }
-        Ok(Greeting::Visit { from, user, .. }) => {
-            return Ok(Greeted { visitor: Some(user), ..Greeted::by(from, connection, 0) });
-        }
+        Ok(Greeting::Visit { from, to, user }) => (from, to, Purpose::Visit(user)),
+        Ok(Greeting::Relay { from, to, target }) => (from, to, Purpose::Relay(target)),
         Ok(_) => return Err(Fault::Malformed("something other than a hello")),
-        Err(fault) => fault,
+        Err(fault) => return turn_away(fault),
     };
-    connection.session.send(&Greeting::Stranger.to_piece(), scratch)?;
-    Err(fault)
+    if to != us.me.id {
+        turn_away(Fault::Restarted(to))
+    } else if connection.session.peer_is(&from.name) {
+        Ok(Next::Finish(purpose))
+    } else {
+        Err(Fault::Impostor(from.name))
+    }
 }

@@ -1,16 +1,20 @@
 //! Links: one authenticated, ordered connection to each node that we have something to say to.
 //!
-//! This keeps the contract in the core's `driver` module. No frame is sent until both nodes have
-//! settled on one connection, so dials that cross lose nothing and reset nothing.
+//! This moves the bytes. The mesh decides whom to dial and by which route, which connection is the
+//! link, and when a link or a node is given up; `orders.rs` carries that out.
 
 mod connection;
+mod delivery;
+mod dial;
 mod fault;
 pub(crate) mod fuzzing;
 mod greeting;
 mod handshake;
+mod orders;
+mod pending;
 mod pieces;
-mod porch;
 mod queue;
+mod relay;
 mod room;
 mod session;
 mod trust;
@@ -18,40 +22,41 @@ mod tunnel;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use driftline_core::{Frame, Input, NodeId};
+use driftline_mesh::Epoch;
 use mio::Registry;
 use mio::event::Event;
 use mio::net::{TcpListener, UnixStream};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tracing::{debug, warn};
+use tracing::debug;
 
 pub(crate) use handshake::Introduction;
 
-use self::connection::{Connection, RETRIES_MAX};
+use self::connection::Connection;
+use self::delivery::INSPECTION_GAP;
 use self::fault::Fault;
-use self::handshake::Greeted;
+use self::greeting::Greeting;
+use self::handshake::{Greeted, Offer, Purpose};
+use self::pending::Pending;
 use self::pieces::News;
-use self::porch::Porch;
 use self::queue::Queue;
+use self::relay::Relay;
 use self::room::Room;
 use self::session::{Received, Scratch};
 use self::tunnel::Tunnels;
-use crate::control::{Departing, LinkUsage};
+use crate::control::{Departing, Detour, LinkUsage};
+use crate::liveness::{Liveness, from_mesh, to_mesh};
 use crate::peers::Peers;
 use crate::rota::Rota;
-use crate::tcp;
 use crate::users::Owner;
 
-/// How often to look for links that TCP is slow to mend. It rides on the core's ticks.
-const INSPECTION_GAP: Duration = Duration::from_millis(400);
-/// A paused peer's kernel keeps its link open, and the room that it has would hold up everyone's huge
-/// frames, and the attaches behind those. It may sit on that room for this many inspections.
-const IDLE_INSPECTIONS_MAX: u8 = 3;
-
 pub(crate) struct Links {
-    porch: Porch,
+    pub liveness: Liveness,
+    pending: Pending,
+    /// Connections that have been greeted, and wait for the mesh to open or refuse them.
+    offers: FxHashMap<usize, (Box<Connection>, Box<Offer>)>,
     links: FxHashMap<NodeId, Link>,
     /// The peer of each open connection.
     owners: FxHashMap<usize, NodeId>,
@@ -65,16 +70,17 @@ pub(crate) struct Links {
     writable: Rota<NodeId>,
     /// Connections whose sockets are full, with their peers.
     blocked: FxHashMap<usize, NodeId>,
-    /// Those written to since TCP last had nothing left to deliver.
+    /// Those written to since everything was last known to be delivered.
     in_flight: FxHashSet<NodeId>,
     scratch: Scratch,
     room: Room,
     inputs: VecDeque<Input>,
-    /// Until the core has taken its `LinkReset`, what it sends was meant for the broken link.
-    resets_owed: Vec<NodeId>,
+    suspected: FxHashSet<NodeId>,
     resets: u64,
+    losses: u64,
     inspect_at: Instant,
     tunnels: Tunnels,
+    relay: Relay,
     /// Peers whose last link was made with a certificate that is no longer trusted.
     shunned: BTreeSet<NodeId>,
     /// Control clients that have come by tunnels, and their users.
@@ -86,26 +92,30 @@ struct Link {
     queue: Queue,
     /// `None` while we dial.
     open: Option<Open>,
+    /// Whether the mesh knows that frames have been sent or received.
+    is_used: bool,
 }
 
 struct Open {
     number: usize,
     connection: Box<Connection>,
-    /// Of the peer's greeting.
-    serial: u64,
-    /// How many inspections in a row have found it in the way, and sending nothing.
-    idle_inspections: u8,
+    epoch: Epoch,
+    /// As the mesh was last told.
+    is_stalled: bool,
 }
 
 impl Links {
     pub fn new(
         us: Introduction,
         listener: TcpListener,
+        liveness: Liveness,
         registry: Registry,
         reassembly_bytes: usize,
     ) -> io::Result<Self> {
         Ok(Self {
-            porch: Porch::new(us, listener, registry)?,
+            liveness,
+            pending: Pending::new(us, listener, registry)?,
+            offers: FxHashMap::default(),
             links: FxHashMap::default(),
             owners: FxHashMap::default(),
             readable: Rota::default(),
@@ -117,24 +127,44 @@ impl Links {
             scratch: Scratch::default(),
             room: Room::new(reassembly_bytes),
             inputs: VecDeque::new(),
-            resets_owed: Vec::new(),
+            suspected: FxHashSet::default(),
             resets: 0,
+            losses: 0,
             inspect_at: Instant::now(),
             tunnels: Tunnels::default(),
+            relay: Relay::default(),
             shunned: BTreeSet::new(),
             visitors: Vec::new(),
         })
     }
 
-    pub fn send(&mut self, to: NodeId, frame: Frame, peers: &mut Peers) {
-        if self.resets_owed.contains(&to) {
-            return;
-        }
-        self.links.entry(to).or_insert_with(|| {
-            self.porch.dial(to, peers);
-            Link::default()
+    pub fn send(&mut self, to: NodeId, frame: Frame) {
+        self.use_link(to).queue.push(frame);
+        self.writable.push(to);
+    }
+
+    pub fn watch(&mut self, peer: NodeId) {
+        self.liveness.with(|mesh, now| mesh.watch(now, to_mesh(peer)));
+    }
+
+    pub fn release(&mut self, peer: NodeId) {
+        self.hang_up(peer);
+        self.close(peer);
+        self.suspected.remove(&peer);
+        self.liveness.with(|mesh, now| mesh.release(now, to_mesh(peer)));
+    }
+
+    /// Call it when `peers` has taken in a change. `superseded` have been replaced by later runs.
+    pub fn on_roster(&mut self, peers: &mut Peers, superseded: &[NodeId]) {
+        peers.forget_departed(|node| {
+            self.liveness.with(|mesh, _| mesh.peers().any(|it| it.peer == to_mesh(node)))
         });
-        self.enqueue(to, |queue| queue.push(frame));
+        self.liveness.update_addresses(peers);
+        let roster = peers.mesh_roster().into();
+        self.liveness.with(|mesh, now| {
+            mesh.set_roster(now, roster);
+            superseded.iter().for_each(|&node| mesh.on_superseded(now, to_mesh(node)));
+        });
     }
 
     pub fn open_tunnel(
@@ -144,35 +174,22 @@ impl Links {
         user: &Owner,
         is_admin: bool,
     ) {
-        self.tunnels.dial(&self.porch.us, to, client, user, is_admin);
+        self.tunnels.dial(&self.pending.us, to, client, user, is_admin);
     }
 
-    pub fn disconnect(&mut self, peer: NodeId) {
-        self.close(peer);
-        self.inputs.retain(|input| !matches!(input, Input::Frame { from, .. } if *from == peer));
-    }
-
-    pub fn on_revived(&mut self, peer: NodeId) {
-        match self.links.get_mut(&peer).and_then(Link::unanswered_retries) {
-            Some(0) => {}
-            Some(_) => self.reset(peer, &Fault::BackingOff),
-            None => self.porch.hurry(peer),
+    /// The core must be given each of these, and its effects carried out, before the next is taken
+    /// and before any more is read or written.
+    pub fn next_input(&mut self, peers: &Peers) -> Option<Input> {
+        while let Some(order) = self.liveness.next_order() {
+            if let Some(input) = self.obey(order, peers) {
+                return Some(input);
+            }
         }
-    }
-
-    /// The core must be given each of these before any more is read or written.
-    pub fn next_input(&mut self) -> Option<Input> {
-        let input = self.inputs.pop_front()?;
-        if let Input::LinkReset(peer) = input
-            && let Some(index) = self.resets_owed.iter().position(|&owed| owed == peer)
-        {
-            self.resets_owed.swap_remove(index);
-        }
-        Some(input)
+        self.inputs.pop_front()
     }
 
     pub fn on_listener_event(&mut self) {
-        self.porch.on_listener_event();
+        self.pending.accept_at = Some(Instant::now());
     }
 
     pub fn on_event(&mut self, number: usize, event: &Event) {
@@ -190,19 +207,36 @@ impl Links {
         }
     }
 
-    pub fn on_time(&mut self, now: Instant, peers: &mut Peers) {
-        self.porch.on_time(now, peers, |number| self.greeting.contains_key(&number));
+    /// Tells the heartbeat thread that the main loop has begun a turn, and how far behind it is.
+    pub fn on_turn(&self) {
+        // Until the inspection, the mesh may take a link that has recovered for a stalled one.
+        let waiting = [self.waiting_since(), self.greeting_since(), self.next_inspection()];
+        self.liveness.on_turn(Instant::now(), waiting.into_iter().flatten().min());
+    }
+
+    pub fn on_time(&mut self, now: Instant, peers: &Peers) {
+        if self.pending.accept_at.is_some_and(|at| at <= now) {
+            self.pending.accept(now, peers);
+        }
         if self.inspect_at <= now {
             self.inspect_at = now + INSPECTION_GAP;
-            self.reset_stuck_links();
+            self.pending.inspect(now, &self.greeting, &self.suspected, peers);
+            self.inspect_links(now);
             self.clear_the_way();
         }
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        let busy =
-            !(self.readable.is_empty() && self.writable.is_empty() && self.greeting.is_empty());
-        if busy { Some(Instant::now()) } else { self.porch.next_deadline() }
+        if !(self.readable.is_empty() && self.writable.is_empty() && self.greeting.is_empty()) {
+            return Some(Instant::now());
+        }
+        self.pending.accept_at.into_iter().chain(self.next_inspection()).min()
+    }
+
+    fn next_inspection(&self) -> Option<Instant> {
+        let is_calm =
+            self.pending.is_empty() && self.in_flight.is_empty() && self.suspected.is_empty();
+        (!is_calm).then_some(self.inspect_at)
     }
 
     pub fn readable_count(&self) -> usize {
@@ -246,17 +280,18 @@ impl Links {
     fn read_connection(&mut self, number: usize, peers: &mut Peers) {
         let received = match self.owners.get(&number) {
             Some(&peer) => self.read(peer).unwrap_or_else(|fault| {
-                self.reset(peer, &fault);
+                self.on_broken(peer, &fault);
                 Received::Nothing
             }),
             None => {
-                let (received, greeted) = self.porch.advance(number, &mut self.scratch);
+                let (received, greeted) = self.pending.advance(number, &mut self.scratch);
                 if let Some(greeted) = greeted {
                     self.on_greeted(number, greeted, peers);
                 }
                 received
             }
         };
+        self.liveness.catch_up();
         match received {
             Received::Nothing => self.closing.retain(|&other| other != number),
             Received::Short if !self.closing.contains(&number) => {}
@@ -268,17 +303,36 @@ impl Links {
     pub fn write_next(&mut self) {
         let Some(peer) = self.writable.pop() else { return };
         if let Err(fault) = self.write(peer) {
-            self.reset(peer, &fault);
+            self.on_broken(peer, &fault);
         }
     }
 
-    pub fn usage(&self) -> LinkUsage {
+    pub fn usage(&self, peers: &Peers) -> LinkUsage {
+        let name = |node| peers.find(node).map_or_else(|| node.to_string(), |it| it.name.clone());
+        let statuses: Vec<_> = self.liveness.with(|mesh, _| mesh.peers().collect());
+        let detour = |status: &driftline_mesh::PeerStatus| {
+            let relay = status.route.and_then(orders::relay_of)?;
+            Some(Detour { to: name(from_mesh(status.peer)), through: name(relay) })
+        };
         LinkUsage {
             open: self.owners.len() as u64,
             queued_bytes: self.links.values().map(|link| link.queue.bytes() as u64).sum(),
             resets: self.resets,
-            rejected: self.porch.rejected,
+            rejected: self.pending.rejected,
+            suspected: self.suspected.iter().copied().map(name).collect(),
+            detours: statuses.iter().filter_map(detour).collect(),
+            relayed: self.relay.link_count() as u64,
+            losses: self.losses,
+            datagrams_sent: self.liveness.datagrams_sent(),
         }
+    }
+
+    fn use_link(&mut self, peer: NodeId) -> &mut Link {
+        let link = self.links.entry(peer).or_default();
+        if !std::mem::replace(&mut link.is_used, true) {
+            self.liveness.with(|mesh, now| mesh.use_link(now, to_mesh(peer)));
+        }
+        link
     }
 
     fn enqueue(&mut self, to: NodeId, push: impl FnOnce(&mut Queue)) {
@@ -287,26 +341,14 @@ impl Links {
         self.writable.push(to);
     }
 
-    fn reset_stuck_links(&mut self) {
-        for peer in std::mem::take(&mut self.in_flight) {
-            let Some(Link { open: Some(open), .. }) = self.links.get_mut(&peer) else { continue };
-            if open.connection.unanswered_retries() >= RETRIES_MAX {
-                self.reset(peer, &Fault::BackingOff);
-            } else if open.connection.session.in_flight {
-                self.in_flight.insert(peer);
-            }
-        }
-    }
-
+    /// A paused peer's kernel keeps its link open, and the room that it has would hold up everyone's
+    /// huge frames until it was lost.
     fn clear_the_way(&mut self) {
-        for peer in self.room.in_the_way() {
-            let Some(Link { open: Some(open), .. }) = self.links.get_mut(&peer) else { continue };
-            // If the link waits for its turn here, that it is slow is our own fault.
-            if !self.readable.contains(open.number) && !self.writable.contains(peer) {
-                open.idle_inspections += 1;
-            }
-            if open.idle_inspections >= IDLE_INSPECTIONS_MAX {
-                self.reset(peer, &Fault::InTheWay);
+        if !self.suspected.is_empty() {
+            for peer in self.room.in_the_way() {
+                if self.suspected.contains(&peer) {
+                    self.on_broken(peer, &Fault::InTheWay);
+                }
             }
         }
     }
@@ -318,40 +360,56 @@ impl Links {
     }
 
     fn read(&mut self, from: NodeId) -> Result<Received, Fault> {
-        let Some(Link { open: Some(open), .. }) = self.links.get_mut(&from) else {
+        let Some(Link { queue, open: Some(open), is_used }) = self.links.get_mut(&from) else {
             return Ok(Received::Nothing);
         };
-        open.idle_inspections = 0;
-        let received = open.connection.receive(&mut self.scratch, &mut |bytes| {
+        let (connection, inputs_before) = (&mut open.connection, self.inputs.len());
+        let received = connection.receive(&mut self.scratch, &mut |bytes| {
             self.inputs.push_back(decode(from, bytes)?);
             Ok(())
         })?;
         // TLS may have had something to answer.
-        if open.connection.session.is_blocked() {
+        if connection.session.is_blocked() {
             self.blocked.insert(open.number, from);
         }
-        for news in open.connection.reassembly.take_news() {
+        for news in connection.reassembly.take_news() {
             match news {
                 News::Begun { lane, bytes } => self.room.ask(from, lane, bytes),
                 News::Whole(lane) => self.room.release(from, lane),
-                News::Go(lane) => self.enqueue(from, |queue| queue.on_go(lane)),
+                News::Go(lane) => {
+                    queue.on_go(lane);
+                    self.writable.push(from);
+                }
+                News::Receipt(bytes) => connection.on_receipt(bytes),
+                News::Datagram(datagram) => {
+                    self.liveness.with(|mesh, now| mesh.on_carried(now, to_mesh(from), datagram));
+                    self.liveness.wake();
+                }
             }
+        }
+        if let Some(bytes) = connection.take_receipt() {
+            queue.push_receipt(bytes);
+            self.writable.push(from);
+        }
+        if !*is_used && self.inputs.len() > inputs_before {
+            self.use_link(from);
         }
         self.give_room();
         Ok(received)
     }
 
     fn write(&mut self, peer: NodeId) -> Result<(), Fault> {
-        let Some(Link { queue, open: Some(open) }) = self.links.get_mut(&peer) else {
+        let Some(Link { queue, open: Some(open), .. }) = self.links.get_mut(&peer) else {
             return Ok(());
         };
         self.in_flight.insert(peer);
-        let session = &mut open.connection.session;
-        session.flush()?;
-        if !session.is_blocked() && queue.has_output() {
-            queue.pop(|plain| session.send(plain, &mut self.scratch))?;
+        let connection = &mut open.connection;
+        connection.session.flush()?;
+        if !connection.session.is_blocked() && queue.has_output() {
+            let burst = if queue.has_large_frames() { connection.burst_bytes()? } else { 0 };
+            queue.pop(burst, |plain| connection.send(plain, &mut self.scratch))?;
         }
-        if session.is_blocked() {
+        if connection.session.is_blocked() {
             self.blocked.insert(open.number, peer);
         } else if queue.has_output() {
             self.writable.push(peer);
@@ -360,92 +418,37 @@ impl Links {
     }
 
     fn on_greeted(&mut self, number: usize, greeted: Greeted, peers: &mut Peers) {
-        let Greeted { mut connection, peer, serial, caller, visitor, frames } = greeted;
-        if let Some(user) = visitor {
-            self.closing.retain(|&other| other != number);
-            return self
-                .on_visit(connection, user)
-                .unwrap_or_else(|fault| debug!("dropped a tunnel: {fault}"));
-        }
-        if let Some(caller) = caller {
-            if !self.may_welcome(&caller, serial, peers) {
-                return debug!("dropped a connection from {}: {}", caller.name, Fault::Crossed);
+        let Greeted { connection, purpose } = greeted;
+        let handed_over = match purpose {
+            Purpose::Link(offer) => return self.on_offer(number, connection, offer, peers),
+            Purpose::Visit(user) => self.on_visit(connection, user),
+            Purpose::Relay(target) => self.on_relay(connection, target, peers),
+            Purpose::Tested { peer, relay } => {
+                let (peer, route) = (to_mesh(peer), orders::route_through(relay));
+                return self.liveness.with(|mesh, now| mesh.on_test_passed(now, peer, route));
             }
-            let welcome = self.porch.us.welcome().to_piece();
-            if connection.session.send(&welcome, &mut self.scratch).is_err() {
-                return;
-            }
-            peers.meet(caller);
-        }
-        if self.links.get(&peer).is_some_and(|link| link.open.is_some()) {
-            self.reset(peer, &Fault::Crossed);
-        }
-        self.porch.stop_dialling(peer);
-        self.links.entry(peer).or_default().open =
-            Some(Open { number, connection, serial, idle_inspections: 0 });
-        self.owners.insert(number, peer);
-        self.shunned.remove(&peer);
-        self.writable.push(peer);
-        match frames.iter().map(|bytes| decode(peer, bytes)).collect::<Result<Vec<_>, _>>() {
-            Ok(inputs) => self.inputs.extend(inputs),
-            Err(fault) => self.reset(peer, &fault),
-        }
+            Purpose::Tunnel => Ok(()),
+        };
+        handed_over.unwrap_or_else(|fault| debug!("turned a caller away: {fault}"));
     }
 
     fn on_visit(&mut self, mut connection: Box<Connection>, user: Owner) -> Result<(), Fault> {
-        connection.session.send(&self.porch.us.welcome().to_piece(), &mut self.scratch)?;
-        self.porch.release(&mut connection.session.socket)?;
+        connection.greet(&Greeting::Welcome, &mut self.scratch)?;
+        self.pending.release(&mut connection.session.socket)?;
         self.visitors.push((self.tunnels.accept(connection)?, user));
         Ok(())
     }
 
-    fn may_welcome(
-        &self,
-        caller: &driftline_arbiter::Entry,
-        serial: u64,
-        peers: &mut Peers,
-    ) -> bool {
-        // The certificate vouches for the name; the roster, for the name's id.
-        if peers.find(caller.id).is_some_and(|known| known.name != caller.name) {
-            return false;
-        }
-        match self.links.get(&caller.id).and_then(|link| link.open.as_ref()) {
-            // Otherwise it said hello before it agreed to the present link, and has since hung up.
-            Some(open) => serial > open.serial,
-            // When two hellos cross, the lower id's stands.
-            None => caller.id < self.porch.us.me.id || !self.porch.has_said_hello(caller.id),
-        }
-    }
-
-    fn reset(&mut self, peer: NodeId, fault: &Fault) {
-        if fault.is_routine() {
-            debug!("reset the link to node {peer}: {fault}");
-        } else {
-            warn!("reset the link to node {peer}: {fault}");
-        }
-        self.disconnect(peer);
-        self.resets += 1;
-        self.resets_owed.push(peer);
-        self.inputs.push_back(Input::LinkReset(peer));
-    }
-
-    fn close(&mut self, peer: NodeId) {
-        self.porch.stop_dialling(peer);
-        let Some(link) = self.links.remove(&peer) else { return };
-        self.room.release_all(peer);
-        self.give_room();
-        if let Some(open) = link.open {
-            self.owners.remove(&open.number);
-            self.blocked.remove(&open.number);
-            // The kernel would otherwise go on trying to deliver what we have given up.
-            tcp::set_reset_on_close(&open.connection.session.socket, true).ok();
-        }
-    }
-}
-
-impl Link {
-    fn unanswered_retries(&mut self) -> Option<u8> {
-        Some(self.open.as_mut()?.connection.unanswered_retries())
+    fn on_relay(
+        &mut self,
+        mut connection: Box<Connection>,
+        target: NodeId,
+        peers: &Peers,
+    ) -> Result<(), Fault> {
+        let (from, to) =
+            (self.pending.us.me.address, peers.find(target).ok_or(Fault::NoSuchTarget)?);
+        self.pending.release(&mut connection.session.socket)?;
+        self.relay.carry(connection, || connection::connect(from.ip(), to.address))
     }
 }
 

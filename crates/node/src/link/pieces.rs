@@ -1,15 +1,23 @@
 //! How frames lie in a link's stream of bytes, and their reassembly.
 //!
-//! Each piece starts with a 32-bit word: its length, and flags. Without one, it is a whole frame. A
-//! *chunk* starts with its lane and the length of its whole frame, and continues the frame that its
-//! lane has begun. A *go* names a lane of the other direction, for whose huge frame there is room.
+//! Each piece starts with a 32-bit word: its kind in the top three bits, and its length in the rest.
+//!
+//! | kind | holds |
+//! | --- | --- |
+//! | whole | A frame or a greeting. |
+//! | chunk | A lane, the length of its whole frame, and the next bytes of that frame. |
+//! | go | A lane of the other direction, for whose huge frame there is room. |
+//! | datagram | One of the mesh's, for where datagrams cannot pass. |
+//! | receipt | On a detour, how many bytes of other pieces have arrived. |
+//! | padding | Nothing. |
 
 use driftline_core::FRAME_BYTES_MAX;
+use driftline_mesh::Datagram;
 use rustc_hash::FxHashMap;
 
 use super::fault::Fault;
 
-/// A longer frame is large, and travels in chunks of this size. With its header, a chunk fills
+/// A longer frame is large, and travels in chunks of this size at most. With its header, a chunk fills
 /// one TLS record, and so seldom has to be pieced together from two.
 pub(super) const CHUNK_BYTES: usize = (16 << 10) - WORD_BYTES - CHUNK_HEADER_BYTES;
 /// How many large frames one link may have under way.
@@ -19,9 +27,15 @@ pub(super) const UNASKED_BYTES_MAX: usize = 9 * CHUNK_BYTES;
 
 const WORD_BYTES: usize = 4;
 const CHUNK_HEADER_BYTES: usize = 12;
-const CHUNK_FLAG: u32 = 1 << 31;
-const GO_FLAG: u32 = 1 << 30;
-const FLAGS: u32 = CHUNK_FLAG | GO_FLAG;
+pub(super) const RECEIPT_BYTES: usize = WORD_BYTES + size_of::<u64>();
+
+const KIND_MASK: u32 = 7 << 29;
+const WHOLE: u32 = 0;
+const RECEIPT: u32 = 1 << 29;
+const GO: u32 = 2 << 29;
+const DATAGRAM: u32 = 3 << 29;
+const CHUNK: u32 = 4 << 29;
+const PADDING: u32 = 5 << 29;
 
 /// Appends what `encode` writes as one piece, and says so, unless that proves to be large.
 pub(super) fn put_whole(into: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) -> bool {
@@ -38,24 +52,52 @@ pub(super) fn put_whole(into: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) -
 }
 
 pub(super) fn put_chunk(into: &mut Vec<u8>, lane: u64, frame_bytes: usize, chunk: &[u8]) {
-    into.extend(((CHUNK_HEADER_BYTES + chunk.len()) as u32 | CHUNK_FLAG).to_le_bytes());
+    into.extend(((CHUNK_HEADER_BYTES + chunk.len()) as u32 | CHUNK).to_le_bytes());
     into.extend(lane.to_le_bytes());
     into.extend((frame_bytes as u32).to_le_bytes());
     into.extend(chunk);
 }
 
 pub(super) fn put_go(into: &mut Vec<u8>, lane: u64) {
-    into.extend((size_of_val(&lane) as u32 | GO_FLAG).to_le_bytes());
-    into.extend(lane.to_le_bytes());
+    put(into, GO, &lane.to_le_bytes());
+}
+
+pub(super) fn put_receipt(into: &mut Vec<u8>, bytes: u64) {
+    put(into, RECEIPT, &bytes.to_le_bytes());
+}
+
+pub(super) fn put_datagram(into: &mut Vec<u8>, datagram: &Datagram) {
+    let mut body = Vec::new();
+    datagram.encode(&mut body);
+    put(into, DATAGRAM, &body);
+}
+
+/// Appends at least `bytes`.
+pub(super) fn put_padding(into: &mut Vec<u8>, mut bytes: usize) {
+    while bytes > 0 {
+        let length = bytes.min(CHUNK_BYTES);
+        put(into, PADDING, &[0; CHUNK_BYTES][..length]);
+        bytes -= length;
+    }
+}
+
+fn put(into: &mut Vec<u8>, kind: u32, body: &[u8]) {
+    into.extend((body.len() as u32 | kind).to_le_bytes());
+    into.extend(body);
 }
 
 pub(super) enum News {
     /// The peer has begun a huge frame, and needs room for it.
-    Begun { lane: u64, bytes: usize },
+    Begun {
+        lane: u64,
+        bytes: usize,
+    },
     /// The peer's huge frame needs its room no more.
     Whole(u64),
     /// The peer has room for our huge frame.
     Go(u64),
+    Receipt(u64),
+    Datagram(Datagram),
 }
 
 pub(super) type Deliver<'a> = dyn FnMut(&[u8]) -> Result<(), Fault> + 'a;
@@ -66,6 +108,8 @@ pub(super) struct Reassembly {
     partial: Vec<u8>,
     lanes: FxHashMap<u64, Vec<u8>>,
     news: Vec<News>,
+    /// Of all pieces but receipts.
+    pub taken_bytes: u64,
 }
 
 impl Reassembly {
@@ -100,18 +144,26 @@ impl Reassembly {
     fn take(&mut self, piece: &[u8], deliver: &mut Deliver) -> Result<(), Fault> {
         let short = || Fault::Malformed("a piece without its header");
         let (word, body) = piece.split_first_chunk().ok_or_else(short)?;
-        let flags = u32::from_le_bytes(*word) & FLAGS;
-        if flags == 0 {
-            return deliver(body);
-        }
-        let (lane, body) = body.split_first_chunk().ok_or_else(short)?;
-        let lane = u64::from_le_bytes(*lane);
-        if flags == GO_FLAG {
-            self.news.push(News::Go(lane));
-            return Ok(());
-        }
-        let (total, chunk) = body.split_first_chunk().ok_or_else(short)?;
-        self.take_chunk(lane, u32::from_le_bytes(*total) as usize, chunk, deliver)
+        let kind = u32::from_le_bytes(*word) & KIND_MASK;
+        self.taken_bytes += if kind == RECEIPT { 0 } else { piece.len() as u64 };
+        let number = body.split_first_chunk().map(|(it, rest)| (u64::from_le_bytes(*it), rest));
+        let news = match kind {
+            WHOLE => return deliver(body),
+            CHUNK => {
+                let (lane, body) = number.ok_or_else(short)?;
+                let (total, chunk) = body.split_first_chunk().ok_or_else(short)?;
+                return self.take_chunk(lane, u32::from_le_bytes(*total) as usize, chunk, deliver);
+            }
+            GO => News::Go(number.ok_or_else(short)?.0),
+            RECEIPT => News::Receipt(number.ok_or_else(short)?.0),
+            DATAGRAM => News::Datagram(
+                Datagram::decode(body).map_err(|_| Fault::Malformed("a malformed datagram"))?,
+            ),
+            PADDING => return Ok(()),
+            _ => return Err(Fault::Malformed("a piece of no known kind")),
+        };
+        self.news.push(news);
+        Ok(())
     }
 
     fn take_chunk(
@@ -150,7 +202,7 @@ impl Reassembly {
 /// The length of the piece that `bytes` begin, or the least that it can be.
 fn piece_bytes(bytes: &[u8]) -> Result<usize, Fault> {
     let Some(word) = bytes.first_chunk() else { return Ok(WORD_BYTES) };
-    match (u32::from_le_bytes(*word) & !FLAGS) as usize {
+    match (u32::from_le_bytes(*word) & !KIND_MASK) as usize {
         length if length <= CHUNK_HEADER_BYTES + CHUNK_BYTES => Ok(WORD_BYTES + length),
         _ => Err(Fault::Malformed("a piece that is too long")),
     }

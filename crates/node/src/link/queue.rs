@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use driftline_core::Frame;
+use driftline_mesh::Datagram;
 use rustc_hash::FxHashMap;
 
 use super::pieces::{self, CHUNK_BYTES, LANES_MAX, UNASKED_BYTES_MAX};
@@ -17,6 +18,8 @@ use super::session::TURN_BYTES;
 
 /// Encoding a part walks the whole frame, so a frame is cut into few of them.
 const PARTS_MAX: usize = 16;
+/// Huge frames can be under way for a long time, so they may not take every place from the others.
+const HUGE_LANES_MAX: usize = LANES_MAX - 2;
 
 /// What the queue needs to know of a frame.
 pub(super) trait Parcel {
@@ -53,6 +56,8 @@ pub(super) struct Queue<P = Frame> {
     /// Those under way, in the order of their turns, and those that wait to be.
     turns: VecDeque<u64>,
     waiting: VecDeque<u64>,
+    /// Those that wait to begin a huge frame.
+    waiting_huge: VecDeque<u64>,
     /// Those under way that wait for the receiver to say go.
     stopped: Vec<u64>,
 }
@@ -84,6 +89,7 @@ impl<P> Default for Queue<P> {
             lanes: FxHashMap::default(),
             turns: VecDeque::new(),
             waiting: VecDeque::new(),
+            waiting_huge: VecDeque::new(),
             stopped: Vec::new(),
         }
     }
@@ -102,6 +108,14 @@ impl<P: Parcel> Queue<P> {
         pieces::put_go(&mut self.small, lane);
     }
 
+    pub fn push_receipt(&mut self, bytes: u64) {
+        pieces::put_receipt(&mut self.small, bytes);
+    }
+
+    pub fn push_datagram(&mut self, datagram: &Datagram) {
+        pieces::put_datagram(&mut self.small, datagram);
+    }
+
     pub fn on_go(&mut self, id: u64) {
         if let Some(Lane { progress: Some(progress), .. }) = self.lanes.get_mut(&id) {
             progress.has_room = true;
@@ -111,8 +125,13 @@ impl<P: Parcel> Queue<P> {
 
     /// Whether `pop` has anything to give.
     pub fn has_output(&self) -> bool {
-        let may_begin = !self.waiting.is_empty() && self.stopped.len() < LANES_MAX;
+        let may_begin = (!self.waiting.is_empty() && self.stopped.len() < LANES_MAX)
+            || (!self.waiting_huge.is_empty() && self.stopped.len() < HUGE_LANES_MAX);
         !self.pieces.is_empty() || !self.small.is_empty() || !self.turns.is_empty() || may_begin
+    }
+
+    pub fn has_large_frames(&self) -> bool {
+        !self.lanes.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
@@ -120,15 +139,18 @@ impl<P: Parcel> Queue<P> {
         self.pieces.len() + self.small.len() + frames.map(P::estimated_bytes).sum::<usize>()
     }
 
-    /// Hands the next `TURN_BYTES` or fewer to `send`.
-    pub fn pop<T>(&mut self, send: impl FnOnce(&[u8]) -> T) -> T {
+    /// Hands the next `TURN_BYTES` or fewer to `send`, with about `burst_bytes` of large frames at most.
+    pub fn pop<T>(&mut self, burst_bytes: usize, send: impl FnOnce(&[u8]) -> T) -> T {
         if self.pieces.is_empty() {
             self.pieces = std::mem::take(&mut self.small);
             if !self.lanes.is_empty() {
-                self.pieces.reserve(TURN_BYTES.saturating_sub(self.pieces.len()));
+                self.pieces.reserve(burst_bytes.saturating_sub(self.pieces.len()));
             }
             // At least one chunk, so that a flood of small frames cannot starve the large ones.
-            while self.put_chunk() && self.pieces.len() + 2 * CHUNK_BYTES <= TURN_BYTES {}
+            let chunk_bytes = CHUNK_BYTES.min(burst_bytes);
+            while self.put_chunk(chunk_bytes) && self.pieces.len() + 2 * chunk_bytes <= burst_bytes
+            {
+            }
             // Only now, or a large frame could get ahead of the small ones sorted before it.
             while self.small.len() < TURN_BYTES
                 && let Some(frame) = self.unsorted.pop_front()
@@ -154,27 +176,30 @@ impl<P: Parcel> Queue<P> {
             if put_if_small(&mut self.small, &frame) {
                 return;
             }
-            self.waiting.push_back(id);
+            if is_huge(&frame) { &mut self.waiting_huge } else { &mut self.waiting }.push_back(id);
         }
         let empty = || Lane { frames: VecDeque::new(), progress: None };
         self.lanes.entry(id).or_insert_with(empty).frames.push_back(frame);
     }
 
     /// Gives the next lane its turn, if there is one.
-    fn put_chunk(&mut self) -> bool {
+    fn put_chunk(&mut self, chunk_bytes: usize) -> bool {
+        if !self.waiting_huge.is_empty() && self.has_place_for_huge() {
+            self.turns.extend(self.waiting_huge.pop_front());
+        }
         if self.turns.len() + self.stopped.len() < LANES_MAX {
             self.turns.extend(self.waiting.pop_front());
         }
         let Some(id) = self.turns.pop_front() else { return false };
         let lane = self.lanes.get_mut(&id).expect("a lane has a turn only while it has frames");
         // A turn is a chunk's worth, also when it is made of small frames.
-        let enough = self.pieces.len() + CHUNK_BYTES;
+        let enough = self.pieces.len() + chunk_bytes;
         while self.pieces.len() < enough
             && let Some(frame) = lane.frames.front()
         {
             if lane.progress.is_some() || !put_if_small(&mut self.pieces, frame) {
                 let progress = lane.progress.get_or_insert_default();
-                progress.put_chunk(&mut self.pieces, frame);
+                progress.put_chunk(&mut self.pieces, frame, chunk_bytes);
                 if progress.sent_bytes < progress.frame_bytes {
                     if progress.has_room || progress.sent_bytes < UNASKED_BYTES_MAX {
                         self.turns.push_back(id);
@@ -186,18 +211,27 @@ impl<P: Parcel> Queue<P> {
             }
             lane.frames.pop_front();
             lane.progress = None;
+            if lane.frames.front().is_some_and(is_huge) {
+                break;
+            }
         }
-        if lane.frames.is_empty() {
-            self.lanes.remove(&id);
-        } else {
-            self.waiting.push_back(id);
+        match lane.frames.front() {
+            None => drop(self.lanes.remove(&id)),
+            Some(next) if is_huge(next) => self.waiting_huge.push_back(id),
+            Some(_) => self.waiting.push_back(id),
         }
         true
+    }
+
+    fn has_place_for_huge(&self) -> bool {
+        let under_way = || self.turns.iter().chain(&self.stopped);
+        let huge = under_way().filter(|id| self.lanes[id].frames.front().is_some_and(is_huge));
+        under_way().count() < LANES_MAX && huge.count() < HUGE_LANES_MAX
     }
 }
 
 impl Progress {
-    fn put_chunk(&mut self, into: &mut Vec<u8>, frame: &impl Parcel) {
+    fn put_chunk(&mut self, into: &mut Vec<u8>, frame: &impl Parcel, chunk_bytes: usize) {
         if self.part_sent == self.part.len() {
             let length = UNASKED_BYTES_MAX.max(self.frame_bytes / PARTS_MAX);
             self.part.clear();
@@ -206,11 +240,15 @@ impl Progress {
             self.frame_bytes = frame.encode_part(part, &mut self.part);
         }
         let rest = &self.part[self.part_sent..];
-        let chunk = &rest[..rest.len().min(CHUNK_BYTES)];
+        let chunk = &rest[..rest.len().min(chunk_bytes)];
         pieces::put_chunk(into, frame.lane(), self.frame_bytes, chunk);
         self.part_sent += chunk.len();
         self.sent_bytes += chunk.len();
     }
+}
+
+fn is_huge(frame: &impl Parcel) -> bool {
+    frame.estimated_bytes() > UNASKED_BYTES_MAX
 }
 
 fn put_if_small(into: &mut Vec<u8>, frame: &impl Parcel) -> bool {
@@ -264,7 +302,8 @@ mod tests {
             arrived.push(number);
             Ok(())
         };
-        queue.pop(|bytes| {
+        // Odd slices come with a slow link's bursts.
+        queue.pop(if slice.is_multiple_of(2) { TURN_BYTES } else { 2048 }, |bytes| {
             assert!(bytes.len() <= TURN_BYTES);
             bytes.chunks(slice).for_each(|bytes| reassembly.feed(bytes, deliver).unwrap());
         });
@@ -320,6 +359,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn huge_frames_leave_a_place_for_a_large_one() {
+        let sample = |number, bytes| Sample { number, lane: number.into(), bytes, estimate: bytes };
+        let mut samples: Vec<_> = (0..20).map(|number| sample(number, 16 << 20)).collect();
+        samples.push(sample(20, 40_000));
+        let (mut queue, mut receiver) = (Queue::default(), Default::default());
+        samples.iter().for_each(|&sample| queue.push(sample));
+        while queue.has_output() {
+            carry(&mut queue, &mut receiver, &samples, 1000);
+        }
+        assert_eq!(receiver.1, [20]);
     }
 
     #[test]

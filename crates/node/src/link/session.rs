@@ -35,8 +35,6 @@ pub(super) enum Tls {
 
 pub(super) struct Session {
     pub socket: TcpStream,
-    /// Set by every write to the socket.
-    pub in_flight: bool,
     tls: Tls,
     /// The start of a record whose rest has not come.
     partial: Vec<u8>,
@@ -54,7 +52,7 @@ struct Work<'a> {
 
 impl Session {
     pub fn new(socket: TcpStream, tls: Tls) -> Self {
-        Self { socket, in_flight: false, tls, partial: Vec::new(), unsent: Vec::new() }
+        Self { socket, tls, partial: Vec::new(), unsent: Vec::new() }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -129,7 +127,6 @@ impl Session {
 
     fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() && !self.is_blocked() {
-            self.in_flight = true;
             match unless_blocked(self.socket.write(bytes))? {
                 Some(count) => bytes = &bytes[count..],
                 None => break,

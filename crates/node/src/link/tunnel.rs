@@ -19,9 +19,10 @@ use tracing::{debug, error};
 
 use super::connection::Connection;
 use super::fault::Fault;
-use super::handshake::{Handshake, Introduction, Progress};
+use super::handshake::{Errand, Handshake, Introduction, Progress};
 use super::session::{Received, Scratch};
 use crate::control::{Departing, Refusal};
+use crate::sys;
 use crate::tcp::unless_blocked;
 use crate::users::Owner;
 
@@ -35,6 +36,9 @@ const DIAL_GAP: Duration = Duration::from_millis(10);
 const SWEEP: Duration = Duration::from_millis(100);
 /// A machine that has gone is noticed though nothing is being said.
 const KEEPALIVE: Duration = Duration::from_secs(1);
+/// A command would rather hear soon that a node does not answer than wait for it.
+const SILENCE_MAX: Duration = Duration::from_secs(4);
+const RETRIES_MAX: u8 = 2;
 const WAKE: Token = Token(0);
 const READ_BYTES: usize = 16 << 10;
 
@@ -77,9 +81,9 @@ impl Tunnels {
         if !is_admin && !self.may_dial(user.uid, to.id) {
             return client.turn_back_with(Refusal::Overloaded);
         }
-        match Handshake::dial(us.me.address.ip(), to) {
+        match Handshake::dial(us.me.address.ip(), to, None, Errand::Tunnel(user.clone())) {
             Ok(handshake) => {
-                let us = Box::new(us.on_behalf_of(user.clone()));
+                let us = Box::new(us.clone());
                 self.add(Tunnel {
                     user: (!is_admin).then_some(user.uid),
                     state: State::Dialling { handshake, us, client },
@@ -208,7 +212,10 @@ impl Digger {
 
     fn give_up_slow_dials(&mut self, now: Instant) {
         let slow = self.tunnels.extract_if(|_, tunnel| match &mut tunnel.state {
-            State::Dialling { handshake, .. } => handshake.has_failed_by(now).is_some(),
+            State::Dialling { handshake, .. } => {
+                now > handshake.began + SILENCE_MAX
+                    || sys::unanswered_retries(handshake.socket()) >= RETRIES_MAX
+            }
             State::Open(_) => false,
         });
         for (_, Tunnel { state, .. }) in slow {
@@ -240,23 +247,21 @@ impl State {
                 Self::Open(mut splice) => {
                     return splice.pump(scratch).ok().map(|()| Self::Open(splice));
                 }
-                Self::Dialling { handshake, mut us, client } => {
-                    match handshake.advance(&mut us, scratch) {
-                        Ok(Progress::Pending { handshake, received: Received::Nothing }) => {
-                            return Some(Self::Dialling { handshake, us, client });
-                        }
-                        Ok(Progress::Pending { handshake, .. }) => {
-                            Self::Dialling { handshake, us, client }
-                        }
-                        Ok(Progress::Greeted(greeted)) => Self::Open(
-                            Splice::new(client.socket, greeted.connection, client.said).ok()?,
-                        ),
-                        Err(fault) => {
-                            client.turn_back(fault);
-                            return None;
-                        }
+                Self::Dialling { handshake, us, client } => match handshake.advance(&us, scratch) {
+                    Ok(Progress::Pending { handshake, received: Received::Nothing }) => {
+                        return Some(Self::Dialling { handshake, us, client });
                     }
-                }
+                    Ok(Progress::Pending { handshake, .. }) => {
+                        Self::Dialling { handshake, us, client }
+                    }
+                    Ok(Progress::Greeted(greeted)) => Self::Open(
+                        Splice::new(client.socket, greeted.connection, client.said).ok()?,
+                    ),
+                    Err(fault) => {
+                        client.turn_back(fault);
+                        return None;
+                    }
+                },
             }
         }
     }
@@ -266,6 +271,7 @@ impl Splice {
     fn new(near: UnixStream, far: Box<Connection>, for_far: Vec<u8>) -> io::Result<Self> {
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
         SockRef::from(&far.session.socket).set_tcp_keepalive(&keepalive)?;
+        SockRef::from(&far.session.socket).set_tcp_user_timeout(Some(SILENCE_MAX))?;
         Ok(Self { near, far, for_near: Vec::new(), for_far })
     }
 

@@ -20,27 +20,21 @@ fn connect(address: SocketAddr) -> TcpStream {
     socket
 }
 
-/// Says hello to node 0, as the node `name` would.
-fn hello(
-    cluster: &Cluster,
-    credentials: &Credentials,
-    name: &str,
-    version: u32,
-    serial: u64,
-) -> Tls {
+/// Says hello to node 0, as the node `name` would for its link of that number.
+fn hello(cluster: &Cluster, credentials: &Credentials, name: &str, version: u32, link: u32) -> Tls {
     let to = &cluster.nodes[0].identity;
     let config = Arc::new(credentials.client_config().unwrap());
     let client = ClientConnection::new(config, server_name(&to.name).unwrap()).unwrap();
     let mut tls = StreamOwned::new(client, connect(to.address));
     let entry = (NodeId(7), name, "zone", to.address, [9u8; 32], Duty::Open);
-    let body = postcard::to_stdvec(&(0u8, entry, to.id, serial)).unwrap();
+    let body = postcard::to_stdvec(&(0u8, entry, to.id, (0u32, link), None::<NodeId>)).unwrap();
     let header = [4 + body.len() as u32, version].map(u32::to_le_bytes);
     tls.write_all(&[header.as_flattened(), &body].concat()).ok();
     tls
 }
 
 fn is_welcomed(tls: &mut Tls) -> bool {
-    let mut answer = [0; 10];
+    let mut answer = [0; 9];
     tls.read_exact(&mut answer).is_ok() && answer[8] == 1
 }
 

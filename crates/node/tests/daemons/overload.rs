@@ -1,5 +1,6 @@
 //! Past its limits a node delays or refuses whole, stays within its memory, and recovers by itself.
 
+use std::os::unix::process::ExitStatusExt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -99,6 +100,24 @@ fn a_busy_node_is_not_taken_for_dead() {
         assert_all_arrives(&mut cluster, stream);
     }
     assert_eq!(cluster.usage(0).links.resets, 0);
+}
+
+/// Its heartbeats would otherwise keep its peers waiting for ever.
+#[test]
+fn a_node_whose_main_loop_hangs_aborts() {
+    const IS_THE_VICTIM: &str = "DRIFTLINE_TEST_HANG";
+    if std::env::var_os(IS_THE_VICTIM).is_some() {
+        let cluster = Cluster::start(1);
+        let mut client = Client::connect(&cluster.config(0).control).unwrap();
+        client.call(Request::Launch(Role::Hang.launch()), PATIENCE / 2).ok();
+        sleep(PATIENCE / 2);
+        std::process::exit(0);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let mut victim = std::process::Command::new(std::env::current_exe().unwrap());
+    victim.arg("a_node_whose_main_loop_hangs_aborts").env(IS_THE_VICTIM, "");
+    let ended = victim.env("TMPDIR", directory.path()).current_dir(&directory).output().unwrap();
+    assert_eq!(ended.status.signal(), Some(libc::SIGABRT), "{ended:?}");
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub enum Role {
     Echo,
     /// Takes 5 ms of the node's time whenever it can.
     Hog,
+    /// Never gives the node its thread back.
+    Hang,
     /// Has a state of 64 KiB, which takes 10 ms to restore.
     Sluggard,
 }
@@ -91,6 +93,7 @@ impl Actor {
             Role::Source { .. } if self.finishing => self.end(cx, Ok(self.carried)),
             Role::Source { size } => write(cx, pattern(self.carried, size)),
             Role::Puppet | Role::Sluggard | Role::Sink { stalled: true } => {}
+            Role::Hang => std::thread::sleep(Duration::MAX),
             Role::Hog => {
                 std::thread::sleep(Duration::from_millis(5));
                 self.back_off(cx, Duration::ZERO);

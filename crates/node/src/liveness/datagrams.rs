@@ -5,17 +5,21 @@ use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
-use socket2::SockAddr;
+use socket2::{SockAddr, SockRef};
 
+use super::keys::OVERHEAD_BYTES;
 use crate::sys;
 
 /// Enough to spread the cost of a call, and few enough to stay in the cache.
-const BATCH: usize = 32;
-const DATAGRAM_BYTES_MAX: usize = 160;
+const BATCH: usize = 16;
+const DATAGRAM_BYTES_MAX: usize = driftline_mesh::DATAGRAM_BYTES_MAX + OVERHEAD_BYTES + 1;
+/// Room for a probe from each of thousands of peers. The kernel lowers it to `net.core.rmem_max`.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
 pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
+    SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     if address.is_ipv4() {
         // What is never fragmented needs no identifier, which all cores would draw from one table.
         sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
@@ -25,16 +29,12 @@ pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
 
 /// Datagrams that wait to be sent.
 #[derive(Default)]
-pub(crate) struct Batch {
+pub(super) struct Batch {
     bytes: Vec<u8>,
     datagrams: Vec<(SockAddr, Range<usize>)>,
 }
 
 impl Batch {
-    pub fn is_full(&self) -> bool {
-        self.datagrams.len() >= BATCH
-    }
-
     /// Adds what `encode` appends.
     pub fn push(&mut self, to: SocketAddr, encode: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
@@ -58,31 +58,40 @@ impl Batch {
     }
 }
 
-/// Datagrams that have come.
-pub(crate) struct Buffers {
-    bytes: [[u8; DATAGRAM_BYTES_MAX]; BATCH],
-    lengths: [usize; BATCH],
-    count: usize,
-}
+/// Room for datagrams that come.
+pub(super) struct Buffers(Box<[[u8; DATAGRAM_BYTES_MAX]; BATCH]>);
 
 impl Default for Buffers {
     fn default() -> Self {
-        Self { bytes: [[0; DATAGRAM_BYTES_MAX]; BATCH], lengths: [0; BATCH], count: 0 }
+        Self(Box::new([[0; DATAGRAM_BYTES_MAX]; BATCH]))
     }
 }
 
 impl Buffers {
-    /// Replaces what they hold with what is waiting.
-    pub fn receive(&mut self, socket: &UdpSocket) -> io::Result<()> {
-        self.count = sys::receive_datagrams(socket, &mut self.bytes, &mut self.lengths)?;
-        Ok(())
+    /// As many as fit of those that are waiting.
+    pub fn receive(&mut self, socket: &UdpSocket) -> impl Iterator<Item = &[u8]> + use<'_> {
+        let mut lengths = [0; BATCH];
+        let count = sys::receive_datagrams(socket, &mut self.0, &mut lengths).unwrap_or(0);
+        self.0.iter().zip(lengths).take(count).map(|(bytes, length)| &bytes[..length])
     }
+}
 
-    pub fn is_full(&self) -> bool {
-        self.count == BATCH
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        self.bytes.iter().zip(self.lengths).take(self.count).map(|(bytes, length)| &bytes[..length])
+    #[test]
+    fn an_unsendable_datagram_does_not_stop_the_rest() {
+        let [a, b] = [(); 2].map(|()| bind(([127, 0, 0, 1], 0).into()).unwrap());
+        let (mut batch, mut buffers) = (Batch::default(), Buffers::default());
+        batch.push(SocketAddr::from(([127, 0, 0, 1], 0)), |bytes| bytes.push(0));
+        (0..=4 * BATCH).for_each(|_| batch.push(b.local_addr().unwrap(), |bytes| bytes.push(7)));
+        batch.send(&a);
+
+        let (mut heard, started) = (0, std::time::Instant::now());
+        while heard <= 4 * BATCH {
+            assert!(started.elapsed().as_secs() < 10, "heard only {heard}");
+            heard += buffers.receive(&b).count();
+        }
     }
 }

@@ -1,0 +1,193 @@
+//! The links' side of the mesh's contract: what they tell it, and how they carry out its orders.
+
+use std::time::Instant;
+
+use driftline_core::{Input, NodeId, PeerEvent};
+use driftline_mesh::{self as mesh, Epoch, Order, Route};
+use tracing::{debug, warn};
+
+use super::connection::Connection;
+use super::delivery::Flow;
+use super::fault::Fault;
+use super::greeting::Greeting;
+use super::handshake::{Errand, Offer};
+use super::{Links, Open, decode};
+use crate::liveness::{from_mesh, to_mesh};
+use crate::peers::Peers;
+use crate::tcp;
+
+impl Links {
+    /// Returns what the core is to be told.
+    pub(super) fn obey(&mut self, order: Order, peers: &Peers) -> Option<Input> {
+        match order {
+            // The core's own signs of life take no detour, so it would lose the streams regardless.
+            Order::Dial { route: Route::Via(_), .. } | Order::Test { route: Route::Via(_), .. } => {
+            }
+            Order::Dial { peer, route, epoch, tested } => {
+                let errand = Errand::Link { epoch, is_tested: tested };
+                self.dial(from_mesh(peer), relay_of(route), errand, peers);
+            }
+            Order::Test { peer, route } => {
+                self.dial(from_mesh(peer), relay_of(route), Errand::Test, peers)
+            }
+            Order::Open { peer, connection, epoch } => {
+                self.open(from_mesh(peer), connection as usize, epoch);
+            }
+            Order::Refuse { connection } => drop(self.offers.remove(&(connection as usize))),
+            Order::Close { peer, event } => {
+                self.close(from_mesh(peer));
+                return event.map(|event| self.report(from_mesh(peer), event));
+            }
+            Order::Report { peer, event } => return Some(self.report(from_mesh(peer), event)),
+            Order::Carry { peer, datagram } => {
+                let peer = from_mesh(peer);
+                if self.links.get(&peer).is_some_and(|link| link.open.is_some()) {
+                    self.enqueue(peer, |queue| queue.push_datagram(&datagram));
+                }
+            }
+        }
+        None
+    }
+
+    /// The mesh answers with an order to open the link or to refuse it.
+    pub(super) fn on_offer(
+        &mut self,
+        number: usize,
+        connection: Box<Connection>,
+        offer: Box<Offer>,
+        peers: &mut Peers,
+    ) {
+        if let Some(caller) = &offer.caller {
+            // The certificate vouches for the name; the roster, for the name's id.
+            if peers.find(caller.id).is_some_and(|known| known.name != caller.name) {
+                return debug!("dropped a connection: {}", Fault::Impostor(caller.name.clone()));
+            }
+            peers.meet(caller.clone());
+            self.liveness.update_addresses(peers);
+        }
+        let greeting = mesh::Greeting {
+            peer: to_mesh(offer.peer),
+            connection: number as u64,
+            epoch: offer.epoch,
+            route: route_through(offer.relay),
+            dialled: offer.caller.is_none(),
+        };
+        self.offers.insert(number, (connection, offer));
+        self.liveness.with(|mesh, now| mesh.on_greeting(now, greeting));
+    }
+
+    /// What is queued stays until the mesh orders the link closed.
+    pub(super) fn on_broken(&mut self, peer: NodeId, fault: &Fault) {
+        if fault.is_routine() {
+            debug!("the link to node {peer} broke: {fault}");
+        } else {
+            warn!("reset the link to node {peer}: {fault}");
+        }
+        if let Some(epoch) = self.hang_up(peer) {
+            self.resets += 1;
+            self.liveness.with(|mesh, now| mesh.on_link_broken(now, to_mesh(peer), epoch));
+        }
+    }
+
+    /// Tells the mesh which links have stalled, and which have recovered.
+    pub(super) fn inspect_links(&mut self, now: Instant) {
+        self.in_flight.retain(|&peer| {
+            let Some(open) = self.links.get_mut(&peer).and_then(|it| it.open.as_mut()) else {
+                return false;
+            };
+            let (flow, epoch) = (open.connection.inspect(now), open.epoch);
+            let was_stalled = std::mem::replace(&mut open.is_stalled, flow.is_stalled());
+            if let Flow::Stalled(since) = flow {
+                let since = self.liveness.time(since);
+                self.liveness.with(|it, now| it.on_link_stalled(now, to_mesh(peer), epoch, since));
+            } else if was_stalled {
+                self.liveness.with(|mesh, _| mesh.on_link_flowing(to_mesh(peer), epoch));
+            }
+            flow != Flow::Delivered
+        });
+    }
+
+    fn dial(&mut self, peer: NodeId, relay: Option<NodeId>, errand: Errand, peers: &Peers) {
+        self.pending.dial(peer, relay, errand);
+        self.pending.redial(peer, self.suspected.contains(&peer), peers);
+    }
+
+    fn open(&mut self, peer: NodeId, number: usize, epoch: Epoch) {
+        self.pending.stop_dialling(peer);
+        let Some((mut connection, offer)) = self.offers.remove(&number) else {
+            return self.liveness.with(|mesh, now| mesh.on_link_broken(now, to_mesh(peer), epoch));
+        };
+        if offer.relay.is_some() {
+            connection.ask_for_receipts();
+        }
+        let welcomed = match offer.caller {
+            Some(_) => connection.greet(&Greeting::Welcome, &mut self.scratch),
+            None => Ok(()),
+        };
+        let open = Open { number, connection, epoch, is_stalled: false };
+        self.links.entry(peer).or_default().open = Some(open);
+        self.owners.insert(number, peer);
+        self.shunned.remove(&peer);
+        self.writable.push(peer);
+        // More may have come than the handshake has read, and it may have read more than frames.
+        self.greeting.remove(&number);
+        self.readable.push(number);
+        let frames = offer.frames.iter().map(|bytes| decode(peer, bytes));
+        match welcomed.and(frames.collect::<Result<Vec<_>, _>>()) {
+            Ok(inputs) if inputs.is_empty() => {}
+            Ok(inputs) => {
+                self.inputs.extend(inputs);
+                self.use_link(peer);
+            }
+            Err(fault) => self.on_broken(peer, &fault),
+        }
+    }
+
+    /// Drops the link, its dials, and its frames in both directions.
+    pub(super) fn close(&mut self, peer: NodeId) {
+        self.pending.stop_dialling(peer);
+        self.resets += u64::from(self.hang_up(peer).is_some());
+        self.links.remove(&peer);
+        self.inputs.retain(|input| !matches!(input, Input::Frame { from, .. } if *from == peer));
+    }
+
+    /// Returns the epoch of the connection, if one was open.
+    pub(super) fn hang_up(&mut self, peer: NodeId) -> Option<Epoch> {
+        let open = self.links.get_mut(&peer)?.open.take()?;
+        self.owners.remove(&open.number);
+        self.blocked.remove(&open.number);
+        self.room.release_all(peer);
+        self.give_room();
+        // The kernel would otherwise go on trying to deliver what we have given up.
+        tcp::set_reset_on_close(&open.connection.session.socket, true).ok();
+        Some(open.epoch)
+    }
+
+    fn report(&mut self, node: NodeId, event: mesh::PeerEvent) -> Input {
+        let event = match event {
+            mesh::PeerEvent::Suspected => PeerEvent::Suspected,
+            mesh::PeerEvent::Cleared => PeerEvent::Cleared,
+            mesh::PeerEvent::Reset => PeerEvent::Reset,
+            mesh::PeerEvent::Lost => PeerEvent::Lost,
+        };
+        debug!(%node, ?event, "the mesh has news");
+        match event {
+            PeerEvent::Suspected => drop(self.suspected.insert(node)),
+            PeerEvent::Cleared | PeerEvent::Lost => drop(self.suspected.remove(&node)),
+            PeerEvent::Reset => {}
+        }
+        self.losses += u64::from(event == PeerEvent::Lost);
+        Input::Peer { node, event }
+    }
+}
+
+pub(super) fn route_through(relay: Option<NodeId>) -> Route {
+    relay.map_or(Route::Direct, |relay| Route::Via(to_mesh(relay)))
+}
+
+pub(super) fn relay_of(route: Route) -> Option<NodeId> {
+    match route {
+        Route::Direct => None,
+        Route::Via(relay) => Some(from_mesh(relay)),
+    }
+}

@@ -1,0 +1,268 @@
+//! Every connection that is not yet a link: whom we are dialling, and who is dialling us.
+//!
+//! Nothing here has carried a frame of ours. A crowd of the cluster's own nodes only has to wait:
+//! the limits on callers' number and time are for strangers, and for addresses that have more
+//! connections than their nodes could need.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use driftline_arbiter::{Ration, complain};
+use driftline_core::NodeId;
+use mio::net::TcpListener;
+use mio::{Interest, Registry};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tracing::debug;
+
+use super::connection;
+use super::dial::{Dial, State};
+use super::fault::Fault;
+use super::handshake::{Errand, Greeted, Handshake, Introduction, Progress};
+use super::session::{Received, Scratch};
+use crate::peers::Peers;
+use crate::tcp;
+use crate::token::Source;
+
+/// Past this many, a new caller takes the place of one that has no claim to it.
+const CALLERS_MAX: usize = 512;
+const CALLERS_OF_A_NODE_MAX: usize = 4;
+/// Callers from addresses that no known node has: so many at once, and then one in each gap. A node
+/// that has only just joined is among them, and dials again.
+const STRANGERS_AT_ONCE: u32 = 64;
+const STRANGER_GAP: Duration = Duration::from_millis(5);
+const STRANGER_WAITS_MAX: Duration = Duration::from_secs(4);
+/// Far longer than a node that is merely slow can take. This is for those that have vanished.
+const HANDSHAKE_MAX: Duration = Duration::from_secs(60);
+const ACCEPTS_PER_TURN: usize = 16;
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+pub(super) struct Pending {
+    pub us: Introduction,
+    listener: TcpListener,
+    registry: Registry,
+    handshakes: FxHashMap<usize, Handshake>,
+    numbers_used: usize,
+    dials: FxHashMap<NodeId, Vec<Dial>>,
+    /// The handshakes that others began, by their address and then oldest first. All strangers
+    /// count as one address, `None`.
+    callers: BTreeSet<(Option<IpAddr>, usize)>,
+    strangers: Ration,
+    /// When to look at the listener without being told to.
+    pub accept_at: Option<Instant>,
+    pub rejected: u64,
+}
+
+impl Pending {
+    pub fn new(
+        us: Introduction,
+        mut listener: TcpListener,
+        registry: Registry,
+    ) -> io::Result<Self> {
+        registry.register(&mut listener, Source::LinkListener.into(), Interest::READABLE)?;
+        connection::prefer_bbr(&listener);
+        Ok(Self {
+            us,
+            listener,
+            registry,
+            handshakes: FxHashMap::default(),
+            numbers_used: 0,
+            dials: FxHashMap::default(),
+            callers: BTreeSet::new(),
+            strangers: Ration::new(STRANGERS_AT_ONCE, STRANGER_GAP),
+            accept_at: None,
+            rejected: 0,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.dials.is_empty() && self.callers.is_empty()
+    }
+
+    /// Dials by this route from the next `redial` on, in place of any earlier dial by it.
+    pub fn dial(&mut self, peer: NodeId, relay: Option<NodeId>, errand: Errand) {
+        let dials = self.dials.entry(peer).or_default();
+        let is_test = |errand: &Errand| matches!(errand, Errand::Test);
+        let is_same = |it: &mut Dial| it.relay == relay && is_test(&it.errand) == is_test(&errand);
+        for earlier in dials.extract_if(.., is_same) {
+            earlier.attempts().for_each(|number| drop(self.handshakes.remove(&number)));
+        }
+        dials.push(Dial::new(relay, errand));
+    }
+
+    /// Makes a fresh attempt for each dial of `peer` that is due for one.
+    pub fn redial(&mut self, peer: NodeId, is_suspected: bool, peers: &Peers) {
+        let Some(mut dials) = self.dials.remove(&peer) else { return };
+        let now = Instant::now();
+        for dial in dials.iter_mut().filter(|dial| dial.is_due(now, is_suspected)) {
+            let begun = self.attempt(peer, dial, peers);
+            let number = begun.inspect_err(|error| debug!("cannot dial node {peer}: {error}")).ok();
+            dial.add(number, is_suspected).and_then(|dropped| self.handshakes.remove(&dropped));
+        }
+        dials.retain(|it| !matches!(it.errand, Errand::Test) || it.attempts().next().is_some());
+        self.dials.extend((!dials.is_empty()).then_some((peer, dials)));
+    }
+
+    pub fn stop_dialling(&mut self, peer: NodeId) {
+        for dial in self.dials.remove(&peer).into_iter().flatten() {
+            dial.attempts().for_each(|number| drop(self.handshakes.remove(&number)));
+        }
+    }
+
+    /// Takes a greeted connection out of the daemon's poll set.
+    pub fn release(&self, socket: &mut mio::net::TcpStream) -> io::Result<()> {
+        self.registry.deregister(socket)
+    }
+
+    /// Each was begun with credentials that have changed since. Our own dials start again.
+    pub fn drop_handshakes(&mut self) {
+        for number in self.handshakes.keys().copied().collect::<Vec<_>>() {
+            self.give_up(number, &Fault::Closed);
+        }
+    }
+
+    /// Looks at every handshake, and dials again where that is due. `ready` has the connections
+    /// whose input waits for us: that they are slow is our own fault.
+    pub fn inspect(
+        &mut self,
+        now: Instant,
+        ready: &BTreeMap<usize, Instant>,
+        suspected: &FxHashSet<NodeId>,
+        peers: &Peers,
+    ) {
+        let (mut overdue, mut states) = (Vec::new(), Vec::new());
+        for (&number, handshake) in &mut self.handshakes {
+            let is_stranger = self.callers.contains(&(None, number));
+            let allowed = if is_stranger { STRANGER_WAITS_MAX } else { HANDSHAKE_MAX };
+            if now > handshake.began + allowed && !ready.contains_key(&number) {
+                overdue.push(number);
+            } else if let Some(peer) = handshake.dialled()
+                && handshake.socket().peer_addr().is_ok()
+            {
+                let state = if handshake.has_stalled(now) { State::Stalled } else { State::Sound };
+                states.push((peer, number, state));
+            }
+        }
+        overdue.into_iter().for_each(|number| self.give_up(number, &Fault::Slow));
+        states.into_iter().for_each(|(peer, number, state)| self.update(peer, number, state));
+        for peer in self.dials.keys().copied().collect::<Vec<_>>() {
+            self.redial(peer, suspected.contains(&peer), peers);
+        }
+    }
+
+    /// Takes one step. Also says how reading went.
+    pub fn advance(&mut self, number: usize, scratch: &mut Scratch) -> (Received, Option<Greeted>) {
+        let Some(handshake) = self.handshakes.remove(&number) else {
+            return (Received::Nothing, None);
+        };
+        let (dialled, address) = (handshake.dialled(), handshake.address);
+        match handshake.advance(&self.us, scratch) {
+            Ok(Progress::Pending { handshake, received }) => {
+                let is_connected = handshake.is_connected();
+                self.handshakes.insert(number, handshake);
+                if let Some(peer) = dialled.filter(|_| is_connected) {
+                    self.update(peer, number, State::Sound);
+                }
+                (received, None)
+            }
+            Ok(Progress::Greeted(greeted)) => {
+                self.forget(number, dialled, address, None);
+                (Received::Full, Some(greeted))
+            }
+            Err(fault) => {
+                self.on_fault(number, dialled, address, &fault);
+                (Received::Nothing, None)
+            }
+        }
+    }
+
+    pub fn accept(&mut self, now: Instant, peers: &Peers) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let (socket, address) = match tcp::unless_blocked(self.listener.accept()) {
+                Ok(Some(accepted)) => accepted,
+                Ok(None) => return self.accept_at = None,
+                Err(error) => {
+                    complain!("cannot accept a connection: {error}");
+                    return self.accept_at = Some(now + ACCEPT_RETRY);
+                }
+            };
+            let origin = Some(address.ip()).filter(|&ip| peers.at(ip).next().is_some());
+            // A handshake costs a signature, and a crowd of them would put the node behind.
+            if origin.is_none() && !self.strangers.allows_one() {
+                self.rejected += 1;
+                continue;
+            }
+            if self.callers.len() >= CALLERS_MAX {
+                self.make_room(origin, peers);
+            }
+            match Handshake::accept(socket, address, &self.us).and_then(|it| Ok(self.admit(it)?)) {
+                Ok(number) => drop(self.callers.insert((origin, number))),
+                Err(fault) => debug!("dropped the connection from {address}: {fault}"),
+            }
+        }
+    }
+
+    /// Refusing the newcomer instead would let idle connections lock the real ones out.
+    fn make_room(&mut self, origin: Option<IpAddr>, peers: &Peers) {
+        let from = |origin| self.callers.range((origin, 0)..=(origin, usize::MAX));
+        let share = origin.map_or(0, |ip| peers.at(ip).count() * CALLERS_OF_A_NODE_MAX);
+        let crowded = if from(origin).nth(share).is_some() { origin } else { None };
+        if let Some(&(_, oldest)) = from(crowded).next() {
+            self.give_up(oldest, &Fault::Slow);
+        }
+    }
+
+    fn attempt(&mut self, peer: NodeId, dial: &Dial, peers: &Peers) -> io::Result<usize> {
+        let find = |node| peers.find(node).ok_or_else(|| io::Error::other("not in the roster"));
+        let (from, relay) = (self.us.me.address.ip(), dial.relay.map(find).transpose()?);
+        self.admit(Handshake::dial(from, find(peer)?, relay, dial.errand.clone())?)
+    }
+
+    fn update(&mut self, peer: NodeId, number: usize, state: State) {
+        let dials = self.dials.get_mut(&peer).into_iter().flatten();
+        for needless in dials.flat_map(|dial| dial.update(number, state)) {
+            self.handshakes.remove(&needless);
+        }
+    }
+
+    fn admit(&mut self, mut handshake: Handshake) -> io::Result<usize> {
+        self.numbers_used += 1;
+        let number = self.numbers_used;
+        let both = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(handshake.socket(), Source::Connection(number).into(), both)?;
+        self.handshakes.insert(number, handshake);
+        Ok(number)
+    }
+
+    fn give_up(&mut self, number: usize, fault: &Fault) {
+        if let Some(handshake) = self.handshakes.remove(&number) {
+            self.on_fault(number, handshake.dialled(), handshake.address, fault);
+        }
+    }
+
+    fn forget(
+        &mut self,
+        number: usize,
+        dialled: Option<NodeId>,
+        at: SocketAddr,
+        why: Option<&Fault>,
+    ) {
+        let dials = dialled.and_then(|peer| self.dials.get_mut(&peer)).into_iter().flatten();
+        dials.for_each(|dial| dial.remove(number, why));
+        for origin in [None, Some(at.ip())] {
+            self.callers.remove(&(origin, number));
+        }
+    }
+
+    fn on_fault(&mut self, number: usize, dialled: Option<NodeId>, at: SocketAddr, fault: &Fault) {
+        self.forget(number, dialled, at, Some(fault));
+        let direction = if dialled.is_some() { "to" } else { "from" };
+        if fault.is_routine() {
+            debug!("dropped the connection {direction} {at}: {fault}");
+        } else {
+            self.rejected += 1;
+            complain!(rejected = self.rejected, "dropped the connection {direction} {at}: {fault}");
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The heartbeat thread: it gives the mesh its datagrams and its time, and sends what the mesh says.
+
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use driftline_core::NodeId;
+use driftline_mesh::{Datagram, Time};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tracing::debug;
+
+use super::datagrams::{Batch, Buffers};
+use super::keys::Keys;
+use super::watchdog::{LOOK_GAP_MAX, Watchdog};
+use super::{Shared, from_mesh, to_mesh};
+use crate::sys;
+
+/// About nine times the share of an ordinary thread, which a flood of datagrams could use up.
+const NICENESS: i32 = -10;
+const SCHEDULER_SLICE: Duration = Duration::from_micros(100);
+const SIGN: u8 = 1;
+
+pub(super) struct Heartbeat {
+    shared: Arc<Shared>,
+    socket: UdpSocket,
+    keys: Keys,
+    buffers: Buffers,
+    batch: Batch,
+    received: Vec<(NodeId, Datagram)>,
+    to_send: Vec<(NodeId, Datagram)>,
+    watchdog: Watchdog,
+}
+
+impl Heartbeat {
+    pub fn new(shared: Arc<Shared>, socket: UdpSocket, keys: Keys) -> Self {
+        let (buffers, batch, received, to_send, watchdog) = Default::default();
+        Self { shared, socket, keys, buffers, batch, received, to_send, watchdog }
+    }
+
+    pub fn run(mut self) {
+        raise_priority();
+        let mut has_datagrams = false;
+        while let Some(deadline) = self.step(has_datagrams) {
+            has_datagrams = self.sleep(deadline.since(self.shared.now()).min(LOOK_GAP_MAX));
+        }
+    }
+
+    /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
+    fn step(&mut self, has_datagrams: bool) -> Option<Time> {
+        let mut signs = Vec::new();
+        if has_datagrams {
+            self.receive(&mut signs);
+        }
+        let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
+        let mut state = self.shared.lock();
+        if state.is_stopping {
+            return None;
+        }
+        state.signs_in.append(&mut signs);
+        let signs = std::mem::take(&mut state.signs_out);
+        let addresses = std::mem::take(&mut state.addresses);
+        let (mesh, now) = (&mut state.mesh, self.shared.now());
+        let had_orders = mesh.has_orders();
+        mesh.set_lag(lag);
+        for (from, datagram) in self.received.drain(..) {
+            mesh.on_datagram(now, to_mesh(from), datagram);
+        }
+        if mesh.next_deadline() <= now {
+            mesh.on_time(now);
+        }
+        while let Some((to, datagram)) = mesh.poll_datagram() {
+            self.to_send.push((from_mesh(to), datagram));
+        }
+        self.shared.publish(mesh);
+        let (has_orders, deadline) = (mesh.has_orders(), mesh.next_deadline());
+        drop(state);
+
+        if has_orders && !had_orders {
+            self.shared.main_loop.wake();
+        }
+        addresses.into_iter().for_each(|(node, entry)| self.keys.update(node, entry));
+        for (to, sign) in signs {
+            self.keys.seal(to, &mut self.batch, |into| into.extend([SIGN].iter().chain(&sign)));
+        }
+        self.shared.datagrams_sent.fetch_add(self.to_send.len() as u64, Relaxed);
+        for (to, datagram) in self.to_send.drain(..) {
+            self.keys.seal(to, &mut self.batch, |into| {
+                into.push(0);
+                datagram.encode(into);
+            });
+        }
+        self.batch.send(&self.socket);
+        Some(deadline)
+    }
+
+    /// Reads one batch, so that a flood cannot hold up our own heartbeats.
+    fn receive(&mut self, signs: &mut Vec<(NodeId, Vec<u8>)>) {
+        for bytes in self.buffers.receive(&self.socket) {
+            match self.keys.open(bytes) {
+                Some((from, [SIGN, sign @ ..])) => signs.push((from, sign.to_vec())),
+                Some((from, [_, body @ ..])) => {
+                    self.received.extend(Datagram::decode(body).ok().map(|it| (from, it)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Says whether datagrams have come.
+    fn sleep(&self, span: Duration) -> bool {
+        let mut sources = [
+            PollFd::new(&self.socket, PollFlags::IN),
+            PollFd::new(&self.shared.alarm, PollFlags::IN),
+        ];
+        let polled = poll(&mut sources, Timespec::try_from(span).ok().as_ref());
+        if !sources[1].revents().is_empty() {
+            rustix::io::read(&self.shared.alarm, &mut [0; 8]).ok();
+        }
+        polled.is_err() || !sources[0].revents().is_empty()
+    }
+}
+
+/// It takes `CAP_SYS_NICE` or a suitable `RLIMIT_NICE`. Short slices need neither.
+fn raise_priority() {
+    let thread = rustix::thread::gettid();
+    if let Err(error) = rustix::process::setpriority_process(Some(thread), NICENESS) {
+        debug!("heartbeats keep the daemon's own priority: {error}");
+    }
+    sys::prefer_short_slices(SCHEDULER_SLICE).ok();
+}

@@ -1,0 +1,186 @@
+//! The authentication of datagrams.
+//!
+//! Each run of a node draws an X25519 key, and publishes the public half in the roster. So any two
+//! members of a cluster share a secret without having spoken, and no third node has it.
+//!
+//! A datagram is the sender's id, the receiver's id, a rising number, the body, and the 128-bit
+//! SipHash-2-4 of all those. Each number is accepted once, and only if few later ones came before it.
+
+use std::collections::hash_map;
+use std::sync::Arc;
+
+use driftline_arbiter::Entry;
+use driftline_core::NodeId;
+use ring::hkdf;
+use rustc_hash::FxHashMap;
+use siphasher::sip128::SipHasher24;
+use subtle::ConstantTimeEq;
+use x25519_dalek::{PublicKey, StaticSecret};
+
+use super::datagrams::Batch;
+
+const TAG_BYTES: usize = 16;
+pub(super) const OVERHEAD_BYTES: usize = 3 * size_of::<u64>() + TAG_BYTES;
+/// A datagram that this many have overtaken cannot be told from a replay.
+const NUMBERS_KEPT: usize = 4;
+
+pub(crate) struct Keys {
+    pub(super) me: NodeId,
+    secret: StaticSecret,
+    nodes: FxHashMap<NodeId, Arc<Entry>>,
+    /// A key takes tens of microseconds to derive, so that waits until it is needed.
+    pairs: FxHashMap<NodeId, Pair>,
+    sent: u64,
+}
+
+struct Pair {
+    key: [u8; 16],
+    entry: Arc<Entry>,
+    /// The highest numbers that have been accepted.
+    heard: [u64; NUMBERS_KEPT],
+}
+
+impl Keys {
+    pub fn new(me: NodeId, secret: [u8; 32]) -> Self {
+        let (nodes, pairs) = Default::default();
+        Self { me, secret: secret.into(), nodes, pairs, sent: 0 }
+    }
+
+    pub fn public_key(&self) -> [u8; 32] {
+        PublicKey::from(&self.secret).to_bytes()
+    }
+
+    /// Learns of a node, or forgets it.
+    pub fn update(&mut self, node: NodeId, entry: Option<Arc<Entry>>) {
+        if let Some(entry) = entry {
+            self.nodes.insert(node, entry);
+        } else {
+            self.nodes.remove(&node);
+            self.pairs.remove(&node);
+        }
+    }
+
+    /// Adds a datagram whose body `encode` appends, unless `to` is unknown.
+    pub(super) fn seal(
+        &mut self,
+        to: NodeId,
+        batch: &mut Batch,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.sent += 1;
+        let header = [self.me.0, to.0, self.sent].map(u64::to_le_bytes);
+        let Some(Pair { key, entry, .. }) = self.pair(to) else { return };
+        batch.push(entry.address, |bytes| {
+            let start = bytes.len();
+            bytes.extend(header.as_flattened());
+            encode(bytes);
+            bytes.extend(tag(key, &bytes[start..]));
+        });
+    }
+
+    /// The sender and the body, if the datagram is genuine and new.
+    pub(super) fn open<'a>(&mut self, datagram: &'a [u8]) -> Option<(NodeId, &'a [u8])> {
+        let (signed, their_tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
+        let (from, rest) = signed.split_first_chunk()?;
+        let (to, rest) = rest.split_first_chunk()?;
+        let (number, body) = rest.split_first_chunk()?;
+        let [from, to, number] = [*from, *to, *number].map(u64::from_le_bytes);
+        if NodeId(to) != self.me {
+            return None;
+        }
+        let pair = self.pair(NodeId(from))?;
+        let [ours, theirs] = [tag(&pair.key, signed), *their_tag].map(u128::from_le_bytes);
+        if !bool::from(ours.ct_eq(&theirs)) || pair.heard.contains(&number) {
+            return None;
+        }
+        *pair.heard.iter_mut().min().filter(|lowest| **lowest < number)? = number;
+        Some((NodeId(from), body))
+    }
+
+    fn pair(&mut self, node: NodeId) -> Option<&mut Pair> {
+        Some(match self.pairs.entry(node) {
+            hash_map::Entry::Occupied(known) => known.into_mut(),
+            hash_map::Entry::Vacant(vacant) => {
+                let entry = self.nodes.get(&node)?.clone();
+                let shared = self.secret.diffie_hellman(&entry.sign_key.into());
+                let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(shared.as_bytes());
+                let mut key = [0; 32];
+                let expanded = secret.expand(&[b"driftline heartbeats"], hkdf::HKDF_SHA256);
+                expanded.ok()?.fill(&mut key).ok()?;
+                vacant.insert(Pair { key: *key.first_chunk()?, entry, heard: [0; NUMBERS_KEPT] })
+            }
+        })
+    }
+}
+
+/// SipHash is a MAC made for short messages, and its key takes a twentieth of the room of HMAC's.
+fn tag(key: &[u8; 16], message: &[u8]) -> [u8; TAG_BYTES] {
+    SipHasher24::new_with_key(key).hash(message).as_bytes()
+}
+
+/// Lets a fuzzer send node 0 a datagram, which must be heard only if node 1 has signed it.
+pub fn datagram(bytes: &[u8]) {
+    let (mut keys, peer) = (Keys::new(NodeId(0), [1; 32]), NodeId(1));
+    let key = *b"a secret for two";
+    let signed = [bytes, &tag(&key, bytes)].concat();
+    keys.pairs.insert(peer, Pair { key, entry: sample_entry(&keys), heard: [0; NUMBERS_KEPT] });
+    assert_eq!(keys.open(bytes), None);
+    if let Some((from, body)) = keys.open(&signed) {
+        assert_eq!(from, peer);
+        _ = driftline_mesh::Datagram::decode(body);
+        assert_eq!(keys.open(&signed), None, "it was replayed");
+    }
+}
+
+fn sample_entry(keys: &Keys) -> Arc<Entry> {
+    let (name, zone, duty) = Default::default();
+    let (address, sign_key) = (([127, 0, 0, 1], 1).into(), keys.public_key());
+    Arc::new(Entry { id: keys.me, name, zone, address, sign_key, duty })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn nodes() -> [Keys; 3] {
+        let mut nodes = [1, 2, 3].map(|id| Keys::new(NodeId(id), [id as u8 * 8; 32]));
+        for entry in nodes.each_ref().map(sample_entry) {
+            nodes.iter_mut().for_each(|node| node.update(entry.id, Some(entry.clone())));
+        }
+        nodes
+    }
+
+    fn datagram(from: &mut Keys, to: u64) -> Vec<u8> {
+        let mut batch = Batch::default();
+        from.seal(NodeId(to), &mut batch, |into| into.extend(b"alive"));
+        batch.iter().next().unwrap().1.to_vec()
+    }
+
+    #[test]
+    fn only_a_genuine_datagram_is_heard_and_only_once() {
+        let [mut a, mut b, mut c] = nodes();
+        let mut impostor = Keys::new(a.me, [99; 32]);
+        impostor.update(b.me, Some(sample_entry(&b)));
+        let genuine = datagram(&mut a, 2);
+
+        assert_eq!(b.open(&datagram(&mut impostor, 2)), None);
+        assert_eq!(c.open(&genuine), None, "it was meant for another");
+        assert_eq!(a.open(&genuine), None, "it was reflected");
+        for index in 0..genuine.len() {
+            let mut altered = genuine.clone();
+            altered[index] ^= 1;
+            assert_eq!(b.open(&altered), None);
+            assert_eq!(b.open(&genuine[..index]), None);
+        }
+        assert_eq!(b.open(&genuine), Some((NodeId(1), &b"alive"[..])));
+        assert_eq!(b.open(&genuine), None, "it was replayed");
+    }
+
+    #[test]
+    fn a_datagram_may_be_overtaken_but_never_replayed() {
+        let [mut a, mut b, _] = nodes();
+        let sent: Vec<_> = (0..9).map(|_| datagram(&mut a, 2)).collect();
+        assert!([2, 1, 0, 3, 5, 4, 8, 7, 6].iter().all(|&index| b.open(&sent[index]).is_some()));
+        assert!(sent.iter().all(|datagram| b.open(datagram).is_none()));
+    }
+}
