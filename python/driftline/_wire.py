@@ -55,10 +55,20 @@ def timeout(seconds):
 def command(argv, cwd, env):
     """The count of arguments, and the bytes."""
     words = [os.path.abspath(cwd), *argv, *(f"{name}={value}" for name, value in env.items())]
+    words += _umask()
     data = b"".join(os.fsencode(word) + b"\0" for word in words)
     if not argv or data.count(0) != len(words) or len(data) > 256 << 10:
         raise ValueError("a command needs a program, no zero bytes, and under 256 KiB in all")
     return len(argv) - 1, data
+
+
+def _umask():
+    """As a list of one word, or of none. `os.umask` can read it only by changing it."""
+    try:
+        with open("/proc/thread-self/status", "rb") as status:
+            return [line.split()[1] for line in status if line.startswith(b"Umask:")]
+    except OSError:
+        return []
 
 
 def dial(path):

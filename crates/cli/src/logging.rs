@@ -1,6 +1,6 @@
 //! A daemon's log, on stderr.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, Registry, fmt, reload};
@@ -29,7 +29,7 @@ impl Options {
     pub fn start(&self) -> Log {
         let (filter, handle) = reload::Layer::new(EnvFilter::new(&self.log));
         let colour = io::stderr().is_terminal() && console::colors_enabled_stderr();
-        let layer = fmt::layer().with_writer(io::stderr);
+        let layer = fmt::layer().with_writer(|| OneLine);
         let layer = match self.log_format {
             Format::Text => layer.with_ansi(colour).boxed(),
             Format::Json => layer.json().flatten_event(true).boxed(),
@@ -42,6 +42,22 @@ impl Options {
 impl Log {
     pub fn refilter(&self, options: &Options) {
         self.0.reload(EnvFilter::new(&options.log)).expect("the log lasts as long as the process");
+    }
+}
+
+/// Takes each event in one write, and keeps it to one line. Events quote users and other nodes,
+/// whose line breaks would let them forge further events.
+struct OneLine;
+
+impl Write for OneLine {
+    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
+        let is_a_break = |it: char| it.is_whitespace() && !matches!(it, ' ' | '\t');
+        let line = String::from_utf8_lossy(event).trim_end().replace(is_a_break, " ") + "\n";
+        io::stderr().write_all(line.as_bytes()).map(|()| event.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

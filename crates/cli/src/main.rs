@@ -5,6 +5,7 @@
 
 mod commands;
 mod crew;
+mod forecast;
 mod logging;
 mod maintenance;
 mod monitor;

@@ -74,7 +74,7 @@ impl Greeting {
     }
 }
 
-/// `command`, with the directory and the environment that it would get here.
+/// `command`, with the directory, the environment and the umask that it would get here.
 pub(crate) fn describe(command: &process::Command) -> Command {
     let mut environment: BTreeMap<_, _> = env::vars_os().collect();
     for (name, value) in command.get_envs() {
@@ -90,7 +90,16 @@ pub(crate) fn describe(command: &process::Command) -> Command {
         program: command.get_program().to_owned(),
         arguments: command.get_args().map(ToOwned::to_owned).collect(),
         environment: environment.into_iter().map(pair).collect(),
+        umask: umask(),
     }
+}
+
+/// The system call can read it only by changing it, which other threads would feel.
+fn umask() -> Option<u16> {
+    let status = std::fs::read("/proc/thread-self/status").ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let octal = status.lines().find_map(|line| line.strip_prefix("Umask:"))?;
+    u16::from_str_radix(octal.trim(), 8).ok()
 }
 
 /// The connection of a process that a node has started. No child of ours must inherit it, or the

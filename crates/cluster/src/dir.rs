@@ -30,6 +30,9 @@ const ARBITER: &str = "arbiter";
 
 /// A Unix socket's path holds 107 bytes, and ours go up to 35 bytes deeper than the directory.
 const PATH_BYTES_MAX: usize = 72;
+const PRIVATE: u32 = 0o700;
+/// As the kernel allows.
+const LINKS_MAX: usize = 40;
 
 #[derive(Clone, Debug)]
 pub struct ClusterDir(PathBuf);
@@ -78,14 +81,19 @@ impl ClusterDir {
         if self.0.as_os_str().len() > PATH_BYTES_MAX {
             return Err(self.bad("the path is too long for the sockets in it"));
         }
+        self.check_links()?;
         make_private(&self.0)?;
         self.check_owner()?;
         make_private(&self.0.join(SOCKETS))
     }
 
-    /// Lets every user reach the sockets, where the nodes decide whom to admit.
+    /// Lets every user reach the sockets, where the nodes decide whom to admit. A directory whose
+    /// mode is not the one that `create` gave it is as an operator wants it, and stays so.
     pub fn open_to_all(&self) -> Result<(), ClusterError> {
-        let open = |path| fs::set_permissions(path, fs::Permissions::from_mode(0o755));
+        let open = |path: PathBuf| match path.metadata()?.mode() & 0o7777 {
+            PRIVATE => fs::set_permissions(path, fs::Permissions::from_mode(0o755)),
+            _ => Ok(()),
+        };
         open(self.0.clone())
             .and_then(|()| open(self.0.join(SOCKETS)))
             .doing(format!("open {} to other users", self.0.display()))
@@ -122,9 +130,25 @@ impl ClusterDir {
 
     /// Under a shared `/tmp`, someone else may have made the directory first.
     pub fn check_owner(&self) -> Result<(), ClusterError> {
-        let owner = fs::metadata(&self.0).doing(format!("look at {}", self.0.display()))?.uid();
-        let us = rustix::process::geteuid().as_raw();
-        if owner == us { Ok(()) } else { Err(self.bad("it belongs to another user")) }
+        self.check_links()?;
+        let found = fs::metadata(&self.0).doing(format!("look at {}", self.0.display()))?;
+        if found.uid() != rustix::process::geteuid().as_raw() {
+            Err(self.bad("it belongs to another user"))
+        } else if found.mode() & 0o002 != 0 {
+            Err(self.bad("every user may write in it"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Another user's link would turn what we write, remove and open up on a place of their choice.
+    /// The kernel refuses to follow one only if `fs.protected_symlinks` is set, and only in `/tmp`.
+    fn check_links(&self) -> Result<(), ClusterError> {
+        let parts = [LOCK, PKI, SOCKETS, LOGS, ARBITER].map(|part| self.0.join(part));
+        if parts.iter().any(|path| passes_foreign_link(path, &mut { LINKS_MAX })) {
+            return Err(self.bad("another user has put a symbolic link in it, or on the way to it"));
+        }
+        Ok(())
     }
 
     fn bad(&self, why: &'static str) -> ClusterError {
@@ -142,6 +166,7 @@ pub(crate) struct Tenancy {
 impl Tenancy {
     /// Clears out whatever an earlier cluster left. The logs stay when this ends.
     pub fn take(dir: ClusterDir) -> Result<Self, ClusterError> {
+        dir.check_links()?;
         let lock_path = dir.0.join(LOCK);
         let in_use = fs::read_dir(&dir.0).is_ok_and(|mut entries| entries.next().is_some());
         if in_use && !lock_path.exists() {
@@ -211,7 +236,20 @@ pub(crate) fn rank(name: &str) -> (String, usize, String) {
     (name.trim_end_matches(|it: char| it.is_ascii_digit()).into(), name.len(), name.into())
 }
 
+fn passes_foreign_link(path: &Path, links_left: &mut usize) -> bool {
+    let us = rustix::process::geteuid().as_raw();
+    path.ancestors().any(|step| {
+        let (Ok(link), Ok(target)) = (step.symlink_metadata(), step.read_link()) else {
+            return false;
+        };
+        *links_left = links_left.saturating_sub(1);
+        ![0, us].contains(&link.uid())
+            || *links_left == 0
+            || passes_foreign_link(&step.with_file_name("").join(target), links_left)
+    })
+}
+
 fn make_private(path: &Path) -> Result<(), ClusterError> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let made = DirBuilder::new().recursive(true).mode(PRIVATE).create(path);
     made.doing(format!("make the directory {}", path.display()))
 }

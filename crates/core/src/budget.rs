@@ -3,15 +3,20 @@
 //! An account that has used half of its bytes is treated as a full node is: its streams carry one
 //! write at a time, and only to a reader that waits. So its pipelines go on, at nobody else's cost.
 //! Unlike the node, it then has a hard limit too, since its owner may be doing this on purpose.
+//! While other accounts hold much, an account has fewer bytes than its quota: see [`Shares`].
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::Limits;
+use crate::limits::{Limits, WRITE_BYTES_MAX};
+use crate::shares::Shares;
 
 /// So that an account which is full can still pass an order or a report.
 const SMALL_WRITE_BYTES: u64 = 1 << 10;
+/// Enough for the largest write to be queued.
+const FLOOR_BYTES_MIN: u64 = WRITE_BYTES_MAX as u64 * 3 / 2;
+const FLOOR_REFERENCES_MIN: u64 = 16;
 
 /// Whose quota something counts against. A process passes it on to its children and its streams.
 #[derive(
@@ -45,6 +50,14 @@ pub(crate) struct Budget {
     bytes: u64,
     pub quota: Quota,
     accounts: BTreeMap<Account, Held>,
+    /// The sum of `accounts`.
+    accounted: Held,
+    references_max: u64,
+}
+
+impl Quota {
+    /// Where accounts have no quota, nothing is kept back from them either.
+    const NONE: Self = Self { bytes: u64::MAX, references: u64::MAX };
 }
 
 impl Held {
@@ -65,8 +78,15 @@ impl Held {
 
 impl Budget {
     pub fn new(limits: &Limits) -> Self {
-        let quota = Quota { bytes: u64::MAX, references: u64::MAX };
-        Self { bytes_max: limits.budget_bytes, bytes: 0, quota, accounts: BTreeMap::new() }
+        let quota = Quota::NONE;
+        Self {
+            bytes_max: limits.budget_bytes,
+            bytes: 0,
+            quota,
+            accounts: BTreeMap::new(),
+            accounted: Held::NOTHING,
+            references_max: limits.references_max as u64,
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -83,9 +103,12 @@ impl Budget {
         self.bytes = change(self.bytes, before.bytes, after.bytes);
         if account != Account::UNLIMITED && before != after {
             let held = self.accounts.entry(account).or_default();
-            held.bytes = change(held.bytes, before.bytes, after.bytes);
-            held.queued_bytes = change(held.queued_bytes, before.queued_bytes, after.queued_bytes);
-            held.references = change(held.references, before.references, after.references);
+            for held in [&mut *held, &mut self.accounted] {
+                held.bytes = change(held.bytes, before.bytes, after.bytes);
+                held.queued_bytes =
+                    change(held.queued_bytes, before.queued_bytes, after.queued_bytes);
+                held.references = change(held.references, before.references, after.references);
+            }
             if *held == Held::NOTHING {
                 self.accounts.remove(&account);
             }
@@ -99,34 +122,57 @@ impl Budget {
             None => free,
             // Passed references reach a node in writes.
             Some(held) if held.references > self.quota.references => 0,
-            Some(held) => free.min((self.quota.bytes / 2).saturating_sub(held.bytes)),
+            Some(held) => free.min((self.bytes_allowed(held) / 2).saturating_sub(held.bytes)),
         }
     }
 
     /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes.
     pub fn may_queue(&self, account: Account, bytes: u64) -> bool {
-        let most = self.quota.bytes - self.quota.bytes / 4;
-        bytes <= SMALL_WRITE_BYTES
-            || self.held(account).is_none_or(|held| held.bytes.saturating_add(bytes) <= most)
+        let fits = |held: Held| {
+            let allowed = self.bytes_allowed(held);
+            held.bytes.saturating_add(bytes) <= allowed - allowed / 4
+        };
+        bytes <= SMALL_WRITE_BYTES || self.held(account).is_none_or(fits)
     }
 
     /// Whether its inboxes may take no write at all. Outboxes alone never make it so, or the writes
     /// that wait would keep themselves from being read.
     pub fn is_spent(&self, account: Account) -> bool {
-        let Quota { bytes, references } = self.quota;
         self.held(account).is_some_and(|held| {
+            let (bytes, references) = (self.bytes_allowed(held), self.quota.references);
             (held.bytes >= bytes && held.queued_bytes > bytes / 4)
                 || held.references / 2 > references
         })
     }
 
     pub fn has_bytes_for(&self, account: Account, more: u64) -> bool {
-        self.held(account).is_none_or(|held| held.bytes.saturating_add(more) <= self.quota.bytes)
+        self.held(account)
+            .is_none_or(|held| held.bytes.saturating_add(more) <= self.bytes_allowed(held))
     }
 
     pub fn has_references_for(&self, account: Account, more: u64) -> bool {
         let fits = |held: Held| held.references.saturating_add(more) <= self.quota.references;
         more == 0 || self.held(account).is_none_or(fits)
+    }
+
+    /// Whether more references would come out of what is kept for other users and administrators.
+    pub fn is_crowded_out(&self, account: Account, more: u64) -> bool {
+        let shares = Shares::of(self.references_max).with_floor_of_at_least(FLOOR_REFERENCES_MIN);
+        let is_over = |held: Held| {
+            let others = self.accounted.references.saturating_sub(held.references);
+            held.references.saturating_add(more) > shares.allowance(others)
+        };
+        more > 0 && self.quota != Quota::NONE && self.held(account).is_some_and(is_over)
+    }
+
+    /// For an account that holds `held`.
+    fn bytes_allowed(&self, held: Held) -> u64 {
+        if self.quota == Quota::NONE {
+            return u64::MAX;
+        }
+        let floor = FLOOR_BYTES_MIN.max(self.bytes_max / 32);
+        let others = self.accounted.bytes.saturating_sub(held.bytes);
+        self.quota.bytes.min(Shares { capacity: self.bytes_max, floor }.allowance(others))
     }
 
     fn held(&self, account: Account) -> Option<Held> {

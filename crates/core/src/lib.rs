@@ -27,6 +27,7 @@ mod peers;
 mod process;
 mod reference;
 mod roster;
+mod shares;
 mod time;
 mod vec_map;
 mod view;
@@ -42,6 +43,7 @@ pub use limits::{DEADLINE, FRAME_BYTES_MAX, Limits, PARKED_MAX, STATE_BYTES_MAX,
 pub use marks::{Mark, Marks};
 pub use node::{Config, Node};
 pub use roster::*;
+pub use shares::Shares;
 pub use time::*;
 pub use view::*;
 pub use wire::{DecodeError, Frame, PROTOCOL_VERSION, Sign};

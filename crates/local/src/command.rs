@@ -16,6 +16,8 @@ pub struct Command {
     pub arguments: Vec<OsString>,
     /// Each is `NAME=value`.
     pub environment: Vec<OsString>,
+    /// In octal. Without it the program has its node's.
+    pub umask: Option<u16>,
 }
 
 impl Command {
@@ -25,7 +27,9 @@ impl Command {
     pub fn encode(&self, into: &mut Vec<u8>) -> Result<(), Malformed> {
         let start = into.len();
         let first = [&self.directory, &self.program];
-        for word in first.into_iter().chain(&self.arguments).chain(&self.environment) {
+        let umask = self.umask.map(|umask| format!("{umask:o}").into());
+        for word in first.into_iter().chain(&self.arguments).chain(&self.environment).chain(&umask)
+        {
             if word.as_bytes().contains(&0) {
                 return Err(Malformed::Command);
             }
@@ -39,12 +43,13 @@ impl Command {
         let parse = || {
             let bytes = bytes.strip_suffix(&[0]).filter(|it| it.len() < Self::BYTES_MAX)?;
             let mut words = bytes.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).into());
-            Some(Self {
-                directory: words.next()?,
-                program: words.next()?,
-                arguments: (0..arguments).map(|_| words.next()).collect::<Option<_>>()?,
-                environment: words.filter(|word: &OsString| !word.is_empty()).collect(),
-            })
+            let (directory, program) = (words.next()?, words.next()?);
+            let arguments = (0..arguments).map(|_| words.next()).collect::<Option<_>>()?;
+            let mut environment: Vec<_> =
+                words.filter(|word: &OsString| !word.is_empty()).collect();
+            let umask = environment.last().and_then(|it| u16::from_str_radix(it.to_str()?, 8).ok());
+            environment.pop_if(|_| umask.is_some());
+            Some(Self { directory, program, arguments, environment, umask })
         };
         parse().ok_or(Malformed::Command)
     }

@@ -127,6 +127,8 @@ pub struct Decoder {
     buffer: Vec<u8>,
     start: usize,
     large: Option<Large>,
+    /// What has yet to come of a frame that was discarded.
+    unwanted_bytes: usize,
 }
 
 /// A frame whose data is still coming. It is whole when `data` is full.
@@ -167,6 +169,8 @@ impl Decoder {
                 data: it.data.into(),
             }));
         }
+        let skipped = self.unwanted_bytes.min(self.buffer.len() - self.start);
+        (self.start, self.unwanted_bytes) = (self.start + skipped, self.unwanted_bytes - skipped);
         let mut rest = &self.buffer[self.start..];
         if rest.len() < HEADER_BYTES {
             return Ok(None);
@@ -215,6 +219,18 @@ impl Decoder {
             }
         }
         Ok(Some((size, Frame { kind, numbers, data: Bytes::new() })))
+    }
+
+    /// The kind, the numbers and the size of the large frame that has begun.
+    pub fn begun(&self) -> Option<(Kind, &[u64], usize)> {
+        self.large.as_ref().map(|it| (it.kind, &it.numbers[..], it.data.capacity()))
+    }
+
+    /// Frees the large frame that has begun, and passes over the rest of it as that comes.
+    pub fn discard_begun(&mut self) {
+        if let Some(Large { data, .. }) = self.large.take() {
+            self.unwanted_bytes = data.capacity() - data.len();
+        }
     }
 
     /// The memory held for a large frame that has begun.

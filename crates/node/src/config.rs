@@ -94,6 +94,13 @@ pub(crate) struct Bounds {
     pub processes: usize,
 }
 
+impl Bounds {
+    /// Each is a process, which costs its door at least as much as any other process does the node.
+    pub fn door_connections(&self) -> usize {
+        self.door_bytes / PROCESS_BYTES
+    }
+}
+
 /// One run of a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

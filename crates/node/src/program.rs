@@ -124,7 +124,12 @@ impl Launch {
 /// The kind of the programs that speak the local API.
 pub(crate) const CLIENT: &str = "client";
 /// Starts the name of each kind that clients may launch.
-pub(crate) const OFFERED: &str = "offered ";
+const OFFERED: &str = "offered ";
+
+/// Whether processes of this kind stand for programs of the operating system.
+pub(crate) fn is_real(kind: &str) -> bool {
+    kind == CLIENT || kind.starts_with(OFFERED)
+}
 
 /// What the node did to a process, for histories. Each is reported before it takes effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -155,6 +160,7 @@ type PlacementObserver = Box<dyn FnMut(Placement, Option<Identity>)>;
 pub struct Programs {
     kinds: BTreeMap<String, Kind>,
     observers: Vec<Observer>,
+    is_simulated_only: bool,
     placement_observers: Vec<PlacementObserver>,
 }
 
@@ -164,6 +170,11 @@ struct Kind {
 }
 
 impl Programs {
+    /// From now on no kind that stands for a program of the operating system is started or restored.
+    pub fn forbid_real_programs(&mut self) {
+        self.is_simulated_only = true;
+    }
+
     /// `launch` gets [`Launch::arguments`], and `restore` what [`Program::save`] wrote. Neither may
     /// act: what they make may be dropped without ever running.
     pub fn register(
@@ -219,6 +230,9 @@ impl Programs {
     }
 
     fn kind(&self, kind: &str) -> Result<&Kind, String> {
+        if self.is_simulated_only && is_real(kind) {
+            return Err("this node runs only simulated processes".to_owned());
+        }
         self.kinds.get(kind).ok_or_else(|| {
             let known: Vec<_> = self.kinds.keys().collect();
             format!("this node knows no program of the kind `{kind}`, only {known:?}")

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftline_core::{Answer, Binding, NodeId};
+use driftline_core::{Answer, Binding, NodeId, Shares};
 use serde::{Deserialize, Serialize};
 
 const NAMES_MAX: usize = 500_000;
@@ -15,6 +15,8 @@ pub struct Names {
     kept: BTreeMap<NodeId, BTreeSet<String>>,
     /// How many are bound, by `user_of`.
     counts: BTreeMap<u32, usize>,
+    /// The sum of `counts`.
+    of_users: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +30,9 @@ impl Names {
     pub fn is_sound(&self) -> bool {
         let keeps =
             |node, name| self.bound.get(name).is_some_and(|bound| bound.keepers.contains(node));
-        self.bound.values().all(|bound| !bound.keepers.is_empty())
+        self.counts.values().try_fold(0, |sum, &it| it.checked_add(sum)) == Some(self.of_users)
+            && self.counts.values().all(|count| (1..=NAMES_OF_A_USER_MAX).contains(count))
+            && self.bound.values().all(|bound| !bound.keepers.is_empty())
             && self.kept.iter().all(|(node, names)| names.iter().all(|name| keeps(node, name)))
     }
 
@@ -76,9 +80,13 @@ impl Names {
             return false;
         }
         let Some(user) = user_of(name) else { return true };
-        let count = self.counts.entry(user).or_default();
-        let has_room = *count < NAMES_OF_A_USER_MAX;
-        *count += usize::from(has_room);
+        let count = self.counts.get(&user).copied().unwrap_or(0);
+        let has_room = count < NAMES_OF_A_USER_MAX
+            && Shares::of(NAMES_MAX as u64).has_one_for(count, self.of_users);
+        if has_room {
+            self.counts.insert(user, count + 1);
+            self.of_users += 1;
+        }
         has_room
     }
 
@@ -88,9 +96,10 @@ impl Names {
         if bound.keepers.is_empty() {
             self.bound.remove(name);
             if let Some(user) = user_of(name)
-                && let Some(count @ 2..) = self.counts.remove(&user)
+                && let Some(count) = self.counts.remove(&user)
             {
-                self.counts.insert(user, count - 1);
+                self.counts.extend((count > 1).then_some((user, count - 1)));
+                self.of_users -= 1;
             }
         }
     }
@@ -121,5 +130,21 @@ mod tests {
         assert!(keeps(&mut names, "~7/more"));
         names.release_all(node);
         assert!(names.counts.is_empty());
+    }
+
+    #[test]
+    fn many_users_together_leave_names_for_another_and_for_root() {
+        let (mut names, node) = (Names::default(), NodeId(1));
+        let binding = Binding::Fifo(InboxId(Id { birth: node, serial: 1 }));
+        let mut fill = |prefix: String| {
+            let mut keeps = |index| {
+                names.keep(format!("{prefix}{index}"), binding, node) != Answer::Unavailable
+            };
+            (0..NAMES_OF_A_USER_MAX).take_while(|&index| keeps(index)).count()
+        };
+        let mut counts = (1..).map(|user| fill(format!("~{user}/")));
+        assert!(counts.by_ref().take(50).all(|count| count >= 1000));
+        assert!(counts.take(200).any(|count| count == 0));
+        assert_eq!(fill(String::new()), NAMES_OF_A_USER_MAX);
     }
 }

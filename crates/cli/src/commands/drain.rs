@@ -10,6 +10,7 @@ use driftline_core::Duty;
 use driftline_node::control::{ClientError, Request};
 use driftline_node::program::Anchor;
 
+use crate::forecast::try_every_move;
 use crate::maintenance::{POLL, Stays, Subject};
 use crate::options::Format;
 use crate::output;
@@ -28,7 +29,8 @@ const PROGRESS_GAP: Duration = Duration::from_secs(1);
   driftline drain n3 --timeout 90s
   driftline drain n3 n7 --close-doors")]
 pub struct Drain {
-    /// Say what would move and what would stay, and change nothing
+    /// Say what would move and what would stay. Each move is tried and then called off, which pauses
+    /// its process for as long as a real one would
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
@@ -66,6 +68,7 @@ impl Drain {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         let mut subjects = Subject::reach_all(dir, self.plan.nodes.clone())?;
         if self.dry_run {
+            subjects.iter_mut().try_for_each(|it| try_every_move(it, &self.plan.nodes))?;
             return self.plan.print(&subjects, forecast);
         }
         self.plan.carry_out(&mut subjects, |_| Ok(()), "is drained, and can be switched off")

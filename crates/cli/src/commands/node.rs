@@ -82,12 +82,16 @@ impl Args {
         }
         let mut programs = Programs::default();
         driftline_lab::register(&mut programs, dir.path());
-        if !self.simulated_only {
-            driftline_stage::register(&mut programs);
+        driftline_stage::register(&mut programs);
+        if self.simulated_only {
+            programs.forbid_real_programs();
         }
         self.monitor.start(monitor::node::watch(dir.socket(&self.name)))?;
         let fixed = (self.monitor.clone(), self.logging.log_format);
-        let reread = Box::new(move || reread(&log, &fixed).map_err(|error| format!("{error:#}")));
+        let mut is_open = self.users.names_others();
+        let reread = Box::new(move || {
+            reread(&log, &fixed, &mut is_open).map_err(|error| format!("{error:#}"))
+        });
         Ok(driftline_node::serve(self.config(dir)?, programs, reread)?)
     }
 
@@ -107,7 +111,12 @@ impl Args {
     }
 }
 
-fn reread(log: &logging::Log, fixed: &(monitor::Options, logging::Format)) -> Result<Config> {
+/// `is_open` says whether the directory has been opened to other users, which is done only once.
+fn reread(
+    log: &logging::Log,
+    fixed: &(monitor::Options, logging::Format),
+    is_open: &mut bool,
+) -> Result<Config> {
     let parsed = Cli::try_parse_from(settings::arguments()?);
     let Cli { cluster, command, .. } = parsed.map_err(|error| anyhow!(settings::gist(&error)))?;
     let Some(Command::Node(args)) = command else { unreachable!("our arguments have not changed") };
@@ -117,8 +126,9 @@ fn reread(log: &logging::Log, fixed: &(monitor::Options, logging::Format)) -> Re
     let (logging, names_others) = (args.logging.clone(), args.users.names_others());
     let config = args.config(&cluster.dir())?;
     config.check()?;
-    if names_others {
+    if names_others && !*is_open {
         cluster.dir().open_to_all()?;
+        *is_open = true;
     }
     log.refilter(&logging);
     Ok(config)

@@ -49,7 +49,7 @@ fn readiness(info: &Info) -> Result<(), String> {
 }
 
 fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
-    let NodeUsage { core, marks, links, host, budget_bytes, uptime, .. } = usage;
+    let NodeUsage { core, marks, links, host, clients, budget_bytes, uptime, .. } = usage;
     let cost = host.load.cost.unwrap_or_default();
     let mut all = Exposition::default();
     for (name, help, value) in [
@@ -64,6 +64,17 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
         ("mirrors", "Second copies that it keeps of other nodes' queues.", core.mirrors),
         ("listeners", "Listeners in which it has a part.", core.listeners),
         ("moves_under_way", "Moves from it and to it that have not ended.", core.moves),
+        (
+            "moves_completed_total",
+            "Moves from it. A start on another node is none.",
+            host.moves_completed,
+        ),
+        ("moves_refused_total", "Moves from it that were refused.", host.moves_refused),
+        (
+            "client_bytes",
+            "What it holds for its clients' calls and unfinished frames.",
+            clients.call_bytes + clients.frame_bytes,
+        ),
         ("arbiter_queries", "Questions that the arbiter has yet to answer.", core.queries),
         ("buffered_bytes", "What it holds for streams and moves.", core.buffered_bytes),
         ("budget_bytes", "The bound on that.", *budget_bytes),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use driftline_cluster::{ClusterDir, Member};
-use driftline_core::{Duty, Mark};
+use driftline_core::Duty;
 use driftline_node::control::{ClientError, Detour, Info, NodeUsage};
 use serde::Serialize;
 
@@ -47,6 +47,9 @@ pub struct Node {
     pub relayed_links: Option<u64>,
     pub buffered_bytes: Option<u64>,
     pub budget_bytes: Option<u64>,
+    /// For calls in progress or for frames part-way through sockets, whichever is more.
+    pub client_bytes: Option<u64>,
+    pub client_bytes_max: Option<u64>,
     /// From it and to it.
     pub moves_under_way: Option<u64>,
     pub moves_completed: Option<u64>,
@@ -84,7 +87,6 @@ impl Node {
                 return Self { state, trouble: Some(error.to_string()), ..node };
             }
         };
-        let count = |mark: Mark| usage.marks.iter().find(|it| it.0 == mark.name()).map(|it| it.1);
         Self {
             state: if member.departed { State::Adrift } else { State::Up },
             pid: Some(info.pid),
@@ -97,9 +99,11 @@ impl Node {
             relayed_links: Some(usage.links.relayed),
             buffered_bytes: Some(usage.core.buffered_bytes),
             budget_bytes: Some(usage.budget_bytes),
+            client_bytes: Some(usage.clients.call_bytes.max(usage.clients.frame_bytes)),
+            client_bytes_max: Some(usage.clients.bytes_max),
             moves_under_way: Some(usage.core.moves),
-            moves_completed: count(Mark::MoveCompleted),
-            moves_refused: count(Mark::MoveRefused),
+            moves_completed: Some(usage.host.moves_completed),
+            moves_refused: Some(usage.host.moves_refused),
             activity: usage.host.load.into(),
             ..node
         }

@@ -135,10 +135,8 @@ fn node_problems(nodes: &[Node]) -> Vec<String> {
         let names: Vec<_> = nodes.iter().filter(|it| chosen(it)).map(|it| &*it.name).collect();
         (!names.is_empty()).then(|| format!("{what}: {}", some_of(&names)))
     };
-    let is_tight = |node: &Node| {
-        node.buffered_bytes
-            .zip(node.budget_bytes)
-            .is_some_and(|(used, all)| used >= all / 100 * TIGHT_PERCENT)
+    let is_tight = |used: Option<u64>, all: Option<u64>| {
+        used.zip(all).is_some_and(|(used, all)| used >= all / 100 * TIGHT_PERCENT)
     };
     let is_alone = nodes.iter().filter(|node| node.pid.is_some()).count() == 1;
     let problems = [
@@ -149,7 +147,12 @@ fn node_problems(nodes: &[Node]) -> Vec<String> {
         those("draining or drained", &|node| {
             node.pid.is_some() && node.duty.is_some_and(Duty::is_leaving)
         }),
-        those("near the end of their memory budget", &is_tight),
+        those("near the end of their memory budget", &|it| {
+            is_tight(it.buffered_bytes, it.budget_bytes)
+        }),
+        those("near the end of their room for clients", &|it| {
+            is_tight(it.client_bytes, it.client_bytes_max)
+        }),
         is_alone.then(|| "only one node is up, and a write needs two".to_owned()),
     ];
     problems.into_iter().flatten().collect()

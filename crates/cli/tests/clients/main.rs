@@ -58,6 +58,10 @@ fn main() -> std::io::Result<()> {
         security::certificates::TESTS,
         security::confinement::TESTS,
         security::quotas::TESTS,
+        security::floods::TESTS,
+        security::hygiene::TESTS,
+        security::reports::TESTS,
+        security::reserves::TESTS,
         security::siege::TESTS,
         security::users::TESTS,
     ];

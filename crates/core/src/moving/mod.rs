@@ -199,7 +199,8 @@ impl Moves {
             }
             (_, ToTarget::Reserve { account, bytes, references, .. })
                 if !cx.budget.has_bytes_for(account, bytes)
-                    || !cx.budget.has_references_for(account, references) =>
+                    || !cx.budget.has_references_for(account, references)
+                    || cx.budget.is_crowded_out(account, references) =>
             {
                 ToSource::Refuse(MoveRefusal::OverQuota)
             }

@@ -313,6 +313,7 @@ impl Calls<'_> {
         let listens = matches!(request, Request::Listen { .. } | Request::JoinListener { .. });
         let full = !listens && self.endpoints.references.len() >= self.cx.limits.references_max;
         let makes = references_made(request);
+        let full = full || self.cx.budget.is_crowded_out(self.process.account, makes);
         if !self.cx.budget.has_references_for(self.process.account, makes) {
             Some(CallError::OverQuota(self.cx.budget.quota.references))
         } else {

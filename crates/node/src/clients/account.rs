@@ -10,14 +10,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use driftline_core::{Account, CallError, CallId, PARKED_MAX, Reply, Request};
-use driftline_local::{Cause, Frame};
+use driftline_core::{Account, CallError, CallId, PARKED_MAX, Reply, Request, Shares};
+use driftline_local::{Cause, DATA_BYTES_MAX, Frame};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::child::Permit;
 use super::pace::Pace;
 use super::reply::Failure;
+use crate::control::ClientUsage;
 use crate::users::Quota;
 
 const DESCRIPTORS_MAX: usize = 16 << 10;
@@ -48,6 +49,8 @@ pub(super) struct Accounts {
     opened: u64,
     pub quota: Quota,
     tabs: FxHashMap<Account, Tab>,
+    /// The sum of `tabs`.
+    of_users: Tab,
     permits: FxHashMap<Account, Permit>,
 }
 
@@ -83,15 +86,27 @@ impl Accounts {
             opened,
             quota,
             tabs,
+            of_users: Tab::default(),
             permits,
         }
     }
 
-    /// No one user can take every place.
-    pub fn check_place(&self, uid: u32) -> Result<(), String> {
+    pub fn usage(&self) -> ClientUsage {
+        let [call_bytes, frame_bytes, bytes_max] =
+            [self.call_bytes, self.frame_bytes, self.bytes_max / 2].map(|bytes| bytes as u64);
+        ClientUsage { call_bytes, frame_bytes, bytes_max }
+    }
+
+    /// Not even an administrator can take every place.
+    pub fn check_place(&self, uid: u32, payer: Account) -> Result<(), String> {
         let (all, max) = (self.holders.len(), self.holders_max);
+        let of_users = || self.holders.values().filter(|it| it.payer != Account::UNLIMITED);
+        let has_share = payer == Account::UNLIMITED || {
+            let theirs = of_users().filter(|holder| holder.payer == payer).count();
+            Shares::of(max as u64).has_one_for(theirs, of_users().count())
+        };
         match self.holders.values().filter(|holder| holder.uid == uid).count() {
-            theirs if all < max && theirs < max - max / 4 => Ok(()),
+            theirs if has_share && all < max && theirs < max - max / 4 => Ok(()),
             theirs => {
                 Err(format!("the node has {all} clients already, {theirs} of them this user's"))
             }
@@ -150,7 +165,10 @@ impl Accounts {
         let (tab, max) = self.tab(payer);
         if tab.frame_bytes + frame_bytes > max / 2 {
             self.evict_one(Some(payer), tab.frame_bytes > max);
-        } else if self.frame_bytes + frame_bytes > self.bytes_max / 2 {
+        } else if self.frame_bytes + frame_bytes > self.bytes_max / 2
+            || tab.frame_bytes + frame_bytes
+                > self.share(payer, self.bytes_max / 2, |it| it.frame_bytes)
+        {
             self.evict_one(None, self.frame_bytes > self.bytes_max);
         } else {
             return true;
@@ -199,6 +217,16 @@ impl Accounts {
         (self.tabs.get(&payer).copied().unwrap_or_default(), max)
     }
 
+    /// How much of `room` the other users leave to this one. The floor has room for one large write.
+    fn share(&self, payer: Account, room: usize, held: fn(&Tab) -> usize) -> usize {
+        if payer == Account::UNLIMITED {
+            return usize::MAX;
+        }
+        let floor = (DATA_BYTES_MAX + CALL_BYTES_ASSURED) as u64;
+        let others = held(&self.of_users) - held(&self.tab(payer).0);
+        Shares::of(room as u64).with_floor_of_at_least(floor).allowance(others as u64) as usize
+    }
+
     fn items_max(&self, payer: Account) -> usize {
         let theirs = self.quota.streams.saturating_mul(ITEMS_PER_STREAM).max(ITEMS_MIN);
         if payer == Account::UNLIMITED { usize::MAX } else { theirs }
@@ -218,8 +246,9 @@ impl Accounts {
         });
     }
 
-    fn change_tab(&mut self, payer: Account, change: impl FnOnce(&mut Tab)) {
+    fn change_tab(&mut self, payer: Account, change: impl Fn(&mut Tab)) {
         if payer != Account::UNLIMITED {
+            change(&mut self.of_users);
             let tab = self.tabs.entry(payer).or_default();
             change(tab);
             if *tab == Tab::default() {
@@ -311,6 +340,7 @@ impl Calls {
         let interests = if let Request::Wait(interests) = request { interests.len() } else { 0 };
         let (tab, max) = all.tab(self.payer());
         let over_quota = tab.call_bytes + bytes > max / if queues { 4 } else { 2 }
+            || tab.call_bytes + bytes > all.share(self.payer(), room, |it| it.call_bytes)
             || tab.items + interests > all.items_max(self.payer()) / if queues { 2 } else { 1 };
         // Were reads refused for the writes that wait, a client could never drain its own pipe.
         let frees = matches!(request, Request::Close(_) | Request::Shutdown(..) | Request::Exit)

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::account::{Calls, Charge};
 use super::child::Child;
 use super::reply::{self, Failure};
-use super::wire::{Received, Trouble, Wire};
+use super::wire::{Received, Transfer, Trouble, Wire};
 use super::{Commons, Message, message, naming};
 use crate::program::{Anchor, CLIENT, Context, Launch, Pace, Program};
 use crate::users::{REASON_CHARS_MAX, visible};
@@ -118,7 +118,11 @@ impl Guest {
     fn welcome(&mut self, cx: &mut Context) -> std::io::Result<()> {
         if let Some(command) = &self.papers.command {
             let uid = cx.owner.uid;
-            self.commons.accounts.borrow().check_place(uid).map_err(std::io::Error::other)?;
+            self.commons
+                .accounts
+                .borrow()
+                .check_place(uid, self.papers.calls.payer())
+                .map_err(std::io::Error::other)?;
             let permit = self.commons.accounts.borrow_mut().permit(self.papers.calls.payer())?;
             let confinement = (cx.warrant(), cx.cgroup().clone());
             let (child, socket) = Child::start(command, confinement, &self.commons.socket, permit)?;
@@ -129,7 +133,6 @@ impl Guest {
         wire.watch(cx)?;
         let (id, arriving) = (cx.process().0, self.phase == Phase::Restoring);
         let numbers = [VERSION, id.birth.0, id.serial, self.papers.inherited, arriving.into()];
-        wire.carrying_state = arriving;
         wire.send(cx, Kind::Welcome, &numbers, &[cx.node().name.clone().into()]);
         Ok(())
     }
@@ -183,8 +186,7 @@ impl Guest {
             Message::Restored(_) => return Err(out_of_place.into()),
             _ if restoring => return Err(out_of_place.into()),
             Message::Saved { freeze, state } if freeze == self.freezes => {
-                self.wire.iter_mut().for_each(|wire| wire.carrying_state = false);
-                self.finish_saving(cx, state);
+                self.finish_saving(cx, state)
             }
             Message::Saved { .. } => {}
             Message::Cancel(call) => cx.cancel(call),
@@ -196,7 +198,11 @@ impl Guest {
             Message::Abandon(it) => self.call(cx, Request::Spawn { give: vec![it] }, None),
             Message::Spawn { give, on, command } => self.spawn(cx, give, on, command),
             Message::Launch { give, on, kind, title, arguments } => {
-                let child = Launch::offered(&kind, visible(&title, TITLE_CHARS_MAX), arguments);
+                let child = Launch::offered(
+                    &visible(&kind, TITLE_CHARS_MAX),
+                    visible(&title, TITLE_CHARS_MAX),
+                    arguments,
+                );
                 self.bear(cx, give, child, Ok(Some(on)));
             }
             Message::Nodes => self.list_nodes(cx),
@@ -281,9 +287,15 @@ impl Guest {
         self.papers.calls.begin(&mut accounts, call, Charge::listing());
     }
 
+    /// A state is awaited only within one phase, however that ends.
+    fn enter(&mut self, phase: Phase) {
+        self.phase = phase;
+        self.wire.iter_mut().for_each(|wire| wire.set_transfer(Transfer::None));
+    }
+
     fn finish_saving(&mut self, cx: &mut Context, state: Result<Bytes, String>) {
         if self.phase == Phase::Saving {
-            self.phase = Phase::Waiting;
+            self.enter(Phase::Waiting);
             cx.clear_timer(PATIENCE);
             cx.saved(state.map(|state| self.state = state));
         }
@@ -291,15 +303,15 @@ impl Guest {
 
     fn finish_restoring(&mut self, cx: &mut Context, result: Result<(), String>) {
         if self.phase == Phase::Restoring {
-            self.phase = Phase::Waiting;
-            self.wire.iter_mut().for_each(|wire| wire.carrying_state = false);
+            self.enter(Phase::Waiting);
             cx.clear_timer(PATIENCE);
             cx.restored(result);
         }
     }
 
     fn go_on(&mut self, cx: &mut Context) {
-        (self.phase, self.state) = (Phase::Running, Bytes::new());
+        self.enter(Phase::Running);
+        self.state = Bytes::new();
         cx.clear_timer(PATIENCE);
         if self.papers.command.is_some() || !self.greeted {
             self.send(cx, Kind::Run, &[], &[]);
@@ -315,13 +327,14 @@ impl Guest {
         if self.phase == Phase::Restoring {
             return self.finish_restoring(cx, Err(reason.unwrap_or_default()));
         }
-        self.phase = Phase::Over;
+        self.enter(Phase::Over);
         // One that has asked to exit need not stay for the answer.
         if self.exit.is_some() {
             return self.wire = None;
         }
         if let (Some(reason), Some(mut wire)) = (reason, self.wire.take()) {
-            complain!("client {} is lost: {}", cx.process(), visible(&reason, REASON_CHARS_MAX));
+            let (user, words) = (cx.owner.uid, visible(&reason, REASON_CHARS_MAX));
+            complain!(user, "client {} is lost: {words}", cx.process());
             wire.send_last(Kind::Goodbye, reason.into());
         }
         cx.abort();
@@ -334,7 +347,7 @@ impl Program for Guest {
     fn start(&mut self, cx: &mut Context) {
         self.enrol(cx);
         if let Err(error) = self.welcome(cx) {
-            complain!("cannot start client {}: {error}", cx.process());
+            complain!(user = cx.owner.uid, "cannot start client {}: {error}", cx.process());
             cx.abort();
         }
     }
@@ -388,14 +401,14 @@ impl Program for Guest {
     }
 
     fn freeze(&mut self, cx: &mut Context) -> Pace {
-        self.phase = Phase::Saving;
+        self.enter(Phase::Saving);
         if self.exit.is_some() {
             self.finish_saving(cx, Err("it is exiting".to_owned()));
         } else if self.anchor().is_some() {
             self.finish_saving(cx, Err(NOT_MOVABLE.to_owned()));
         } else {
             self.freezes += 1;
-            self.wire.iter_mut().for_each(|wire| wire.carrying_state = true);
+            self.wire.iter_mut().for_each(|wire| wire.set_transfer(Transfer::In(self.freezes)));
             let max =
                 self.commons.accounts.borrow().state_bytes_max(self.papers.calls.payer()) as u64;
             self.send(cx, Kind::Freeze, &[self.freezes, max], &[]);
@@ -426,6 +439,7 @@ impl Program for Guest {
         match if self.enrol(cx) { self.welcome(cx) } else { Err(over_quota()) } {
             Ok(()) => {
                 let state = std::mem::take(&mut self.state);
+                self.wire.iter_mut().for_each(|wire| wire.set_transfer(Transfer::Out(state.len())));
                 self.send(cx, Kind::Restore, &[], &[state]);
                 cx.set_timer(PATIENCE, Instant::now() + RESTORE_PATIENCE);
             }

@@ -14,8 +14,10 @@ mod usher;
 mod wire;
 
 use std::cell::RefCell;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::Instant;
 
 use mio::Registry;
 
@@ -23,13 +25,13 @@ use self::account::Accounts;
 use self::guest::Guest;
 pub use self::message::Message;
 pub use self::usher::{USHER_ARGUMENT, usher};
-use crate::control::Refusal;
+use crate::control::{ClientUsage, Refusal};
 use crate::host::Newborn;
 use crate::peers::Names;
 use crate::program::{CLIENT, Programs};
 use crate::token::Source;
 use crate::unix::Listener;
-use crate::users::{Owner, Quota, Tenants};
+use crate::users::{Owner, Quota, Tenants, Work};
 use crate::{Config, Error};
 
 const CLIENTS_MAX: usize = 1024;
@@ -74,6 +76,10 @@ impl Clients {
         self.commons.accounts.borrow_mut().quota = quota;
     }
 
+    pub fn usage(&self) -> ClientUsage {
+        self.commons.accounts.borrow().usage()
+    }
+
     pub fn register(&self, programs: &mut Programs) {
         let [launch, restore] = [Guest::launch, Guest::restore].map(|make| {
             let commons = self.commons.clone();
@@ -84,18 +90,32 @@ impl Clients {
 
     /// The next client, if one is waiting. One that may not come in is told why.
     pub fn accept(&mut self, tenants: &Tenants, draining: bool) -> Option<Newborn> {
-        let socket = std::mem::take(&mut self.knocked).then(|| self.listener.accept())??.into();
+        let began = std::mem::take(&mut self.knocked).then(Instant::now)?;
+        let socket = self.listener.accept()?.into();
         self.knocked = true;
         let owner = Owner::of_peer(&socket).ok()?;
+        let uid = owner.uid;
+        let guest = self.welcome(socket, owner, tenants, draining);
+        tenants.busy.note(uid, Work::ClientConnections, began);
+        guest
+    }
+
+    fn welcome(
+        &self,
+        socket: UnixStream,
+        owner: Owner,
+        tenants: &Tenants,
+        draining: bool,
+    ) -> Option<Newborn> {
+        let payer = tenants.users.account_of(&owner);
         let welcome = (tenants.users.check_runs(&owner))
             .and_then(|()| if draining { Err(Refusal::Draining.to_string()) } else { Ok(()) })
             .and_then(|()| tenants.check_place(&owner, 0))
-            .and_then(|()| self.commons.accounts.borrow().check_place(owner.uid));
+            .and_then(|()| self.commons.accounts.borrow().check_place(owner.uid, payer));
         if let Err(reason) = welcome {
             wire::turn_away(&socket, &reason);
             return None;
         }
-        let payer = tenants.users.account_of(&owner);
         let guest = Guest::connected(self.commons.clone(), owner.uid, payer, socket);
         Some(Newborn::running(owner.into(), CLIENT, "a new client".to_owned(), Box::new(guest)))
     }

@@ -57,6 +57,9 @@ pub fn usher() -> io::Result<()> {
         // So that it has no hold on the node's terminal. It leads a process group too.
         rustix::process::setsid()?;
     }
+    if let Some(umask) = command.umask {
+        rustix::process::umask(rustix::fs::Mode::from_raw_mode(u32::from(umask) & 0o777));
+    }
     // The directory is entered last, so that it takes the user's rights to get there.
     let settled = warrant.join_cgroup().and_then(|()| warrant.assume());
     let error = settled.err().unwrap_or_else(|| prepare(&command).exec());

@@ -28,8 +28,18 @@ pub(super) struct Wire {
     admitted_bytes: usize,
     flush_due: bool,
     awaiting_room: bool,
-    /// A state is on its way through, or may be. Only a move asks for one, and it has its own bound.
-    pub carrying_state: bool,
+    transfer: Transfer,
+}
+
+/// The state that a move is waiting for. That one frame is not counted against the client, since
+/// moves are few and end in bounded time. Any other state is thrown away as it comes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Transfer {
+    None,
+    /// From the client, in answer to the freeze with this number.
+    In(u64),
+    /// To the client, of this many bytes.
+    Out(usize),
 }
 
 pub(super) enum Received {
@@ -74,13 +84,19 @@ impl Wire {
             admitted_bytes: 0,
             flush_due: false,
             awaiting_room: false,
-            carrying_state: false,
+            transfer: Transfer::None,
         }
     }
 
     pub fn watch(&self, cx: &mut Context) -> io::Result<()> {
         cx.watch(&self.socket)?;
         cx.watch_for(&self.socket, false)
+    }
+
+    pub fn set_transfer(&mut self, transfer: Transfer) {
+        self.transfer = transfer;
+        self.discard_unwanted_state();
+        self.settle(0);
     }
 
     pub fn send(&mut self, cx: &mut Context, kind: Kind, numbers: &[u64], data: &[Bytes]) {
@@ -127,20 +143,26 @@ impl Wire {
 
     /// Takes what it reads off `allowed`.
     pub fn receive(&mut self, allowed: &mut usize) -> Result<Received, Trouble> {
-        let accounts = &self.commons.accounts;
-        if accounts.borrow().is_evicted(self.account) {
+        if self.commons.accounts.borrow().is_evicted(self.account) {
             return Err(Trouble::Misbehaved("it stalled while the node was short of room".into()));
         }
-        let max = DATA_BYTES_MAX.max(self.state_bytes_max());
+        let max = DATA_BYTES_MAX.max(self.commons.accounts.borrow().state_bytes_max(self.payer));
         let before = *allowed;
         let received = loop {
             if let Some(frame) = self.decoder.take(max)? {
                 self.admitted_bytes = 0;
                 break Received::Frame(frame);
             }
-            let wanted = self.decoder.reserved_bytes();
+            self.discard_unwanted_state();
+            let wanted = match self.decoder.begun() {
+                Some((Kind::State, ..)) => 0,
+                Some((.., size)) if size > DATA_BYTES_MAX => {
+                    return Err(Malformed::TooLarge { size, max: DATA_BYTES_MAX }.into());
+                }
+                _ => self.decoder.reserved_bytes(),
+            };
             if wanted > self.admitted_bytes {
-                if !self.carrying_state && !accounts.borrow_mut().has_room(self.payer, wanted) {
+                if !self.commons.accounts.borrow_mut().has_room(self.payer, wanted) {
                     break Received::Later(ROOM_RETRY);
                 }
                 self.admitted_bytes = wanted;
@@ -158,17 +180,18 @@ impl Wire {
         Ok(received)
     }
 
-    fn state_bytes_max(&self) -> usize {
-        if self.carrying_state {
-            self.commons.accounts.borrow().state_bytes_max(self.payer)
-        } else {
-            0
+    fn discard_unwanted_state(&mut self) {
+        if let Some((Kind::State, numbers, _)) = self.decoder.begun()
+            && !matches!(*numbers, [freeze] if self.transfer == Transfer::In(freeze))
+        {
+            self.decoder.discard_begun();
+            self.admitted_bytes = 0;
         }
     }
 
     fn settle(&mut self, moved: usize) {
-        let held = self.encoder.unsent_bytes() + self.admitted_bytes;
-        let held = held.saturating_sub(self.state_bytes_max());
+        let state_bytes = if let Transfer::Out(bytes) = self.transfer { bytes } else { 0 };
+        let held = self.encoder.unsent_bytes().saturating_sub(state_bytes) + self.admitted_bytes;
         self.commons.accounts.borrow_mut().hold(self.account, held, moved);
     }
 }

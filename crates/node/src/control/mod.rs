@@ -25,7 +25,7 @@ pub(crate) use server::{Asker, Departing, Notice, Server};
 
 use crate::Identity;
 use crate::load::{Histogram, Load};
-use crate::program::Launch;
+use crate::program::{Anchor, Launch};
 use crate::users::Who;
 
 /// A client numbers its requests 0, 1, 2...
@@ -86,6 +86,9 @@ pub enum Request {
     DrainReport,
     /// Replies `Done`, and the daemon ends. Its processes are lost.
     Stop,
+    /// Does all of a move that can be undone: the process is frozen, saved and restored on `target`,
+    /// and then goes on here. Replies `Moved`, with the outcome that a real move would have had.
+    TryMove { process: ProcessId, target: NodeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +177,8 @@ pub struct ProcessInfo {
     pub command: String,
     pub moves: u32,
     pub frozen: bool,
+    /// What is sure to keep it on its node.
+    pub anchor: Option<Anchor>,
     /// The uid of the user that it runs for.
     pub owner: Option<u32>,
     pub shared_with: Vec<Who>,
@@ -192,8 +197,19 @@ pub struct NodeUsage {
     pub marks: Vec<(String, u64)>,
     pub links: LinkUsage,
     pub host: HostUsage,
+    pub clients: ClientUsage,
     pub budget_bytes: u64,
     pub uptime: std::time::Duration,
+}
+
+/// What the node holds for its clients, outside their streams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientUsage {
+    pub call_bytes: u64,
+    /// Of frames that are part of the way through a socket.
+    pub frame_bytes: u64,
+    /// For each of the two.
+    pub bytes_max: u64,
 }
 
 /// What the node's processes have done, together.
@@ -201,6 +217,9 @@ pub struct NodeUsage {
 pub struct HostUsage {
     pub load: Load,
     pub writes: u64,
+    /// Of the moves from here. Starting a process on another node is no move, nor is `TryMove`.
+    pub moves_completed: u64,
+    pub moves_refused: u64,
     /// From call to return, for a sample of the writes that both began and ended here.
     pub write_time: Histogram,
     /// How long each move from here stopped its process.

@@ -20,8 +20,17 @@ const READ_BYTES: usize = 16 << 10;
 pub(super) struct Pipe {
     pub socket: UnixStream,
     message_bytes_max: usize,
+    /// The version may come only as the first word.
+    has_begun: bool,
     received: Backlog,
     unsent: Backlog,
+}
+
+pub(super) enum Received<T> {
+    Message(T),
+    /// Part of a message has come, and the socket may hold more.
+    Part,
+    Drained,
 }
 
 #[derive(Default)]
@@ -45,7 +54,13 @@ impl Backlog {
 
 impl Pipe {
     pub fn new(socket: UnixStream, message_bytes_max: usize) -> Self {
-        Self { socket, message_bytes_max, received: Backlog::default(), unsent: Backlog::default() }
+        Self {
+            socket,
+            message_bytes_max,
+            has_begun: false,
+            received: Backlog::default(),
+            unsent: Backlog::default(),
+        }
     }
 
     pub fn queue_version(&mut self) {
@@ -91,23 +106,34 @@ impl Pipe {
     /// `None` means that the socket is drained.
     pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         loop {
-            if let Some(message) = self.parse()? {
-                return Ok(Some(message));
-            }
-            let mut buffer = [0; READ_BYTES];
-            match self.socket.read(&mut buffer) {
-                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-                Ok(count) => self.received.bytes.extend(&buffer[..count]),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
+            match self.receive_a_little()? {
+                Received::Message(message) => return Ok(Some(message)),
+                Received::Part => {}
+                Received::Drained => return Ok(None),
             }
         }
     }
 
+    /// Reads once at most, so that no sender can keep the caller from its other work.
+    pub fn receive_a_little<T: DeserializeOwned>(&mut self) -> io::Result<Received<T>> {
+        if let Some(message) = self.parse()? {
+            return Ok(Received::Message(message));
+        }
+        let mut buffer = [0; READ_BYTES];
+        match self.socket.read(&mut buffer) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => self.received.bytes.extend(&buffer[..count]),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Received::Drained),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+        Ok(self.parse()?.map_or(Received::Part, Received::Message))
+    }
+
     fn parse<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         let invalid = |reason: String| io::Error::new(ErrorKind::InvalidData, reason);
-        while let Some(word) = self.received.rest().first_chunk().copied().map(u32::from_le_bytes)
+        if let Some(word) = self.received.rest().first_chunk().copied().map(u32::from_le_bytes)
+            && !std::mem::replace(&mut self.has_begun, true)
             && word >> 16 == VERSION_MARK
         {
             let theirs = word & 0xffff;

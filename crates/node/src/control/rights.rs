@@ -33,7 +33,7 @@ impl Request {
             // These run inside the node, or reach the network in its name.
             Self::Launch(_) | Self::Message { .. } | Self::OpenOutboundDoor { .. } => Right::Admin,
             Self::Cordon | Self::Drain { .. } | Self::Uncordon | Self::DrainReport => Right::Admin,
-            Self::Subscribe | Self::Stop => Right::Admin,
+            Self::Subscribe | Self::Stop | Self::TryMove { .. } => Right::Admin,
         }
     }
 }

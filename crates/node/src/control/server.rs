@@ -7,25 +7,25 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::rc::Rc;
+use std::time::Instant;
 
 use driftline_arbiter::complain;
-use driftline_core::ProcessId;
+use driftline_core::{ProcessId, Shares};
 use mio::net::UnixStream;
 use mio::{Interest, Registry};
 use tracing::debug;
 
-use super::pipe::Pipe;
+use super::pipe::{Pipe, Received};
 use super::{Event, Incoming, Refusal, Request, RequestId, Response};
 use crate::rota::Rota;
 use crate::token::Source;
 use crate::unix::Listener;
-use crate::users::{Owner, Users};
+use crate::users::{Owner, Tenants, Users, Work};
 
 const CLIENTS_MAX: usize = 1024;
 const REQUEST_BYTES_MAX: usize = 6 << 20;
-/// For users who are not administrators: the clients of one and of all, and a request.
+/// For users who are not administrators: the clients of one, and a request.
 const USER_CLIENTS_MAX: usize = 64;
-const USERS_CLIENTS_MAX: usize = CLIENTS_MAX - CLIENTS_MAX / 4;
 const USER_REQUEST_BYTES_MAX: usize = 4 << 10;
 /// So that a flood of connections cannot hold up the loop.
 const ACCEPTS_PER_TURN: usize = 64;
@@ -36,6 +36,12 @@ const UNSENT_BYTES_PAUSE: usize = 256 << 10;
 pub(crate) struct Asker {
     client: usize,
     request: RequestId,
+}
+
+pub(crate) struct Heard {
+    pub user: Rc<Owner>,
+    /// Unless the user has yet to finish one.
+    pub request: Option<(Asker, Request)>,
 }
 
 pub(crate) enum Notice {
@@ -114,13 +120,16 @@ impl Server {
     }
 
     /// Those that cannot be taken now wait in the backlog, so set `knocked` now and then as well.
-    pub fn accept(&mut self, users: &Users) {
+    pub fn accept(&mut self, tenants: &Tenants) {
         for _ in 0..ACCEPTS_PER_TURN {
             let has_room = std::mem::take(&mut self.knocked) && self.clients.len() < CLIENTS_MAX;
-            let Some(socket) = has_room.then(|| self.listener.accept()).flatten() else { return };
+            let Some(began) = has_room.then(Instant::now) else { return };
+            let Some(socket) = self.listener.accept() else { return };
             self.knocked = true;
             if let Ok(user) = Owner::of_peer(&socket) {
-                self.admit(socket, user, users);
+                let uid = user.uid;
+                self.admit(socket, user, &tenants.users);
+                tenants.busy.note(uid, Work::ControlConnections, began);
             }
         }
     }
@@ -147,8 +156,8 @@ impl Server {
 
     fn has_place_for(&self, user: &Owner) -> bool {
         let all = self.callers.values().filter(|caller| !caller.is_admin);
-        let theirs = all.clone().filter(|caller| caller.user.uid == user.uid);
-        theirs.count() < USER_CLIENTS_MAX && all.count() < USERS_CLIENTS_MAX
+        let theirs = all.clone().filter(|caller| caller.user.uid == user.uid).count();
+        theirs < USER_CLIENTS_MAX && Shares::of(CLIENTS_MAX as u64).has_one_for(theirs, all.count())
     }
 
     /// Lets go of a client without closing its socket.
@@ -169,22 +178,25 @@ impl Server {
         self.knocked || !self.readable.is_empty() || !self.cut_ties.is_empty()
     }
 
-    /// Takes one from each client in turn.
-    pub fn next_request(&mut self) -> Option<(Asker, Rc<Owner>, Request)> {
+    /// Reads a little from the client whose turn it is, if any has something to say.
+    pub fn listen(&mut self) -> Option<Heard> {
         if let Some((process, (asker, user))) = self.cut_ties.pop() {
-            return Some((asker, user, Request::Kill(process)));
+            return Some(Heard { user, request: Some((asker, Request::Kill(process))) });
         }
-        while let Some(client) = self.readable.pop() {
-            if self.clients.get(&client).is_some_and(|it| it.unsent_bytes() > UNSENT_BYTES_PAUSE) {
-                self.paused.insert(client);
-            } else if let Some(Some((request, body))) = self.with(client, Pipe::receive)
-                && let Some(caller) = self.callers.get(&client)
-            {
+        let is_here = |client| Some((client, self.callers.get(&client)?.user.clone()));
+        let (client, user) = std::iter::from_fn(|| self.readable.pop()).find_map(is_here)?;
+        let mut request = None;
+        if self.clients[&client].unsent_bytes() > UNSENT_BYTES_PAUSE {
+            self.paused.insert(client);
+        } else if let Some(received) = self.with(client, Pipe::receive_a_little) {
+            if !matches!(received, Received::Drained) {
                 self.readable.push(client);
-                return Some((Asker { client, request }, caller.user.clone(), body));
+            }
+            if let Received::Message((id, body)) = received {
+                request = Some((Asker { client, request: id }, body));
             }
         }
-        None
+        Some(Heard { user, request })
     }
 
     pub fn tie(&mut self, asker: Asker, user: Rc<Owner>, process: ProcessId) {
@@ -240,8 +252,9 @@ impl Server {
         let result = act(pipe);
         self.held_bytes += pipe.held_bytes();
         if let Err(error) = &result {
+            let user = self.callers[&client].user.uid;
             match error.kind() {
-                ErrorKind::InvalidData => complain!("dropped a control client: {error}"),
+                ErrorKind::InvalidData => complain!(user, "dropped a control client: {error}"),
                 _ => debug!("a control client has gone: {error}"),
             }
             self.remove(client);
@@ -254,7 +267,8 @@ impl Server {
         if self.held_bytes > self.held_bytes_max
             && let Some((&worst, pipe)) = self.clients.iter().max_by_key(blame)
         {
-            complain!("dropped a control client that was {} bytes behind", pipe.held_bytes());
+            let (user, bytes) = (self.callers[&worst].user.uid, pipe.held_bytes());
+            complain!(user, "dropped a control client that was {bytes} bytes behind");
             self.remove(worst);
         }
         result.ok()

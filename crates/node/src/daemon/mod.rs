@@ -53,6 +53,7 @@ pub(crate) struct Daemon {
     core: Node,
     effects: Vec<Effect>,
     poll: Poll,
+    waker: std::sync::Arc<mio::Waker>,
     clock: Clock,
     peers: Peers,
     links: Links,
@@ -67,7 +68,8 @@ pub(crate) struct Daemon {
     arbiter: driftline_arbiter::Client,
     arbiter_events: Receiver<driftline_arbiter::Event>,
     losses_told: u64,
-    awaiting_roll: Vec<Asker>,
+    /// Each with its user, unless that is an administrator.
+    awaiting_roll: Vec<(Asker, Option<u32>)>,
     budget_bytes: u64,
     processes_max: usize,
     /// Programs' sockets that are ready.
@@ -150,7 +152,8 @@ impl Daemon {
 
     fn hear_arbiter(&mut self) {
         use driftline_arbiter::Event;
-        while let Ok(event) = self.arbiter_events.try_recv() {
+        for _ in 0..EVENTS_PER_TURN {
+            let Ok(event) = self.arbiter_events.try_recv() else { return };
             let input = match event {
                 Event::Roster { joined, left } => {
                     self.log_departures(&left);
@@ -177,6 +180,8 @@ impl Daemon {
             };
             self.give(input);
         }
+        // The rest wait for the next turn.
+        self.waker.wake().ok();
     }
 
     fn read_links(&mut self) {
@@ -195,16 +200,12 @@ impl Daemon {
     }
 
     fn serve_clients(&mut self) {
-        self.control.accept(self.host.users());
+        self.control.accept(self.host.tenants());
         for (socket, user) in self.links.visitors.drain(..) {
             self.control.admit(socket, user, self.host.users());
         }
         self.for_a_slice(usize::MAX, |daemon| {
-            let Some((asker, caller, request)) = daemon.control.next_request() else {
-                return false;
-            };
-            daemon.on_request(asker, caller, request);
-            !daemon.host.is_backlogged()
+            daemon.hear_control() && !daemon.host.is_backlogged()
         });
     }
 
@@ -389,7 +390,9 @@ impl Daemon {
             }
             Effect::Thaw { id, process } => self.host.on_thaw(id, process),
             Effect::Departed { id, process } => self.host.on_departed(id, process),
-            Effect::Restore { id, process, state } => self.host.on_restore(id, process, &state),
+            Effect::Restore { id, process, state } => {
+                self.host.on_restore(id, process, &state, &mut self.peers)
+            }
             Effect::Run { id, process } => self.host.on_run(id, process),
             Effect::Discard { id, process } => self.host.on_discard(id, process),
             Effect::MoveEnded { process, tag, outcome } => {

@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::time::Instant;
 
-use driftline_core::{Duty, Mark, ProcessId, Time};
+use driftline_core::{Duty, Mark, ProcessId, Shares, Time};
 
 use super::Daemon;
 use crate::Identity;
@@ -12,12 +13,25 @@ use crate::control::{
 };
 use crate::door::{InboundDoor, OutboundDoor};
 use crate::host::Newborn;
-use crate::users::{Owner, Use};
+use crate::users::{Owner, Use, Work};
 
 const AWAITING_ROLL_MAX: usize = 1024;
 
 impl Daemon {
-    pub(super) fn on_request(&mut self, asker: Asker, caller: Rc<Owner>, request: Request) {
+    /// Says whether there was anything to hear.
+    pub(super) fn hear_control(&mut self) -> bool {
+        let Some(began) = self.control.has_requests().then(Instant::now) else { return false };
+        let Some(heard) = self.control.listen() else { return false };
+        if let Some((asker, request)) = heard.request {
+            self.on_request(asker, heard.user.clone(), request);
+        }
+        if !self.host.users().is_admin(&heard.user) {
+            self.host.tenants().busy.note(heard.user.uid, Work::ControlRequests, began);
+        }
+        true
+    }
+
+    fn on_request(&mut self, asker: Asker, caller: Rc<Owner>, request: Request) {
         let allowed = self.authorise(&caller, request.right());
         if let Some(result) = allowed.and_then(|()| self.answer(asker, caller, request)).transpose()
         {
@@ -80,11 +94,17 @@ impl Daemon {
                 self.host.message(asker, process, message);
                 return Ok(None);
             }
-            Request::Move { .. } if self.turnstile.waiting() >= self.processes_max => {
+            Request::Move { .. } | Request::TryMove { .. }
+                if self.turnstile.waiting() >= self.processes_max =>
+            {
                 return Err(Refusal::Overloaded);
             }
             Request::Move { process, target } => {
                 self.host.ask_move(asker, &caller, process, target);
+                return Ok(None);
+            }
+            Request::TryMove { process, target } => {
+                self.host.try_move(asker, process, target);
                 return Ok(None);
             }
             Request::Kill(process) => {
@@ -146,17 +166,20 @@ impl Daemon {
     }
 
     fn call_roll(&mut self, asker: Asker, caller: &Owner) -> Result<(), Refusal> {
-        let share = if self.host.users().is_admin(caller) { 1 } else { 2 };
-        if self.awaiting_roll.len() >= AWAITING_ROLL_MAX / share {
+        let user = self.host.users().quota_of(caller).map(|_| caller.uid);
+        let users = self.awaiting_roll.iter().filter(|it| it.1.is_some());
+        let theirs = users.clone().filter(|it| it.1 == user).count();
+        let has_share = Shares::of(AWAITING_ROLL_MAX as u64).has_one_for(theirs, users.count());
+        if self.awaiting_roll.len() >= AWAITING_ROLL_MAX || (user.is_some() && !has_share) {
             return Err(Refusal::Overloaded);
         }
-        self.awaiting_roll.push(asker);
+        self.awaiting_roll.push((asker, user));
         self.arbiter.call_roll();
         Ok(())
     }
 
     pub(super) fn on_roll(&mut self, roll: &[MemberHealth]) {
-        let reply = |asker| Notice::Reply(asker, Ok(Response::Arbiter(roll.to_vec())));
+        let reply = |(asker, _)| Notice::Reply(asker, Ok(Response::Arbiter(roll.to_vec())));
         self.host.notices.extend(self.awaiting_roll.drain(..).map(reply));
     }
 
@@ -168,6 +191,7 @@ impl Daemon {
             marks,
             links: self.links.usage(&self.peers),
             host: self.host.usage(),
+            clients: self.clients.usage(),
             budget_bytes: self.budget_bytes,
             uptime: self.clock.now().since(Time(0)),
         }

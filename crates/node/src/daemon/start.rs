@@ -74,7 +74,8 @@ impl Daemon {
         let service = service.map(|it| it.on_joined(poll.registry())).transpose()?;
         info!(node = identity.name, %id, %address, "joined the cluster");
 
-        let liveness = Liveness::start(datagrams, keys, &mut peers, MainLoop::new(&poll, waker)?)?;
+        let liveness =
+            Liveness::start(datagrams, keys, &mut peers, MainLoop::new(&poll, waker.clone())?)?;
         let clock = Clock::new(poll.registry())?;
         let limits = Limits { budget_bytes, ..Limits::default() };
         let core = driftline_core::Config { id, limits, era, roster: peers.roster() };
@@ -86,7 +87,7 @@ impl Daemon {
             turnstile: Turnstile::default(),
             evacuation: None,
             links: Links::new(us, listener, liveness, registry()?, bounds.reassembly_bytes)?,
-            host: Host::new(identity, programs, registry()?, bounds.parked_bytes, users),
+            host: Host::new(identity, programs, registry()?, &bounds, users),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
             losses_told: 0,
             awaiting_roll: Vec::new(),
@@ -102,6 +103,7 @@ impl Daemon {
             stopping: false,
             service,
             poll,
+            waker,
             clock,
             peers,
             signs: Vec::new(),

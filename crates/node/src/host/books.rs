@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use driftline_core::{Call, CallError, CallId, ProcessId, Reply, Request};
+use driftline_core::{Call, CallError, CallId, MoveOutcome, ProcessId, Reply, Request};
 
 use super::Host;
 use crate::control::{HostUsage, ProcessInfo};
@@ -61,6 +61,14 @@ impl Books {
         }
     }
 
+    pub fn on_move_ended(&mut self, outcome: &MoveOutcome) {
+        match outcome {
+            MoveOutcome::Completed => self.usage.moves_completed += 1,
+            MoveOutcome::Refused(_) => self.usage.moves_refused += 1,
+            MoveOutcome::Unconfirmed => {}
+        }
+    }
+
     /// It has left, or goes on here.
     pub fn on_unfrozen(&mut self, entry: &mut Entry) {
         if let Some(since) = entry.frozen_at.take() {
@@ -99,6 +107,7 @@ impl Host {
             command: process.passport.command.clone(),
             moves: process.passport.moves,
             frozen: process.frozen.is_some(),
+            anchor: process.anchor(),
             owner: Some(process.passport.owner.uid),
             shared_with: process.passport.shared_with.to_vec(),
             pid,

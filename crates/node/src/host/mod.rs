@@ -4,6 +4,7 @@
 //! state always comes after the calls that it remembers having made.
 
 mod books;
+mod log;
 mod moves;
 mod owners;
 mod process;
@@ -21,13 +22,15 @@ use mio::Registry;
 use rustc_hash::FxHashMap;
 
 use self::books::Books;
+use self::log::{Change, Log};
 use self::moves::Moves;
 use self::process::{Body, Process, Wake};
 use crate::Identity;
 use crate::cgroup::Cgroups;
+use crate::config::Bounds;
 use crate::control::{Asker, Event, Notice, Refusal, Response};
 use crate::program::{Anchor, Context, Launch, Order, Program, Programs, Step};
-use crate::users::{Owner, Tenants, Users};
+use crate::users::{Owner, Tenants, Users, Work};
 
 /// With this many calls waiting for the core, timers and clients get only one go in each turn.
 const BACKLOG_MAX: usize = 256;
@@ -43,6 +46,7 @@ pub(crate) struct Host {
     cgroups: Cgroups,
     moves: Moves,
     books: Books,
+    log: Log,
     timers: BTreeSet<(Instant, ProcessId, u64)>,
     watchers: FxHashMap<usize, ProcessId>,
     watches_made: usize,
@@ -88,7 +92,7 @@ impl Host {
         identity: Identity,
         programs: Programs,
         registry: Registry,
-        parked_bytes_max: usize,
+        bounds: &Bounds,
         users: Users,
     ) -> Self {
         let host = Self {
@@ -97,15 +101,16 @@ impl Host {
             programs,
             registry,
             processes: FxHashMap::default(),
-            tenants: Tenants::new(users),
+            tenants: Tenants::new(users, bounds.processes - bounds.door_connections()),
             moves: Moves::default(),
             books: Books::new(),
+            log: Log::default(),
             timers: BTreeSet::new(),
             watchers: FxHashMap::default(),
             watches_made: 0,
             flushes: Vec::new(),
             parked_bytes: 0,
-            parked_bytes_max,
+            parked_bytes_max: bounds.parked_bytes,
             inputs: VecDeque::new(),
             notices: Vec::new(),
             evacuated: Vec::new(),
@@ -234,10 +239,12 @@ impl Host {
     fn start(&mut self, id: ProcessId) {
         let Some(process) = self.processes.get_mut(&id) else { return };
         if let Err(reason) = process.bear(&self.programs) {
-            complain!("cannot start `{}`: {reason}", process.passport.command);
+            let (user, command) = (process.passport.owner.uid, &process.passport.command);
+            complain!(user, "cannot start `{command}`: {reason}");
             return self.abort(id);
         }
         process.passport.started = true;
+        self.log.note(id, process, Change::Started);
         self.report(id, Step::Started);
         self.announce(Event::Started(id));
         self.run(id, |program, cx| program.start(cx));
@@ -299,8 +306,9 @@ impl Host {
 
     fn run(&mut self, id: ProcessId, callback: impl FnOnce(&mut dyn Program, &mut Context)) {
         let backlogged = self.is_backlogged();
-        let Some(Process { passport, body: Body::Alive(program), watch, cgroup, .. }) =
-            self.processes.get_mut(&id).or_else(|| self.moves.arriving(id))
+        let Some(Process {
+            passport, body: Body::Alive(program), watch, cgroup, has_place, ..
+        }) = self.processes.get_mut(&id).or_else(|| self.moves.arriving(id))
         else {
             return;
         };
@@ -318,7 +326,9 @@ impl Host {
             watch: watch.unwrap_or(self.watches_made),
             backlogged,
         };
+        let began = has_place.then(Instant::now);
         callback(program.as_mut(), &mut cx);
+        began.inspect(|&began| self.tenants.busy.note(cx.owner.uid, Work::Calls, began));
         for order in cx.orders {
             self.obey(id, order);
         }

@@ -3,7 +3,7 @@
 //! Most programs save and restore at once. One that stands for a process of the operating system
 //! answers later, and the core waits.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use driftline_core::{
@@ -12,6 +12,7 @@ use driftline_core::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Host;
+use super::log::Change;
 use super::process::{Body, Process};
 use crate::Identity;
 use crate::control::{Asker, EARLIER_MOVE_UNENDED, Event, Refusal, Response};
@@ -19,16 +20,29 @@ use crate::peers::Peers;
 use crate::program::{Pace, Step};
 use crate::users::{Owner, REASON_CHARS_MAX, visible};
 
+/// How the target of a trial calls it off.
+const TRIAL_PASSED: &str = "it was only a trial";
+
 #[derive(Default)]
 pub(super) struct Moves {
-    /// By the tag that the core will quote, each with the user whose turn it takes, if any.
-    asked: HashMap<u64, (Reason, Option<u32>)>,
+    /// By the tag that the core will quote.
+    asked: HashMap<u64, Asked>,
     tags_used: u64,
+    /// No other move of these is asked for until their trials end.
+    on_trial: HashSet<ProcessId>,
     arrivals: HashMap<ProcessId, Arrival>,
+}
+
+struct Asked {
+    process: ProcessId,
+    reason: Reason,
+    /// The user whose turn it takes, if any.
+    tenant: Option<u32>,
 }
 
 enum Reason {
     Client(Asker),
+    Trial(Asker),
     Placement(NodeId),
     Own,
     Drain,
@@ -61,6 +75,15 @@ impl Host {
         self.ask(id, target, Reason::Client(asker), tenant);
     }
 
+    pub fn try_move(&mut self, asker: Asker, id: ProcessId, target: NodeId) {
+        if self.moves.asked.values().any(|asked| asked.process == id) {
+            let outcome = MoveOutcome::Refused(MoveRefusal::AlreadyMoving);
+            return self.reply(asker, Ok(Response::Moved(outcome)));
+        }
+        self.ask(id, target, Reason::Trial(asker), None);
+        self.moves.on_trial.insert(id);
+    }
+
     /// The outcome goes to `evacuated`.
     pub fn evacuate(&mut self, id: ProcessId, target: NodeId) {
         self.ask(id, target, Reason::Drain, None);
@@ -89,7 +112,7 @@ impl Host {
             return self.report(id, Step::Move(attempt, step));
         };
         if let Some(process) = self.processes.get_mut(&id) {
-            process.bound_for = Some(target);
+            process.bound_for = Some((target, peers.find(target).map(|it| it.name.clone())));
         }
         if let Some(target) = peers.find(target) {
             self.report(id, Step::Begun(attempt, Identity::from(target)));
@@ -123,6 +146,7 @@ impl Host {
     pub(super) fn on_saved(&mut self, id: ProcessId, result: Result<(), String>) {
         let Some(process) = self.processes.get_mut(&id) else { return };
         let Some(attempt) = process.owes.take() else { return };
+        process.passport.is_on_trial = self.moves.on_trial.contains(&id);
         let state = result.and_then(|()| process.save()).map_err(fit_to_show);
         self.report(id, Step::Frozen(attempt, state.as_deref().map_or(0, xxh3_64)));
         self.inputs.push_back(Input::Frozen { id: attempt, state });
@@ -152,12 +176,13 @@ impl Host {
                 program.departed();
             }
             self.books.on_unfrozen(&mut process.books);
-            let went_to = process.bound_for;
+            self.log.note(id, process, Change::Left);
+            let went_to = process.bound_for.as_ref().map(|(node, _)| *node);
             self.remove(id, went_to);
         }
     }
 
-    pub fn on_restore(&mut self, attempt: MoveId, id: ProcessId, state: &Bytes) {
+    pub fn on_restore(&mut self, attempt: MoveId, id: ProcessId, state: &Bytes, peers: &mut Peers) {
         // Timers and sockets find a process by its identifier, so there can be only one of it. A
         // second comes only when word of how an earlier move ended is late.
         let made = match self.find(id) {
@@ -172,6 +197,7 @@ impl Host {
             }
         };
         (process.frozen, process.owes) = (Some(attempt), Some(attempt));
+        process.came_from = peers.find(attempt.0.birth).map(|it| it.name.clone());
         self.moves.arrivals.insert(id, Arrival { attempt, process, checksum: xxh3_64(state) });
         let mut pace = Pace::Now;
         self.run(id, |program, cx| pace = program.prepare(cx));
@@ -181,8 +207,10 @@ impl Host {
     }
 
     pub(super) fn on_restored(&mut self, id: ProcessId, result: Result<(), String>) {
-        let owed = self.moves.arriving(id).and_then(|process| process.owes.take());
-        let Some(attempt) = owed else { return };
+        let Some(process) = self.moves.arriving(id) else { return };
+        let Some(attempt) = process.owes.take() else { return };
+        let is_on_trial = process.passport.is_on_trial;
+        let result = if is_on_trial { result.and(Err(TRIAL_PASSED.to_owned())) } else { result };
         if result.is_ok() {
             self.report(id, Step::Restored(attempt));
         } else if let Some(arrival) = self.moves.take_arrival(attempt, id) {
@@ -198,6 +226,7 @@ impl Host {
         };
         process.frozen = None;
         let started = process.passport.started;
+        self.log.note(id, &process, Change::Arrived);
         self.processes.insert(id, process);
         self.report(id, Step::Arrived(attempt, checksum));
         if started {
@@ -215,9 +244,26 @@ impl Host {
     }
 
     pub fn on_move_ended(&mut self, id: ProcessId, tag: u64, outcome: MoveOutcome) {
-        let Some((reason, tenant)) = self.moves.asked.remove(&tag) else { return };
+        let Some(Asked { reason, tenant, .. }) = self.moves.asked.remove(&tag) else { return };
         self.inputs.extend(tenant.and_then(|uid| self.tenants.end_move(uid)));
+        if !matches!(reason, Reason::Placement(_) | Reason::Trial(_)) {
+            self.books.on_move_ended(&outcome);
+            if let (MoveOutcome::Refused(why), Some(process)) = (&outcome, self.processes.get(&id))
+            {
+                self.log.note(id, process, Change::Stayed(why));
+            }
+        }
+        self.conclude(id, reason, outcome);
+    }
+
+    fn conclude(&mut self, id: ProcessId, reason: Reason, outcome: MoveOutcome) {
         match reason {
+            Reason::Trial(asker) => {
+                self.moves.on_trial.remove(&id);
+                let passed = MoveOutcome::Refused(MoveRefusal::RestoreFailed(TRIAL_PASSED.into()));
+                let outcome = if outcome == passed { MoveOutcome::Completed } else { outcome };
+                self.reply(asker, Ok(Response::Moved(outcome)));
+            }
             Reason::Client(asker) => self.reply(asker, Ok(Response::Moved(outcome))),
             Reason::Placement(target) => {
                 self.announce(Event::Placed { process: id, target, outcome });
@@ -237,9 +283,16 @@ impl Host {
     }
 
     fn ask(&mut self, process: ProcessId, target: NodeId, reason: Reason, tenant: Option<u32>) {
+        if self.moves.on_trial.contains(&process) {
+            return self.conclude(
+                process,
+                reason,
+                MoveOutcome::Refused(MoveRefusal::AlreadyMoving),
+            );
+        }
         self.moves.tags_used += 1;
         let tag = self.moves.tags_used;
-        self.moves.asked.insert(tag, (reason, tenant));
+        self.moves.asked.insert(tag, Asked { process, reason, tenant });
         let begin = Input::Move { process, target, tag };
         self.inputs.extend(match tenant {
             Some(uid) => self.tenants.queue_move(uid, begin),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::books::Entry;
 use crate::cgroup::Lease;
 use crate::control::Asker;
-use crate::program::{Anchor, CLIENT, Launch, OFFERED, Program, Programs};
+use crate::program::{Anchor, Launch, Program, Programs, is_real};
 use crate::users::{Owner, Who};
 
 pub(super) struct Process {
@@ -22,8 +22,12 @@ pub(super) struct Process {
     pub frozen: Option<MoveId>,
     /// The move that waits for it to save or restore itself.
     pub owes: Option<MoveId>,
-    /// The target of its latest move from here.
-    pub bound_for: Option<NodeId>,
+    /// The target of its latest move from here, with its name.
+    pub bound_for: Option<(NodeId, Option<String>)>,
+    /// The name of the node that sent it here.
+    pub came_from: Option<String>,
+    /// It was made from a `Launch`.
+    pub has_been_launched: bool,
     pub timers: BTreeMap<u64, Instant>,
     /// What came for it while it could not run.
     pub parked: Vec<Wake>,
@@ -55,6 +59,8 @@ pub(super) struct Passport {
     pub command: String,
     pub moves: u32,
     pub started: bool,
+    /// The move is a trial, which the target is to call off once it has restored the process.
+    pub is_on_trial: bool,
     pub calls_made: u64,
     pub exit: Option<CallId>,
     pub spawns: BTreeMap<CallId, (Launch, Option<NodeId>)>,
@@ -71,18 +77,31 @@ pub(super) enum Wake {
 impl Passport {
     fn new(owner: Rc<Owner>, kind: String, command: String) -> Self {
         let (shared_with, moves, started, calls_made, exit, spawns) = Default::default();
-        Self { owner, shared_with, kind, command, moves, started, calls_made, exit, spawns }
+        Self {
+            owner,
+            shared_with,
+            kind,
+            command,
+            moves,
+            started,
+            is_on_trial: false,
+            calls_made,
+            exit,
+            spawns,
+        }
     }
 
     /// One of the operating system's, that is.
     pub fn stands_for_a_program(&self) -> bool {
-        self.kind == CLIENT || self.kind.starts_with(OFFERED)
+        is_real(&self.kind)
     }
 }
 
 impl Process {
     pub fn new(passport: Passport, body: Body) -> Self {
         Self {
+            has_been_launched: matches!(body, Body::Unborn(_)),
+            came_from: None,
             passport,
             body,
             frozen: None,
@@ -159,7 +178,7 @@ impl Process {
         } else {
             programs.launch(&passport.kind, rest)?
         };
-        Ok(Self::new(passport, Body::Alive(program)))
+        Ok(Self { has_been_launched: true, ..Self::new(passport, Body::Alive(program)) })
     }
 }
 

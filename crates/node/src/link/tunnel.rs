@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::{Entry, Ration};
-use driftline_core::NodeId;
+use driftline_core::{NodeId, Shares};
 use mio::net::UnixStream;
 use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::{SockRef, TcpKeepalive};
@@ -22,6 +22,7 @@ use super::fault::Fault;
 use super::handshake::{Errand, Handshake, Introduction, Progress};
 use super::session::{Received, Scratch};
 use crate::control::{Departing, Refusal};
+use crate::rota::Rota;
 use crate::sys;
 use crate::tcp::unless_blocked;
 use crate::users::Owner;
@@ -29,7 +30,7 @@ use crate::users::Owner;
 /// Enough for a few watchers of every node of a large cluster.
 const TUNNELS_MAX: usize = 8192;
 const TUNNELS_OF_A_USER_MAX: usize = 512;
-const TUNNELS_OF_USERS_MAX: usize = TUNNELS_MAX / 4;
+const TUNNELS_OF_USERS_MAX: usize = TUNNELS_MAX / 2;
 /// Each handshake takes time from the loop of the node that is dialled.
 const DIALS_AT_ONCE: u32 = 100;
 const DIAL_GAP: Duration = Duration::from_millis(10);
@@ -40,6 +41,8 @@ const KEEPALIVE: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 const RETRIES_MAX: u8 = 2;
 const WAKE: Token = Token(0);
+/// What one tunnel may carry each way before the others have their turns.
+const READS_PER_TURN: usize = 16;
 const READ_BYTES: usize = 16 << 10;
 
 /// The daemon's hold on the thread, which ends with it.
@@ -67,6 +70,8 @@ struct Splice {
     far: Box<Connection>,
     for_near: Vec<u8>,
     for_far: Vec<u8>,
+    /// Its turn ended before its sockets were drained, so no event will tell of the rest.
+    has_more: bool,
 }
 
 impl Tunnels {
@@ -137,6 +142,7 @@ struct Digger {
     orders: Receiver<Tunnel>,
     tunnels: HashMap<Token, Tunnel>,
     tokens_used: usize,
+    ready: Rota<Token>,
     scratch: Scratch,
 }
 
@@ -145,7 +151,8 @@ impl Digger {
         let (poll, (sender, orders)) = (Poll::new()?, mpsc::channel());
         let waker = Waker::new(poll.registry(), WAKE)?;
         let (tunnels, scratch) = Default::default();
-        let digger = Self { poll, orders, tunnels, tokens_used: 0, scratch };
+        let digger =
+            Self { poll, orders, tunnels, tokens_used: 0, ready: Rota::default(), scratch };
         thread::Builder::new().name("tunnels".into()).spawn(move || {
             digger.run().unwrap_or_else(|error| error!("lost every tunnel: {error}"));
         })?;
@@ -156,11 +163,15 @@ impl Digger {
         let mut events = Events::with_capacity(256);
         let mut sweep_at = Instant::now();
         loop {
-            match self.poll.poll(&mut events, (!self.tunnels.is_empty()).then_some(SWEEP)) {
+            let timeout = if self.ready.is_empty() { SWEEP } else { Duration::ZERO };
+            match self.poll.poll(&mut events, (!self.tunnels.is_empty()).then_some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
             }
-            events.iter().for_each(|event| self.advance(event.token()));
+            events.iter().for_each(|event| self.ready.push(event.token()));
+            for _ in 0..self.ready.len() {
+                self.ready.pop().into_iter().for_each(|token| self.advance(token));
+            }
             loop {
                 match self.orders.try_recv() {
                     Ok(tunnel) => self.admit(tunnel),
@@ -196,8 +207,9 @@ impl Digger {
     fn has_place_for(&self, user: Option<u32>) -> bool {
         let users = || self.tunnels.values().filter_map(|tunnel| tunnel.user);
         let is_within_bounds = |user| {
-            users().count() < TUNNELS_OF_USERS_MAX
-                && users().filter(|&it| it == user).count() < TUNNELS_OF_A_USER_MAX
+            let theirs = users().filter(|&it| it == user).count();
+            theirs < TUNNELS_OF_A_USER_MAX
+                && Shares::of(TUNNELS_OF_USERS_MAX as u64).has_one_for(theirs, users().count())
         };
         self.tunnels.len() < TUNNELS_MAX && user.is_none_or(is_within_bounds)
     }
@@ -206,6 +218,9 @@ impl Digger {
         if let Some(Tunnel { user, state }) = self.tunnels.remove(&token)
             && let Some(state) = state.advance(&mut self.scratch)
         {
+            if matches!(&state, State::Open(splice) if splice.has_more) {
+                self.ready.push(token);
+            }
             self.tunnels.insert(token, Tunnel { user, state });
         }
     }
@@ -272,12 +287,17 @@ impl Splice {
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
         SockRef::from(&far.session.socket).set_tcp_keepalive(&keepalive)?;
         SockRef::from(&far.session.socket).set_tcp_user_timeout(Some(SILENCE_MAX))?;
-        Ok(Self { near, far, for_near: Vec::new(), for_far })
+        Ok(Self { near, far, for_near: Vec::new(), for_far, has_more: false })
     }
 
     /// Neither side is read until the other has taken what came before.
     fn pump(&mut self, scratch: &mut Scratch) -> Result<(), Fault> {
-        while self.carry_out(scratch)? | self.carry_back(scratch)? {}
+        for _ in 0..READS_PER_TURN {
+            self.has_more = self.carry_out(scratch)? | self.carry_back(scratch)?;
+            if !self.has_more {
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! A user is only ever what the kernel says of a socket's other end. That goes with each process
 //! wherever it moves, and every node judges it again by its own settings.
 
+mod busy;
 mod names;
 mod tenants;
 mod warrant;
@@ -16,6 +17,7 @@ use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::busy::Work;
 pub(crate) use self::names::Use;
 pub(crate) use self::tenants::Tenants;
 pub use self::warrant::Warrant;
@@ -171,5 +173,8 @@ pub(crate) const REASON_CHARS_MAX: usize = 1000;
 
 /// A user's words go to the log and to administrators' terminals, so they lose their control characters.
 pub(crate) fn visible(text: &str, chars_max: usize) -> String {
-    text.chars().take(chars_max).map(|it| if it.is_control() { ' ' } else { it }).collect()
+    text.chars()
+        .take(chars_max)
+        .map(|it| if it.is_control() || it.is_whitespace() { ' ' } else { it })
+        .collect()
 }

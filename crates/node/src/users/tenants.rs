@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use driftline_core::Input;
+use driftline_core::{Input, Shares};
 use rustc_hash::FxHashMap;
 
+use super::busy::Busy;
 use super::{Owner, Users};
 
 /// Few moves leave a node at a time, and a user's program can make its own slow.
@@ -12,6 +13,9 @@ const MOVES_AT_ONCE: usize = 2;
 
 pub(crate) struct Tenants {
     pub users: Users,
+    pub busy: Busy,
+    places: Shares,
+    places_taken: usize,
     /// Only those with a quota, and with something here.
     tenants: FxHashMap<u32, Tenant>,
 }
@@ -24,8 +28,15 @@ struct Tenant {
 }
 
 impl Tenants {
-    pub fn new(users: Users) -> Self {
-        Self { users, tenants: FxHashMap::default() }
+    pub fn new(users: Users, processes_max: usize) -> Self {
+        let places = Shares::of(processes_max as u64);
+        Self {
+            users,
+            busy: Busy::default(),
+            places,
+            places_taken: 0,
+            tenants: FxHashMap::default(),
+        }
     }
 
     /// Whether the user may have one more process, besides `promised` that are not counted yet.
@@ -34,6 +45,9 @@ impl Tenants {
         match self.users.quota_of(user).map(|quota| quota.processes) {
             Some(max) if held + promised >= max => {
                 Err(format!("user {} is at the quota of {max} processes on this node", user.uid))
+            }
+            Some(_) if !self.places.has_one_for(held + promised, self.places_taken + promised) => {
+                Err(format!("the node's users have {} processes already", self.places_taken))
             }
             _ => Ok(()),
         }
@@ -45,12 +59,14 @@ impl Tenants {
         if counts {
             self.check_place(user, 0)?;
             self.change(user.uid, |tenant| tenant.processes += 1);
+            self.places_taken += 1;
         }
         Ok(counts)
     }
 
     pub fn give_back_place(&mut self, uid: u32) {
         self.change(uid, |tenant| tenant.processes -= 1);
+        self.places_taken -= 1;
     }
 
     pub fn has_many_moves_waiting(&self, uid: u32) -> bool {

@@ -4,7 +4,11 @@
 
 pub mod certificates;
 pub mod confinement;
+pub mod floods;
+pub mod hygiene;
 pub mod quotas;
+pub mod reports;
+pub mod reserves;
 pub mod siege;
 pub mod users;
 
@@ -207,5 +211,14 @@ impl Witness {
         self.goes_on();
         self.ending.store(true, Ordering::Relaxed);
         self.thread.join().unwrap()
+    }
+}
+
+/// Ends a flood, even if the test fails.
+struct End<'a>(&'a AtomicBool);
+
+impl Drop for End<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
     }
 }

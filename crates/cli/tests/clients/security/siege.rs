@@ -108,15 +108,6 @@ fn a_pipeline_outlasts_a_siege_of_every_port_and_socket() {
     }
 }
 
-/// Ends the siege, even if the test fails.
-struct End<'a>(&'a AtomicBool);
-
-impl Drop for End<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
-}
-
 type Rounds<'a> = &'a (dyn Fn(&mut dyn FnMut(usize)) + Sync);
 
 /// Holds many connections, and sends each the start of something long, a byte at a time.
