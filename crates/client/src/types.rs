@@ -34,6 +34,13 @@ pub enum Interest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ProcessId(pub(crate) u64, pub(crate) u64);
 
+impl ProcessId {
+    /// The node on which it began, and its serial number there.
+    pub fn numbers(self) -> (u64, u64) {
+        (self.0, self.1)
+    }
+}
+
 impl fmt::Display for ProcessId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:x}-{}", self.0, self.1)

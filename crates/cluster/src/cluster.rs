@@ -95,6 +95,11 @@ impl Cluster {
         self.layout.dir.path()
     }
 
+    /// What its nodes run.
+    pub fn binary(&self) -> &Path {
+        &self.layout.plan.binary
+    }
+
     pub fn size(&self) -> usize {
         self.machines.len()
     }

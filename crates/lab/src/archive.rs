@@ -1,6 +1,7 @@
 //! The files of one run's history: one for each start of each node, and each thread of the harness.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -34,11 +35,16 @@ impl Archive {
 
     /// Names a new file.
     pub fn assign(&self, node: Node) -> Result<Assignment, BenchError> {
-        let maker = self.assigned.replace(self.assigned.get() + 1);
-        if maker >= Numbering::MAKERS_MAX {
+        Ok(Assignment { node, maker: self.reserve(1)?.start })
+    }
+
+    /// Sets aside so many makers of records' ids, for processes that make their own files.
+    pub fn reserve(&self, makers: u32) -> Result<Range<u32>, BenchError> {
+        let first = self.assigned.replace(self.assigned.get().saturating_add(makers));
+        if self.assigned.get() > Numbering::MAKERS_MAX {
             return Err(BenchError::TooManyStarts(Numbering::MAKERS_MAX));
         }
-        Ok(Assignment { node, maker })
+        Ok(first..first + makers)
     }
 
     /// A new file for a thread of the harness.

@@ -63,7 +63,7 @@ pub enum BenchError {
     Opening(String),
     #[error("node n{node} failed the harness: {problem}")]
     Node { node: u32, problem: String },
-    #[error("nodes may be started at most {0} times in a run; restart fewer")]
+    #[error("a run may have at most {0} starts of nodes and real sources, together")]
     TooManyStarts(u32),
     #[error("{0}")]
     Machines(String),
@@ -84,6 +84,10 @@ pub fn bench(mut options: BenchOptions) -> Result<Report, BenchError> {
     }
     if options.machines.is_some() && !workload.faults.is_empty() {
         let problem = "on other machines the faults are yours to make; leave out every [[fault]]";
+        return Err(BenchError::Machines(problem.to_owned()));
+    }
+    if options.machines.is_some() && workload.has_real_processes() {
+        let problem = "other machines start no real processes; leave out every `program`";
         return Err(BenchError::Machines(problem.to_owned()));
     }
     let network = faults::network(&workload, options.delay)?;
@@ -191,7 +195,8 @@ fn drive(
     let times = reading_times(workload, timeline);
     thread::scope(|scope| {
         let (running, abort) = mpsc::channel();
-        let meter = scope.spawn(move || meter::measure(cluster, &times, &abort));
+        let meter = scope
+            .spawn(move || meter::measure(cluster, workload.has_real_processes(), &times, &abort));
         let (sampling, abort) = mpsc::channel();
         // Sampling costs the nodes a little, which a run that measures speed should not pay.
         let sampler = cluster

@@ -26,6 +26,6 @@ pub use machines::{
     AgentOptions, CERTIFICATE_NAME as BENCH_CERTIFICATE_NAME, MachinesOptions,
     serve as serve_benches,
 };
-pub use process::{Tally, register};
+pub use process::{REAL_PROCESS_ARGUMENT, Tally, register, run_real_process};
 pub use spawn::{PipelinePlan, SpawnError, spawn_pipeline, tally};
 pub use workload::Scale;

@@ -2,7 +2,7 @@
 //!
 //! A node that is killed takes with it the CPU that it used since the last sample, a second at most.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
@@ -55,7 +55,12 @@ pub struct Gauge {
 }
 
 /// Returns at the last of `times`, or as soon as the sender of `abort` is dropped.
-pub fn measure(cluster: Option<&Cluster>, times: &[Nanos], abort: &Receiver<()>) -> Readings {
+pub fn measure(
+    cluster: Option<&Cluster>,
+    has_real_processes: bool,
+    times: &[Nanos],
+    abort: &Receiver<()>,
+) -> Readings {
     let mut meter = Meter::default();
     for (index, &time) in times.iter().enumerate() {
         loop {
@@ -68,7 +73,14 @@ pub fn measure(cluster: Option<&Cluster>, times: &[Nanos], abort: &Receiver<()>)
             let pids = cluster.map(pids).unwrap_or_default();
             let cpu = meter.gauge.cpu(&pids);
             if next == time {
-                meter.note_cpu(cpu);
+                let (programs_cpu, programs) =
+                    cluster.filter(|_| has_real_processes).map(programs).unwrap_or_default();
+                meter.note_cpu(cpu, programs_cpu);
+                // Reading the memory of thousands is too slow to be done while waits are measured.
+                if index + 1 == times.len() {
+                    meter.readings.harness.memory_bytes_peak +=
+                        programs.into_iter().map(pss_bytes).sum::<u64>();
+                }
             }
             meter.sample_memory(&pids);
             if next == time {
@@ -88,6 +100,29 @@ fn pids(cluster: &Cluster) -> Vec<u32> {
     nodes.chain(cluster.arbiter_pids()).collect()
 }
 
+/// The CPU of all the programs that the nodes have started, and the pids of those that still run.
+fn programs(cluster: &Cluster) -> (Duration, Vec<u32>) {
+    // In `stat`, counting from the first field after the command.
+    const PARENT: usize = 1;
+    const TICKS_OF_ENDED_CHILDREN: [usize; 2] = [13, 14];
+    let nodes: BTreeSet<u64> =
+        cluster.daemon_pids().into_iter().map(|(_, pid)| pid.into()).collect();
+    let (mut ticks, mut running) = (0, Vec::new());
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    for pid in entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok()) {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+        let fields = stat.rsplit(") ").next().unwrap_or_default();
+        let field = |at| fields.split(' ').nth(at).and_then(|it| it.parse().ok()).unwrap_or(0);
+        if nodes.contains(&pid.into()) {
+            ticks += TICKS_OF_ENDED_CHILDREN.into_iter().map(field).sum::<u64>();
+        } else if nodes.contains(&field(PARENT)) {
+            running.push(pid);
+        }
+    }
+    let ended = Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32;
+    (ended + running.iter().copied().map(cpu_time).sum::<Duration>(), running)
+}
+
 fn packets() -> Option<Packets> {
     let table = fs::read_to_string("/proc/thread-self/net/snmp").ok()?;
     // Each protocol has a line of names and then a line of numbers.
@@ -101,10 +136,13 @@ fn packets() -> Option<Packets> {
 }
 
 impl Meter {
-    fn note_cpu(&mut self, cpu: Duration) {
+    fn note_cpu(&mut self, cpu: Duration, programs_cpu: Duration) {
         let arbiter = embedded_arbiter_cpu();
         self.readings.cluster.cpu.push(cpu + arbiter);
-        self.readings.harness.cpu.push(cpu_time(std::process::id()).saturating_sub(arbiter));
+        self.readings
+            .harness
+            .cpu
+            .push(cpu_time(std::process::id()).saturating_sub(arbiter) + programs_cpu);
     }
 
     fn sample_memory(&mut self, pids: &[u32]) {

@@ -134,6 +134,7 @@ impl PipelinePlan {
                 },
                 arrivals: arrivals.take(),
                 pace: None,
+                real: None,
             };
             (brief, node)
         };

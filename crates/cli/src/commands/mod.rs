@@ -75,6 +75,9 @@ pub enum Command {
     /// What a node starts to become a user's program
     #[command(name = driftline_node::clients::USHER_ARGUMENT, hide = true)]
     Usher,
+    /// What a node starts as a stage of a workload that asks for real processes
+    #[command(name = driftline_lab::REAL_PROCESS_ARGUMENT, hide = true)]
+    BenchProcess,
 }
 
 impl Command {
@@ -113,6 +116,7 @@ impl Command {
             Self::Config(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::Manual(args) => args.run(),
+            Self::BenchProcess => Ok(driftline_lab::run_real_process()?),
             Self::Usher => Ok(driftline_node::clients::usher()?),
             Self::Warden => Ok(driftline_stage::attend()?),
         }

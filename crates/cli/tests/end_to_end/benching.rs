@@ -276,3 +276,34 @@ fn a_history_checked_in_shards_gets_the_verdict_that_it_gets_whole() {
         assert_eq!(whole.0.is_empty(), is_clean);
     }
 }
+
+#[test]
+fn real_processes_carry_a_workload_and_move() {
+    let workload = r#"
+        nodes = 4
+        warmup_s = 0.5
+        duration_s = 4
+        group = [
+            { name = "chain", kind = "pipeline", program = "rust", count = 3, stages = 3, rate = 200 },
+            { name = "queue", kind = "shared", program = "rust", sources = 2, sinks = 2, rate = 100 },
+        ]
+        move = [{ rate = 10, until_s = 2 }]
+    "#;
+    let sandbox = Sandbox::new();
+    let mut pids = std::collections::BTreeSet::new();
+    let report = std::thread::scope(|scope| {
+        let run = scope.spawn(|| sandbox.bench(workload, ""));
+        while !run.is_finished() {
+            let real =
+                sandbox.processes().into_iter().filter(|it| it.command.contains("bench-process"));
+            pids.extend(real.map(|process| process.pid.as_raw_pid()));
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        run.join().unwrap()
+    });
+    assert_eq!(count(&report, "/moves/completed"), 20);
+    assert!(pids.len() > 13, "each move starts another process: {pids:?}");
+    assert!(count(&report, "/writes/wait_meeting_move/count") > 0);
+    assert!(count(&report, "/writes/wait/max") > 0, "every write was read");
+    assert!((1_700..2_300).contains(&count(&report, "/writes/saved")), "{}", report["writes"]);
+}

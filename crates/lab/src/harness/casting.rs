@@ -1,11 +1,17 @@
 //! Turns a group into briefs for its processes, and deals them over its nodes.
 
+use std::ops::Range;
+use std::path::PathBuf;
+
+use driftline_cluster::Cluster;
 use driftline_history::Records;
 
 use super::world::{MemberId, World};
-use crate::process::{Arrivals, Brief, Pace, Part};
+use crate::BenchError;
+use crate::archive::Archive;
+use crate::process::{Arrivals, Brief, Pace, Part, Real};
 use crate::random::Random;
-use crate::workload::{Role, Shape, instance_name};
+use crate::workload::{Role, Shape, Workload, instance_name};
 
 const READ_BYTES: u32 = 65_536;
 
@@ -14,11 +20,28 @@ pub struct Casting {
     records: Records,
     /// For each group, the nodes that have not been dealt to in this round.
     decks: Vec<Vec<u32>>,
+    /// `None` on other machines, which start no real processes.
+    binary_and_dir: Option<(PathBuf, PathBuf)>,
+    /// For the records of real sources. One is used again only if an instance has failed.
+    makers: std::iter::Cycle<Range<u32>>,
 }
 
 impl Casting {
-    pub fn new(random: Random, records: Records, groups: usize) -> Self {
-        Self { random, records, decks: vec![Vec::new(); groups] }
+    pub fn new(
+        workload: &Workload,
+        (random, records): (Random, Records),
+        cluster: Option<&Cluster>,
+        archive: &Archive,
+    ) -> Result<Self, BenchError> {
+        let real = workload.groups.iter().filter(|group| group.is_real());
+        let sources = real.map(|group| group.count * group.shape().sources()).sum();
+        Ok(Self {
+            random,
+            records,
+            decks: vec![Vec::new(); workload.groups.len()],
+            binary_and_dir: cluster.map(|it| (it.binary().to_owned(), it.dir().to_owned())),
+            makers: archive.reserve(sources)?.cycle(),
+        })
     }
 
     /// `None` if every node of the group's range is killed.
@@ -63,6 +86,16 @@ impl Casting {
             part,
             arrivals: (role == Role::Source).then(|| Box::new(Arrivals::of(group, random))),
             pace: pace.map(Box::new),
+            real: group.is_real().then(|| self.real(world, member)).flatten().map(Box::new),
         }
+    }
+
+    fn real(&mut self, world: &World, member: MemberId) -> Option<Real> {
+        let (binary, cluster_dir) = self.binary_and_dir.clone()?;
+        let slot = world.slot(member);
+        let group = &world.workload.groups[slot.group];
+        let rate = group.instance_rates()[slot.rank] / f64::from(group.shape().sources());
+        let maker = if world[member].role == Role::Source { self.makers.next()? } else { 0 };
+        Some(Real { binary, cluster_dir, rate, maker })
     }
 }

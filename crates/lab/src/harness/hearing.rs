@@ -12,6 +12,13 @@ use crate::BenchError;
 use crate::process::{Mail, News, decode};
 use crate::workload::Slot;
 
+/// What has been heard of a real process that is starting.
+#[derive(Clone, Copy)]
+pub(super) enum Unmatched {
+    Is(MemberId),
+    StartedOn(u32),
+}
+
 impl Harness<'_> {
     pub(super) fn hear(&mut self, node: u32) -> Result<(), BenchError> {
         while let Some(heard) = self.rig.control.hear(node) {
@@ -93,6 +100,9 @@ impl Harness<'_> {
                     self.population.gone(&mut self.rig, member);
                 }
             }
+            Event::Started(process) if self.rig.world.workload.has_real_processes() => {
+                self.on_half_heard(process, Unmatched::StartedOn(node));
+            }
             Event::Started(_) | Event::Placed { .. } => {}
         }
         Ok(())
@@ -104,6 +114,11 @@ impl Harness<'_> {
             News::Running { member } => {
                 if let Some(member) = world.member_numbered(member) {
                     self.on_running(node, member, process);
+                }
+            }
+            News::Spawned { member, child } => {
+                if let Some(member) = world.member_numbered(member) {
+                    self.on_half_heard(child, Unmatched::Is(member));
                 }
             }
             News::LaunchFailed { member, reason } => {
@@ -119,6 +134,16 @@ impl Harness<'_> {
             News::Tally(_) => {}
         }
         Ok(())
+    }
+
+    fn on_half_heard(&mut self, process: ProcessId, heard: Unmatched) {
+        match (self.unmatched.remove(&process), heard) {
+            (Some(Unmatched::Is(member)), Unmatched::StartedOn(node))
+            | (Some(Unmatched::StartedOn(node)), Unmatched::Is(member)) => {
+                self.on_running(node, member, process)
+            }
+            _ => drop(self.unmatched.insert(process, heard)),
+        }
     }
 
     fn on_running(&mut self, node: u32, member: MemberId, process: ProcessId) {

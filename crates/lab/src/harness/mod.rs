@@ -18,8 +18,10 @@ mod rig;
 mod vitals;
 mod world;
 
+use driftline_core::ProcessId;
 use driftline_history::{Nanos, Node, Records, What};
 use driftline_node::control::Request;
+use rustc_hash::FxHashMap;
 
 pub use drain::{Drained, HUNG_AFTER};
 pub use marks::Counts;
@@ -27,6 +29,7 @@ pub use marks::Counts;
 use self::casting::Casting;
 use self::control::{Asked, Control};
 use self::doors::Doors;
+use self::hearing::Unmatched;
 use self::marks::Marks;
 use self::mover::Mover;
 use self::population::Population;
@@ -39,7 +42,7 @@ use crate::clients::{Clients, Order, Visit};
 use crate::clock::{MILLISECOND, Poller, SECOND, Timeline, nanos, now, seconds};
 use crate::faults::{Faults, Outage};
 use crate::overload::Overload;
-use crate::process::{Due, Surge};
+use crate::process::{Due, Real, Surge, TIMELINE_POLL};
 use crate::progress::Progress;
 use crate::random::Random;
 use crate::site::Site;
@@ -61,6 +64,8 @@ pub struct Harness<'w> {
     doors: Doors,
     marks: Marks,
     vitals: Vitals,
+    /// Half of what shows a real process to be running: its launcher's word, or its node's.
+    unmatched: FxHashMap<ProcessId, Unmatched>,
 }
 
 /// What the harness saw that the history does not hold.
@@ -109,7 +114,7 @@ impl<'w> Harness<'w> {
     ) -> Result<Self, BenchError> {
         let (mut random, records) = (Random::new(seed), Records::new(seed));
         let world = World::new(workload);
-        let casting = Casting::new(random.fork(), records, workload.groups.len());
+        let casting = Casting::new(workload, (random.fork(), records), site.cluster(), archive)?;
         let population = Population::new(workload, casting, random.fork(), world.slots().collect());
         let mover = Mover::new(workload, &mut random);
         let doors = Doors::new(&world, random.fork());
@@ -132,7 +137,19 @@ impl<'w> Harness<'w> {
         };
         let (poller, marks) = (Poller::new()?, Marks::new(workload.nodes));
         let vitals = Vitals::new(workload.nodes, archive.record_outside()?);
-        Ok(Self { site, archive, progress, poller, rig, population, mover, doors, marks, vitals })
+        Ok(Self {
+            site,
+            archive,
+            progress,
+            poller,
+            rig,
+            population,
+            mover,
+            doors,
+            marks,
+            vitals,
+            unmatched: FxHashMap::default(),
+        })
     }
 
     /// Opens every group, and sets the time at which the load begins.
@@ -149,10 +166,15 @@ impl<'w> Harness<'w> {
                 self.rig.ledger.opening / self.rig.world.running_count().max(1) as Nanos;
         }
         // Every source must have been told before its first arrival is due.
-        let start = now() + 100 * MILLISECOND + 3_000 * self.rig.world.running_count() as Nanos;
+        let real = self.site.cluster().filter(|_| workload.has_real_processes());
+        let notice = 100 * MILLISECOND + if real.is_some() { 4 * TIMELINE_POLL } else { 0 };
+        let start = now() + notice + 3_000 * self.rig.world.running_count() as Nanos;
         let zero = start + nanos(workload.warmup_s);
         let timeline = Timeline { start, zero, end: zero + nanos(workload.duration_s) };
         self.rig.timeline = Some(timeline);
+        if let Some(cluster) = real {
+            Real::announce(cluster.dir(), timeline, Surge::of(workload, timeline))?;
+        }
         Ok(timeline)
     }
 

@@ -1,11 +1,12 @@
 //! What a simulated process is told at its launch and later, and what it tells the harness.
 
+use driftline_core::ProcessId;
 use driftline_history::{Nanos, Records};
 use driftline_node::program::Launch;
 use serde::{Deserialize, Serialize};
 
 use super::simulated::Simulated;
-use super::{Arrivals, Pace, Surge, encode};
+use super::{Arrivals, Pace, Real, Surge, encode};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Brief {
@@ -22,6 +23,8 @@ pub struct Brief {
     pub arrivals: Option<Box<Arrivals>>,
     /// Only for sinks that have limits.
     pub pace: Option<Box<Pace>>,
+    /// Only for processes of the operating system.
+    pub real: Option<Box<Real>>,
 }
 
 /// What the process does with the descriptors that it is given.
@@ -68,6 +71,11 @@ pub enum News {
     Running {
         member: u32,
     },
+    /// A launcher has spawned this member as a real process, which cannot speak for itself.
+    Spawned {
+        member: u32,
+        child: ProcessId,
+    },
     /// These writes will never be made, because their stream failed first.
     Abandoned {
         label: u32,
@@ -93,6 +101,10 @@ pub struct Tally {
 impl Brief {
     /// `command` is what `ps` shows.
     pub fn launch(&self, command: String) -> Launch {
+        if let Some(real) = &self.real {
+            let descriptors = if matches!(self.part, Part::Relay) { 2 } else { 1 };
+            return real.launch(self, descriptors, command);
+        }
         Launch { kind: Simulated::KIND.to_owned(), command, arguments: encode(self) }
     }
 }

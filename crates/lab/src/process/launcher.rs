@@ -41,7 +41,9 @@ enum Purpose {
     Share {
         with: usize,
     },
-    Spawn,
+    Spawn {
+        child: usize,
+    },
     Exit,
 }
 
@@ -118,7 +120,7 @@ impl Launcher {
             let (launch, node) =
                 (brief.launch(format!("{} {position}", self.blueprint.name)), *node);
             self.awaited += 1;
-            self.caller(cx).spawn(Purpose::Spawn, give, launch, node);
+            self.caller(cx).spawn(Purpose::Spawn { child: position }, give, launch, node);
         }
     }
 
@@ -148,6 +150,11 @@ impl Program for Launcher {
             }
             (Purpose::Share { with }, Ok(Reply::Opened(end))) => {
                 self.gifts[with].push(end.descriptor)
+            }
+            (Purpose::Spawn { child: position }, Ok(Reply::Spawned(child))) => {
+                if let Brief { member, real: Some(_), .. } = self.blueprint.children[position].0 {
+                    self.caller(cx).tell(&News::Spawned { member, child });
+                }
             }
             (_, Ok(_)) => {}
             (_, Err(error)) => {

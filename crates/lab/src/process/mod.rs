@@ -4,6 +4,8 @@
 //! A `Launcher` makes an instance's streams and places its processes. Each of those is a
 //! `Simulated`: some `Lane`s, `Arrivals` if it is a source, a `Pace` if it is a limited sink, and an
 //! `Acceptor` if it is a worker. The node's `Scribe` records what they all do.
+//!
+//! A group may ask for `Real` processes instead, which run outside the node and record for themselves.
 
 mod acceptor;
 mod arrivals;
@@ -14,6 +16,7 @@ mod lane;
 mod launcher;
 mod pace;
 mod purpose;
+mod real;
 mod scribe;
 mod simulated;
 
@@ -30,6 +33,8 @@ pub use brief::Tally;
 pub(crate) use brief::{Brief, Due, Mail, News, Part};
 pub(crate) use launcher::Blueprint;
 pub(crate) use pace::Pace;
+pub use real::{REAL_PROCESS_ARGUMENT, run_real_process};
+pub(crate) use real::{Real, TIMELINE_POLL};
 pub(crate) use scribe::{Assignment, Numbering, Recording, clock_in, history_in};
 
 use self::launcher::Launcher;

@@ -30,6 +30,7 @@ pub struct Recording {
 }
 
 /// Makes records' ids, which hold their maker, a serial number, and whether the record is a probe.
+#[derive(Serialize, Deserialize)]
 pub struct Numbering {
     maker: u32,
     made: u64,
@@ -52,7 +53,7 @@ impl Assignment {
     pub fn open(&self, archive: &Path) -> io::Result<Recording> {
         let path = archive.join(format!("{}-{:?}", self.maker, self.node));
         let recorder = Recorder::create(&path, self.node)?;
-        Ok(Recording { recorder, numbering: Numbering { maker: self.maker, made: 0 } })
+        Ok(Recording { recorder, numbering: Numbering::of(self.maker) })
     }
 }
 
@@ -69,6 +70,10 @@ impl Recording {
 impl Numbering {
     const SERIAL_BITS: u32 = 27;
     pub const MAKERS_MAX: u32 = 1 << (RecordId::BITS - Self::SERIAL_BITS - 1);
+
+    pub fn of(maker: u32) -> Self {
+        Self { maker, made: 0 }
+    }
 
     /// Repeats after 134 million, which is more than a history can hold of one node.
     pub fn next(&mut self, probe: bool) -> RecordId {
@@ -123,7 +128,7 @@ impl Scribe {
 }
 
 /// The nodes of a local cluster are named `n0`, `n1` and so on.
-fn number(name: &str) -> Node {
+pub(super) fn number(name: &str) -> Node {
     name.strip_prefix('n').and_then(|digits| digits.parse().ok()).map_or(Node::OUTSIDE, Node)
 }
 

@@ -40,6 +40,19 @@ pub struct Group {
     pub on: Option<NodeRange>,
     #[serde(default)]
     pub together: bool,
+    #[serde(default)]
+    pub program: Program,
+}
+
+/// What a group's processes are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Program {
+    /// They run inside their nodes.
+    #[default]
+    Simulated,
+    /// Each is a process of the operating system, on the Rust client library.
+    Rust,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -85,6 +98,10 @@ impl Group {
     /// Whether writes wait by design here, which leaves them out of the top-level waits.
     pub fn is_back_pressured(&self) -> bool {
         self.bulk || self.read_bytes_s.is_some() || self.stall_s.is_some()
+    }
+
+    pub fn is_real(&self) -> bool {
+        self.program != Program::Simulated
     }
 
     /// Each instance's arrivals a second, by rank.

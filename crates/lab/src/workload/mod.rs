@@ -10,7 +10,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-pub use group::{Group, GroupKind, RECORD_BYTES_MIN, Role, Shape};
+pub use group::{Group, GroupKind, Program, RECORD_BYTES_MIN, Role, Shape};
 pub use plan::{
     Destination, Eligibility, FaultKind, FaultPlan, MovePlan, Pick, Schedule, Traffic, Victim,
 };
@@ -105,6 +105,10 @@ impl Workload {
             Some(later) => Schedule { at_s: usual.at_s.max(until_s), ..usual }.firing_s(later),
             None => surge.firing_s(index),
         }
+    }
+
+    pub fn has_real_processes(&self) -> bool {
+        self.groups.iter().any(Group::is_real)
     }
 
     /// The nodes over which `group` is dealt.

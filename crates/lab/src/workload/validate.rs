@@ -88,7 +88,26 @@ fn group(workload: &Workload, group: &Group) -> Checked {
         "`state_bytes` may be at most {STATE_BYTES_MAX}"
     );
     group.life_s.map_or(Ok(()), |life_s| positive("life_s", life_s))?;
+    if group.is_real() {
+        real_processes(workload, group)?;
+    }
     range(workload, "on", group.on)
+}
+
+/// Real processes get no mail from the harness, and do not stop or die with their nodes.
+fn real_processes(workload: &Workload, group: &Group) -> Checked {
+    require!(
+        matches!(group.kind, GroupKind::Pipeline | GroupKind::Shared),
+        "`program` is only for pipeline and shared groups"
+    );
+    require!(
+        group.life_s.or(group.read_bytes_s).is_none() && group.stall_s.is_none(),
+        "real processes take no `life_s`, `read_bytes_s` or `stall_s`"
+    );
+    let probes = |plan: &MovePlan| plan.probe && plan.eligibility().admits_group(&group.name);
+    require!(!workload.moves.iter().any(probes), "moves of real processes take no `probe`");
+    require!(workload.faults.is_empty(), "a workload with real processes takes no [[fault]]");
+    Ok(())
 }
 
 fn shape(group: &Group) -> Checked {

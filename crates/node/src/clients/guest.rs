@@ -246,15 +246,13 @@ impl Guest {
     }
 
     fn spawn(&mut self, cx: &mut Context, give: Vec<Descriptor>, on: Option<String>, it: Command) {
-        let (command, calls) = (title(&it), Calls::inheriting(give.len()));
-        let papers = Papers { command: Some(it), inherited: give.len() as u64, calls };
-        let arguments: Bytes = postcard::to_stdvec(&papers).expect("papers can be encoded").into();
+        let child = launch(it, give.len());
         let find = |name: String| {
             let message = format!("no node is named `{name}`; `driftline nodes` lists them");
             self.commons.names.find(&name).ok_or(Failure(Cause::NoSuchNode, message))
         };
         let target = on.map(find).transpose();
-        self.bear(cx, give, Launch { kind: CLIENT.to_owned(), command, arguments }, target);
+        self.bear(cx, give, child, target);
     }
 
     fn bear(
@@ -457,6 +455,14 @@ impl Drop for Guest {
     fn drop(&mut self) {
         self.commons.accounts.borrow_mut().write_off(&self.papers.calls);
     }
+}
+
+/// How to start `command` as a client that is given so many descriptors.
+pub fn launch(command: Command, inherited: usize) -> Launch {
+    let (title, calls) = (title(&command), Calls::inheriting(inherited));
+    let papers = Papers { command: Some(command), inherited: inherited as u64, calls };
+    let arguments = postcard::to_stdvec(&papers).expect("papers can be encoded").into();
+    Launch { kind: CLIENT.to_owned(), command: title, arguments }
 }
 
 /// What `ps` shows.

@@ -23,6 +23,7 @@ use mio::Registry;
 
 use self::account::Accounts;
 use self::guest::Guest;
+pub use self::guest::launch;
 pub use self::message::Message;
 pub use self::usher::{USHER_ARGUMENT, usher};
 use crate::control::{ClientUsage, Refusal};
