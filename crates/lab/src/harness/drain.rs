@@ -42,8 +42,10 @@ impl Harness<'_> {
         self.rig.draining = true;
         self.rig.faults.end();
         self.rig.clients.order(Order::End);
-        let closing = self.close_streams(end)?;
-        let usual = end + closing + HUNG_AFTER;
+        for member in self.rig.world.running().collect::<Vec<_>>() {
+            population::wind_down(&mut self.rig, member, end);
+        }
+        let usual = end + HUNG_AFTER;
         let latest = usual.max(end + patience.unwrap_or(BACKLOG_TIMES_MAX * (end - start)));
         let limits = Limits { usual, latest, load_began: start };
         self.drain_until(&limits, |it| it.rig.clients.are_finished())?;
@@ -62,23 +64,6 @@ impl Harness<'_> {
         ledger.drain.late_exits.retain(|_, exits| exits.last().is_some_and(|&at| at > usual));
         ledger.drain.took = now() - end;
         Ok(())
-    }
-
-    /// Returns how long that was meant to take.
-    fn close_streams(&mut self, end: Nanos) -> Result<Nanos, BenchError> {
-        // Closing every stream at once is a burst that a real network does not carry. There they
-        // close at the pace at which they opened.
-        let mut members: Vec<_> = self.rig.world.running().collect();
-        // That interleaves sources and sinks, instance by instance.
-        members.sort_unstable();
-        let (pause, closing) = (self.rig.pace, self.rig.pace * members.len() as Nanos);
-        for (turn, member) in (0..).zip(members) {
-            if end + turn * pause > now() {
-                self.turn_until(end + turn * pause, |_| false)?;
-            }
-            population::wind_down(&mut self.rig, member, end);
-        }
-        Ok(closing)
     }
 
     /// Returns whether `done` held before the limit, which progress after an overload moves.

@@ -63,10 +63,10 @@ impl Harness<'_> {
             }
             (Asked::Launcher(instance), Err(refusal)) => {
                 let first = rig.world[instance].members[0];
-                self.on_failed_launch(first, refusal.to_string())?;
+                self.on_failed_launch(first, refusal.to_string());
             }
             (Asked::Worker(worker), Err(refusal)) => {
-                self.on_failed_launch(worker, refusal.to_string())?
+                self.on_failed_launch(worker, refusal.to_string())
             }
             (
                 Asked::Subscription | Asked::History | Asked::Launcher(_) | Asked::Worker(_),
@@ -86,7 +86,7 @@ impl Harness<'_> {
         match event {
             Event::Emitted { process, data } => {
                 let news = decode(&data).map_err(|problem| BenchError::Node { node, problem })?;
-                return self.on_news(node, process, news);
+                self.on_news(node, process, news);
             }
             Event::Arrived { process, .. } => {
                 if let Some(member) = self.rig.world.member_of(process) {
@@ -108,7 +108,7 @@ impl Harness<'_> {
         Ok(())
     }
 
-    fn on_news(&mut self, node: u32, process: ProcessId, news: News) -> Result<(), BenchError> {
+    fn on_news(&mut self, node: u32, process: ProcessId, news: News) {
         let world = &self.rig.world;
         match news {
             News::Running { member } => {
@@ -123,7 +123,7 @@ impl Harness<'_> {
             }
             News::LaunchFailed { member, reason } => {
                 if let Some(member) = world.member_numbered(member) {
-                    self.on_failed_launch(member, reason)?;
+                    self.on_failed_launch(member, reason);
                 }
             }
             News::Abandoned { label, writes } => {
@@ -133,7 +133,6 @@ impl Harness<'_> {
             }
             News::Tally(_) => {}
         }
-        Ok(())
     }
 
     fn on_half_heard(&mut self, process: ProcessId, heard: Unmatched) {
@@ -170,13 +169,10 @@ impl Harness<'_> {
         }
     }
 
-    /// Under load a launch may fail, and is repeated. Before the load, the workload is too large.
-    fn on_failed_launch(&mut self, member: MemberId, reason: String) -> Result<(), BenchError> {
-        if self.rig.timeline.is_none() {
-            return Err(BenchError::Opening(format!("{}: {reason}", self.describe(member))));
-        }
+    /// An overloaded node may refuse a launch, which is then repeated.
+    fn on_failed_launch(&mut self, member: MemberId, reason: String) {
+        self.last_refusal = Some(format!("{} was refused: {reason}", self.describe(member)));
         self.population.launch_failed(&mut self.rig, member);
-        Ok(())
     }
 
     fn on_death(&mut self, node: u32, unanswered: Vec<Asked>) -> Result<(), BenchError> {

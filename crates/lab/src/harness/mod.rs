@@ -64,6 +64,8 @@ pub struct Harness<'w> {
     doors: Doors,
     marks: Marks,
     vitals: Vitals,
+    /// Why the latest launch that failed did.
+    last_refusal: Option<String>,
     /// Half of what shows a real process to be running: its launcher's word, or its node's.
     unmatched: FxHashMap<ProcessId, Unmatched>,
 }
@@ -115,7 +117,7 @@ impl<'w> Harness<'w> {
         let (mut random, records) = (Random::new(seed), Records::new(seed));
         let world = World::new(workload);
         let casting = Casting::new(workload, (random.fork(), records), site.cluster(), archive)?;
-        let population = Population::new(workload, casting, random.fork(), world.slots().collect());
+        let population = Population::new(workload, casting, random.fork());
         let mover = Mover::new(workload, &mut random);
         let doors = Doors::new(&world, random.fork());
         let far = site.cluster().is_none();
@@ -133,7 +135,6 @@ impl<'w> Harness<'w> {
             ledger: Ledger::default(),
             timeline: None,
             draining: false,
-            pace: 0,
         };
         let (poller, marks) = (Poller::new()?, Marks::new(workload.nodes));
         let vitals = Vitals::new(workload.nodes, archive.record_outside()?);
@@ -148,6 +149,7 @@ impl<'w> Harness<'w> {
             doors,
             marks,
             vitals,
+            last_refusal: None,
             unmatched: FxHashMap::default(),
         })
     }
@@ -157,14 +159,11 @@ impl<'w> Harness<'w> {
         let (workload, began) = (self.rig.world.workload, now());
         (0..workload.nodes).try_for_each(|node| self.node_started(node))?;
         self.open_until(|it| (0..workload.nodes).all(|node| it.rig.world.node_id(node).is_some()))?;
-        self.open_until(|it| it.population.open(&mut it.rig, it.site.cluster().is_none()))?;
+        self.population.open(&mut self.rig);
+        self.open_until(|it| it.population.is_complete())?;
         self.doors.repair(&mut self.rig, self.site);
         self.open_until(|it| it.doors.are_open())?;
         self.rig.ledger.opening = now() - began;
-        if self.site.cluster().is_none() {
-            self.rig.pace =
-                self.rig.ledger.opening / self.rig.world.running_count().max(1) as Nanos;
-        }
         // Every source must have been told before its first arrival is due.
         let real = self.site.cluster().filter(|_| workload.has_real_processes());
         let notice = 100 * MILLISECOND + if real.is_some() { 4 * TIMELINE_POLL } else { 0 };
@@ -248,12 +247,13 @@ impl<'w> Harness<'w> {
             if self.turn_until(now() + OPENING_SILENCE_MAX, &mut done)? {
                 return Ok(());
             }
-            if self.rig.world.running_count() == before {
+            if self.rig.world.running_count() <= before {
                 let example =
                     self.population.launching().next().map(|member| self.describe(member));
                 return Err(BenchError::Opening(format!(
-                    "{} made no progress for a minute",
-                    example.unwrap_or("a node".to_owned())
+                    "{} made no progress for a minute{}",
+                    example.unwrap_or("a node".to_owned()),
+                    self.last_refusal.as_ref().map(|it| format!("; {it}")).unwrap_or_default()
                 )));
             }
         }
@@ -293,7 +293,6 @@ impl<'w> Harness<'w> {
         let rig = &mut self.rig;
         match alarm {
             Alarm::ExpireInstance(instance) => self.population.replace(rig, instance, due),
-            Alarm::Replace(instance, died) => self.population.replace(rig, instance, died),
             Alarm::ExpireWorker(worker) => self.population.replace_worker(rig, worker, due),
             Alarm::Repair => self.population.repair(rig),
             Alarm::Mover(alarm) => {

@@ -1,6 +1,6 @@
 //! Keeps every slot filled: launches instances and workers, and replaces those that expire or die.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use driftline_history::Nanos;
 use driftline_node::control::Request;
@@ -15,12 +15,6 @@ use crate::process::{Blueprint, Mail, Surge};
 use crate::random::Random;
 use crate::workload::{GroupKind, Role, Slot, Workload, instance_name};
 
-/// How many processes may be on their way to their nodes while the groups are being opened.
-const OPENING_MAX: usize = 2_000;
-/// Each opens new links, and the handshakes of so many would overflow a real network's queues.
-const OPENING_FAR_MAX: usize = 250;
-/// Replacements share the network with the load, so they go this much slower than the opening.
-const REPLACING_SLOWER: Nanos = 4;
 const REPAIR_DELAY: Nanos = 200 * MILLISECOND;
 
 pub struct Population {
@@ -28,15 +22,12 @@ pub struct Population {
     random: Random,
     /// Arrivals a second, by group and rank.
     rates: Vec<Vec<f64>>,
-    unopened: VecDeque<Slot>,
     /// Each member that has not yet run, with the node on which it is being made.
     launching: FxHashMap<MemberId, u32>,
     /// An expired worker goes on until its successor has joined, so that the listener never lapses.
     predecessors: FxHashMap<MemberId, MemberId>,
     /// Launches that failed, or had no node to run on.
     vacancies: BTreeSet<Vacancy>,
-    /// When the next instance that died may be replaced.
-    next_turn: Nanos,
     /// When a member last ended during the drain.
     pub last_exit: Nanos,
 }
@@ -48,33 +39,29 @@ enum Vacancy {
 }
 
 impl Population {
-    pub fn new(
-        workload: &Workload,
-        casting: Casting,
-        random: Random,
-        slots: VecDeque<Slot>,
-    ) -> Self {
+    pub fn new(workload: &Workload, casting: Casting, random: Random) -> Self {
         Self {
             casting,
             random,
             rates: workload.groups.iter().map(|group| group.instance_rates()).collect(),
-            unopened: slots,
             launching: FxHashMap::default(),
             predecessors: FxHashMap::default(),
             vacancies: BTreeSet::new(),
-            next_turn: 0,
             last_exit: 0,
         }
     }
 
-    /// Launches more of the first instances. Returns whether all of them run.
-    pub fn open(&mut self, rig: &mut Rig, far: bool) -> bool {
-        while self.launching.len() < if far { OPENING_FAR_MAX } else { OPENING_MAX }
-            && let Some(slot) = self.unopened.pop_front()
-        {
+    /// Launches every slot's first instance.
+    pub fn open(&mut self, rig: &mut Rig) {
+        for slot in rig.world.slots() {
             self.launch(rig, slot, now());
+            // Nodes need not wait for their first launch until the last one is ready.
+            rig.control.flush();
         }
-        self.unopened.is_empty() && self.launching.is_empty()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.launching.is_empty() && self.vacancies.is_empty()
     }
 
     pub fn launching(&self) -> impl Iterator<Item = MemberId> {
@@ -131,7 +118,7 @@ impl Population {
         if rig.group(rig.world.slot(member)).kind == GroupKind::Listener {
             self.replace_worker(rig, member, now());
         } else if role != Role::Relay && survivors.all(|id| rig.world[id].life == Life::Gone) {
-            self.replace_in_turn(rig, instance);
+            self.replace(rig, instance, now());
         } else if role == Role::Source {
             self.share_load(rig, instance, now());
         }
@@ -202,18 +189,6 @@ impl Population {
         };
         let serving = self.predecessors.remove(&worker).unwrap_or(worker);
         self.predecessors.insert(successor, serving);
-    }
-
-    /// The loss of a machine kills thousands of instances at once. Their arrivals wait meanwhile.
-    fn replace_in_turn(&mut self, rig: &mut Rig, instance: InstanceId) {
-        let (time, processes) = (now(), rig.world[instance].members.len() as Nanos);
-        let turn = self.next_turn.max(time);
-        self.next_turn = turn + REPLACING_SLOWER * rig.pace * processes;
-        if turn == time {
-            self.replace(rig, instance, time);
-        } else {
-            rig.agenda.add(turn, Alarm::Replace(instance, time));
-        }
     }
 
     fn launch(&mut self, rig: &mut Rig, slot: Slot, at: Nanos) {

@@ -26,15 +26,10 @@ pub struct Rig<'w> {
     pub timeline: Option<Timeline>,
     /// The load has stopped, so nothing is replaced any more.
     pub draining: bool,
-    /// On real machines, how long the opening took for each process: what their network carries.
-    /// Zero on one machine, where nothing is paced.
-    pub pace: Nanos,
 }
 
 pub enum Alarm {
     ExpireInstance(InstanceId),
-    /// The instance died at that time, and its turn has come.
-    Replace(InstanceId, Nanos),
     ExpireWorker(MemberId),
     /// Tries again what could not be launched or opened.
     Repair,
