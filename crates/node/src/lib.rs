@@ -30,6 +30,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 pub use config::{Config, Identity};
+pub use peers::witnesses;
 
 /// Ways in for fuzzers, to parsers that are otherwise private.
 #[doc(hidden)]

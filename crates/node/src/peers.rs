@@ -153,8 +153,22 @@ impl Peers {
     }
 }
 
+/// The nodes that a cluster with these members has as its witnesses, while all are in reach.
+pub fn witnesses<'a>(members: impl Iterator<Item = &'a Identity>) -> Vec<NodeId> {
+    let roster = driftline_mesh::Roster::new(members.map(|member| driftline_mesh::Member {
+        id: to_mesh(member.id),
+        zone: zone_named(&member.zone).0,
+        draining: member.duty.is_leaving(),
+    }));
+    roster.witnesses().iter().copied().map(crate::liveness::from_mesh).collect()
+}
+
 fn zone(entry: &Entry) -> Zone {
-    Zone(xxh3_64(entry.zone.as_bytes()) as u32)
+    zone_named(&entry.zone)
+}
+
+fn zone_named(name: &str) -> Zone {
+    Zone(xxh3_64(name.as_bytes()) as u32)
 }
 
 impl From<&Entry> for Identity {

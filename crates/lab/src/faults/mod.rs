@@ -26,6 +26,8 @@ const RIVALS_DEFAULT: u32 = 20;
 
 /// Where the processes are.
 pub trait Scene {
+    fn witnesses(&self) -> Vec<u32>;
+
     /// For each eligible process: its node, and the node of one of its peers.
     fn hosts(&self, eligible: Eligibility, random: &mut Random) -> Vec<(u32, Option<u32>)>;
 }
@@ -186,6 +188,7 @@ impl<'a> Faults<'a> {
         let mut candidates: Vec<_> = match plan.victim {
             _ if plan.kind == FaultKind::Arbiter => return self.strike_arbiter(plan),
             Victim::Zone => return self.strike_zone(plan),
+            Victim::Witnesses => return self.strike_together(plan, scene.witnesses()),
             Victim::MoveSource | Victim::MoveTarget => {
                 self.ambushes.push_back(plan);
                 return;
@@ -218,8 +221,12 @@ impl<'a> Faults<'a> {
 
     fn strike_zone(&mut self, plan: &FaultPlan) {
         let first = self.random.index(ZONES).unwrap_or_default() as u32;
-        let zone = (first..self.workload.nodes).step_by(ZONES);
-        let mut victims: Vec<_> = zone.map(|node| (node, self.any_node_but(node))).collect();
+        self.strike_together(plan, (first..self.workload.nodes).step_by(ZONES).collect());
+    }
+
+    fn strike_together(&mut self, plan: &FaultPlan, nodes: Vec<u32>) {
+        let mut victims: Vec<_> =
+            nodes.into_iter().map(|node| (node, self.any_node_but(node))).collect();
         victims.retain(|&(node, _)| self.can_strike(plan, node));
         self.strike(plan, victims, now() + MUSTER);
     }

@@ -40,7 +40,7 @@ impl Harness<'_> {
         let rig = &mut self.rig;
         match (asked, result) {
             (Asked::Identity, Ok(Response::Info(info))) => {
-                rig.world.set_node_id(node, Some(info.identity.id));
+                rig.world.set_identity(node, Some(info.identity));
                 if rig.timeline.is_some() {
                     self.doors.repair(rig, self.site);
                 }
@@ -184,7 +184,7 @@ impl Harness<'_> {
                 problem: format!("it died before the load began{log}"),
             });
         }
-        self.rig.world.set_node_id(node, None);
+        self.rig.world.set_identity(node, None);
         let residents = self.rig.world.residents(node);
         let dead: Vec<_> =
             residents.filter(|&member| !self.mover.is_leaving(member, node)).collect();

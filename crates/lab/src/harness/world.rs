@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
 use driftline_core::{NodeId, ProcessId};
+use driftline_node::Identity;
 use rustc_hash::FxHashMap;
 
 use crate::faults::Scene;
@@ -24,7 +25,7 @@ pub struct InstanceId(usize);
 pub struct World<'w> {
     pub workload: &'w Workload,
     /// `None` while the node is killed, or not yet ready.
-    nodes: Vec<Option<NodeId>>,
+    nodes: Vec<Option<Identity>>,
     residents: Vec<BTreeSet<MemberId>>,
     members: Vec<Member>,
     by_process: FxHashMap<ProcessId, MemberId>,
@@ -76,11 +77,11 @@ impl<'w> World<'w> {
     }
 
     pub fn node_id(&self, node: u32) -> Option<NodeId> {
-        self.nodes[node as usize]
+        self.nodes[node as usize].as_ref().map(|identity| identity.id)
     }
 
-    pub fn set_node_id(&mut self, node: u32, id: Option<NodeId>) {
-        self.nodes[node as usize] = id;
+    pub fn set_identity(&mut self, node: u32, identity: Option<Identity>) {
+        self.nodes[node as usize] = identity;
     }
 
     /// The running members that are on `node`.
@@ -234,6 +235,12 @@ impl<'w> World<'w> {
 }
 
 impl Scene for World<'_> {
+    fn witnesses(&self) -> Vec<u32> {
+        let ids = driftline_node::witnesses(self.nodes.iter().flatten());
+        let is_witness = |&node: &u32| self.node_id(node).is_some_and(|id| ids.contains(&id));
+        (0..self.workload.nodes).filter(is_witness).collect()
+    }
+
     fn hosts(&self, eligible: Eligibility, random: &mut Random) -> Vec<(u32, Option<u32>)> {
         let host =
             |id: MemberId| (self[id].node, self.peer(id, random).map(|peer| self[peer].node));

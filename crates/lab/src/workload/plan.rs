@@ -154,6 +154,8 @@ pub enum Victim {
     MoveTarget,
     /// Every node of a random zone, at once.
     Zone,
+    /// Every witness, at once.
+    Witnesses,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]

@@ -173,7 +173,10 @@ fn fault_plan(workload: &Workload, plan: &FaultPlan) -> Checked {
         require!(plan.count == 1, "`count` must be 1 when the victim is a move's node");
         require!(!workload.moves.is_empty(), "this `victim` needs a [[move]] table");
     }
-    require!(plan.victim != Victim::Zone || plan.count == 1, "`count` must be 1 for a zone");
+    require!(
+        !matches!(plan.victim, Victim::Zone | Victim::Witnesses) || plan.count == 1,
+        "`count` must be 1 for a zone or the witnesses"
+    );
     require!(
         plan.kind != FaultKind::Arbiter || plan.victim == Victim::Random && plan.count == 1,
         "an `arbiter` fault strikes every member, so it takes no `victim` or `count`"
