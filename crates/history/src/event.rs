@@ -85,7 +85,7 @@ pub enum What {
     Finished {
         drained: bool,
     },
-    /// The node is in this zone. Crashes within one zone count as a single fault.
+    /// The cluster has this node, in this zone. A node that no event names is no way round a cut.
     Zone(Node, u32),
     /// The node's records from now on may be missing. It had crashed by `until`.
     Unrecorded {
@@ -189,14 +189,15 @@ pub enum Fault {
     /// reaches itself, so `from: Only(victims), to: All` isolates each victim, and
     /// `to: AllBut(victims)` partitions them.
     Cut { from: Nodes, to: Nodes, one_way: bool },
-    /// These nodes get no answer from the arbiter. Also marks an arbiter that forgets.
+    /// These nodes get no answer from the arbiter.
     ArbiterOut(Nodes),
     /// These nodes are pushed past their limits, or their traffic is slowed, on purpose. That
     /// excuses delay and retryable refusals, and no loss.
     Overload(Nodes),
     /// The node was told to fail a save or a restore. That excuses a refused move.
     MovesRefused(Nodes),
-    /// Some of the traffic between them is lost. That excuses what a cut does, and demands no error.
+    /// More than 5% of the traffic between them is lost, or all of their heartbeats. That excuses
+    /// what a cut does, and demands no error.
     Flaky { from: Nodes, to: Nodes },
     /// No fault: the node is cordoned or draining. That excuses only its refusal of a move.
     Cordon(Node),
@@ -209,6 +210,8 @@ pub enum Fault {
     /// As `Cut`, but heartbeats pass, and so do messages of up to `passes` bytes: a firewall on TCP
     /// passes none, and a wrong MTU about a thousand.
     DataCut { from: Nodes, to: Nodes, one_way: bool, passes: u32 },
+    /// The arbiter loses its verdicts and its names.
+    ArbiterForgets,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

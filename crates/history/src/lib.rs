@@ -20,7 +20,7 @@ mod span;
 mod tail;
 
 pub use call::{Direction, Endpoint, Failure, Interest, Opened, Reply, Request, Status};
-pub use check::{check, check_files, check_in_shards};
+pub use check::{KNOWN_FAILURES, KnownFailure, check, check_files, check_in_shards};
 pub use clock::{Correction, machine_time, now};
 pub use event::{Event, Fault, MoveOutcome, MoveRefusal, MoveStep, Nodes, Placement, Role, What};
 pub use file::{FileError, dump, read_files, write_events, write_file};

@@ -16,6 +16,8 @@ pub struct Report {
     pub by_promise: BTreeMap<u8, u64>,
     /// How many calls, streams and moves would have broken a promise but for a limit, by its letter.
     pub excused_by_limit: BTreeMap<char, u64>,
+    /// How many of the violations match each entry of [`KNOWN_FAILURES`](crate::KNOWN_FAILURES).
+    pub by_known_failure: BTreeMap<&'static str, u64>,
     /// The earliest few of each kind, in order of time.
     pub violations: Vec<Violation>,
     /// What looks like a violation, but could be explained by records that were lost.
@@ -28,6 +30,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// The earliest few of the violations that match no known failure.
+    pub fn unknown_violations(&self) -> impl Iterator<Item = &Violation> {
+        self.violations.iter().filter(|violation| violation.known.is_none())
+    }
+
     /// Joins the reports of a history's shards.
     pub(crate) fn merge(parts: Vec<Self>) -> Self {
         let mut all = Self::default();
@@ -39,6 +46,7 @@ impl Report {
                 violation_count,
                 by_promise,
                 excused_by_limit,
+                by_known_failure,
                 violations,
                 doubt_count,
                 doubts,
@@ -50,8 +58,9 @@ impl Report {
             all.events += events;
             all.violation_count += violation_count;
             all.doubt_count += doubt_count;
-            add_counts(&mut all.by_promise, by_promise);
-            add_counts(&mut all.excused_by_limit, excused_by_limit);
+            add_up(&mut all.by_promise, by_promise);
+            add_up(&mut all.excused_by_limit, excused_by_limit);
+            add_up(&mut all.by_known_failure, by_known_failure);
             all.violations.extend(violations);
             all.doubts.extend(doubts);
             all.writes.extend(writes);
@@ -64,16 +73,14 @@ impl Report {
     }
 }
 
-fn add_counts<K: Ord>(all: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
-    more.into_iter().for_each(|(key, count)| *all.entry(key).or_default() += count);
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
     pub broken: Broken,
     pub at: Nanos,
     /// Names the processes, streams, records, faults and times, as the dump prints them.
     pub evidence: String,
+    /// The known failure that it matches.
+    pub known: Option<&'static str>,
 }
 
 /// The ways to break a promise.
@@ -110,7 +117,7 @@ pub enum Broken {
 }
 
 impl Broken {
-    /// The promise's number in `docs/history.md`, and what went wrong.
+    /// The promise's number in `docs/guarantees.md`, and what went wrong.
     pub fn promise(self) -> (u8, &'static str) {
         match self {
             Self::Malformed => (0, "the history contradicts itself"),
@@ -228,13 +235,14 @@ pub struct CrashInMove {
     pub sealed: bool,
 }
 
-/// The first time that a descriptor showed a loss which it was watching for, and had to be shown.
+/// A call that a loss ended, or the first status of a descriptor that showed one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ErrorFact {
     pub process: ProcessId,
     pub label: u32,
     pub at: Nanos,
-    /// From the fault, less any time for which the process itself stood paused.
+    /// From the fault, less any time for which the process itself stood paused. For a call that was
+    /// made over 5 s after the fault, its own wait.
     pub delay: Nanos,
 }
 
@@ -248,15 +256,17 @@ impl fmt::Display for ErrorFact {
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (number, summary) = self.broken.promise();
-        write!(f, "promise {number}, at {}: {summary}: {}", Seconds(self.at), self.evidence)
+        write!(f, "promise {number}, at {}: {summary}: {}", Seconds(self.at), self.evidence)?;
+        self.known.map_or(Ok(()), |name| write!(f, " (the known failure `{name}`)"))
     }
 }
 
-/// Violations and doubts.
+/// Violations, doubts and excuses.
 #[derive(Default)]
 pub(crate) struct Docket {
     violations: Findings,
     doubts: Findings,
+    excused: BTreeMap<char, u64>,
 }
 
 impl Docket {
@@ -264,42 +274,55 @@ impl Docket {
         if doubtful { &mut self.doubts } else { &mut self.violations }
     }
 
+    pub fn excuse(&mut self, limit: char) {
+        *self.excused.entry(limit).or_default() += 1;
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.violations.merge(other.violations);
         self.doubts.merge(other.doubts);
+        add_up(&mut self.excused, other.excused);
     }
 
     pub fn into_report(self) -> Report {
-        let by_promise = self.violations.counts.clone();
-        let (violation_count, violations) = self.violations.finish();
-        let (doubt_count, doubts) = self.doubts.finish();
-        Report { violation_count, by_promise, violations, doubt_count, doubts, ..Report::default() }
+        let mut report = Report { excused_by_limit: self.excused, ..Report::default() };
+        for (&(broken, known), &count) in &self.violations.counts {
+            add_up(&mut report.by_promise, [(broken.promise().0, count)]);
+            add_up(&mut report.by_known_failure, known.map(|name| (name, count)));
+        }
+        (report.violation_count, report.violations) = self.violations.finish();
+        (report.doubt_count, report.doubts) = self.doubts.finish();
+        report
     }
 }
 
 /// Collects violations: counts them all, and keeps the earliest of each kind.
 #[derive(Default)]
 pub(crate) struct Findings {
-    counts: BTreeMap<u8, u64>,
+    counts: BTreeMap<Sort, u64>,
     kept: Vec<Violation>,
 }
+
+/// Those that match a known failure are a kind apart, so that they cannot crowd out the others.
+type Sort = (Broken, Option<&'static str>);
 
 impl Findings {
     const KEPT_OF_A_KIND: usize = 10;
 
     pub fn add(&mut self, broken: Broken, at: Nanos, evidence: String) {
-        *self.counts.entry(broken.promise().0).or_default() += 1;
-        self.kept.push(Violation { broken, at, evidence });
-        if self.kept.len() >= 1_000 {
-            self.prune();
-        }
+        self.push(Violation { broken, at, evidence, known: None });
     }
 
-    pub fn merge(&mut self, mut other: Findings) {
-        for (promise, count) in other.counts {
-            *self.counts.entry(promise).or_default() += count;
-        }
+    pub fn push(&mut self, violation: Violation) {
+        *self.counts.entry((violation.broken, violation.known)).or_default() += 1;
+        self.kept.push(violation);
+        self.prune_if_many();
+    }
+
+    fn merge(&mut self, mut other: Findings) {
+        add_up(&mut self.counts, other.counts);
         self.kept.append(&mut other.kept);
+        self.prune_if_many();
     }
 
     fn finish(mut self) -> (u64, Vec<Violation>) {
@@ -308,10 +331,23 @@ impl Findings {
         (self.counts.values().sum(), self.kept)
     }
 
-    fn prune(&mut self) {
-        self.kept.sort_by_key(|violation| (violation.broken, violation.at));
-        let kinds = self.kept.chunk_by(|one, next| one.broken == next.broken);
-        self.kept =
-            kinds.flat_map(|kind| kind.iter().take(Self::KEPT_OF_A_KIND)).cloned().collect();
+    fn prune_if_many(&mut self) {
+        if self.kept.len() >= 4 * Self::KEPT_OF_A_KIND * self.counts.len() {
+            self.prune();
+        }
     }
+
+    fn prune(&mut self) {
+        self.kept.sort_by_key(|violation| (violation.broken, violation.known, violation.at));
+        let (mut last, mut run) = (None, 0);
+        self.kept.retain(|violation| {
+            let sort = Some((violation.broken, violation.known));
+            run = if std::mem::replace(&mut last, sort) == sort { run + 1 } else { 1 };
+            run <= Self::KEPT_OF_A_KIND
+        });
+    }
+}
+
+fn add_up<K: Ord>(counts: &mut BTreeMap<K, u64>, more: impl IntoIterator<Item = (K, u64)>) {
+    more.into_iter().for_each(|(key, count)| *counts.entry(key).or_default() += count);
 }

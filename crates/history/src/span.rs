@@ -21,6 +21,17 @@ pub fn span(from: Nanos, to: Nanos) -> Span {
 }
 
 impl Span {
+    pub const ALWAYS: Span = Span { from: 0, to: NEVER };
+
+    pub fn at(instant: Nanos) -> Span {
+        span(instant, instant)
+    }
+
+    /// Its beginning, up to this length.
+    pub fn first(self, length: Nanos) -> Span {
+        span(self.from, self.to.min(self.from + length))
+    }
+
     pub fn length(self) -> Nanos {
         self.to.saturating_sub(self.from)
     }
@@ -52,11 +63,13 @@ impl Span {
 pub struct Spans(Vec<Span>);
 
 impl Spans {
+    pub const NONE: Spans = Spans(Vec::new());
+
     pub fn of(one: Span) -> Self {
         Self::from_iter([one])
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Span> + '_ {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Span> + '_ {
         self.0.iter().copied()
     }
 
@@ -69,13 +82,41 @@ impl Spans {
     }
 
     pub fn and(&self, other: &Spans) -> Spans {
-        self.iter().flat_map(|mine| other.iter().map(move |its| mine.within(its))).collect()
+        self.iter().flat_map(|mine| other.meeting(mine).map(move |its| mine.within(its))).collect()
+    }
+
+    pub fn without(&self, other: &Spans) -> Spans {
+        self.iter().flat_map(|mine| other.gaps(mine).0).collect()
+    }
+
+    pub fn within(&self, window: Span) -> Spans {
+        self.meeting(window).map(|span| span.within(window)).collect()
+    }
+
+    /// Those that share an instant with `window`, uncut.
+    pub fn meeting(&self, window: Span) -> impl Iterator<Item = Span> + Clone + '_ {
+        let first = self.0.partition_point(|span| span.to < window.from);
+        self.0[first..].iter().copied().take_while(move |span| span.from <= window.to)
+    }
+
+    pub fn meets(&self, window: Span) -> bool {
+        self.meeting(window).next().is_some()
+    }
+
+    /// From the start of the first to the end of the last.
+    pub fn hull(&self) -> Option<Span> {
+        Some(span(self.0.first()?.from, self.0.last()?.to))
+    }
+
+    /// Their lengths added up.
+    pub fn total(&self) -> Nanos {
+        self.iter().map(Span::length).sum()
     }
 
     /// The parts of `window` that these leave free.
     pub fn gaps(&self, window: Span) -> Spans {
-        let starts = [0].into_iter().chain(self.iter().map(|span| span.to));
-        let ends = self.iter().map(|span| span.from).chain([Nanos::MAX]);
+        let starts = [0].into_iter().chain(self.meeting(window).map(|span| span.to));
+        let ends = self.meeting(window).map(|span| span.from).chain([Nanos::MAX]);
         starts.zip(ends).map(|(from, to)| span(from, to).within(window)).collect()
     }
 
@@ -96,6 +137,48 @@ impl FromIterator<Span> for Spans {
             joins
         });
         Self(spans)
+    }
+}
+
+/// Things that each took a span of time, among which those of any moment are quick to find.
+pub struct Timeline<T> {
+    /// Nearly all are brief, and so began shortly before any moment that they meet.
+    brief: Vec<(Span, T)>,
+    long: Vec<(Span, T)>,
+}
+
+impl<T> Default for Timeline<T> {
+    fn default() -> Self {
+        Self { brief: Vec::new(), long: Vec::new() }
+    }
+}
+
+impl<T: Copy> Timeline<T> {
+    const BRIEF: Nanos = SECOND;
+
+    /// They must come in the order that they began.
+    pub fn push(&mut self, during: Span, thing: T) {
+        let list = if during.length() <= Self::BRIEF { &mut self.brief } else { &mut self.long };
+        list.push((during, thing));
+    }
+
+    /// The brief ones come first, and of each sort the latest.
+    pub fn meeting(&self, window: Span) -> impl Iterator<Item = (Span, T)> + '_ {
+        let begun = |list: &[(Span, T)]| list.partition_point(|(it, _)| it.from <= window.to);
+        let brief = self.brief[..begun(&self.brief)].iter().rev();
+        let brief = brief.take_while(move |(it, _)| it.from + Self::BRIEF >= window.from);
+        let long = self.long[..begun(&self.long)].iter().rev();
+        brief.chain(long).copied().filter(move |(it, _)| it.meets(window))
+    }
+}
+
+impl<T: Copy + Ord> FromIterator<(Span, T)> for Timeline<T> {
+    fn from_iter<I: IntoIterator<Item = (Span, T)>>(things: I) -> Self {
+        let mut things: Vec<(Span, T)> = things.into_iter().collect();
+        things.sort_unstable();
+        let mut timeline = Self::default();
+        things.into_iter().for_each(|(during, thing)| timeline.push(during, thing));
+        timeline
     }
 }
 

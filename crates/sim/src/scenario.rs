@@ -404,10 +404,27 @@ impl Scenario {
     }
 
     /// Heals everything, requires progress, checks the history, and requires that all is freed.
+    /// Violations that match a known failure are only printed.
     #[track_caller]
     pub fn finish(mut self) {
+        self.wind_down();
+    }
+
+    /// As `finish`, for a run that must show this known failure.
+    #[track_caller]
+    pub fn finish_with_known_failure(mut self, name: &str) {
+        self.wind_down();
+        let shown = self.tally().known.contains_key(name);
+        assert!(shown, "`{name}` did not show; if it is cured, take it off the list");
+    }
+
+    #[track_caller]
+    fn wind_down(&mut self) {
         self.act(finale::settle);
         self.act(finale::wind_down);
+        for (name, count) in &self.tally().known {
+            println!("the known failure `{name}`: {count} violations");
+        }
     }
 
     #[track_caller]

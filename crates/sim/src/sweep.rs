@@ -1,5 +1,6 @@
 //! Many seeds at once, and what they add up to.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -8,7 +9,7 @@ use rayon::prelude::*;
 
 use crate::failure::Failure;
 use crate::random::{Outcome, run_seed};
-use crate::world::Trace;
+use crate::world::{Tally, Trace};
 
 /// How many failures a summary spells out, unless a precision says otherwise, as in `{:.100}`.
 const FAILURES_SHOWN: usize = 10;
@@ -19,7 +20,10 @@ pub struct Summary {
     pub seeds: [u64; 3],
     pub steps: u64,
     pub marks: Marks,
-    /// In order of seed.
+    pub tally: Tally,
+    /// The first seed that showed each known failure.
+    pub first_known: BTreeMap<&'static str, u64>,
+    /// In order of seed. One that showed only known failures has not failed.
     pub failures: Vec<(u64, Failure)>,
 }
 
@@ -41,13 +45,19 @@ impl Summary {
         let mut seeds = [0; 3];
         seeds[outcome.weather as usize] = 1;
         let failures = outcome.failure.map(|failure| (seed, failure)).into_iter().collect();
-        Self { seeds, steps: outcome.steps, marks: outcome.marks, failures }
+        let first_known = outcome.tally.known.keys().map(|&name| (name, seed)).collect();
+        let Outcome { steps, marks, tally, .. } = outcome;
+        Self { seeds, steps, marks, tally, first_known, failures }
     }
 
     pub fn plus(mut self, later: Self) -> Self {
         self.seeds = std::array::from_fn(|weather| self.seeds[weather] + later.seeds[weather]);
         self.steps += later.steps;
         self.marks.add(&later.marks);
+        self.tally.add(later.tally);
+        for (name, seed) in later.first_known {
+            self.first_known.entry(name).or_insert(seed);
+        }
         self.failures.extend(later.failures);
         self
     }
@@ -64,11 +74,18 @@ impl fmt::Display for Summary {
         for (seed, failure) in self.failures.iter().take(f.precision().unwrap_or(FAILURES_SHOWN)) {
             writeln!(f, "seed {seed}: {failure}\n    replay: {}", replay_command(*seed))?;
         }
+        writeln!(f, "excused by limit: {:?}", self.tally.excused)?;
+        for (name, count) in &self.tally.known {
+            let seed = self.first_known[name];
+            writeln!(f, "the known failure `{name}`: {count} violations, first in seed {seed}")?;
+        }
+        let known: u64 = self.tally.known.values().sum();
         let ([calm, brief, harsh], failed) = (self.seeds, self.failures.len());
         let (all, steps) = (calm + brief + harsh, self.steps);
         write!(
             f,
-            "{all} seeds ({calm} calm, {brief} brief, {harsh} harsh), {steps} steps: {failed} failed"
+            "{all} seeds ({calm} calm, {brief} brief, {harsh} harsh), {steps} steps, \
+             {known} violations that are known failures: {failed} failed"
         )
     }
 }

@@ -1,5 +1,6 @@
 //! `driftline check`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::{fmt, io};
 
@@ -34,6 +35,10 @@ struct Findings {
     writes: usize,
     moves: usize,
     violations: u64,
+    violations_by_promise: BTreeMap<u8, u64>,
+    /// They count like any other.
+    violations_by_known_failure: BTreeMap<&'static str, u64>,
+    excused_by_limit: BTreeMap<char, u64>,
     /// The earliest few of each kind.
     evidence: Vec<String>,
     /// What lost records could explain, and the earliest few of each kind.
@@ -59,6 +64,9 @@ impl Args {
             writes: report.writes.len(),
             moves: report.moves.len(),
             violations: report.violation_count,
+            violations_by_promise: report.by_promise.clone(),
+            violations_by_known_failure: report.by_known_failure.clone(),
+            excused_by_limit: report.excused_by_limit.clone(),
             evidence: report.violations.iter().map(ToString::to_string).collect(),
             doubts: report.doubt_count,
             doubted: report.doubts.iter().map(ToString::to_string).collect(),
@@ -71,8 +79,9 @@ impl Args {
 
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { events, writes, moves, violations, evidence, doubts, doubted, latest_error } =
-            self;
+        let Self {
+            events, writes, moves, violations, evidence, doubts, doubted, latest_error, ..
+        } = self;
         if *doubts > 0 {
             writeln!(
                 f,
@@ -82,6 +91,15 @@ impl fmt::Display for Findings {
         }
         latest_error.iter().try_for_each(|error| writeln!(f, "the latest error: {error}"))?;
         evidence.iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        for (limit, count) in &self.excused_by_limit {
+            writeln!(f, "excused by limit {limit}: {count}")?;
+        }
+        for (promise, count) in &self.violations_by_promise {
+            writeln!(f, "violations of promise {promise}: {count}")?;
+        }
+        for (name, count) in &self.violations_by_known_failure {
+            writeln!(f, "violations that are the known failure `{name}`: {count}")?;
+        }
         write!(f, "{events} events, {writes} writes, {moves} moves: {violations} violations")
     }
 }

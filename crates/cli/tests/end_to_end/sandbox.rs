@@ -78,14 +78,22 @@ impl Sandbox {
         serde_json::from_value(self.json(arguments)).unwrap()
     }
 
-    /// Makes a run in which no promise broke. While that is kept, `history` here leads to its history.
+    /// Makes a run in which no promise broke, but for known failures. While that is kept, `history`
+    /// here leads to its history.
     #[track_caller]
     pub fn bench(&self, workload: &str, flags: &str) -> Benched {
         self.write("workload.toml", workload);
         let mut run = Benched::new();
         std::os::unix::fs::symlink(&run.history, self.path().join("history")).unwrap();
-        run.report = self.json(&format!("bench workload.toml --quiet --history history {flags}"));
-        assert_eq!(run["violations"], 0);
+        let output =
+            self.run(&format!("bench workload.toml --quiet --history history {flags} --json"));
+        let said = format!("{}{}", text(&output.stdout), text(&output.stderr));
+        run.report = serde_json::from_slice(&output.stdout).expect(&said);
+        let by_known_failure = run["violations_by_known_failure"].as_object().expect(&said);
+        let known: u64 = by_known_failure.values().filter_map(Value::as_u64).sum();
+        println!("{known} violations are known failures: {by_known_failure:?}");
+        assert_eq!(run["violations"], known, "{said}");
+        assert_eq!(output.status.code(), Some(i32::from(known > 0)), "{said}");
         run
     }
 

@@ -3,15 +3,17 @@
 
 use rustc_hash::FxHashMap;
 
+use super::dependencies::Dependencies;
+use super::limits::Case;
 use super::losses::may_drop_grant;
 use super::{Breach, PROMISED, Verdict, breach};
 use crate::call::Failure;
 use crate::event::Seconds;
 use crate::id::Nanos;
-use crate::model::{Asks, Chunk, Got, Kind, Model, Read, SHORT_FAULT, Stream, Write};
-use crate::record::{Piece, Record, RecordId};
+use crate::model::{Asks, Chunk, Got, Hold, Kind, Model, Read, SHORT_FAULT, Stream, Write};
+use crate::record::{Piece, RecordId};
 use crate::report::Broken;
-use crate::span::{MILLISECOND, NEVER, span};
+use crate::span::{MILLISECOND, NEVER, Spans, span};
 
 const CLAIM_TRAVEL: Nanos = 100 * MILLISECOND;
 
@@ -42,12 +44,21 @@ pub struct Fate {
     pub bytes: u64,
     /// When its last byte was read, and through which hold.
     pub read: Option<(Nanos, usize)>,
+    /// When that read began.
+    pub asked_for: Nanos,
+}
+
+/// What the reads that brought their processes nothing may have taken with them.
+pub struct Allowances {
+    /// For each such read, until when it could be granted and how many bytes it asked for.
+    reads: Vec<(Nanos, u64)>,
+    kind: Kind,
 }
 
 impl<'a> Delivery<'a> {
     /// Finds the write of every piece. The verdict is on the first that has none.
     pub fn trace(model: &'a Model, stream: &'a Stream) -> (Self, Verdict) {
-        let fates = vec![Fate { bytes: 0, read: None }; stream.writes.len()];
+        let fates = vec![Fate { bytes: 0, read: None, asked_for: NEVER }; stream.writes.len()];
         let taken = Vec::with_capacity(stream.pieces.len());
         let mut delivery =
             Self { model, stream, taken, fates, set_aside: Vec::new(), unwritten: None };
@@ -66,9 +77,9 @@ impl<'a> Delivery<'a> {
         format!("{reader} read at {at} bytes {from}..{to} of {}", self.stream.writes[taken.write])
     }
 
-    /// Whether a sharer may have taken bytes with it.
-    pub fn may_vanish(&self) -> bool {
-        !self.allowances().is_empty()
+    /// What the sharers that were lost may have taken with them.
+    pub fn vanishing(&self) -> Allowances {
+        self.allowances(false)
     }
 
     fn take_all(&mut self) -> Verdict {
@@ -104,6 +115,7 @@ impl<'a> Delivery<'a> {
                 fate.bytes += u64::from(piece.len);
                 if fate.bytes == u64::from(stream.writes[taken.write].record.len) {
                     fate.read = Some((read.during.to, read.hold));
+                    fate.asked_for = read.during.from;
                 }
                 self.taken.push(taken);
             }
@@ -197,7 +209,11 @@ impl<'a> Delivery<'a> {
             let may_repeat = |other: &&Taken| {
                 matches!(aside.read.got, Got::SetAside { maybe_delivered: true, .. })
                     && other.read.during.from < at
-                    && may_drop_grant(self.model, &self.model.holds[other.read.hold], at)
+                    && may_drop_grant(
+                        &Case::new(self.model),
+                        &self.model.holds[other.read.hold],
+                        at,
+                    )
             };
             let mut copies = self.taken.iter().chain(&self.set_aside[..row]).filter(overlaps);
             if let Some(other) = copies.find(|other| !may_repeat(other)) {
@@ -222,7 +238,7 @@ impl<'a> Delivery<'a> {
         let furthest: FxHashMap<_, _> =
             in_order.iter().map(|&taken| (writes[taken.write].hold, taken)).collect();
         let (end, loss) = (self.first(Got::End), self.first(Got::Failed(Failure::WriterLost)));
-        let mut allowances = self.allowances();
+        let mut allowances = self.allowances(!self.model.drained);
         for (row, write) in writes
             .iter()
             .enumerate()
@@ -249,7 +265,7 @@ impl<'a> Delivery<'a> {
                 }
                 (None, None) => continue,
             };
-            if spend(&mut allowances, write.during.from, owed) {
+            if allowances.spend(write.during.from, owed) {
                 continue;
             }
             let hole =
@@ -275,42 +291,61 @@ impl<'a> Delivery<'a> {
         reads.map(|read| read.during.to).min().unwrap_or(NEVER)
     }
 
-    /// How many bytes each read that brought its process nothing may have taken, and until when.
-    fn allowances(&self) -> Vec<(Nanos, u64)> {
+    /// With `unfinished`, a read that the end of the history cut short counts as well.
+    fn allowances(&self, unfinished: bool) -> Allowances {
         let Self { model, stream, .. } = self;
         let reads = stream.reads.iter().filter(|_| stream.is_shared());
-        let allowances = reads.filter_map(|read| {
+        let reads = reads.filter_map(|read| {
             let (Asks::Bytes(max), hold) = (read.asks, &model.holds[read.hold]) else {
                 return None;
             };
             let dropped = match read.got {
-                Got::Nothing => !model.drained || may_drop_grant(model, hold, model.end),
+                Got::Nothing => unfinished || may_drop_grant(&Case::new(model), hold, model.end),
                 Got::Failed(Failure::Lost) => read.during.from < hold.told_lost,
                 Got::Failed(Failure::Cancelled) => hold.closing < read.during.to,
                 _ => false,
             };
-            let bytes = if stream.kind == Kind::Bytes { max } else { Record::BYTES_MAX };
             let left = read.during.to.max(hold.closed.min(model.end)).min(model.owner(hold).died);
-            dropped.then(|| (claims_arrive_by(model, left), bytes.into()))
+            dropped.then(|| (claims_arrive_by(model, hold, left), max.into()))
         });
-        allowances.collect()
+        Allowances { reads: reads.collect(), kind: stream.kind }
     }
 }
 
-/// A claim that was on its way when its reader `left` can still be granted, and a fault can delay it.
-fn claims_arrive_by(model: &Model, left: Nanos) -> Nanos {
+impl Allowances {
+    /// Whether they can account for what is missing of the write, which is then charged to them.
+    pub fn takes(&mut self, write: &Write, fate: &Fate) -> bool {
+        self.spend(write.during.from, u64::from(write.record.len).saturating_sub(fate.bytes))
+    }
+
+    /// Charges missing bytes to reads that could still be granted when they were `written`. A read
+    /// of messages takes one, whatever it asked for.
+    fn spend(&mut self, written: Nanos, mut bytes: u64) -> bool {
+        for (_, left) in self.reads.iter_mut().filter(|(until, left)| *until > written && *left > 0)
+        {
+            let spent = bytes.min(*left);
+            (*left, bytes) = match self.kind {
+                _ if bytes == 0 => break,
+                Kind::Bytes => (*left - spent, bytes - spent),
+                Kind::Unsure => (*left - spent, 0),
+                _ => (0, 0),
+            };
+        }
+        self.reads.retain(|&(_, left)| left > 0);
+        bytes == 0
+    }
+}
+
+/// A claim that was on its way when its reader `left` can still be granted, and what holds up the
+/// reader's node or the stream's can delay it.
+fn claims_arrive_by(model: &Model, reader: &Hold, left: Nanos) -> Nanos {
+    let travel = span(left, left + CLAIM_TRAVEL);
+    let needs = Dependencies::new(model, travel).process(model.owner(reader));
+    let needs = needs.stream(&model.streams[reader.stream]);
+    let troubles = needs.troubles().into_iter().filter(|trouble| !trouble.strike.is_crash());
     let delays =
-        model.faults.during(span(left, left + CLAIM_TRAVEL)).filter(|strike| strike.parts_nodes());
+        troubles.map(|trouble| trouble.strike.maybe).collect::<Spans>().or(&needs.strained());
     // A link that was cut takes a while to resend.
-    let delayed = delays.map(|strike| strike.maybe.to + SHORT_FAULT);
-    delayed.fold(left + CLAIM_TRAVEL, Nanos::max).min(left + PROMISED)
-}
-
-/// Charges missing bytes to reads that could still be granted when they were `written`.
-fn spend(allowances: &mut [(Nanos, u64)], written: Nanos, mut bytes: u64) -> bool {
-    for (_, left) in allowances.iter_mut().filter(|(until, _)| *until > written) {
-        let spent = bytes.min(*left);
-        (*left, bytes) = (*left - spent, bytes - spent);
-    }
-    bytes == 0
+    let delayed = delays.meeting(travel).map(|delay| delay.to + SHORT_FAULT);
+    delayed.fold(travel.to, Nanos::max).min(left + PROMISED)
 }

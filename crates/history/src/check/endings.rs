@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::causes::may_be_lost;
 use super::delivery::Delivery;
+use super::limits::Case;
 use super::{Verdict, breach};
 use crate::call::Failure;
 use crate::event::Seconds;
@@ -90,7 +91,9 @@ fn check_clean(model: &Model, stream: &Stream, end: &Read) -> Verdict {
         counted(writer) < at && writer.opened != NEVER && !writer.may_have_closed(at + model.skew)
     });
     let Some(writer) = open else { return Ok(()) };
-    let lost = [writer, &model.holds[end.hold]].iter().any(|hold| may_be_lost(model, hold, at));
+    let lost = [writer, &model.holds[end.hold]]
+        .iter()
+        .any(|hold| may_be_lost(&Case::new(model), hold, at));
     let broken = if lost { Broken::CrashLookedClean } else { Broken::EarlyEnd };
     breach(
         broken,

@@ -1,5 +1,7 @@
 //! What benchmarks report, taken from the same matching that the checks rely on.
 
+use rayon::prelude::*;
+
 use super::delivery::Delivery;
 use super::touches::Touches;
 use crate::id::Nanos;
@@ -37,8 +39,13 @@ pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> 
 }
 
 /// Follows each record from stream to stream.
-pub fn join_hops(writes: &mut [WriteFact]) {
-    writes.sort_unstable_by_key(|write| (write.record.id, write.due, write.read));
+pub fn join_hops(writes: &mut [WriteFact], on_all_cores: bool) {
+    let key = |write: &WriteFact| (write.record.id, write.due, write.read);
+    if on_all_cores {
+        writes.par_sort_unstable_by_key(key)
+    } else {
+        writes.sort_unstable_by_key(key)
+    }
     for hops in writes.chunk_by_mut(|one, next| one.record.id == next.record.id) {
         let (first_due, last) = (hops[0].due, hops.len() - 1);
         hops.iter_mut().for_each(|hop| hop.first_due = first_due);
@@ -52,8 +59,9 @@ pub fn of_moves(model: &Model) -> Vec<MoveFact> {
         let attempt = ask.attempt.map(|row| &model.processes.attempts[row]);
         let step = |time: fn(&Attempt) -> Nanos| attempt.map(time).filter(|&at| at != NEVER);
         let (source, during) = (attempt.map_or(ask.source, |a| a.source), in_flight(model, ask));
-        let strikes =
-            model.faults.during(during).filter(|s| s.strikes(source) || s.strikes(ask.target));
+        let strikes = [source, ask.target]
+            .into_iter()
+            .flat_map(|node| model.faults.of(node, during).filter(move |it| it.strikes(node)));
         let stranded = ask.outcome.is_none() && step(|a| a.running.min(a.thawed)).is_none();
         MoveFact {
             process: process.id,
@@ -71,7 +79,7 @@ pub fn of_moves(model: &Model) -> Vec<MoveFact> {
             ended: ask.outcome.map(|(outcome, _)| (ask.during.to, outcome)),
             exited: process.exiting.min(process.dying) <= during.to,
             lost: process.dying != NEVER && (stranded || attempt.is_some_and(Attempt::is_in_doubt)),
-            struck: strikes.map(|strike| strike.maybe.from).find(|&at| at >= during.from),
+            struck: strikes.map(|strike| strike.maybe.from).filter(|&at| at >= during.from).min(),
             crash: attempt.and_then(|attempt| crash_in(model, ask, attempt)),
         }
     };
@@ -106,9 +114,6 @@ fn in_flight(model: &Model, ask: &Ask) -> Span {
 }
 
 fn meets_move(model: &Model, process: &Process, wait: Span) -> bool {
-    let asks = &model.processes.asks;
-    let asked = process.asks.partition_point(|&row| asks[row].during.from <= wait.to);
-    // One move can be in flight on the process's old node and one on its new; refusals are brief.
-    let mut recent = process.asks[..asked].iter().rev().take(4);
-    recent.any(|&row| in_flight(model, &asks[row]).widened(0, AFTERMATH).meets(wait))
+    let mut recent = model.processes.asks_in(process, Span::at(wait.to));
+    recent.any(|ask| in_flight(model, ask).widened(0, AFTERMATH).meets(wait))
 }

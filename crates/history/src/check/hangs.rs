@@ -1,43 +1,77 @@
 //! Promises 9, 10, 14 and 20: whatever could go on does, within 5 s of the last fault in its way.
 //!
-//! Waiting for another process is not a hang. A write has hung only if a reader is waiting too, a
-//! read only if saved bytes are, and a connection only if an accept is.
+//! Waiting for another process is not a hang. A write has hung only if a reader is asking too, a
+//! read only if saved bytes are waiting, and a connection only if a sharer is accepting. To ask
+//! again and again without blocking is to wait.
 
 use rustc_hash::FxHashMap;
 
 use super::delivery::Delivery;
-use super::hindrances::{quiet, unhindered};
-use super::refusals::Names;
+use super::dependencies::Dependencies;
+use super::hindrances::{self, calm};
+use super::reach::maybe_cut_from;
 use super::{PROMISED, Verdict, breach};
-use crate::call::{Direction, Request};
+use crate::call::{Direction, Failure, Request};
 use crate::event::Seconds;
 use crate::id::Nanos;
-use crate::model::{Asks, Call, Hold, Kind, Model, Process, Read, Stream, Strike};
+use crate::model::{Asks, Call, Got, Hold, Kind, Model, Process, Stream, Write};
 use crate::report::Broken;
-use crate::span::{NEVER, SECOND, Span, Spans, span};
+use crate::span::{NEVER, SECOND, Span, Spans, Timeline, span};
 
 /// With longer gaps between saved writes, it is the reader that holds a stream up.
 const FLOWING_GAP: Nanos = 2 * SECOND;
+/// Calls that are turned away at least this often make one long wait.
+const POLLING_GAP: Nanos = SECOND;
+
+/// What held up each hold of one stream, worked out when first needed.
+struct Hindrances<'a> {
+    model: &'a Model,
+    of_hold: FxHashMap<usize, Spans>,
+}
+
+/// A reader's or a sharer's hold, and whether it only looked once at the end of the time.
+type Asker = (usize, bool);
+
+impl Hindrances<'_> {
+    fn calm(&mut self, row: usize, during: Span) -> impl Iterator<Item = Span> + use<> {
+        let (model, hold) = (self.model, &self.model.holds[row]);
+        let life = span(hold.asked, hold.closed.min(model.end));
+        let known = self.of_hold.entry(row);
+        calm(known.or_insert_with(|| hindrances::of_hold(model, hold, life)), during)
+    }
+}
 
 pub fn check_stream(delivery: &Delivery) -> Verdict {
     let Delivery { model, stream, .. } = delivery;
-    let blocked = |read: &Read| model.witnessed(model.owner(&model.holds[read.hold]), read.during);
-    let long: Vec<&Read> =
-        stream.reads.iter().filter(|read| blocked(read).length() > PROMISED).collect();
-    let mut earlier_read = FxHashMap::default();
+    let mut hindrances = Hindrances { model, of_hold: FxHashMap::default() };
+    let (mut asking, mut vanishing) = (None, delivery.vanishing());
+    let (mut earlier_read, mut polling) = (FxHashMap::default(), FxHashMap::default());
     for (row, (write, fate)) in stream.writes.iter().zip(&delivery.fates).enumerate() {
-        let (writer, read_at) = (&model.holds[write.hold], fate.read.map_or(NEVER, |(at, _)| at));
         let unanswered = model.witnessed(&model.processes.all[write.process], write.during);
+        let tried = span(polled_since(&mut polling, write), unanswered.to);
+        let read_at = fate.read.map_or(NEVER, |(at, _)| at);
         let unread = span(write.during.to, read_at.min(model.end));
-        let owed = write.is_saved() && unread.length() > PROMISED && !writer.outside;
-        let owed = owed && (fate.read.is_some() || !delivery.may_vanish());
-        for waiting in [Some(unanswered), owed.then_some(unread)].into_iter().flatten() {
-            let reads = long.iter().filter(|_| waiting.length() > PROMISED);
-            let mut stuck = reads.filter_map(|read| {
-                Some((read, open_road(model, stream, blocked(read).within(waiting))?))
-            });
-            if let Some((read, during)) = stuck.next() {
-                let reader = model.name(&model.holds[read.hold]);
+        let owed = write.is_saved()
+            && !model.holds[write.hold].outside
+            && (fate.read.is_some() || !vanishing.takes(write, fate))
+            && unread.length() > PROMISED;
+        let mut waits = Vec::from_iter(owed.then_some(unread));
+        if tried.length() > PROMISED {
+            waits.extend(hindrances.calm(write.hold, tried));
+        }
+        for waiting in waits {
+            let asking: &Timeline<Asker> =
+                asking.get_or_insert_with(|| asking_in_calm(&mut hindrances, stream));
+            // Bytes that another sharer's read was about to get are that read's to wait for.
+            let beside = |(asked, (reader, once)): (Span, Asker)| {
+                let spoken_for =
+                    fate.read.is_some_and(|(_, taker)| taker != reader) && waiting == unread;
+                let until = if spoken_for { fate.asked_for } else { NEVER };
+                Some((asked.within(waiting).within(span(0, until)), reader))
+                    .filter(|(it, _)| it.length() > PROMISED && (!once || waiting == unread))
+            };
+            if let Some((during, reader)) = asking.meeting(waiting).find_map(beside) {
+                let reader = model.name(&model.holds[reader]);
                 let evidence =
                     format!("{reader} waited to read {during}, unhindered, beside {write}");
                 return breach(Broken::Hang, during.from + PROMISED, evidence);
@@ -45,14 +79,11 @@ pub fn check_stream(delivery: &Delivery) -> Verdict {
         }
         // With all its earlier writes read, a writer must not be passed over for long.
         let turn = earlier_read.entry(write.hold).or_insert(0);
-        if let Some(during) = calm(model, stream, unanswered.within(span(*turn, NEVER))) {
-            let later = stream.writes[row..].iter().take_while(|w| w.during.from < during.to);
-            let ahead = later.filter(|other| other.is_saved() && during.covers(other.during));
-            let flowing = ahead.map(|other| span(other.during.to, other.during.to + FLOWING_GAP));
-            if let Some(flow) = flowing.collect::<Spans>().longer_than(PROMISED + FLOWING_GAP) {
-                let evidence = format!("{write}, starved while later writes were saved {flow}");
-                return breach(Broken::Hang, flow.from + PROMISED, evidence);
-            }
+        let its_turn = unanswered.within(span(*turn, NEVER));
+        if its_turn.length() > PROMISED {
+            hindrances
+                .calm(write.hold, its_turn)
+                .try_for_each(|it| check_starving(stream, row, it))?;
         }
         if !delivery.is_refused(write) {
             *turn = read_at.max(*turn);
@@ -61,7 +92,80 @@ pub fn check_stream(delivery: &Delivery) -> Verdict {
     Ok(())
 }
 
-pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
+fn check_starving(stream: &Stream, row: usize, during: Span) -> Verdict {
+    let later = stream.writes[row..].iter().take_while(|write| write.during.from < during.to);
+    let ahead = later.filter(|other| other.is_saved() && during.covers(other.during));
+    let flowing = ahead.map(|other| span(other.during.to, other.during.to + FLOWING_GAP));
+    let Some(flow) = flowing.collect::<Spans>().longer_than(PROMISED + FLOWING_GAP) else {
+        return Ok(());
+    };
+    let evidence = format!("{}, starved while later writes were saved {flow}", stream.writes[row]);
+    breach(Broken::Hang, flow.from + PROMISED, evidence)
+}
+
+/// Since when the write's hold has been trying in vain. `polling` keeps that for each hold.
+fn polled_since(polling: &mut FxHashMap<usize, Span>, write: &Write) -> Nanos {
+    let earlier = polling.remove(&write.hold).filter(|it| write.during.from <= it.to + POLLING_GAP);
+    let since = earlier.map_or(write.during.from, |earlier| earlier.from);
+    if write.failure().is_some_and(is_put_off) {
+        polling.insert(write.hold, span(since, write.during.to));
+    }
+    since
+}
+
+fn is_put_off(failure: Failure) -> bool {
+    matches!(failure, Failure::WouldBlock | Failure::TimedOut | Failure::Cancelled)
+}
+
+/// The stretches, longer than promised, in which each reader or sharer asked and was not hindered.
+fn asking_in_calm(hindrances: &mut Hindrances, stream: &Stream) -> Timeline<Asker> {
+    let model = hindrances.model;
+    let (mut asking, mut polling) = (Vec::new(), FxHashMap::<usize, Span>::default());
+    let mut busy_until = FxHashMap::<usize, Nanos>::default();
+    for read in &stream.reads {
+        let busy_until = busy_until.entry(read.hold).or_default();
+        let is_alone = *busy_until < read.during.from;
+        *busy_until = read.during.to.max(*busy_until);
+        if read.asks == Asks::SetAside {
+            continue;
+        }
+        let owner = &model.processes.all[read.process];
+        let blocked = model.witnessed(owner, read.during);
+        let earlier = polling.remove(&read.hold);
+        let (chained, over) = match earlier {
+            Some(earlier) if read.during.from <= earlier.to + POLLING_GAP => (earlier, None),
+            over => (blocked, over),
+        };
+        let asked = span(chained.from, blocked.to.max(chained.to));
+        asking.extend(over.map(|over| (over, (read.hold, false))));
+        if !matches!(read.got, Got::Failed(failure) if is_put_off(failure)) {
+            asking.push((asked, (read.hold, false)));
+            continue;
+        }
+        polling.insert(read.hold, asked);
+        // However seldom it asks, a reader that is at rest is not turned away from what has long been there.
+        let lately = Span::at(read.during.to).widened(PROMISED + 1, 0);
+        if matches!(read.asks, Asks::Bytes(_))
+            && read.got != Got::Failed(Failure::Cancelled)
+            && asked == blocked
+            && is_alone
+            && model.holds[read.hold].opened < lately.from
+            && model.holds[read.hold].closing > lately.to
+            && owner.stays_in(lately).len() == 1
+        {
+            asking.push((lately, (read.hold, true)));
+        }
+    }
+    asking.extend(polling.into_iter().map(|(hold, asked)| (asked, (hold, false))));
+    asking.retain(|(asked, _)| asked.length() > PROMISED);
+    let mut unhindered = Vec::new();
+    for (asked, asker) in asking {
+        unhindered.extend(hindrances.calm(asker.0, asked).map(|calm| (calm, asker)));
+    }
+    unhindered.into_iter().collect()
+}
+
+pub fn check_call(model: &Model, call: &Call) -> Verdict {
     let caller = &model.processes.all[call.process];
     let during = model.witnessed(caller, call.during);
     let hung = |why: String| {
@@ -76,17 +180,18 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
     if during.length() <= PROMISED {
         return Ok(());
     }
-    let overdue = |since| quiet(model, during.within(span(since, NEVER)), |_| true);
+    let overdue = |since| {
+        let late = during.within(span(since, NEVER));
+        let needs =
+            (late.length() > PROMISED).then(|| Dependencies::new(model, late).call(call))?;
+        calm(&needs.hindrances().or(&hindrances::of_process(model, caller, late)), late).next()
+    };
     let stuck = match &call.request {
         Request::Close(_) | Request::Shutdown(..) | Request::Exit => {
-            let writes = |&hold: &usize| {
-                let writes = &model.streams[model.holds[hold].stream].writes;
-                writes.iter().filter(move |write| write.hold == hold).map(|write| write.during.to)
-            };
             let holds = if call.request == Request::Exit { &caller.holds } else { &call.holds };
-            overdue(holds.iter().flat_map(writes).max().unwrap_or(0))
+            overdue(model.holds_of(holds).map(|hold| hold.writing_until).max().unwrap_or(0))
         }
-        Request::Connect { name } => unserved(model, names, name, caller, during),
+        Request::Connect { name } => unserved(model, name, caller, during),
         _ if call.waits_for_peer() => None,
         _ => overdue(during.from),
     };
@@ -98,7 +203,7 @@ pub fn check_call(model: &Model, names: &Names, call: &Call) -> Verdict {
 }
 
 /// Checks that a TCP client's connection did not wait beside an idle sharer.
-pub fn check_dial(model: &Model, names: &Names, call: &Call) -> Verdict {
+pub fn check_dial(model: &Model, call: &Call) -> Verdict {
     let (Request::Dial { name, .. }, &[_, requests]) = (&call.request, &call.holds[..]) else {
         return Ok(());
     };
@@ -110,7 +215,7 @@ pub fn check_dial(model: &Model, names: &Names, call: &Call) -> Verdict {
     let waiting = span(client.opened, accepted.min(given_up.unwrap_or(NEVER)).min(model.end));
     // Without a first record, the history cannot tell when it was accepted.
     let known = !stream.writes.is_empty() && waiting.length() > PROMISED;
-    match known.then(|| unserved(model, names, name, model.owner(client), waiting)).flatten() {
+    match known.then(|| unserved(model, name, model.owner(client), waiting)).flatten() {
         Some(stuck) => {
             let evidence = format!("the client {} was left waiting {stuck}", model.name(client));
             breach(Broken::Hang, stuck.from + PROMISED, evidence)
@@ -119,65 +224,40 @@ pub fn check_dial(model: &Model, names: &Names, call: &Call) -> Verdict {
     }
 }
 
-/// A stretch of `during`, longer than promised, in which the stream had to flow or fail.
-fn open_road(model: &Model, stream: &Stream, during: Span) -> Option<Span> {
-    let ends = model.holds_of(&stream.readers).chain(model.holds_of(&stream.writers));
-    let owners = ends.map(|end| model.owner(end));
-    calm(model, stream, during).or_else(|| unhindered(model, during, owners, |_| false))
-}
-
-/// One writer and one reader on two nodes need no other. Any node may be another stream's mirror.
-fn calm(model: &Model, stream: &Stream, during: Span) -> Option<Span> {
-    let (&[reader], &[writer]) = (&stream.readers[..], &stream.writers[..]) else {
-        return quiet(model, during, |_| true);
-    };
-    let lately = during.widened(PROMISED, 0);
-    let [reader, writer] =
-        [reader, writer].map(|hold| model.owner(&model.holds[hold]).nodes_in(lately));
-    quiet(model, during, |strike| {
-        reader.clone().any(|a| {
-            writer
-                .clone()
-                .any(|b| a == b || strike.strikes(a) || strike.strikes(b) || strike.cuts(a, b))
-        })
-    })
-}
-
 /// When a connection waited although a sharer was accepting, or none was left.
-fn unserved(
-    model: &Model,
-    names: &Names,
-    name: &str,
-    caller: &Process,
-    waiting: Span,
-) -> Option<Span> {
+fn unserved(model: &Model, name: &str, caller: &Process, waiting: Span) -> Option<Span> {
+    let own = Dependencies::new(model, waiting).process(caller);
+    let held_up = hindrances::of_process(model, caller, waiting);
+    calm(&held_up.or(&own.strained()), waiting).next()?;
+    let needs = own.name(name);
+    let held_up = held_up.or(&needs.hindrances());
     let life = |sharer: &Hold| {
         let died = if sharer.is_unseen() { NEVER } else { model.owner(sharer).died };
         span(sharer.asked, sharer.closed.min(died))
     };
     // An arbiter that lost track of a name may have given it to a second listener. The history does
     // not say for which of the two a connection waits.
-    let is_open = |listener: &&Stream| {
-        model.holds_of(&listener.readers).any(|sharer| life(sharer).meets(waiting))
-    };
-    let is_only = |listener: &&Stream| {
-        names.served(name).filter(is_open).all(|open| std::ptr::eq(open, *listener))
-            || model.faults.is_empty()
-    };
-    let accepts = names.served(name).filter(is_only).flat_map(|listener| &listener.reads);
-    let accepts =
-        accepts.filter(|accept| accept.asks == Asks::Connection && accept.during.meets(waiting));
-    let idle = accepts.map(|accept| {
-        let sharer = model.owner(&model.holds[accept.hold]);
-        (sharer, model.witnessed(sharer, accept.during))
+    let is_open =
+        |it: &&Stream| model.holds_of(&it.readers).any(|sharer| life(sharer).meets(waiting));
+    let ambiguous = !model.faults.is_empty() && model.served(name).filter(is_open).count() > 1;
+    let idle = model.names.get(name)?.idle.get_or_init(|| {
+        let mut hindrances = Hindrances { model, of_hold: FxHashMap::default() };
+        let listeners = model.served(name).filter(|stream| stream.kind == Kind::Listener);
+        let each: Vec<_> = listeners.map(|it| asking_in_calm(&mut hindrances, it)).collect();
+        each.iter().flat_map(|idle| idle.meeting(Span::ALWAYS)).collect()
     });
-    let nobody = names.sharers(model, name).map(life).collect::<Spans>().gaps(waiting);
-    idle.chain(nobody.iter().map(|during| (caller, during))).find_map(|(sharer, during)| {
-        let during = during.within(waiting);
-        let parts = |strike: &Strike| {
-            caller.nodes_in(during).any(|a| sharer.nodes_in(during).any(|b| strike.cuts(a, b)))
-        };
-        unhindered(model, during, [caller, sharer].into_iter(), parts)
+    calm(&held_up, waiting).find_map(|waiting| {
+        let mut idle = idle.meeting(waiting).filter(|_| !ambiguous);
+        let beside_idle = idle.find_map(|(idle, (sharer, _))| {
+            let (sharer, both) = (model.owner(&model.holds[sharer]), idle.within(waiting));
+            let nodes = (both.length() > PROMISED).then(|| sharer.nodes_in(both))?;
+            let parted = nodes.fold(Spans::NONE, |all, node| {
+                all.or(&maybe_cut_from(&model.faults, caller, node, both))
+            });
+            calm(&parted.or(&needs.clone().process(sharer).hindrances()), both).next()
+        });
+        let nobody = || model.sharers(name).map(life).collect::<Spans>();
+        beside_idle.or_else(|| calm(&nobody(), waiting).next())
     })
 }
 
@@ -186,11 +266,11 @@ fn unserved(
 fn must_finish(model: &Model, call: &Call) -> bool {
     let has_peer = |hold: &Hold| {
         let stream = &model.streams[hold.stream];
-        let mut ends = model.holds_of(&stream.readers).chain(model.holds_of(&stream.writers));
         let endless = stream.kind == Kind::Datagrams && hold.direction == Direction::Read;
         let in_message =
             |hold: &Hold| hold.is_unseen() && hold.lineage < hold.asked && hold.closed == NEVER;
-        !(endless || stream.readers.is_empty() || stream.writers.is_empty() || ends.any(in_message))
+        let lacks_an_end = stream.readers.is_empty() || stream.writers.is_empty();
+        !(endless || lacks_an_end || model.ends(stream).any(in_message))
     };
     match call.request {
         Request::Accept(_) | Request::Wait(_) => false,

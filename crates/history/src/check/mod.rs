@@ -1,31 +1,42 @@
 //! Holds a history against the promises. Each module below owns some of them.
 
 mod causes;
+mod copies;
 mod deadlines;
+mod delays;
 mod delivery;
+mod dependencies;
 mod doubts;
 mod endings;
 mod facts;
 mod hangs;
 mod hindrances;
+mod known;
+mod limits;
 mod losses;
 mod moves;
+mod naming;
 mod order;
 mod reach;
 mod refusals;
 mod touches;
+mod watch;
 
 use std::path::PathBuf;
 
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
+use self::known::{Finding, Subject};
+pub use self::known::{KNOWN_FAILURES, KnownFailure};
+use self::limits::Case;
 use crate::event::Event;
 use crate::file::FileError;
 use crate::id::Nanos;
 use crate::model::{Builder, Call, Kind, Model, Stream};
-use crate::report::{Broken, Docket, ErrorFact, Report, WriteFact};
+use crate::report::{Broken, Docket, ErrorFact, Report, Violation, WriteFact};
 use crate::shards::{Files, Shard};
-use crate::span::SECOND;
+use crate::span::{NEVER, SECOND};
 
 /// A loss must show, and service must be back, within this.
 const PROMISED: Nanos = 5 * SECOND;
@@ -37,7 +48,7 @@ const SHARDS_MAX: usize = 64;
 pub fn check(events: &[Event]) -> Report {
     let mut builder = Builder::default();
     events.iter().for_each(|event| builder.observe(event.clone()));
-    judge(builder, |model, streams| vec![check_streams(model, streams)])
+    judge(builder, Threads::One)
 }
 
 /// Checks the events of all the files together, on all cores.
@@ -53,9 +64,7 @@ pub fn check_in_shards(paths: &[PathBuf], count: usize) -> Result<Report, FileEr
     let check_shard = |shard: Shard| {
         let mut builder = Builder::default();
         shard.events().for_each(|event| builder.observe(event));
-        judge(builder, |model, streams| {
-            streams.par_chunks(16).map(|streams| check_streams(model, streams)).collect()
-        })
+        judge(builder, Threads::All)
     };
     let reports = shards.into_par_iter().with_max_len(1).map(check_shard).collect();
     Ok(Report { events, ..Report::merge(reports) })
@@ -77,80 +86,129 @@ fn breach<T>(broken: Broken, at: Nanos, evidence: String) -> Result<T, Breach> {
     Err(Breach { broken, at, evidence, of_watch: false })
 }
 
+/// What was found in some of the streams, calls or moves.
 #[derive(Default)]
 struct Part {
     found: Docket,
     writes: Vec<WriteFact>,
     errors: Vec<ErrorFact>,
+    /// From when each of these holds was surely without a peer.
+    peerless: Vec<(usize, Nanos)>,
 }
 
-fn judge(builder: Builder, streams: impl FnOnce(&Model, &[Stream]) -> Vec<Part>) -> Report {
-    let (model, mut found, events) = builder.finish();
-    let names = refusals::Names::new(&model);
-    let mut file = |verdict: Verdict, doubtful: &dyn Fn(&Breach) -> bool| {
-        if let Err(breach) = verdict {
-            let doubtful = model.gaps.any_before(breach.at) && doubtful(&breach);
-            found.of(doubtful).add(breach.broken, breach.at, breach.evidence);
+#[derive(Clone, Copy)]
+enum Threads {
+    One,
+    All,
+}
+
+impl Threads {
+    fn each<T: Sync>(self, things: &[T], check: impl Fn(&mut Part, &T) + Sync) -> Vec<Part> {
+        let of_chunk = |things: &[T]| {
+            let mut part = Part::default();
+            things.iter().for_each(|thing| check(&mut part, thing));
+            part
+        };
+        match self {
+            Self::One => vec![of_chunk(things)],
+            Self::All => {
+                things.par_chunks(things.len().div_ceil(256).max(1)).map(of_chunk).collect()
+            }
         }
-    };
-    for call in &model.calls {
-        file(check_call(&model, &names, call), &|breach| doubts::of_call(&model, call, breach));
     }
-    for stream in &model.streams {
-        file(refusals::check_connected(&model, &names, stream), &|_| false);
-    }
-    for attempt in &model.processes.attempts {
-        file(moves::check_attempt(&model, attempt), &|breach| {
-            doubts::of_process(&model, attempt.process, breach)
+}
+
+fn judge(builder: Builder, threads: Threads) -> Report {
+    let (model, mut found, events) = builder.finish();
+    let model = &model;
+    let mut parts = threads.each(&model.streams, |part, stream| part.check_stream(model, stream));
+    let peerless: FxHashMap<_, _> = parts.iter().flat_map(|part| &part.peerless).copied().collect();
+    parts.extend(threads.each(&model.calls, |part, call| {
+        part.apply(model, Subject::Call(call), |case| check_call(case, call));
+        let peerless = |hold| peerless.get(&hold).copied().unwrap_or(NEVER);
+        part.errors.extend(delays::of_call(model, call, peerless));
+    }));
+    parts.extend(threads.each(&model.processes.attempts, |part, attempt| {
+        part.apply(model, Subject::Move(attempt.process), |case| {
+            moves::check_attempt(case, attempt)
         });
-    }
-    for ask in &model.processes.asks {
-        file(moves::check_ask(&model, &names, ask), &|breach| {
-            doubts::of_process(&model, ask.process, breach)
-        });
-    }
+    }));
+    parts.extend(threads.each(&model.processes.asks, |part, ask| {
+        part.apply(model, Subject::Move(ask.process), |case| moves::check_ask(case, ask));
+    }));
     let (mut writes, mut errors) = (Vec::new(), Vec::new());
-    for part in streams(&model, &model.streams) {
+    writes.reserve_exact(parts.iter().map(|part| part.writes.len()).sum());
+    for part in parts {
         found.merge(part.found);
         writes.extend(part.writes);
         errors.extend(part.errors);
     }
-    facts::join_hops(&mut writes);
-    let (moves, touches) = (facts::of_moves(&model), touches::of_processes(&model));
+    facts::join_hops(&mut writes, matches!(threads, Threads::All));
+    let (moves, touches) = (facts::of_moves(model), touches::of_processes(model));
     Report { events, writes, errors, moves, touches, ..found.into_report() }
 }
 
-fn check_call(model: &Model, names: &refusals::Names, call: &Call) -> Verdict {
-    losses::check_call(model, names, call)?;
-    refusals::check_call(model, names, call)?;
-    hangs::check_dial(model, names, call)?;
-    hangs::check_call(model, names, call)
+fn check_call(case: &Case, call: &Call) -> Verdict {
+    losses::check_call(case, call)?;
+    refusals::check_call(case, call)?;
+    hangs::check_dial(case, call)?;
+    hangs::check_call(case, call)
 }
 
-fn check_streams(model: &Model, streams: &[Stream]) -> Part {
-    let mut part = Part::default();
-    for stream in streams.iter().filter(|stream| stream.kind != Kind::Listener) {
+impl Part {
+    fn check_stream(&mut self, model: &Model, stream: &Stream) {
+        if stream.kind == Kind::Listener {
+            return;
+        }
+        let subject = Subject::Stream(stream);
         let (delivery, identified) = delivery::Delivery::trace(model, stream);
         let bytes =
             identified.and_then(|()| order::check(&delivery)).and_then(|()| delivery.check());
         // Once the bytes are wrong, what waits for them proves nothing more.
         let flow = bytes.and_then(|()| hangs::check_stream(&delivery));
-        let verdicts = [
-            flow,
-            endings::check(&delivery),
-            losses::check_stream(model, stream),
-            deadlines::check(model, stream, &mut part.errors),
-        ];
-        for breach in verdicts.into_iter().filter_map(Result::err) {
-            let found = part.found.of(doubts::of_stream(model, stream, &breach));
-            found.add(breach.broken, breach.at, format!("on {:?}, {}", stream.id, breach.evidence));
+        let verdicts = [flow, endings::check(&delivery), refusals::check_connected(model, stream)];
+        verdicts.into_iter().filter_map(Result::err).for_each(|it| self.file(model, subject, it));
+        self.apply(model, subject, |case| losses::check_stream(case, stream));
+        // The first run is the one with every limit.
+        let mut first = None;
+        self.apply(model, subject, |case| {
+            let mut watches = Vec::new();
+            let verdict = deadlines::check(case, &delivery, &mut watches);
+            first.get_or_insert(watches);
+            verdict
+        });
+        for watch in first.into_iter().flatten() {
+            self.peerless.extend((watch.calls < NEVER).then_some((watch.row, watch.calls)));
+            self.errors.extend(delays::of_looks(model, &watch));
         }
         if let Some(at) = delivery.unwritten {
             let evidence =
                 format!("on {:?}, bytes were read whose write is not on record", stream.id);
-            part.found.of(true).add(Broken::Corrupt, at, evidence);
+            self.found.of(true).add(Broken::Corrupt, at, evidence);
         }
-        part.writes.extend(facts::of_writes(&delivery));
+        self.writes.extend(facts::of_writes(&delivery));
     }
-    part
+
+    fn apply(&mut self, model: &Model, subject: Subject, rule: impl FnMut(&Case) -> Verdict) {
+        match limits::apply(model, rule) {
+            Ok(needed) => needed.into_iter().for_each(|limit| self.found.excuse(limit.letter())),
+            Err(breach) => self.file(model, subject, breach),
+        }
+    }
+
+    fn file(&mut self, model: &Model, subject: Subject, breach: Breach) {
+        let doubtful = model.gaps.any_before(breach.at)
+            && match subject {
+                Subject::Stream(stream) => doubts::of_stream(model, stream, &breach),
+                Subject::Call(call) => doubts::of_call(model, call, &breach),
+                Subject::Move(process) => doubts::of_process(model, process, &breach),
+            };
+        let known = Finding { model, subject, breach: &breach }.known_as();
+        let Breach { broken, at, evidence, .. } = breach;
+        let evidence = match subject {
+            Subject::Stream(stream) => format!("on {:?}, {evidence}", stream.id),
+            Subject::Call(_) | Subject::Move(_) => evidence,
+        };
+        self.found.of(doubtful).push(Violation { broken, at, evidence, known });
+    }
 }

@@ -1,21 +1,23 @@
 //! Promises 19 and 20: a move ends with the process whole on one node, says which, and is refused
-//! only for a reason. That a process never acts in two places is checked as the model is built.
+//! or slow only for a reason. That a process never acts in two places is checked as the model is built.
 
-use super::hindrances::quiet;
-use super::refusals::Names;
+use super::dependencies::Dependencies;
+use super::hindrances::calm;
+use super::limits::{Case, Limit};
+use super::naming::may_be_astray;
 use super::{PROMISED, Verdict, breach};
+use crate::call::Request;
 use crate::event::{Fault, MoveOutcome, MoveRefusal, Seconds};
 use crate::id::{Nanos, Node};
-use crate::model::{Ask, Attempt, Model, Strike};
+use crate::model::{Ask, Attempt, Kind, Model, Strike};
 use crate::report::Broken;
-use crate::span::{NEVER, SECOND, Span, span};
+use crate::span::{NEVER, SECOND, Span, Spans, span};
 
-/// A move may wait out one deadline before its seal and another after its commit.
-const ANSWERED_WITHIN: Nanos = 3 * PROMISED;
 /// A node may take this long to hear that the arbiter has forgotten, and waits longer to give up.
 const ERA: Nanos = 60 * SECOND;
 
-pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
+pub fn check_attempt(case: &Case, attempt: &Attempt) -> Verdict {
+    let model = case.model;
     let process = &model.processes.all[attempt.process];
     let Attempt { id, source, target, .. } = *attempt;
     let wrong = |broken, at, why: &str| {
@@ -33,12 +35,15 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
         .unwrap_or(NEVER);
     let doubt = span(attempt.sealed, let_go);
     let undecidable = || {
-        let forgot = |node| !model.faults.arbiter_out(node, doubt.widened(ERA, 0)).is_empty();
+        let forgot = |node| model.faults.arbiter_out(node).meets(doubt.widened(ERA, 0));
         let restarted = |node| {
             model.faults.crash(node, attempt.begun).is_some_and(|crash| crash.surely.to <= let_go)
         };
         let waited = doubt.length() > ERA || restarted(source) || restarted(target);
-        waited && process.dying != NEVER && (forgot(source) || forgot(target))
+        waited
+            && process.dying != NEVER
+            && (forgot(source) || forgot(target))
+            && case.allows(Limit::MoveInDoubt)
     };
     if attempt.is_in_doubt() && process.killed == NEVER && !undecidable() {
         if attempt.given_up != NEVER && attempt.prepared == NEVER {
@@ -71,27 +76,49 @@ pub fn check_attempt(model: &Model, attempt: &Attempt) -> Verdict {
             &format!("stopped at {} and never ran again", Seconds(stopped.from)),
         );
     }
-    // A copy that never runs again may have been undecidable since the first of the two crashes.
-    let crashes = [source, target].map(|node| model.faults.crash(node, attempt.begun));
-    let crashed = crashes.iter().flatten().map(|crash| crash.maybe.from).min();
-    let forgot = |node| !model.faults.arbiter_out(node, stopped.widened(ERA, 0)).is_empty();
-    let doomed = crashed.filter(|_| attempt.is_in_doubt() && (forgot(source) || forgot(target)));
-    let sealed = stopped.within(span(attempt.sealed, doomed.unwrap_or(NEVER)));
-    let matters = |strike: &Strike| {
-        concerns(strike, source, target)
-            || !model
-                .faults
-                .arbiter_shaken(source, strike.maybe)
-                .or(&model.faults.arbiter_shaken(target, strike.maybe))
-                .is_empty()
-    };
-    match quiet(model, sealed, matters) {
+    let sealed = stopped.within(span(attempt.sealed, NEVER));
+    if sealed.length() <= PROMISED {
+        return Ok(());
+    }
+    let nodes = Dependencies::new(model, sealed).node(source, sealed).node(target, sealed);
+    let hindrances = nodes.hindrances().or(&pauses(model, [source, target], sealed));
+    match calm(&hindrances.or(&undecided(case, attempt)), sealed).next() {
         Some(stuck) => wrong(Broken::Hang, stuck.from + PROMISED, &format!("stood sealed {stuck}")),
         None => Ok(()),
     }
 }
 
-pub fn check_ask(model: &Model, names: &Names, ask: &Ask) -> Verdict {
+/// When a sealed move's two nodes had lost each other, and could get no verdict. That is limit B.
+fn undecided(case: &Case, attempt: &Attempt) -> Spans {
+    let (faults, &Attempt { source, target, .. }) = (&case.faults, attempt);
+    let sealed = span(attempt.sealed, NEVER);
+    let crashes = [source, target].map(|node| faults.crash(node, attempt.begun));
+    let crashed = crashes.iter().flatten().map(|crash| crash.maybe.from).min().unwrap_or(NEVER);
+    let cuts =
+        faults.cuts(source, target, sealed).map(|cut| cut.maybe).chain([span(crashed, NEVER)]);
+    let parted = pauses(case, [source, target], sealed).or(&cuts.collect());
+    let mut silent = faults.arbiter_shaken(source).or(faults.arbiter_shaken(target));
+    // What is forgotten stays so. An outage may have been a loss of memory too.
+    let forgot = |node| faults.arbiter_out(node).meets(attempt.stopped().widened(ERA, 0));
+    if faults.arbiter_forgot(attempt.stopped().widened(ERA, 0))
+        || attempt.is_in_doubt() && (forgot(source) || forgot(target))
+    {
+        silent = Spans::of(Span::ALWAYS);
+    }
+    let undecided = parted.and(&silent).within(sealed);
+    if !undecided.is_empty() && case.allows(Limit::MoveInDoubt) { undecided } else { Spans::NONE }
+}
+
+fn pauses(model: &Model, nodes: [Node; 2], window: Span) -> Spans {
+    nodes
+        .into_iter()
+        .flat_map(|node| model.faults.pauses(node, window))
+        .map(|it| it.maybe)
+        .collect()
+}
+
+pub fn check_ask(case: &Case, ask: &Ask) -> Verdict {
+    let model = case.model;
     let process = &model.processes.all[ask.process];
     let attempt = ask.attempt.map(|row| &model.processes.attempts[row]);
     let (source, target, during) =
@@ -105,7 +132,6 @@ pub fn check_ask(model: &Model, names: &Names, ask: &Ask) -> Verdict {
         breach(broken, during.to.min(model.end), evidence)
     };
     let ran = attempt.map_or(NEVER, |attempt| attempt.running);
-    let mut faults = model.faults.during(during.widened(PROMISED, 0));
     let Some((outcome, answerer)) = ask.outcome else {
         // The request may have gone to a node that the process had just left.
         let mut askable = process.nodes_in(span(during.from, during.from).widened(PROMISED, 0));
@@ -113,10 +139,8 @@ pub fn check_ask(model: &Model, names: &Names, ask: &Ask) -> Verdict {
             || askable.any(|node| {
                 model.faults.crash(node, during.from.saturating_sub(PROMISED)).is_some()
             });
-        let waited = quiet(model, span(during.from, model.end), |_| true);
-        let overdue =
-            model.drained || waited.is_some_and(|waited| waited.length() > ANSWERED_WITHIN);
-        return if overdue && !source_died { wrong(Broken::Hang, "never ended") } else { Ok(()) };
+        let overdue = !source_died && (model.drained || stalled(case, ask, source).is_some());
+        return if overdue { wrong(Broken::Hang, "never ended") } else { Ok(()) };
     };
     match outcome {
         MoveOutcome::Completed if ran > during.to => {
@@ -125,31 +149,96 @@ pub fn check_ask(model: &Model, names: &Names, ask: &Ask) -> Verdict {
         MoveOutcome::Refused(_) if ran != NEVER => {
             wrong(Broken::WrongMoveOutcome, "was refused, but the process ran there")
         }
-        MoveOutcome::Refused(MoveRefusal::PeerUnreachable | MoveRefusal::NotQuiet)
-            if names.may_be_astray(model, ask.process, during) =>
-        {
-            Ok(())
-        }
-        MoveOutcome::Refused(refusal) if !is_explained(model, ask, refusal, answerer) => {
+        MoveOutcome::Refused(refusal) if !is_explained(model, ask, source, refusal, answerer) => {
             wrong(Broken::RefusalWithoutCause, &format!("was refused with {refusal:?}"))
         }
-        MoveOutcome::Unconfirmed if faults.next().is_none() && model.processes.kills.is_empty() => {
+        MoveOutcome::Unconfirmed
+            if !is_disturbed(model, [source, target], during) && process.dying > during.to =>
+        {
             wrong(Broken::ErrorWithoutCause, "was left unconfirmed")
         }
-        _ => Ok(()),
+        _ => match stalled(case, ask, source) {
+            Some(stuck) => wrong(Broken::Hang, &format!("had nothing in its way {stuck}")),
+            None => Ok(()),
+        },
     }
 }
 
-fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) -> bool {
-    let (process, during) = (&model.processes.all[ask.process], ask.during);
+/// A stretch of the move, longer than promised, in which nothing that it depended on was in trouble.
+fn stalled(case: &Case, ask: &Ask, source: Node) -> Option<Span> {
+    let (process, during) =
+        (&case.processes.all[ask.process], ask.during.within(span(0, case.end)));
+    if during.length() <= PROMISED {
+        return None;
+    }
+    let mut held_up = pauses(case, [source, ask.target], during);
+    held_up = held_up.or(&two_nodes(case, [source, ask.target], during).hindrances());
+    calm(&held_up, during).next()?;
+    // It may have to wait for the move before it.
+    for attempt in case.processes.attempts_in(process, during.widened(PROMISED, 0)) {
+        let open = span(attempt.begun, attempt.ended);
+        let nodes = pauses(case, [attempt.source, attempt.target], open);
+        held_up = held_up.or(&nodes.or(&undecided(case, attempt)).within(open));
+    }
+    calm(&held_up.or(&everything(case, ask).hindrances()), during).next()
+}
+
+fn two_nodes(model: &Model, [source, target]: [Node; 2], during: Span) -> Dependencies<'_> {
     let lately = during.widened(PROMISED, 0);
-    let mut faults = model.faults.during(lately);
+    Dependencies::new(model, during).node(source, lately).node(target, lately)
+}
+
+/// The move's own nodes, and those of everything that the process had open or was opening.
+fn everything<'a>(model: &'a Model, ask: &Ask) -> Dependencies<'a> {
+    let (process, lately) = (&model.processes.all[ask.process], ask.during.widened(PROMISED, 0));
+    let mut needs =
+        two_nodes(model, [ask.source, ask.target], ask.during).everything_of(ask.process);
+    let open = model.holds_of(&process.holds).filter(|it| span(it.asked, it.closed).meets(lately));
+    for stream in open.map(|hold| &model.streams[hold.stream]) {
+        let Some(name) = stream.name.as_ref().filter(|_| stream.kind == Kind::Listener) else {
+            needs = needs.ends(stream);
+            continue;
+        };
+        // An accept may be claiming a connection on its caller's node.
+        for call in model.calls_on(name, lately) {
+            needs = match call.request {
+                Request::Dial { door, .. } => needs.node(door, call.during),
+                Request::Connect { .. } => needs.process(&model.processes.all[call.process]),
+                _ => needs,
+            };
+        }
+    }
+    // A connection of its own waits for as long as any sharer seems to be there.
+    let names = model.openings_of(ask.process, lately).filter_map(|call| call.request.name());
+    names.fold(needs, |needs, name| needs.tenures(model.keepers(name)))
+}
+
+/// Whether either node was down, paused or overloaded, or the two were cut, at the time or just before.
+fn is_disturbed(model: &Model, nodes: [Node; 2], during: Span) -> bool {
+    let (faults, lately) = (&model.faults, during.widened(PROMISED, 0));
+    let is_struck =
+        |node| faults.of(node, lately).any(Strike::stops) || faults.strained(node).meets(lately);
+    nodes.into_iter().any(is_struck) || faults.cuts(nodes[0], nodes[1], lately).next().is_some()
+}
+
+fn is_explained(
+    model: &Model,
+    ask: &Ask,
+    source: Node,
+    refusal: MoveRefusal,
+    answerer: Node,
+) -> bool {
+    let (faults, process, during) = (&model.faults, &model.processes.all[ask.process], ask.during);
+    let lately = during.widened(PROMISED, 0);
     // Whoever asks knows where the process is only from news that takes a moment.
     let just_moved = || process.nodes_in(during.widened(SECOND, 0)).count() > 1;
-    let others = process.asks.iter().map(|&row| &model.processes.asks[row]);
-    let on_the_way = |strike: &Strike| {
-        process.nodes_in(during).any(|source| concerns(strike, source, ask.target))
+    let on_the_way = || {
+        process
+            .nodes_in(during)
+            .chain([source])
+            .any(|it| is_disturbed(model, [it, ask.target], during))
     };
+    let is_strained = |node| faults.strained(node).meets(lately);
     match refusal {
         MoveRefusal::NoSuchProcess => {
             process.exiting.min(process.dying) < during.to
@@ -158,58 +247,38 @@ fn is_explained(model: &Model, ask: &Ask, refusal: MoveRefusal, answerer: Node) 
                     && process.nodes_in(during).all(|node| node != answerer)
         }
         MoveRefusal::AlreadyThere => process.nodes_in(during).any(|node| node == ask.target),
-        MoveRefusal::AlreadyMoving => others.filter(|other| other.during.meets(during)).count() > 1,
-        MoveRefusal::NoSuchNode | MoveRefusal::TargetSilent
-            if model.faults.has_maintenance(&Fault::Drained(ask.target), lately) =>
-        {
-            true
+        MoveRefusal::AlreadyMoving => {
+            let others = process.asks.iter().rev().map(|&row| &model.processes.asks[row]);
+            others.filter(|other| other.during.meets(during)).nth(1).is_some()
         }
         MoveRefusal::NoSuchNode | MoveRefusal::TargetSilent => {
-            let shaken = |node| !model.faults.arbiter_shaken(node, lately).is_empty();
-            faults.any(on_the_way) || shaken(ask.source) || shaken(ask.target)
+            let shaken = |node| faults.arbiter_shaken(node).meets(lately);
+            on_the_way()
+                || faults.has_maintenance(ask.target, Fault::Drained, lately)
+                || refusal == MoveRefusal::NoSuchNode && (shaken(source) || shaken(ask.target))
         }
-        MoveRefusal::PeerUnreachable => {
-            let streams = model.holds_of(&process.holds).map(|hold| &model.streams[hold.stream]);
-            let peers =
-                streams.clone().flat_map(|stream| stream.readers.iter().chain(&stream.writers));
-            let peers = peers.map(|&row| &model.holds[row]);
-            let nodes = peers
-                .clone()
-                .flat_map(|peer| model.owner(peer).nodes_in(lately.widened(PROMISED, 0)));
-            let anywhere =
-                streams.clone().any(|s| s.is_shared()) || peers.clone().any(|peer| peer.adrift);
-            faults.any(|strike| {
-                anywhere
-                    || on_the_way(strike)
-                    || nodes.clone().any(|node| concerns(strike, node, ask.target))
-            })
+        MoveRefusal::PeerUnreachable | MoveRefusal::NotQuiet => {
+            let in_trouble = |needs: Dependencies| !needs.troubles().is_empty() || needs.hindrances().meets(lately);
+            on_the_way() || in_trouble(everything(model, ask)) || may_be_astray(model, ask.process, during)
         }
-        // The call in the way may wait on a desk or the arbiter, which can be anywhere.
-        MoveRefusal::NotQuiet => faults.next().is_some(),
-        MoveRefusal::Cordoned => model.faults.has_maintenance(&Fault::Cordon(ask.target), during),
-        MoveRefusal::RestoreFailed if may_hold_earlier_move(model, ask, lately) => true,
-        MoveRefusal::TargetFull | MoveRefusal::SaveFailed | MoveRefusal::RestoreFailed => faults
-            .any(|strike| match &strike.fault {
-                Fault::Overload(nodes) | Fault::MovesRefused(nodes) => {
-                    nodes.contains(ask.source) || nodes.contains(ask.target)
-                }
-                _ => false,
-            }),
+        MoveRefusal::Cordoned => faults.has_maintenance(ask.target, Fault::Cordon, during),
+        MoveRefusal::RestoreFailed if may_hold_earlier_move(model, ask) => true,
+        MoveRefusal::TargetFull => is_strained(source) || is_strained(ask.target),
+        MoveRefusal::SaveFailed | MoveRefusal::RestoreFailed => [source, ask.target].into_iter().any(|node| {
+            let fails = |it: &Strike| matches!(&it.fault, Fault::MovesRefused(nodes) if nodes.contains(node));
+            is_strained(node) || faults.of(node, lately).any(fails)
+        }),
     }
 }
 
 /// A node takes no second copy of a process while a fault keeps from it how an earlier move ended.
-fn may_hold_earlier_move(model: &Model, ask: &Ask, lately: Span) -> bool {
+fn may_hold_earlier_move(model: &Model, ask: &Ask) -> bool {
     let attempts = model.processes.all[ask.process].attempts.iter();
     let mut earlier = attempts
         .map(|&row| &model.processes.attempts[row])
         .filter(|it| it.begun < ask.during.from && it.frozen != NEVER && it.target == ask.target);
     earlier.any(|it| {
         it.running.min(it.discarded) > ask.during.from
-            && model.faults.during(lately).any(|strike| concerns(strike, it.source, it.target))
+            && is_disturbed(model, [it.source, it.target], ask.during)
     })
-}
-
-fn concerns(strike: &Strike, one: Node, other: Node) -> bool {
-    strike.strikes(one) || strike.strikes(other) || strike.cuts(one, other)
 }

@@ -3,7 +3,8 @@
 use rustc_hash::FxHashMap;
 
 use super::calls::Calls;
-use super::{Model, outside};
+use super::placements::{Placements, Subject};
+use super::{Kind, Model, Names, outside};
 use crate::call::{Direction, Request};
 use crate::event::{Event, MoveStep, What};
 use crate::id::{MoveId, Nanos, Node, ProcessId};
@@ -14,6 +15,7 @@ use crate::span::{NEVER, span};
 pub struct Builder {
     model: Model,
     calls: Calls,
+    placements: Placements,
     found: Docket,
     labels: FxHashMap<ProcessId, u32>,
     events: u64,
@@ -28,7 +30,7 @@ impl Builder {
         self.events += 1;
         let (at, node) = (event.at.min(NEVER / 2).max(self.model.end + 1), event.node);
         self.model.end = at;
-        self.model.faults.nodes.insert(node);
+        self.model.faults.note_node(node);
         match event.what {
             What::Call { process, call, request, timeout } => {
                 let row = self.actor(process, at, node);
@@ -57,7 +59,6 @@ impl Builder {
                 let row = self.model.processes.row(process, at, node);
                 let killed = &mut self.model.processes.all[row].killed;
                 *killed = at.min(*killed);
-                self.model.processes.kills.push(at);
             }
             What::MoveAsked { process, tag, target, due } => {
                 let row = self.model.processes.row(process, at, node);
@@ -83,7 +84,12 @@ impl Builder {
             What::Unrecorded { node, until } => {
                 self.model.gaps.add(node, span(at, until.min(NEVER)))
             }
-            What::Placement(_) | What::Overloaded { .. } => {}
+            What::Placement(placement) => {
+                self.placements.observe(placement, node, at, &self.model.faults);
+            }
+            What::Overloaded { node, since } => {
+                self.model.faults.add_overload(node, span(since, at))
+            }
             What::Skew(skew) => self.model.skew = skew.min(NEVER / 2),
             What::Zone(member, zone) => self.model.faults.set_zone(member, zone),
             What::ArbiterMember(member) => self.model.faults.add_arbiter_member(member),
@@ -94,7 +100,18 @@ impl Builder {
     /// The model, what was found while building it, and how many events counted.
     pub fn finish(mut self) -> (Model, Docket, u64) {
         self.calls.finish(&mut self.model);
+        let mut tenures = self.placements.finish(&self.model.faults);
+        for stream in &mut self.model.streams {
+            let subject =
+                if stream.kind == Kind::Listener { Subject::Listener } else { Subject::Stream };
+            stream.tenures = tenures.remove(&subject(stream.id)).unwrap_or_default();
+        }
         outside::join_peers(&mut self.model, self.found.of(false));
+        let keepers = tenures.into_iter().filter_map(|(subject, keepers)| match subject {
+            Subject::Name(name) => Some((name, keepers)),
+            Subject::Stream(_) | Subject::Listener(_) => None,
+        });
+        self.model.names = Names::new(&self.model, keepers);
         for hold in &mut self.model.holds {
             if hold.direction == Direction::Read && hold.closing != NEVER {
                 hold.remains = self.model.processes.leave_remains(

@@ -42,6 +42,8 @@ impl Calls {
         if let Request::Spawn { give } = &request {
             self.giving.extend(give.iter().map(|&d| (key.0, d)));
         }
+        let in_progress = &mut model.processes.all[key.0].calls_in_progress;
+        *in_progress += 1;
         let call = Call {
             process: key.0,
             request,
@@ -51,6 +53,7 @@ impl Calls {
             failure: None,
             holds: Vec::new(),
             misdirected: !held,
+            crowded: *in_progress > 1,
         };
         self.pending.insert(key, Pending { call, first, more }).is_none()
     }
@@ -75,6 +78,7 @@ impl Calls {
                 format!("{id:?} gets {answer:?} for #{}, which is not in progress", key.1);
             return found.add(Broken::Malformed, at, evidence);
         };
+        model.processes.all[key.0].calls_in_progress -= 1;
         pending.call.during.to = at;
         pending.call.failure = answer.as_ref().err().copied();
         match (&pending.call.request, &answer) {
@@ -85,7 +89,9 @@ impl Calls {
             (
                 Request::Accept(_) | Request::Connect { .. } | Request::OpenFifo { .. },
                 Err(Failure::Cancelled),
-            ) if model.processes.all[key.0].exiting < at => model.processes.kills.push(at),
+            ) if model.processes.all[key.0].exiting < at => {
+                model.processes.all[key.0].gave_up_opening = at
+            }
             (Request::Spawn { give }, _) => {
                 give.iter().for_each(|&d| _ = self.giving.remove(&(key.0, d)))
             }
@@ -109,16 +115,32 @@ impl Calls {
     }
 
     pub fn finish(&mut self, model: &mut Model) {
+        // For each hold, the first of its unanswered writes that was cancelled or had a timeout.
+        let mut withdrawn = FxHashMap::<usize, Nanos>::default();
         for (_, pending) in self.pending.drain() {
             if let Some(Row::Write { stream, row }) = pending.first
                 && (pending.call.cancelled || pending.call.timeout.is_some())
             {
-                let writes = &mut model.streams[stream].writes[row..];
-                let hold = writes[0].hold;
-                let unanswered = writes.iter_mut().filter(|w| w.hold == hold && w.result.is_none());
-                unanswered.for_each(|write| write.may_be_withdrawn = true);
+                let write = &model.streams[stream].writes[row];
+                let first = withdrawn.entry(write.hold).or_insert(NEVER);
+                *first = write.during.from.min(*first);
             }
             pending.keep(model);
+        }
+        for stream in &mut model.streams {
+            for write in stream.writes.iter_mut().filter(|write| write.result.is_none()) {
+                let first = withdrawn.get(&write.hold);
+                write.may_be_withdrawn = first.is_some_and(|&first| first <= write.during.from);
+            }
+            for write in &stream.writes {
+                let until = &mut model.holds[write.hold].writing_until;
+                *until = write.during.to.max(*until);
+                stream.carries |= write.passed > 0;
+            }
+            for read in &stream.reads {
+                let hold = &mut model.holds[read.hold];
+                hold.closed_in_read |= read.during.meets(Span::at(hold.closing));
+            }
         }
         model.calls.sort_by_key(|call| call.during.from);
     }

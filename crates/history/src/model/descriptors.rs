@@ -174,6 +174,8 @@ impl Descriptors {
                     pieces: Vec::new(),
                     accepted_from: None,
                     passed: 0,
+                    carries: false,
+                    tenures: Vec::new(),
                 });
                 model.streams.len() - 1
             })

@@ -1,13 +1,19 @@
-//! Which faults were in force when, and what they did to nodes.
+//! Which faults were in force when, and what they did to each node.
 //!
 //! A real fault takes time to strike and to heal. So it excuses for as long as it *may* have been in
 //! force, and obliges only for as long as it *surely* was.
+//!
+//! Every question here is about a named node. None lists the faults of a stretch of time, since a
+//! fault elsewhere excuses nothing, and a large run has too many to go through for each call.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use std::sync::OnceLock;
 
+use rustc_hash::FxHashMap;
+
+use super::strike::Strike;
 use crate::event::{Fault, Nodes};
 use crate::id::{Nanos, Node};
-use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
+use crate::span::{MILLISECOND, Span, Spans, span};
 
 /// A pause or a cut that is shorter than this excuses no loss.
 pub const SHORT_FAULT: Nanos = 1_500 * MILLISECOND;
@@ -15,55 +21,64 @@ pub const SHORT_FAULT: Nanos = 1_500 * MILLISECOND;
 /// How long a change of the roster takes to get round.
 const ROSTER_NEWS: Nanos = 1_000 * MILLISECOND;
 
-pub struct Strike {
-    pub fault: Fault,
-    pub maybe: Span,
-    pub surely: Span,
-}
-
 #[derive(Default)]
 pub struct Faults {
     all: Vec<Strike>,
     unhealed: FxHashMap<u32, usize>,
-    /// The crashes and pauses of each node, and the times when it was drained.
-    by_node: FxHashMap<Node, Vec<usize>>,
-    cuts: Vec<usize>,
-    arbiter: Vec<Node>,
-    zones: FxHashMap<Node, u32>,
     /// Every node that the history mentions. The cluster may have more.
-    pub nodes: FxHashSet<Node>,
+    nodes: FxHashMap<Node, OfNode>,
+    /// The strikes that list no victims, such as an outage of the whole arbiter.
+    unlisted: Vec<usize>,
+    arbiter: Vec<Node>,
+    has_data_cuts: bool,
+    /// When the first cut struck that lists both its sides, and so may leave a way round.
+    pub first_partial_cut: Option<Nanos>,
 }
 
+#[derive(Default)]
+struct OfNode {
+    /// The strikes that list it.
+    strikes: Vec<usize>,
+    crashes: Vec<usize>,
+    zone: Option<u32>,
+    overloads: Vec<Span>,
+    /// These cover the whole history, and are worked out when first asked for.
+    strained: OnceLock<Spans>,
+    alone: OnceLock<Spans>,
+    arbiter_out: OnceLock<Spans>,
+    arbiter_shaken: OnceLock<Spans>,
+    not_in_roster: OnceLock<Spans>,
+}
+
+static NO_SPANS: Spans = Spans::NONE;
+
+/// Building.
 impl Faults {
+    pub fn note_node(&mut self, node: Node) {
+        if node != Node::OUTSIDE {
+            self.nodes.entry(node).or_default();
+        }
+    }
+
     pub fn strike(&mut self, id: u32, fault: Fault, began: Nanos, at: Nanos) {
-        let row = self.all.len();
-        let fault = match fault {
-            Fault::DataCut { from, to, .. } => Fault::Flaky { from, to },
-            other => other,
-        };
-        match fault {
-            Fault::Crash(node) | Fault::Pause(node) | Fault::Drained(node) => {
-                self.nodes.insert(node);
-                self.by_node.entry(node).or_default().push(row);
-            }
-            Fault::Cut { ref from, ref to, .. } | Fault::Flaky { ref from, ref to } => {
-                for side in [from, to] {
-                    if let Nodes::Only(named) | Nodes::AllBut(named) = side {
-                        self.nodes.extend(named);
-                    }
-                }
-                self.cuts.push(row);
-            }
-            Fault::ArbiterOut(_)
-            | Fault::Overload(_)
-            | Fault::MovesRefused(_)
-            | Fault::Slow { .. }
-            | Fault::DataCut { .. }
-            | Fault::Cordon(_) => {}
+        let (row, strike) = (self.all.len(), Strike::new(fault, began, at));
+        strike.mentioned().for_each(|node| self.note_node(node));
+        let listed = strike.listed();
+        for node in &listed {
+            self.nodes.get_mut(node).into_iter().for_each(|it| it.strikes.push(row));
+        }
+        if let Fault::Crash(node) = strike.fault {
+            self.nodes.get_mut(&node).into_iter().for_each(|it| it.crashes.push(row));
+        }
+        if listed.is_empty() {
+            self.unlisted.push(row);
+        }
+        self.has_data_cuts |= matches!(strike.fault, Fault::DataCut { .. });
+        if let Some((Nodes::Only(_), Nodes::Only(_))) = strike.sides() {
+            self.first_partial_cut.get_or_insert(strike.maybe.from);
         }
         self.unhealed.insert(id, row);
-        let surely = span(if matches!(fault, Fault::Flaky { .. }) { NEVER } else { at }, NEVER);
-        self.all.push(Strike { fault, maybe: span(began.min(at), NEVER), surely });
+        self.all.push(strike);
     }
 
     /// False if no such fault is in force.
@@ -74,189 +89,218 @@ impl Faults {
         true
     }
 
+    pub fn add_overload(&mut self, node: Node, during: Span) {
+        self.note_node(node);
+        let Some(OfNode { overloads, .. }) = self.nodes.get_mut(&node) else { return };
+        match overloads.last_mut() {
+            Some(last) if last.meets(during) => *last = span(last.from.min(during.from), during.to),
+            _ => overloads.push(during),
+        }
+    }
+
     pub fn add_arbiter_member(&mut self, node: Node) {
+        self.note_node(node);
         self.arbiter.push(node);
     }
 
     pub fn set_zone(&mut self, node: Node, zone: u32) {
-        self.zones.insert(node, zone);
+        self.note_node(node);
+        self.nodes.get_mut(&node).into_iter().for_each(|it| it.zone = Some(zone));
     }
+}
 
-    /// Whether they are the same fault, or crashes that the loss of one zone would bring together.
-    pub fn are_one(&self, first: &Strike, second: &Strike) -> bool {
-        let zone = |strike: &Strike| match strike.fault {
-            Fault::Crash(node) => self.zones.get(&node),
-            _ => None,
-        };
-        std::ptr::eq(first, second) || zone(first).is_some() && zone(first) == zone(second)
-    }
-
+/// What struck one node, or two.
+impl Faults {
     pub fn is_empty(&self) -> bool {
-        self.all.iter().all(Strike::is_maintenance)
+        self.all.is_empty()
     }
 
-    /// Those that may have been in force during `window`. A crashed node counts until it restarts.
-    pub fn during(&self, window: Span) -> impl Iterator<Item = &Strike> + Clone {
-        self.all.iter().filter(move |strike| strike.maybe.meets(window) && !strike.is_maintenance())
+    pub fn has_data_cuts(&self) -> bool {
+        self.has_data_cuts
     }
 
-    /// Whether this cordon or this drained state may have held during `window`.
-    pub fn has_maintenance(&self, wanted: &Fault, window: Span) -> bool {
-        self.all.iter().any(|strike| strike.fault == *wanted && strike.maybe.meets(window))
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + Clone + '_ {
+        self.nodes.keys().copied()
+    }
+
+    /// The strikes of `window` that list `node`, or list nobody. A cut between the node and a listed
+    /// victim is among the victim's. A crashed node counts until it restarts.
+    pub fn of(&self, node: Node, window: Span) -> impl Iterator<Item = &Strike> + Clone {
+        let listed = self.nodes.get(&node).into_iter().flat_map(|it| &it.strikes);
+        let strikes = listed.chain(&self.unlisted).map(|&row| &self.all[row]);
+        strikes.filter(move |strike| strike.maybe.meets(window))
     }
 
     /// The first crash of `node` that can have hit what was there at `since`.
     pub fn crash(&self, node: Node, since: Nanos) -> Option<&Strike> {
-        self.of(node).find(|s| matches!(s.fault, Fault::Crash(_)) && s.surely.from > since)
+        let crashes = &self.nodes.get(&node)?.crashes;
+        let earlier = crashes.partition_point(|&row| self.all[row].surely.from <= since);
+        crashes.get(earlier).map(|&row| &self.all[row])
     }
 
-    pub fn pauses(&self, node: Node) -> impl Iterator<Item = &Strike> {
-        self.of(node).filter(|strike| matches!(strike.fault, Fault::Pause(_)))
+    pub fn pauses(&self, node: Node, window: Span) -> impl Iterator<Item = &Strike> {
+        self.of(node, window).filter(|strike| matches!(strike.fault, Fault::Pause(_)))
     }
 
-    pub fn cuts(&self, window: Span) -> impl Iterator<Item = &Strike> {
-        self.cuts.iter().map(|&row| &self.all[row]).filter(move |cut| cut.maybe.meets(window))
+    /// The cuts of the direct path between the two, in either direction. One may come twice.
+    pub fn cuts(&self, a: Node, b: Node, window: Span) -> impl Iterator<Item = &Strike> {
+        self.of(a, window).chain(self.of(b, window)).filter(move |cut| cut.cuts(a, b))
     }
 
-    /// When `node` may have had no other node at all to turn to.
-    pub fn alone(&self, node: Node, window: Span) -> Spans {
-        let others = self.nodes.iter().filter(|&&other| other != node && other != Node::OUTSIDE);
-        let mut alone = Spans::of(window);
-        let deaf = self.without_roster(node, window.to);
-        for &other in others.clone() {
-            let strikes =
-                self.of(other).chain(self.cuts(window).filter(|cut| cut.cuts(node, other)));
-            // A node that starts knows only those that the arbiter has heard from.
-            let unlisted = self.unknown(node, &deaf.or(&self.without_roster(other, window.to)));
-            let gone: Spans = strikes.map(|strike| strike.maybe).collect();
-            alone = alone.and(&gone.or(&self.unknown(other, &deaf)).or(&unlisted));
-            if alone.is_empty() {
-                break;
-            }
-        }
-        let isolated =
-            self.cuts(window).filter(|cut| cut.isolates(node)).map(|cut| cut.maybe.within(window));
-        isolated.chain(alone.iter().filter(|_| others.clone().next().is_some())).collect()
+    /// Whether this cordon or this drained state of `node` may have held during `window`.
+    pub fn has_maintenance(&self, node: Node, kind: fn(Node) -> Fault, window: Span) -> bool {
+        self.of(node, window).any(|strike| strike.fault == kind(node))
     }
 
-    /// When the arbiter may have been slow to answer `node`: one member's trouble means an election.
-    pub fn arbiter_shaken(&self, node: Node, window: Span) -> Spans {
-        let shakes = |strike: &&Strike| match &strike.fault {
-            Fault::ArbiterOut(nodes) => nodes.contains(node),
-            _ => self.arbiter.iter().any(|&m| strike.strikes(m) || strike.cuts(m, node)),
+    /// When `node` was overloaded, or its links were slow or lossy.
+    pub fn strained(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.strained,
+            |it| {
+                let imposed = self.of(node, Span::ALWAYS).filter(|strike| strike.strains(node));
+                imposed.map(|strike| strike.maybe).chain(it.overloads.iter().copied()).collect()
+            },
+        )
+    }
+
+    /// Whether the two are crashes that the loss of one zone brought together, in a cluster that
+    /// had another zone to keep a copy in, and nothing else to contend with since `calm_from`.
+    pub fn are_one_zones_loss(&self, first: &Strike, second: &Strike, calm_from: Nanos) -> bool {
+        let zone = |strike: &Strike| match strike.fault {
+            Fault::Crash(node) => self.nodes.get(&node)?.zone,
+            _ => None,
         };
-        let shaken = self.during(window).filter(shakes).map(Strike::disturbance).collect::<Spans>();
-        shaken.or(&self.arbiter_out(node, window))
-    }
-
-    /// When `node` may have been without a majority of the arbiter.
-    pub fn arbiter_out(&self, node: Node, window: Span) -> Spans {
-        let lacks_majority = |at: Nanos| {
-            let silent = |&&member: &&Node| {
-                let then = span(at, at);
-                self.of(member).any(|stop| stop.maybe.meets(then))
-                    || self.cuts(then).any(|cut| cut.cuts(member, node))
-            };
-            self.arbiter.iter().filter(silent).count() * 2 > self.arbiter.len()
+        let Some(lost) = zone(first).filter(|&it| Some(it) == zone(second)) else { return false };
+        let began = first.maybe.from.min(second.maybe.from);
+        let is_other = |strike: &Strike| {
+            strike.maybe.meets(span(calm_from, began))
+                && (zone(strike) != Some(lost) || strike.maybe.from + SHORT_FAULT < began)
         };
-        let puts_out = |strike: &&Strike| match &strike.fault {
-            Fault::ArbiterOut(nodes) => nodes.contains(node),
-            _ => lacks_majority(strike.maybe.from),
-        };
-        self.during(window).filter(puts_out).map(|strike| strike.maybe).collect()
+        self.nodes.values().any(|it| it.zone.is_some_and(|zone| zone != lost))
+            && !self.all.iter().any(is_other)
     }
 
-    /// When a change of the roster may have failed to reach `node`, or to come from it.
-    fn without_roster(&self, node: Node, until: Nanos) -> Spans {
-        let out = self.arbiter_out(node, span(0, until));
-        let spans = out.iter().chain(self.pauses(node).map(|pause| pause.maybe));
-        spans.map(|span| span.widened(ROSTER_NEWS, 0)).collect()
-    }
-
-    /// From each restart of `node` to the end of the span of `deaf` in which it falls.
-    fn unknown(&self, node: Node, deaf: &Spans) -> Spans {
-        let crashes =
-            self.of(node).filter(|it| matches!(it.fault, Fault::Crash(_) | Fault::Drained(_)));
-        let unknown = |at| Some(span(at, deaf.iter().find(|deaf| deaf.meets(span(at, at)))?.to));
-        crashes.filter_map(|crash| unknown(crash.maybe.to)).collect()
-    }
-
-    fn of(&self, node: Node) -> impl Iterator<Item = &Strike> {
-        self.by_node.get(&node).into_iter().flatten().map(|&row| &self.all[row])
+    fn cached(
+        &self,
+        node: Node,
+        cell: fn(&OfNode) -> &OnceLock<Spans>,
+        make: impl FnOnce(&OfNode) -> Spans,
+    ) -> &Spans {
+        self.nodes.get(&node).map_or(&NO_SPANS, |it| cell(it).get_or_init(|| make(it)))
     }
 }
 
-impl Strike {
-    fn is_maintenance(&self) -> bool {
-        matches!(self.fault, Fault::Cordon(_) | Fault::Drained(_))
+/// The arbiter, and the roster that it keeps.
+impl Faults {
+    /// When `node` may have had no other node at all to turn to.
+    pub fn alone(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.alone,
+            |_| {
+                let others = self.nodes().filter(|&other| other != node);
+                let mut alone =
+                    if self.nodes.len() > 1 { Spans::of(Span::ALWAYS) } else { Spans::NONE };
+                for other in others {
+                    let cuts = self.cuts(node, other, Span::ALWAYS).map(|cut| cut.maybe).collect();
+                    alone = alone.and(&self.of_no_use(other, node).or(&cuts));
+                    if alone.is_empty() {
+                        break;
+                    }
+                }
+                let isolating = self.of(node, Span::ALWAYS).filter(|cut| cut.isolates(node));
+                alone.or(&isolating.map(|cut| cut.maybe).collect())
+            },
+        )
     }
 
-    /// Whether it loses traffic between the two, in either direction.
-    pub fn cuts(&self, a: Node, b: Node) -> bool {
-        let (Fault::Cut { from, to, .. } | Fault::Flaky { from, to }) = &self.fault else {
-            return false;
-        };
-        a != b && (from.contains(a) && to.contains(b) || from.contains(b) && to.contains(a))
+    /// When `other` may have been down, paused or drained, or unknown to `node`.
+    pub fn of_no_use(&self, other: Node, node: Node) -> Spans {
+        let stops = self.of(other, Span::ALWAYS).filter(|strike| {
+            matches!(strike.fault, Fault::Crash(_) | Fault::Pause(_) | Fault::Drained(_))
+        });
+        // A node that starts knows only those that the arbiter has heard from.
+        let deaf = self.not_in_roster(node);
+        let unlisted = self.after_restarts(node, &deaf.or(self.not_in_roster(other)));
+        let stopped: Spans = stops.map(|strike| strike.maybe).collect();
+        stopped.or(&self.after_restarts(other, deaf)).or(&unlisted)
     }
 
-    /// Whether it loses what `a` sends to `b`.
-    pub fn blocks(&self, a: Node, b: Node) -> bool {
-        match &self.fault {
-            Fault::Cut { from, to, one_way: true } => a != b && from.contains(a) && to.contains(b),
-            _ => self.cuts(a, b),
-        }
+    /// When the arbiter may have been slow to answer `node`: one member's trouble means an election.
+    pub fn arbiter_shaken(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.arbiter_shaken,
+            |_| {
+                let mut shaken = self.arbiter_out(node).clone();
+                for &member in &self.arbiter {
+                    let own = self.of(member, Span::ALWAYS).filter(|strike| strike.strikes(member));
+                    let strikes = own.chain(self.cuts(member, node, Span::ALWAYS));
+                    shaken = shaken.or(&strikes.map(Strike::disturbance).collect());
+                }
+                shaken
+            },
+        )
     }
 
-    /// Whether it leaves `node` unable to exchange anything with any other.
-    pub fn isolates(&self, node: Node) -> bool {
-        let (Fault::Cut { from, to, .. } | Fault::Flaky { from, to }) = &self.fault else {
-            return false;
-        };
-        let all_others = |nodes: &Nodes| match nodes {
-            Nodes::All => true,
-            Nodes::AllBut(nodes) => nodes.iter().all(|&spared| spared == node),
-            Nodes::Only(_) => false,
-        };
-        from.contains(node) && all_others(to) || to.contains(node) && all_others(from)
+    /// When `node` may have been without a majority of the arbiter.
+    pub fn arbiter_out(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.arbiter_out,
+            |_| {
+                // `at_least[n]` is when at least `n` of the members so far were silent.
+                let mut at_least = vec![Spans::NONE; self.arbiter.len() / 2 + 2];
+                at_least[0] = Spans::of(Span::ALWAYS);
+                for &member in &self.arbiter {
+                    let stops = self.of(member, Span::ALWAYS).filter(|strike| strike.stops());
+                    let strikes = stops.chain(self.cuts(member, node, Span::ALWAYS));
+                    let silent: Spans = strikes.map(|strike| strike.maybe).collect();
+                    for count in (1..at_least.len()).rev() {
+                        at_least[count] = at_least[count].or(&at_least[count - 1].and(&silent));
+                    }
+                }
+                let outages = self.of(node, Span::ALWAYS).filter(|it| it.bars_arbiter(node));
+                at_least[at_least.len() - 1].or(&outages.map(|outage| outage.maybe).collect())
+            },
+        )
     }
 
-    /// Whether `node` is one of its victims, and not merely part of the rest of the cluster.
-    pub fn strikes(&self, node: Node) -> bool {
-        let listed = |nodes: &Nodes| matches!(nodes, Nodes::Only(nodes) if nodes.contains(&node));
-        match &self.fault {
-            Fault::Crash(victim) | Fault::Pause(victim) => *victim == node,
-            Fault::Slow { from, to } => from.contains(node) || to.contains(node),
-            Fault::Cut { from, to, .. }
-            | Fault::Flaky { from, to }
-            | Fault::DataCut { from, to, .. } => listed(from) || listed(to) || self.isolates(node),
-            Fault::ArbiterOut(nodes) | Fault::Overload(nodes) => nodes.contains(node),
-            Fault::MovesRefused(_) | Fault::Cordon(_) | Fault::Drained(_) => false,
-        }
+    /// When a member of the arbiter was overloaded, or its links were slow.
+    pub fn is_arbiter_strained(&self, window: Span) -> bool {
+        self.arbiter.iter().any(|&member| self.strained(member).meets(window))
     }
 
-    /// Whether it can make anything be given up for lost.
-    pub fn is_severe(&self) -> bool {
-        matches!(self.fault, Fault::Crash(_))
-            || self.parts_nodes() && self.maybe.length() >= SHORT_FAULT
+    /// Whether the arbiter lost its memory during `window`.
+    pub fn arbiter_forgot(&self, window: Span) -> bool {
+        self.of(Node::OUTSIDE, window).any(|strike| strike.fault == Fault::ArbiterForgets)
     }
 
-    /// Whether it is a cut with several nodes on each side.
-    pub fn is_wide(&self) -> bool {
-        let several = |nodes: &Nodes| !matches!(nodes, Nodes::Only(nodes) if nodes.len() < 2);
-        matches!(&self.fault, Fault::Cut { from, to, .. } | Fault::Flaky { from, to } if several(from) && several(to))
+    /// The outages of the whole arbiter, after each of which every lease starts afresh.
+    pub fn whole_outages(&self, window: Span) -> impl Iterator<Item = &Strike> {
+        self.of(Node::OUTSIDE, window)
+            .filter(|it| matches!(it.fault, Fault::ArbiterOut(Nodes::All) | Fault::ArbiterForgets))
     }
 
-    /// Whether it keeps living nodes from hearing each other.
-    pub fn parts_nodes(&self) -> bool {
-        matches!(self.fault, Fault::Pause(_) | Fault::Cut { .. } | Fault::Flaky { .. })
+    /// When a change of the roster may have failed to reach `node`, or to come from it.
+    fn not_in_roster(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.not_in_roster,
+            |_| {
+                let pauses = self.pauses(node, Span::ALWAYS).map(|pause| pause.maybe);
+                let spans = self.arbiter_out(node).iter().chain(pauses);
+                spans.map(|span| span.widened(ROSTER_NEWS, 0)).collect()
+            },
+        )
     }
 
-    /// For how long it may hold others up. A cluster must get over a crash without the restart.
-    pub fn disturbance(&self) -> Span {
-        match self.fault {
-            Fault::Crash(_) => span(self.maybe.from, self.surely.from + 1),
-            Fault::MovesRefused(_) => span(self.maybe.from, self.maybe.from),
-            _ => self.maybe,
-        }
+    /// From each restart of `node` to the end of the span of `deaf` in which it falls.
+    fn after_restarts(&self, node: Node, deaf: &Spans) -> Spans {
+        let ends = self.of(node, Span::ALWAYS);
+        let ends = ends.filter(|it| matches!(it.fault, Fault::Crash(_) | Fault::Drained(_)));
+        let unknown = |at| Some(span(at, deaf.meeting(Span::at(at)).next()?.to));
+        ends.filter_map(|crash| unknown(crash.maybe.to)).collect()
     }
 }

@@ -7,9 +7,13 @@ mod calls;
 mod descriptors;
 mod faults;
 mod gaps;
+mod names;
 mod outside;
+mod paths;
+mod placements;
 mod processes;
 mod rows;
+mod strike;
 
 use std::fmt;
 use std::sync::OnceLock;
@@ -17,9 +21,13 @@ use std::sync::OnceLock;
 use rustc_hash::FxHashMap;
 
 pub use build::Builder;
-pub use faults::{Faults, SHORT_FAULT, Strike};
+pub use faults::{Faults, SHORT_FAULT};
 pub use gaps::Gaps;
+pub use names::Names;
+pub use paths::Cargo;
+pub use placements::{Duty, Tenure};
 pub use processes::{Ask, Attempt, Process, Processes, Stay};
+pub use strike::Strike;
 
 use crate::call::{Direction, Failure, Request, Status};
 use crate::event::Seconds;
@@ -33,6 +41,7 @@ pub struct Model {
     pub processes: Processes,
     pub faults: Faults,
     pub gaps: Gaps,
+    pub names: Names,
     /// What two processes did less than this far apart may have happened in either order.
     pub skew: Nanos,
     pub streams: Vec<Stream>,
@@ -41,6 +50,8 @@ pub struct Model {
     pub calls: Vec<Call>,
     pub end: Nanos,
     pub drained: bool,
+    /// Some connection was accepted and never read, so that nothing tells whose it was.
+    pub has_unread_connection: bool,
     /// Made only if some read has to be traced to another stream.
     written: OnceLock<FxHashMap<RecordId, StreamId>>,
 }
@@ -72,6 +83,10 @@ pub struct Stream {
     pub accepted_from: Option<usize>,
     /// How many descriptors arrived in its messages.
     pub passed: usize,
+    /// Some write tried to pass descriptors on it.
+    pub carries: bool,
+    /// Where its queue and the copies of that were, or a listener's matchmakers, oldest first.
+    pub tenures: Vec<Tenure>,
 }
 
 /// One descriptor's hold on one end of one stream. Giving it to a child does not make a new one.
@@ -95,6 +110,8 @@ pub struct Hold {
     pub adrift: bool,
     /// The stream in whose message it travels.
     pub carrier: Option<usize>,
+    /// The process whose unanswered call it stands for, if that is known.
+    pub claimant: Option<usize>,
     /// It belongs to a TCP client, and `process` stands for the door.
     pub outside: bool,
     pub closing: Nanos,
@@ -107,6 +124,13 @@ pub struct Hold {
     pub stranded: Nanos,
     /// When the latest write that was saved began.
     pub last_saved: Nanos,
+    /// The last time that its process had reason to think it sound: a call on it went on waiting, or
+    /// began and was then answered as if all were well.
+    pub last_sound: Nanos,
+    /// When the last of its writes ended, or `NEVER` if one did not.
+    pub writing_until: Nanos,
+    /// It was closed while a read was in progress.
+    pub closed_in_read: bool,
     pub looks: Vec<Look>,
 }
 
@@ -188,6 +212,8 @@ pub struct Call {
     pub holds: Vec<usize>,
     /// It named a descriptor that its process did not hold, or not for this use, or not to its end.
     pub misdirected: bool,
+    /// Its process had other calls in progress as it was made.
+    pub crowded: bool,
 }
 
 impl Model {
@@ -204,17 +230,9 @@ impl Model {
         rows.iter().map(|&row| &self.holds[row])
     }
 
-    /// The holds on whose nodes the stream's inbox may be, each with the time until which it may.
-    /// A named pipe is made by whoever opens it first, and stays there until it has a reader.
-    pub fn hosts<'a>(
-        &'a self,
-        stream: &'a Stream,
-    ) -> impl Iterator<Item = (&'a Hold, Nanos)> + Clone {
-        let readers = self.holds_of(&stream.readers);
-        let joined = readers.clone().map(|reader| reader.opened).min().unwrap_or(NEVER);
-        let founders =
-            self.holds_of(&stream.writers).filter(move |w| stream.fifo && w.asked < joined);
-        readers.map(|reader| (reader, reader.closed)).chain(founders.map(move |w| (w, joined)))
+    /// Its readers, and then its writers.
+    pub fn ends<'a>(&'a self, stream: &'a Stream) -> impl Iterator<Item = &'a Hold> + Clone {
+        self.holds_of(&stream.readers).chain(self.holds_of(&stream.writers))
     }
 
     /// The part of a call during which its process lived and the history was kept.
@@ -240,6 +258,10 @@ impl Stream {
     /// Whether it has, or may get, several readers.
     pub fn is_shared(&self) -> bool {
         self.readers.len() > 1 || self.fifo
+    }
+
+    pub fn tenures_as(&self, duty: Duty) -> impl Iterator<Item = &Tenure> + Clone {
+        self.tenures.iter().filter(move |tenure| tenure.duty == duty)
     }
 
     pub fn pieces_of(&self, chunk: Chunk) -> &[Piece] {
@@ -275,6 +297,7 @@ impl Hold {
             opened: NEVER,
             adrift: false,
             carrier: None,
+            claimant: None,
             outside: false,
             closing: NEVER,
             closed: NEVER,
@@ -283,6 +306,9 @@ impl Hold {
             told_lost: NEVER,
             stranded: NEVER,
             last_saved: 0,
+            last_sound: 0,
+            writing_until: 0,
+            closed_in_read: false,
             looks: Vec::new(),
         }
     }
@@ -295,6 +321,18 @@ impl Hold {
     /// Whether an orderly close could have taken effect by `at`.
     pub fn may_have_closed(&self, at: Nanos) -> bool {
         self.is_unseen() || self.closing < at.min(self.told_lost)
+    }
+}
+
+impl Look {
+    pub fn shows_loss(&self, direction: Direction) -> bool {
+        match (self.saw, direction) {
+            (Saw::Status(status), Direction::Read) => {
+                status.writers_lost > 0 || status.reading_lost
+            }
+            (Saw::Status(status), Direction::Write) => status.writing_lost,
+            (saw, _) => saw == Saw::Loss,
+        }
     }
 }
 

@@ -15,6 +15,8 @@ pub fn join_peers(model: &mut Model, found: &mut Findings) {
     frame_connections(model);
     join_clients(model, found);
     add_strangers(model);
+    model.has_unread_connection =
+        model.streams.iter().any(|it| it.accepted_from.is_some() && it.pieces.is_empty());
 }
 
 /// Others can join a listener whose maker was never told that it was made.
@@ -96,6 +98,7 @@ fn move_readers(model: &mut Model, from: usize, to: usize) {
         into.reads.push(read);
     }
     into.pieces.append(&mut from.pieces);
+    into.tenures.append(&mut from.tenures);
     into.accepted_from = from.accepted_from.take();
     from.readers.iter().for_each(|&reader| model.holds[reader].stream = to);
     into.readers.append(&mut from.readers);
@@ -113,7 +116,7 @@ fn add_strangers(model: &mut Model) {
             Request::BindDatagram { .. } => Direction::Read,
             _ => continue,
         };
-        unanswered.entry(call.request.name()).or_default().push((end, call.during.from));
+        unanswered.entry(call.request.name()).or_default().push((end, call));
     }
     let mut strangers = Vec::new();
     for (row, stream) in model.streams.iter().enumerate() {
@@ -129,7 +132,10 @@ fn add_strangers(model: &mut Model) {
             }
         } else if stream.kind != Kind::Listener {
             let calls = unanswered.get(&stream.name.as_deref()).into_iter().flatten();
-            strangers.extend(calls.map(|&(end, since)| stranger(end, since)));
+            strangers.extend(calls.map(|&(end, call)| Hold {
+                claimant: Some(call.process),
+                ..stranger(end, call.during.from)
+            }));
         }
     }
     for stranger in strangers {

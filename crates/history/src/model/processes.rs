@@ -18,8 +18,6 @@ pub struct Processes {
     pub all: Vec<Process>,
     pub attempts: Vec<Attempt>,
     pub asks: Vec<Ask>,
-    /// When single processes were killed, or exited in the middle of opening a stream.
-    pub kills: Vec<Nanos>,
     rows: FxHashMap<ProcessId, usize>,
     attempt_rows: FxHashMap<MoveId, usize>,
 }
@@ -40,6 +38,9 @@ pub struct Process {
     /// It may have been dead from `dying`, and surely was from `died`.
     pub dying: Nanos,
     pub died: Nanos,
+    /// When it exited in the middle of opening a stream, which is then lost to the other end.
+    pub gave_up_opening: Nanos,
+    pub calls_in_progress: u32,
     frozen: bool,
 }
 
@@ -67,6 +68,8 @@ pub struct Attempt {
     pub thawed: Nanos,
     pub discarded: Nanos,
     pub settled: Nanos,
+    /// When its source reported the outcome, or began the next move.
+    pub ended: Nanos,
     state: u64,
 }
 
@@ -115,6 +118,8 @@ impl Processes {
             killed: NEVER,
             dying: NEVER,
             died: NEVER,
+            gave_up_opening: NEVER,
+            calls_in_progress: 0,
             frozen: false,
         });
         self.all.len() - 1
@@ -185,6 +190,9 @@ impl Processes {
         if turned_away && let Some(other) = self.unbegun(row, self.asks[ask].target) {
             self.asks[other].attempt = self.asks[ask].attempt.take();
         }
+        if let Some(attempt) = self.asks[ask].attempt {
+            self.attempts[attempt].ended = self.attempts[attempt].ended.min(at);
+        }
         true
     }
 
@@ -192,6 +200,9 @@ impl Processes {
         let row = self.attempts.len();
         if let Some(ask) = self.unbegun(process, target) {
             self.asks[ask].attempt = Some(row);
+        }
+        if let Some(&last) = self.all[process].attempts.last() {
+            self.attempts[last].ended = self.attempts[last].ended.min(at);
         }
         self.attempt_rows.insert(id, row);
         self.all[process].attempts.push(row);
@@ -211,12 +222,38 @@ impl Processes {
             thawed: NEVER,
             discarded: NEVER,
             settled: NEVER,
+            ended: NEVER,
             state: 0,
         });
     }
 
     pub fn attempt(&self, id: MoveId) -> Option<&Attempt> {
         self.attempt_rows.get(&id).map(|&row| &self.attempts[row])
+    }
+
+    /// The process's moves that began in `window`, and the last one before it.
+    pub fn attempts_in<'a>(
+        &'a self,
+        process: &'a Process,
+        window: Span,
+    ) -> impl Iterator<Item = &'a Attempt> {
+        let begun_by = |at| process.attempts.partition_point(|&row| self.attempts[row].begun <= at);
+        let last = begun_by(window.to);
+        let first = begun_by(window.from).min(last).saturating_sub(1);
+        process.attempts[first..last].iter().map(|&row| &self.attempts[row])
+    }
+
+    /// The requests to move the process that were made in `window`, and the last few before it. One
+    /// can be open on the process's old node and one on its new, and refusals are brief.
+    pub fn asks_in<'a>(
+        &'a self,
+        process: &'a Process,
+        window: Span,
+    ) -> impl Iterator<Item = &'a Ask> {
+        let made_by = |at| process.asks.partition_point(|&row| self.asks[row].during.from <= at);
+        let last = made_by(window.to);
+        let first = made_by(window.from).min(last).saturating_sub(4);
+        process.asks[first..last].iter().rev().map(|&row| &self.asks[row])
     }
 
     pub fn step(&mut self, id: MoveId, step: MoveStep, at: Nanos, on: Node, found: &mut Findings) {

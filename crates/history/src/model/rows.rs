@@ -1,11 +1,11 @@
 //! Files a call, and later its result, under the streams and holds that it concerns.
 
 use super::descriptors::{Descriptors, Handle};
-use super::{Asks, Chunk, Got, Kind, Look, Model, Read, Saw, Stream, Write};
-use crate::call::{Direction, Failure, Interest, Reply, Request};
+use super::{Asks, Chunk, Got, Hold, Kind, Look, Model, Read, Saw, Stream, Write};
+use crate::call::{Direction, Failure, Interest, Reply, Request, Status};
 use crate::id::{Descriptor, Nanos};
 use crate::record::Piece;
-use crate::span::{NEVER, span};
+use crate::span::{NEVER, SECOND, Span, span};
 
 pub type Answer = Result<Reply, Failure>;
 
@@ -102,12 +102,17 @@ pub fn complete(
 ) {
     let failure = answer.as_ref().err().copied();
     let mut lost = matches!(failure, Some(Failure::Lost | Failure::Unknown));
+    let denies_loss = matches!(
+        answer,
+        Ok(Reply::Saved { .. } | Reply::Data { .. }) | Err(Failure::WouldBlock | Failure::TimedOut)
+    );
     match row {
         Row::Write { stream, row } => {
             let write = &mut model.streams[stream].writes[row];
             let redirects =
                 if let Ok(Reply::Saved { redirects }) = answer { *redirects } else { 0 };
             (write.during.to, write.result) = (at, Some(failure.map_or(Ok(redirects), Err)));
+            note_soundness(&mut model.holds[write.hold], write.during, denies_loss);
             if failure.is_none() {
                 model.holds[write.hold].last_saved = write.during.from;
             } else if failure == Some(Failure::Unknown) {
@@ -122,8 +127,13 @@ pub fn complete(
         Row::Read { stream, row } => {
             let stream = &mut model.streams[stream];
             let got = got(stream, answer);
-            (stream.reads[row].during.to, stream.reads[row].got) = (at, got);
-            lost &= matches!(stream.reads[row].asks, Asks::Bytes(_));
+            let read = &mut stream.reads[row];
+            (read.during.to, read.got) = (at, got);
+            let takes_bytes = matches!(read.asks, Asks::Bytes(_));
+            if takes_bytes {
+                note_soundness(&mut model.holds[read.hold], read.during, denies_loss);
+            }
+            lost &= takes_bytes;
         }
         Row::Look { hold, row, descriptor } => {
             let (hold, saw) = (&mut model.holds[hold], saw(answer, descriptor));
@@ -133,6 +143,9 @@ pub fn complete(
                 (Saw::Status(status), Direction::Write) => status.writing_lost,
                 _ => false,
             };
+            let denies_loss =
+                !lost && matches!(saw, Saw::Status(Status { broken: false, .. }) | Saw::NoLoss);
+            note_soundness(hold, hold.looks[row].during, denies_loss);
         }
         Row::Close { hold } if model.holds[hold].closing == NEVER => lost = false,
         Row::Close { hold } => {
@@ -160,6 +173,15 @@ impl Row {
             Self::Copy(handle) => handle,
         };
         handle.holds()
+    }
+}
+
+/// A call on a lost descriptor fails at once. So one that waited shows that it was not lost yet.
+fn note_soundness(hold: &mut Hold, call: Span, denies_loss: bool) {
+    let waited_until = call.to.saturating_sub(SECOND);
+    if hold.told_lost == NEVER && hold.closing == NEVER && (denies_loss || waited_until > call.from)
+    {
+        hold.last_sound = hold.last_sound.max(call.from).max(waited_until);
     }
 }
 

@@ -5,11 +5,12 @@ use driftline_history::*;
 
 use crate::script::*;
 
-const DOOR: u32 = 5;
+pub const DOOR: u32 = 5;
 
 /// Sharers on n1 and n2.
-fn listener(s: &mut Script, name: &str) -> [End; 2] {
+pub fn listener(s: &mut Script, name: &str) -> [End; 2] {
     let (process, id) = (s.process(1), ListenerId(s.number()));
+    [1, 2].into_iter().for_each(|node| s.took(node, Role::Keeper(name.into())));
     let end = s.new_end(process, Endpoint::Listener(id));
     let request = Request::Listen { name: name.into(), messages: false };
     s.call(process, request, Ok(Reply::Opened(end.opened())));
@@ -30,20 +31,21 @@ fn open_fifo(s: &mut Script, node: u32) {
     let (process, end) = (s.process(node), Direction::Read);
     let endpoint = Endpoint::Stream { reads: Some(StreamId(1)), writes: None };
     open(s, process, Request::OpenFifo { name: "fifo".into(), end }, endpoint);
+    s.took(node, Role::Keeper("fifo".into()));
 }
 
-fn connect() -> Request {
+pub fn connect() -> Request {
     Request::Connect { name: "api".into() }
 }
 
 /// A TCP client, and the record that it sent.
-fn dial(s: &mut Script) -> (End, Record) {
+pub fn dial(s: &mut Script) -> (End, Record) {
     let (process, [endpoint, _]) = (s.process(Node::OUTSIDE.0), s.socket());
     let client = open(s, process, Request::Dial { name: "api".into(), door: Node(DOOR) }, endpoint);
     (client, s.write(client))
 }
 
-fn serve(s: &mut Script, sharer: End, request: Record) -> End {
+pub fn serve(s: &mut Script, sharer: End, request: Record) -> End {
     let [endpoint, _] = s.socket();
     let worker = accept(s, sharer, endpoint);
     s.read(worker, &[request]);
@@ -295,14 +297,13 @@ fn a_grant_dies_only_with_the_node_that_made_the_connection() {
 }
 
 #[test]
-fn only_a_shared_datagram_socket_loses_its_name_to_another_nodes_outage() {
+fn a_datagram_socket_loses_its_name_only_to_an_outage_of_its_keeper() {
     planted(RefusalWithoutCause, |s, bug| {
         let ([reader, caller], reads) = ([s.process(0), s.process(1)], Some(StreamId(1)));
         let bind = Request::BindDatagram { name: "api".into() };
         let reader = open(s, reader, bind, Endpoint::Stream { reads, writes: None });
-        if !bug {
-            s.share(reader, 0);
-        }
+        s.share(reader, 0);
+        s.took(if bug { 0 } else { 2 }, Role::Keeper("api".into()));
         s.suffer(Fault::ArbiterOut(only(&[2, 3])), 11_000);
         s.call(caller, connect(), Err(Failure::NoSuchName));
     });
@@ -366,15 +367,14 @@ fn a_bystanders_crash_leaves_an_open_fifos_name_alone() {
 }
 
 #[test]
-fn a_bystanders_crash_may_hold_the_name_of_a_fifo_that_its_reader_closed() {
+fn only_a_keepers_crash_holds_the_name_of_a_fifo_that_its_reader_closed() {
     planted(RefusalWithoutCause, |s, bug| {
         let (process, name, end) = (s.process(1), "fifo", Direction::Read);
         let endpoint = Endpoint::Stream { reads: Some(StreamId(1)), writes: None };
         let reader = open(s, process, Request::OpenFifo { name: name.into(), end }, endpoint);
+        s.took(if bug { 3 } else { 2 }, Role::Keeper(name.into()));
         s.crash(2);
-        if !bug {
-            s.close(reader);
-        }
+        s.close(reader);
         let caller = s.process(0);
         s.call(caller, Request::OpenFifo { name: name.into(), end }, Err(Failure::Lost));
     });

@@ -55,3 +55,45 @@ fn a_crash_in_a_move_is_timed_to_the_peers_error() {
     let moves = report.moves.iter().map(|fact| (fact.lost, fact.struck.is_some()));
     assert_eq!(moves.collect::<Vec<_>>(), [(false, false), (true, true)]);
 }
+
+#[test]
+fn every_call_that_a_loss_ends_is_timed() {
+    let report = passes(|s| {
+        let [_, reader, _] = crate::sharing::shared(s);
+        let interest = vec![(reader.descriptor, Interest::Loss)];
+        let watch = s.begin(reader.process, Request::Wait(interest.clone()));
+        let read = s.begin_read(reader);
+        s.crash(0);
+        s.wait(4_000);
+        s.crash(2);
+        s.wait(400);
+        s.end(watch, Ok(Reply::Ready(interest)));
+        s.wait(1_760);
+        s.end(read, Err(Failure::WriterLost));
+
+        // No deadline was sure here, since the cut healed in time.
+        let (writer, _) = s.pipe(5, 6);
+        let (record, cut) = (s.record(), s.strike(isolate(6)));
+        let write = s.begin_write(writer, record, &[]);
+        let close = s.begin(writer.process, Request::Close(writer.descriptor));
+        s.wait(4_500);
+        s.heal(cut);
+        s.end(write, Err(Failure::Unknown));
+        s.wait(100);
+        s.end(close, Err(Failure::Lost));
+    });
+    let mut delays: Vec<_> = report.errors.iter().map(|error| error.delay / MS).collect();
+    delays.sort_unstable();
+    assert_eq!(delays, [4_400, 4_500, 4_600, 6_160]);
+}
+
+#[test]
+fn violations_are_counted_by_promise_and_only_the_first_few_kept() {
+    let mut s = Script::default();
+    let (writer, _) = s.pipe(0, 1);
+    (0..1_000).for_each(|_| _ = s.try_write(writer, Some(Failure::Overloaded)));
+    s.try_write(writer, Some(Failure::Lost));
+    let report = check(&s.events);
+    assert_eq!(Vec::from_iter(report.by_promise), [(15, 1), (20, 1_000)]);
+    assert_eq!((report.violation_count, report.violations.len()), (1_001, 11));
+}

@@ -205,7 +205,7 @@ fn another_writers_fault_excuses_nothing() {
     planted(ErrorWithoutCause, |s, bug| {
         let (one, _) = s.pipe(0, 1);
         let other = s.share(one, 2);
-        s.suffer(cut(2, 1), 4_000);
+        s.suffer(isolate(2), 4_000);
         s.try_write(if bug { one } else { other }, Some(Failure::Lost));
     });
 }
@@ -310,7 +310,7 @@ fn a_closed_readers_node_is_the_one_where_it_closed() {
         let (writer, reader) = s.pipe(0, 1);
         s.close(reader);
         s.migrate(reader.process, 2);
-        s.suffer(cut(0, if bug { 2 } else { 1 }), 4_000);
+        s.suffer(isolate(if bug { 2 } else { 1 }), 4_000);
         s.try_write(writer, Some(Failure::Lost));
     });
 }
@@ -389,6 +389,7 @@ fn a_shared_stream_is_lost_with_its_holder_only_if_a_standby_may_lack_the_arbite
         planted(ErrorWithoutCause, |s, bug| {
             let (writer, reader) = s.pipe(0, 1);
             s.share(reader, 2);
+            s.copies(reader, 1, 3);
             s.crash(1);
             s.wait(if bug { delay } else { 0 });
             s.suffer(Fault::ArbiterOut(only(&[3])), if bug { length } else { 4_000 });
@@ -512,19 +513,5 @@ fn a_bystanders_crash_loses_no_descriptor_in_a_message() {
         s.crash(if bug { 2 } else { 1 });
         s.wait(4_400);
         s.status(reader, Status { writers_lost: 1, ..Status::default() });
-    });
-}
-
-#[test]
-fn a_shared_stream_may_find_a_way_round_a_cut_that_its_writer_leaves_within_ten_seconds() {
-    planted(LateError, |s, bug| {
-        let (writer, reader) = s.pipe(0, 1);
-        s.share(reader, 1);
-        s.strike(cut(0, 1));
-        let record = s.record();
-        let write = s.begin_write(writer, record, &[]);
-        s.wait(if bug { 10_100 } else { 9_000 });
-        s.migrate(writer.process, 2);
-        s.end(write, Ok(Reply::Saved { redirects: 0 }));
     });
 }

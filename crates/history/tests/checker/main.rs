@@ -3,9 +3,11 @@
 
 mod bytes;
 mod connections;
+mod excuses;
 mod facts;
 mod failures;
 mod gaps;
+mod limits;
 mod moves;
 mod script;
 mod sharing;

@@ -139,11 +139,12 @@ fn a_move_is_refused_for_a_fault_that_does_not_concern_it() {
 }
 
 #[test]
-fn a_drained_bystander_excuses_nothing_that_a_crashed_one_would() {
+fn a_drained_node_excuses_nothing_that_a_crashed_one_would() {
     planted(RefusalWithoutCause, |s, bug| {
+        s.cluster(3);
         let (writer, _) = s.pipe(0, 1);
-        s.strike(Fault::Cordon(Node(3)));
-        s.strike(if bug { Fault::Drained(Node(3)) } else { Fault::Crash(Node(3)) });
+        s.strike(Fault::Cordon(Node(1)));
+        s.strike(if bug { Fault::Drained(Node(1)) } else { Fault::Crash(Node(1)) });
         s.ask(writer.process, 2).end(s, MoveOutcome::Refused(MoveRefusal::NotQuiet));
     });
 }

@@ -39,6 +39,12 @@ pub fn passes(write: impl FnOnce(&mut Script)) -> Report {
     report
 }
 
+/// The history passes, but only by this limit.
+#[track_caller]
+pub fn excused(limit: char, write: impl FnOnce(&mut Script)) {
+    assert_eq!(Vec::from_iter(passes(write).excused_by_limit.into_keys()), [limit]);
+}
+
 #[track_caller]
 pub fn fails(broken: Broken, write: impl FnOnce(&mut Script)) {
     let (report, listing) = run(write);
@@ -78,6 +84,11 @@ pub fn part(record: Record, from: u32, to: u32) -> Piece {
 }
 
 impl End {
+    pub fn stream(self) -> StreamId {
+        let Endpoint::Stream { reads, writes } = self.endpoint else { panic!("not a stream") };
+        reads.or(writes).unwrap()
+    }
+
     pub fn opened(self) -> Opened {
         Opened { descriptor: self.descriptor, endpoint: self.endpoint }
     }
@@ -112,9 +123,24 @@ impl Script {
     }
 
     pub fn begin(&mut self, process: ProcessId, request: Request) -> Pending {
+        self.begin_timed(process, request, None)
+    }
+
+    pub fn begin_timed(
+        &mut self,
+        process: ProcessId,
+        request: Request,
+        timeout: Option<Nanos>,
+    ) -> Pending {
         let (call, node) = (self.number(), *self.place(process));
-        self.on(node, What::Call { process, call, request, timeout: None });
+        self.on(node, What::Call { process, call, request, timeout });
         Pending(process, call)
+    }
+
+    /// A call that does not block, and finds nothing.
+    pub fn poll(&mut self, process: ProcessId, request: Request) {
+        let pending = self.begin_timed(process, request, Some(0));
+        self.end(pending, Err(Failure::WouldBlock));
     }
 
     pub fn end(&mut self, Pending(process, call): Pending, result: Result<Reply, Failure>) {
@@ -189,6 +215,29 @@ impl Script {
         }
         self.wait(20_000);
         End { process: child, descriptor: Descriptor(0), ..end }
+    }
+
+    /// Says that the cluster has these nodes, each in a zone of its own.
+    pub fn cluster(&mut self, nodes: u32) {
+        (0..nodes).for_each(|node| self.note(What::Zone(Node(node), node)));
+    }
+
+    pub fn took(&mut self, node: u32, role: Role) {
+        self.on(Node(node), What::Placement(Placement::Took(role)));
+    }
+
+    /// Says where the stream's two copies are.
+    pub fn copies(&mut self, end: End, holder: u32, standby: u32) {
+        self.took(holder, Role::Holder(end.stream()));
+        self.took(standby, Role::Standby(end.stream()));
+    }
+
+    /// Crashes a node that nothing depends on every four seconds, for so many seconds.
+    pub fn crash_bystanders(&mut self, seconds: u32) {
+        for turn in 0..seconds / 4 {
+            self.suffer(Fault::Crash(Node(20 + turn % 8)), 2_000);
+            self.wait(2_000);
+        }
     }
 
     pub fn record(&mut self) -> Record {

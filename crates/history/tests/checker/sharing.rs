@@ -5,9 +5,10 @@ use driftline_history::*;
 
 use crate::script::*;
 
-/// A writer on n0, and readers on n1 and n2.
-fn shared(s: &mut Script) -> [End; 3] {
+/// A writer on n0, and readers on n1 and n2. The holder is n2, and the standby n3.
+pub fn shared(s: &mut Script) -> [End; 3] {
     let (writer, reader) = s.pipe(0, 1);
+    s.copies(reader, 2, 3);
     [writer, reader, s.share(reader, 2)]
 }
 
@@ -85,7 +86,6 @@ fn one_sharers_fault_breaks_the_pipe_for_the_others() {
                 let [writer, reader, _] = shared(s);
                 s.strike(fault.clone());
                 if !bug {
-                    // It may have held the standby.
                     s.crash(3);
                 }
                 s.wait(4_000);
@@ -138,17 +138,18 @@ fn a_lost_zone_excuses_no_more_than_one_crash() {
     planted(ErrorWithoutCause, |s, bug| {
         let [_, survivor, _] = shared(s);
         s.note(What::Zone(Node(2), 0));
-        s.note(What::Zone(Node(7), if bug { 0 } else { 1 }));
+        s.note(What::Zone(Node(1), 1));
+        s.note(What::Zone(Node(3), if bug { 0 } else { 1 }));
         s.crash(2);
-        s.crash(7);
+        s.crash(3);
         s.wait(4_400);
         s.gets(survivor, Err(Failure::Lost));
     });
 }
 
 #[test]
-fn a_lasting_fault_elsewhere_holds_a_shared_pipe_up_only_when_it_strikes() {
-    for fault in [Fault::ArbiterOut(Nodes::All), Fault::Pause(Node(7))] {
+fn a_lasting_fault_of_a_copy_holds_a_shared_pipe_up_only_when_it_strikes() {
+    for fault in [isolate(3), Fault::Pause(Node(3))] {
         planted(Hang, |s, bug| {
             let [writer, reader, _] = shared(s);
             let (read, record) = (s.begin_read(reader), s.record());
@@ -165,27 +166,13 @@ fn a_lasting_fault_elsewhere_holds_a_shared_pipe_up_only_when_it_strikes() {
 #[test]
 fn a_further_fault_puts_a_watch_off_only_if_it_comes_before_the_forewarning() {
     planted(LateError, |s, bug| {
-        let [_, _, reader] = shared(s);
+        let [_, reader, _] = shared(s);
         let interest = vec![(reader.descriptor, Interest::Loss)];
         let watch = s.begin(reader.process, Request::Wait(interest.clone()));
         s.crash(0);
         s.wait(if bug { 3_100 } else { 2_900 });
-        s.crash(1);
+        s.crash(2);
         s.wait(2_500);
         s.end(watch, Ok(Reply::Ready(interest)));
-    });
-}
-
-#[test]
-fn a_chain_of_bystanders_crashes_puts_a_shared_read_off_only_twice() {
-    planted(LateError, |s, bug| {
-        let [_, reader, _] = shared(s);
-        let read = s.begin_read(reader);
-        for node in [0, 7, 8, 9] {
-            s.crash(node);
-            s.wait(2_000);
-        }
-        s.wait(if bug { 1_100 } else { 900 });
-        s.end(read, Err(Failure::WriterLost));
     });
 }

@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{decode, encode};
 
+/// Most nodes never record a history, and must not keep much for one.
+const EARLY_PLACEMENTS_MAX: usize = 256;
+
 /// Tells a node, or a thread of the harness, which file to record in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
@@ -39,6 +42,8 @@ pub struct Numbering {
 pub(super) struct Scribe {
     cluster_dir: PathBuf,
     recording: RefCell<Option<Recording>>,
+    /// A restarted node may be given copies to keep before the harness has opened its history.
+    early_placements: RefCell<Vec<What>>,
 }
 
 /// A program that opens its node's history, and exits.
@@ -88,7 +93,11 @@ impl Numbering {
 
 impl Scribe {
     pub fn new(cluster_dir: &Path) -> Self {
-        Self { cluster_dir: cluster_dir.to_owned(), recording: RefCell::default() }
+        Self {
+            cluster_dir: cluster_dir.to_owned(),
+            recording: RefCell::default(),
+            early_placements: RefCell::default(),
+        }
     }
 
     pub fn is_recording(&self) -> bool {
@@ -108,7 +117,13 @@ impl Scribe {
 
     pub fn observe_placement(&self, placement: Placement, recruit: Option<Identity>) {
         let recruit = |_| recruit.map_or(Node::OUTSIDE, |node| number(&node.name));
-        self.record(|| What::Placement(transcript::placement(placement, recruit)));
+        let what = || What::Placement(transcript::placement(placement, recruit));
+        let mut early = self.early_placements.borrow_mut();
+        if self.is_recording() {
+            self.record(what);
+        } else if early.len() < EARLY_PLACEMENTS_MAX {
+            early.push(what());
+        }
     }
 
     pub fn observe(&self, process: ProcessId, step: Step) {
@@ -144,6 +159,7 @@ impl Opener {
             Correction::open(&clock).map_err(failed)?.adopt();
         }
         scribe.recording.replace(Some(assignment.open(&dir).map_err(failed)?));
+        scribe.early_placements.take().into_iter().for_each(|what| scribe.record(|| what));
         Ok(Box::new(Self))
     }
 }

@@ -45,6 +45,8 @@ pub struct Report {
     pub violations_by_promise: BTreeMap<u8, u64>,
     /// By the letter of the limit that excused it.
     pub excused_by_limit: BTreeMap<char, u64>,
+    /// How many of the violations match each known failure. They count like any other.
+    pub violations_by_known_failure: BTreeMap<&'static str, u64>,
     /// Where a run that broke a promise has left its history and its nodes' logs.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kept: Option<PathBuf>,
@@ -193,6 +195,7 @@ impl Report {
             violations: violations_by_promise.values().sum(),
             violations_by_promise,
             excused_by_limit: checked.excused_by_limit.clone(),
+            violations_by_known_failure: checked.by_known_failure.clone(),
             kept: None,
             evidence: seen
                 .take(EVIDENCE_MAX / 2)

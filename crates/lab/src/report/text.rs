@@ -51,6 +51,9 @@ impl fmt::Display for Report {
         }
         writeln!(f, "\nBROKEN PROMISES: {}. No figure above counts.", self.violations)?;
         writeln!(f, "  {}", tally("promise", &self.violations_by_promise))?;
+        for (name, count) in &self.violations_by_known_failure {
+            writeln!(f, "  {count} of them are the known failure `{name}`")?;
+        }
         self.evidence.iter().try_for_each(|evidence| writeln!(f, "  {evidence}"))?;
         let kept = self.kept.as_ref().map(|kept| kept.display());
         kept.iter().try_for_each(|kept| writeln!(f, "The history and the logs are kept in {kept}."))

@@ -18,7 +18,7 @@ use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
 use crate::finale;
 use crate::time::{Agenda, MS, Micros, SECOND, spread};
-use crate::world::{Fault, FaultId, Machine, Notice, Trace, World};
+use crate::world::{Fault, FaultId, Machine, Notice, Tally, Trace, World};
 
 /// How many actions show that a healed world serves again.
 const AFTERMATH: u32 = 25;
@@ -29,6 +29,7 @@ pub struct Outcome {
     pub weather: Weather,
     pub steps: u64,
     pub marks: Marks,
+    pub tally: Tally,
     pub failure: Option<Failure>,
 }
 
@@ -60,6 +61,7 @@ pub fn run_seed(seed: u64, trace: Trace) -> Outcome {
         weather: profile.weather,
         steps: world.steps(),
         marks: world.marks(),
+        tally: world.tally().clone(),
         failure: result.err(),
     }
 }

@@ -39,6 +39,7 @@ pub(crate) use self::processes::Process;
 pub use self::processes::Stage;
 use self::processes::{MoveRequest, Processes};
 use self::recording::Recording;
+pub use self::recording::Tally;
 use self::rules::Rules;
 pub use self::setup::{Conditions, Setup};
 pub use self::trace::Trace;
@@ -339,10 +340,12 @@ impl World {
 
     pub(crate) fn filter(&mut self, frames: Frames, treatment: Treatment) {
         self.network.filter(frames, treatment);
+        self.recording.tampered(self.env.now, frames);
         self.rules.tampered();
     }
 
     pub(crate) fn unfilter(&mut self, gone: impl Fn(&Frames) -> bool) {
+        self.recording.untampered(self.env.now, &gone);
         self.network.unfilter(&mut self.env, gone);
     }
 
@@ -409,7 +412,18 @@ impl World {
 
     /// Holds the history against the promises.
     pub(crate) fn check_history(&mut self) -> Checked {
-        self.recording.check(self.env.now, true)
+        let checked = self.recording.check(self.env.now, true);
+        if checked.is_err() || !self.tally().known.is_empty() {
+            for event in self.recording.events() {
+                self.trace.line(self.env.now, None, format_args!("history: {event}"));
+            }
+        }
+        checked
+    }
+
+    /// Empty until the history has been checked.
+    pub fn tally(&self) -> &Tally {
+        &self.recording.tally
     }
 
     /// The same, for a run whose streams are still open.

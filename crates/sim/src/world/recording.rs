@@ -10,6 +10,7 @@ use driftline_core::{
 use driftline_history::{self as history, Nodes, Parser, Record, RecordId, Records, What};
 use driftline_transcript::{self as transcript, Written};
 
+use super::Frames;
 use super::env::{Env, HostId, Machine, Traffic};
 use super::faults::{Fault, FaultId};
 use super::setup::Setup;
@@ -36,6 +37,31 @@ pub(super) struct Recording {
     /// And for each machine's cordon, and for its being drained.
     cordons: BTreeMap<Machine, u32>,
     drained: BTreeMap<Machine, u32>,
+    /// And for each treatment of frames that is in force.
+    filters: Vec<(Frames, u32)>,
+    pub tally: Tally,
+}
+
+/// What the checker found in histories, and let pass.
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    /// Violations, by the known failure that they match.
+    pub known: BTreeMap<&'static str, u64>,
+    /// What a limit excused, by its letter.
+    pub excused: BTreeMap<char, u64>,
+}
+
+impl Tally {
+    pub fn add(&mut self, other: Self) {
+        other
+            .known
+            .into_iter()
+            .for_each(|(name, count)| *self.known.entry(name).or_default() += count);
+        other
+            .excused
+            .into_iter()
+            .for_each(|(limit, count)| *self.excused.entry(limit).or_default() += count);
+    }
 }
 
 /// The record that `bytes` are part of, if they hold one of its words.
@@ -68,7 +94,12 @@ impl Recording {
             alone: None,
             cordons: BTreeMap::new(),
             drained: BTreeMap::new(),
+            filters: Vec::new(),
+            tally: Tally::default(),
         };
+        for (machine, &zone) in setup.zones.iter().enumerate() {
+            recording.push_outside(0, What::Zone(node(machine), zone));
+        }
         let (limits, ample) = (setup.limits, Limits::default());
         if limits.budget_bytes < ample.budget_bytes || limits.references_max < ample.references_max
         {
@@ -211,6 +242,20 @@ impl Recording {
         self.note_solitude(now);
     }
 
+    /// Frames that a script holds back are a slow link, which may delay and must lose nothing.
+    pub fn tampered(&mut self, now: Micros, frames: Frames) {
+        let side =
+            |machine: Option<Machine>| machine.map_or(Nodes::All, |it| Nodes::Only(vec![node(it)]));
+        self.filters.push((frames, self.struck));
+        self.strike(now, history::Fault::Slow { from: side(frames.from), to: side(frames.to) });
+    }
+
+    pub fn untampered(&mut self, now: Micros, gone: impl Fn(&Frames) -> bool) {
+        for (_, id) in self.filters.extract_if(.., |(frames, _)| gone(frames)).collect::<Vec<_>>() {
+            self.push_outside(now, What::Healed { id, began: now * NANOS });
+        }
+    }
+
     pub fn duty(&mut self, now: Micros, machine: Machine, duty: Duty) {
         let undrained = if duty == Duty::Drained { None } else { self.drained.remove(&machine) };
         let uncordoned = if duty == Duty::Open { self.cordons.remove(&machine) } else { None };
@@ -242,14 +287,14 @@ impl Recording {
     pub fn check(&mut self, now: Micros, drained: bool) -> Checked {
         self.push_outside(now, What::Finished { drained });
         let report = history::check(&self.events);
-        let first = report.violations.first();
-        ensure!(
-            first.is_none(),
-            "history",
-            "{}",
-            first.map(ToString::to_string).unwrap_or_default()
-        );
+        let unknown = report.unknown_violations().next().map(ToString::to_string);
+        self.tally = Tally { known: report.by_known_failure, excused: report.excused_by_limit };
+        ensure!(unknown.is_none(), "history", "{}", unknown.unwrap_or_default());
         Ok(())
+    }
+
+    pub fn events(&self) -> &[history::Event] {
+        &self.events
     }
 
     fn strike(&mut self, now: Micros, fault: history::Fault) {
@@ -300,8 +345,7 @@ fn translate(fault: &Fault, machines: usize) -> Vec<history::Fault> {
         Fault::BreakLink(a, b) => vec![Cut { from: only(&[*a]), to: only(&[*b]), one_way: false }],
         Fault::Kill(_) => vec![],
         Fault::ArbiterCut(machine) => vec![ArbiterOut(only(&[*machine]))],
-        Fault::ArbiterDown | Fault::ArbiterMute | Fault::ArbiterForgets | Fault::ErasPass(_) => {
-            vec![ArbiterOut(Nodes::All)]
-        }
+        Fault::ArbiterDown | Fault::ArbiterMute => vec![ArbiterOut(Nodes::All)],
+        Fault::ArbiterForgets | Fault::ErasPass(_) => vec![history::Fault::ArbiterForgets],
     }
 }

@@ -8,6 +8,7 @@ mod draining;
 mod every_step;
 mod failover;
 mod found;
+mod known;
 mod late;
 mod listening;
 mod liveness;

@@ -1,0 +1,76 @@
+//! How long each error took, for benchmarks to report. No rule depends on this.
+
+use super::PROMISED;
+use super::dependencies::Dependencies;
+use super::hindrances::pauses;
+use super::watch::Watch;
+use crate::call::{Direction, Request};
+use crate::id::Nanos;
+use crate::model::{Call, Hold, Model, SHORT_FAULT, Saw};
+use crate::report::ErrorFact;
+use crate::span::{NEVER, Span, span};
+
+/// For a call that a loss ended. `peerless` says from when a hold was surely without a peer.
+pub fn of_call(model: &Model, call: &Call, peerless: impl Fn(usize) -> Nanos) -> Option<ErrorFact> {
+    call.failure.filter(|failure| failure.is_loss())?;
+    // A close waits only for its writing ends, and for the last of those.
+    let closes = matches!(call.request, Request::Close(_) | Request::Exit);
+    let awaited =
+        call.holds.iter().filter(|&&row| !closes || model.holds[row].direction == Direction::Write);
+    let sure = awaited.map(|&hold| peerless(hold)).filter(|&since| since <= call.during.to);
+    let since = sure.max().unwrap_or(NEVER);
+    // A TCP client is told by its door, which may have stood paused.
+    let door = model.holds_of(&call.holds).find(|hold| hold.outside).map(|hold| hold.process);
+    let needs = || {
+        let streams = model.holds_of(&call.holds).map(|hold| &model.streams[hold.stream]);
+        streams.fold(Dependencies::new(model, call.during).call(call), Dependencies::ends)
+    };
+    let label = model.processes.all[call.process].label;
+    Some(ErrorFact {
+        label,
+        ..fact(model, door.unwrap_or(call.process), call.during, since, needs)
+    })
+}
+
+/// For each wait that the loss ended, and for the first status that showed it.
+pub fn of_looks<'a>(model: &'a Model, watch: &Watch) -> impl Iterator<Item = ErrorFact> + 'a {
+    let (hold, since): (&Hold, _) = (&model.holds[watch.row], watch.looks);
+    // A wait on a socket is filed under both its directions, and may have ended for the other.
+    let is_its_own = move |during: Span| since < during.to || hold.sibling.is_none();
+    let showing = hold
+        .looks
+        .iter()
+        .filter(move |look| look.shows_loss(hold.direction) && is_its_own(look.during));
+    let told = showing.enumerate().filter(|(place, look)| *place == 0 || look.saw == Saw::Loss);
+    told.map(move |(_, look)| {
+        let stream = &model.streams[hold.stream];
+        let needs = || Dependencies::new(model, look.during).stream(stream).ends(stream);
+        fact(model, look.process, look.during, since, needs)
+    })
+}
+
+/// The time runs from the loss of the last peer, or if that is not sure, from the likeliest fault. A
+/// call that was made only after the deadline counts its own wait.
+fn fact<'a>(
+    model: &Model,
+    caller: usize,
+    call: Span,
+    peerless: Nanos,
+    needs: impl FnOnce() -> Dependencies<'a>,
+) -> ErrorFact {
+    let likeliest = || {
+        let troubles = needs().troubles().into_iter().filter(|it| it.strike.is_severe());
+        let struck = troubles.map(|it| it.during.from.max(it.strike.surely.from));
+        struck.filter(|&at| at + SHORT_FAULT <= call.to).max().unwrap_or(call.from)
+    };
+    let since = if peerless <= call.to { peerless } else { likeliest() };
+    let waited = span(if call.from <= since + PROMISED { since } else { call.from }, call.to);
+    let process = &model.processes.all[caller];
+    let paused = pauses(model, process, waited).within(waited).total();
+    ErrorFact {
+        process: process.id,
+        label: process.label,
+        at: call.to,
+        delay: waited.length() - paused,
+    }
+}

@@ -1,0 +1,175 @@
+//! Promise 13: within 5 s of a hold's being without a peer, every call on it ends and every status
+//! shows it. Only limits A and D give it longer.
+
+use super::dependencies::Dependencies;
+use super::hindrances::{self, calm, stopped};
+use super::limits::{Case, Limit};
+use super::{Breach, PROMISED, Verdict, copies};
+use crate::call::{Direction, Failure};
+use crate::event::Seconds;
+use crate::id::Nanos;
+use crate::model::{Asks, Got, Hold, Model, Read, Saw, Write};
+use crate::report::Broken;
+use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
+
+/// A call that is made after the deadline fails within this.
+const PROMPT: Nanos = SECOND;
+/// A process that was paused or frozen at its deadline must be told once it has run for this long.
+const WAKING: Nanos = 500 * MILLISECOND;
+/// This long after a loss on a shared stream, a watch for it no longer depends on the holder.
+const FOREWARNED: Nanos = 3 * SECOND;
+const WATCH: &str = "watch for a loss";
+
+/// What one hold must be told.
+pub struct Watch<'a> {
+    pub row: usize,
+    pub writes: Vec<&'a Write>,
+    pub reads: Vec<&'a Read>,
+    /// From when its reads or writes have no peer left.
+    pub calls: Nanos,
+    /// From when its status has a loss to show.
+    pub looks: Nanos,
+}
+
+/// One call that could have told of the loss.
+struct Chance {
+    during: Span,
+    since: Nanos,
+    what: &'static str,
+    caller: usize,
+    /// It was answered as if all were well.
+    denied: bool,
+}
+
+impl Watch<'_> {
+    pub fn check(&self, case: &Case) -> Verdict {
+        let hold = &case.holds[self.row];
+        if self.calls.min(self.looks) >= case.end {
+            return Ok(());
+        }
+        // A TCP client outlives its door, and must then be told by the kernel.
+        let watched = if hold.outside { case.end } else { case.owner(hold).dying.min(case.end) };
+        for chance in self.chances(case).filter(|it| it.since < NEVER) {
+            let ended = chance.during.to.min(watched).min(hold.closing);
+            let is_late = |due: Nanos, patience: Nanos| ended > due.max(patience);
+            let (due, patience) = (chance.since + PROMISED, chance.during.from + PROMPT);
+            if !(is_late(due, patience) || chance.denied && chance.during.from > due) {
+                continue;
+            }
+            let (due, patience) = allowance(case, hold, &chance);
+            let how = if is_late(due, patience) {
+                "was still waiting"
+            } else if chance.denied && chance.during.from > due {
+                "showed nothing wrong"
+            } else {
+                continue;
+            };
+            // An orderly close is no emergency, and its news may wait as any message does.
+            let closed = was_closed(case, hold, chance.since);
+            let waited = span(chance.since, chance.during.to.min(watched));
+            if closed && calm(&hindrances::of_hold(case, hold, waited), waited).next().is_none() {
+                continue;
+            }
+            let (name, since, Chance { what, during, .. }) =
+                (case.name(hold), Seconds(chance.since), chance);
+            let evidence =
+                format!("{name} had no peer from {since}, but its {what} {during} {how}");
+            let broken = if closed { Broken::Hang } else { Broken::LateError };
+            return Err(Breach { broken, at: due, evidence, of_watch: what == WATCH });
+        }
+        Ok(())
+    }
+
+    fn chances<'a>(&'a self, model: &'a Model) -> impl Iterator<Item = Chance> + 'a {
+        let (hold, since) = (&model.holds[self.row], self.calls);
+        let is_shared = model.streams[hold.stream].is_shared();
+        let waits = |failure| matches!(failure, Failure::WouldBlock | Failure::TimedOut);
+        let writes = self.writes.iter().filter(|_| !hold.outside).map(move |write| Chance {
+            during: write.during,
+            since,
+            what: "write",
+            caller: write.process,
+            denied: write.failure().is_some_and(waits),
+        });
+        let reads = self.reads.iter().filter(|read| read.asks != Asks::SetAside);
+        let reads = reads.map(move |read| Chance {
+            during: read.during,
+            since,
+            what: "read",
+            caller: read.process,
+            // On a shared stream, a look at readiness may find another reader's turn in progress.
+            denied: matches!(read.got, Got::Failed(failure) if waits(failure))
+                && !(is_shared && read.asks == Asks::Readiness),
+        });
+        let looks = hold.looks.iter().map(move |look| {
+            let showed_close = hold.direction == Direction::Write
+                && matches!(look.saw, Saw::Status(it) if it.broken);
+            Chance {
+                during: look.during,
+                since: self.looks,
+                what: WATCH,
+                caller: look.process,
+                denied: look.saw != Saw::Nothing
+                    && !look.shows_loss(hold.direction)
+                    && !showed_close,
+            }
+        });
+        writes.chain(reads).chain(looks)
+    }
+}
+
+/// By when the hold must know of the loss, and by when this call must end if that is later.
+fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
+    // The descriptor may have been given to a child since.
+    let (caller, stream) = (&case.processes.all[chance.caller], &case.streams[hold.stream]);
+    let (mut due, mut patience) = (chance.since + PROMISED, chance.during.from + PROMPT);
+    if stream.is_shared() {
+        let faults =
+            copies::holder_faults(case, stream, caller, span(chance.since, chance.during.to));
+        let forewarned = chance.what == WATCH
+            && hold.opened <= chance.since
+            && !faults.iter().any(|&at| chance.since < at && at < chance.since + FOREWARNED);
+        for struck in faults.into_iter().filter(|&at| at > chance.since && !forewarned) {
+            if struck < due && case.allows(Limit::HolderFailed) {
+                due = struck + PROMISED;
+            }
+        }
+    }
+    // A later call is served like any other, so overload or a further fault can hold it up.
+    if chance.what != WATCH && patience > due {
+        let needs = Dependencies::new(case, chance.during).process(caller).stream(stream);
+        let further = needs.troubles().into_iter().filter(|it| it.strike.maybe.from > chance.since);
+        let further = further.filter(|_| stream.is_shared()).map(|it| it.during.first(1));
+        for hindrance in needs.strained().or(&further.collect()).iter() {
+            if hindrance.from < patience {
+                patience = patience.max(hindrance.to + PROMISED);
+            }
+        }
+    }
+    let stopped = stopped(case, caller, span(chance.since, NEVER));
+    let (waking, patient) = (after_waking(&stopped, due), after_waking(&stopped, patience));
+    if (waking > due || patient > patience) && case.allows(Limit::NotRunning) {
+        (waking, patient)
+    } else {
+        (due, patience)
+    }
+}
+
+/// Whether all of the hold's peers had closed in good order by `at`.
+fn was_closed(model: &Model, hold: &Hold, at: Nanos) -> bool {
+    let stream = &model.streams[hold.stream];
+    let peers = if hold.direction == Direction::Read { &stream.writers } else { &stream.readers };
+    model.holds_of(peers).all(|peer| peer.closed <= at && !peer.close_failed)
+}
+
+/// `deadline`, put off by as long as the process stood still around it.
+fn after_waking(stopped: &Spans, deadline: Nanos) -> Nanos {
+    let mut owed = WAKING;
+    for ran in stopped.gaps(span(deadline - WAKING, NEVER)).iter() {
+        if ran.length() >= owed {
+            return ran.from + owed;
+        }
+        owed -= ran.length();
+    }
+    NEVER
+}
