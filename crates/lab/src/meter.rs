@@ -101,7 +101,7 @@ fn pids(cluster: &Cluster) -> Vec<u32> {
 }
 
 /// The CPU of all the programs that the nodes have started, and the pids of those that still run.
-fn programs(cluster: &Cluster) -> (Duration, Vec<u32>) {
+pub fn programs(cluster: &Cluster) -> (Duration, Vec<u32>) {
     // In `stat`, counting from the first field after the command.
     const PARENT: usize = 1;
     const TICKS_OF_ENDED_CHILDREN: [usize; 2] = [13, 14];

@@ -292,7 +292,8 @@ fn real_processes_carry_a_workload_and_move() {
     let sandbox = Sandbox::new();
     let mut pids = std::collections::BTreeSet::new();
     let report = std::thread::scope(|scope| {
-        let run = scope.spawn(|| sandbox.bench(workload, ""));
+        let named = std::thread::Builder::new().name("real-processes".to_owned());
+        let run = named.spawn_scoped(scope, || sandbox.bench(workload, "")).unwrap();
         while !run.is_finished() {
             let real =
                 sandbox.processes().into_iter().filter(|it| it.command.contains("bench-process"));

@@ -7,6 +7,7 @@ use super::{Harness, population};
 use crate::BenchError;
 use crate::clients::Order;
 use crate::clock::{Nanos, SECOND, Timeline, now, seconds};
+use crate::meter;
 use crate::workload::{GroupKind, Slot};
 
 /// Whatever is unfinished this long after the load stopped has hung. After an overload, only what
@@ -57,6 +58,12 @@ impl Harness<'_> {
         let finished = |it: &mut Self| it.unfinished().next().is_none() && it.mover.is_idle();
         self.drain_until(&limits, |it| finished(it) && it.marks.are_read())?;
         self.judge_unfinished(end, &limits);
+        // A node reports an exit before the real process has heard the answer and recorded it.
+        if let Some(cluster) =
+            self.site.cluster().filter(|_| self.rig.world.workload.has_real_processes())
+        {
+            self.drain_until(&limits, |_| meter::programs(cluster).1.is_empty())?;
+        }
         if !self.drain_until(&limits, |it| !it.rig.faults.any_in_force())? {
             self.rig.ledger.violate(20, "a node had not rejoined 15 s after its restart".into());
         }
