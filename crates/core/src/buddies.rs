@@ -1,22 +1,20 @@
 //! The few nodes on which this node puts mirrors when nothing speaks for another.
 //!
-//! They are the same for all its inboxes, so the link is warm and signs of life cost one peer.
+//! They are the same for all its inboxes, so the link is warm.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use std::time::Duration;
 
 use crate::id::{Id, NodeId};
-use crate::limits::ms;
 use crate::roster::{Duty, Roster, affinity};
 use crate::time::Time;
+use crate::timing::{BACK_OFF, CACHE_LIFE};
 
 const BUDDIES: usize = 16;
 const FORMER: usize = 3;
 /// When buddies in so many zones fail at once, the trouble is likelier to be this zone's.
 const ZONES_SILENT_MAX: usize = 4;
-const SHUN: Duration = ms(2_000);
 
 #[derive(Default)]
 pub(crate) struct Buddies {
@@ -54,12 +52,12 @@ impl Buddies {
 
     /// Passes over a node that has let a mirror down, for a while.
     pub fn shun(&mut self, now: Time, node: NodeId) {
-        self.shunned.retain(|_, since| now.since(*since) < 30 * SHUN);
+        self.shunned.retain(|_, since| now.since(*since) < 2 * CACHE_LIFE);
         self.shunned.insert(node, now);
     }
 
     pub fn is_shunned(&self, now: Time, node: NodeId) -> bool {
-        self.shunned_at(node).is_some_and(|since| now.since(since) < SHUN)
+        self.shunned_at(node).is_some_and(|since| now.since(since) < BACK_OFF)
     }
 
     /// Whether so many of its zone are shunned that the whole zone may be lost.

@@ -249,11 +249,11 @@ pub enum MoveRefusal {
     TargetFull { free: u64, held: u64 },
     #[error("its user would be over the target's quota of streams or of memory")]
     OverQuota,
-    #[error("the target did not answer in time")]
+    #[error("the target is suspected of having failed, or is lost")]
     TargetSilent,
     #[error("the target cannot reach node {0}, which shares a stream with the process")]
     PeerUnreachable(NodeId),
-    #[error("the process has a call that must finish first, and did not in time")]
+    #[error("the process is busy with a call that must finish first; try again")]
     NotQuiet,
     #[error("the process could not be saved: {0}")]
     SaveFailed(String),

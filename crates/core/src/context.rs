@@ -16,12 +16,13 @@ use crate::call::{CallError, CallId, Framing, Reply};
 use crate::directory::Reach;
 use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
-use crate::limits::{BEAT, DEADLINE, HURRY, Limits, RETRY, SUSPECT_UNHEARD, ms};
+use crate::limits::Limits;
 use crate::marks::{Mark, Marks};
 use crate::peers::Peers;
 use crate::roster::{Duty, Roster};
 use crate::time::Time;
-use crate::wire::{Address, Ending, Frame, Keeper, Message, Parcel, Party, ToReference};
+use crate::timing::{FAST_TICK, TICK};
+use crate::wire::{Address, Ending, Frame, Keeper, Message, Parcel, Party, Successor, ToReference};
 
 pub(crate) struct Context {
     pub id: NodeId,
@@ -41,13 +42,7 @@ pub(crate) struct Context {
     /// The processes for which an `Event::Stirred` is waiting.
     pub stirred: BTreeSet<ProcessId>,
     pub next_tick: Time,
-    pub ticked: Time,
     askers: BTreeMap<QueryId, Asker>,
-    /// When this node last came out of a pause.
-    awake_since: Time,
-    paused_for: Duration,
-    /// The first and the latest of the last run of `Input::Behind`.
-    behind: (Time, Time),
 }
 
 /// A call in progress.
@@ -59,8 +54,6 @@ pub(crate) struct Caller {
 
 pub(crate) enum Event {
     Message(Message),
-    /// A reference has given up on an answer from this node.
-    Unanswered(NodeId),
 
     /// A reference has finished its part of a call.
     Done(Caller, Result<Reply, CallError>),
@@ -80,25 +73,29 @@ pub(crate) enum Event {
     },
     /// The claim made for an accept came to nothing.
     Unclaimed(Caller),
-    /// With the start of its countdown.
-    ConnectionRefused(Caller, Time),
+    /// No sharer is left. If the listener was only remembered, the name may stand for another by now.
+    ConnectionRefused {
+        caller: Caller,
+        doubtful: bool,
+    },
 
     /// A duplicate has its seat, or never will.
     Born {
         child: ReferenceId,
         hint: Address,
-        in_touch: Time,
         ending: Option<Ending>,
     },
-    /// A holder has taken this reference's seat away, and may be gone by the time that it asks.
-    SeatGone(ReferenceId),
     Custody(Parcel, Keeper, Custody),
-    /// A reader that this node carries in a message is to tell its inbox how deep it lies.
-    Nested(ReferenceId, u8),
+    /// A reference that lies in a message on this node is to send its inbox a `ToInbox::Stored`.
+    Stored {
+        reference: ReferenceId,
+        depth: u8,
+        knows: u64,
+    },
     KeepName(Name),
     ReleaseName(Name, Parting),
     Publish(InboxId, Address, Reach),
-    Lookup(InboxId, Reach),
+    Lookup(InboxId),
 }
 
 /// A change in who keeps a parcel's references attached.
@@ -106,7 +103,7 @@ pub(crate) enum Event {
 pub(crate) enum Custody {
     Begins,
     /// Another keeper takes over.
-    Passes,
+    Passes(Successor),
     /// The message was dropped, so they close.
     Ends,
     /// The message went, or may have gone, to a node that was lost. So are they, unless it has attached them.
@@ -117,7 +114,7 @@ pub(crate) enum Custody {
 pub(crate) enum Parting {
     ForGood,
     /// Another node is taking over, and there must be no moment at which neither has it.
-    ToSuccessor,
+    To(NodeId),
 }
 
 /// Who is waiting for the arbiter.
@@ -146,58 +143,23 @@ impl Context {
             effects: Vec::new(),
             events: VecDeque::new(),
             stirred: BTreeSet::new(),
-            next_tick: now + BEAT,
-            ticked: now,
+            next_tick: now + TICK,
             askers: BTreeMap::new(),
-            awake_since: Time::LONG_AGO,
-            paused_for: Duration::ZERO,
-            behind: (Time::LONG_AGO, Time::LONG_AGO),
         }
     }
 
     pub fn advance_to(&mut self, now: Time) {
+        // Inputs come at least once a tick, so a longer gap was a pause.
+        self.peers.on_pause(now.since(self.now + TICK));
         self.now = self.now.max(now);
-        if self.now.since(self.next_tick) > BEAT {
-            (self.awake_since, self.paused_for) = (self.now, self.now.since(self.ticked));
-        }
-    }
-
-    /// False just after a pause, when silence is more likely this node's own doing than a peer's.
-    pub fn may_suspect(&self) -> bool {
-        self.now.since(self.awake_since) > ms(300)
-    }
-
-    /// For how long what comes in now may have sat out a pause of this node.
-    pub fn input_delay(&self) -> Duration {
-        if self.may_suspect() { Duration::ZERO } else { self.paused_for }
-    }
-
-    /// False after a pause, until a tick has seen what ran out of time in it. Until then, whatever
-    /// this node handed to another would look as if it were still in touch.
-    pub fn has_caught_up(&self) -> bool {
-        self.ticked >= self.awake_since
-    }
-
-    /// A node wakes from every pause to a queue. Only one that stays behind has countdowns wait for
-    /// it, since each that does starts afresh.
-    pub fn note_behind(&mut self) {
-        let (first, latest) = self.behind;
-        let first = if self.now.since(latest) < ms(1_400) { first } else { self.now };
-        self.behind = (first, self.now);
-        if self.now.since(first) >= ms(300) {
-            self.peers.note_behind(self.now);
-        }
     }
 
     pub fn tick_by(&mut self, time: Time) {
         self.next_tick = self.next_tick.min(time);
     }
 
-    /// A strained node would spend all its time on ticks, so it keeps to the beat.
-    pub fn hurry(&mut self) {
-        if !self.peers.is_strained(self.now) {
-            self.tick_by(self.now + HURRY);
-        }
+    pub fn tick_soon(&mut self) {
+        self.tick_by(self.now + FAST_TICK);
     }
 
     pub fn mark(&mut self, mark: Mark) {
@@ -219,7 +181,7 @@ impl Context {
         if to == self.id {
             return self.raise(Event::Message(message));
         }
-        self.peers.before_frame(self.now, to, &mut self.effects);
+        self.peers.on_send(self.now, to);
         self.effects.push(Effect::Send { to, frame: Frame(message) });
     }
 
@@ -247,54 +209,24 @@ impl Context {
         self.askers.len()
     }
 
-    /// Keeps signs of life going with `node` until after the next census.
-    pub fn watch(&mut self, node: NodeId, keen: bool) {
+    /// Has the mesh report on `node`, to which nothing may have been sent yet.
+    pub fn watch(&mut self, node: NodeId) {
         if node != self.id {
-            self.peers.watch(self.now, node, keen);
+            self.peers.watch(self.now, node, &mut self.effects);
         }
     }
 
-    /// Asks `node` for a sign of life over the link.
-    pub fn probe(&mut self, node: NodeId) {
+    pub fn ping(&mut self, node: NodeId) {
         if node != self.id {
-            self.peers.probe(self.now, node, &mut self.effects);
+            self.peers.ping(self.now, node, self.mint.serial(), &mut self.effects);
         }
     }
 
-    /// Like `probe`, unless that has just been done.
-    pub fn chase(&mut self, node: NodeId) {
-        if node != self.id {
-            self.peers.chase(self.now, node, &mut self.effects);
-        }
-    }
-
-    /// The latest time at which both directions to `node` are known to have worked.
-    pub fn in_touch(&self, node: NodeId) -> Time {
-        if node == self.id { self.now } else { self.peers.in_touch(node) }
-    }
-
-    /// When the wait for an answer from `node` counts as having begun, if it began at `since`.
-    ///
-    /// A busy node is not a dead one. While either is behind on its links, the answer may be sitting
-    /// in a queue, so only the signs of life can say that it will not come.
-    pub fn waiting_since(&self, node: NodeId, since: Time) -> Time {
-        // A queue explains nothing that had run out of time by the end of a long pause.
-        let slept_through =
-            self.paused_for >= SUSPECT_UNHEARD && self.awake_since.since(since) >= DEADLINE;
-        let queued = self.peers.is_congested(self.now, node) && !slept_through;
-        if queued { since.max(self.in_touch(node)) } else { since }
-    }
-
-    /// How long to leave between tries that concern `node`. They only add to a queue that is long.
-    pub fn retry_period(&self, node: NodeId) -> Duration {
-        if self.peers.is_congested(self.now, node) { 5 * RETRY } else { RETRY }
-    }
-
-    /// `time`, which `node` sent, on this node's clock.
-    pub fn local(&self, node: NodeId, time: Time) -> Time {
-        let latest = self.peers.skew(node).apply(time).min(self.now);
-        // A doubt about its clock counts against a countdown, but leaves it time to be stopped.
-        (latest - self.peers.clock_doubt(node)).max(latest.min(self.now - (DEADLINE - BEAT)))
+    /// Asks `node` for a word whenever it has said none for `period`, and returns for how long it
+    /// has been silent. It is to be called on every tick for as long as that matters.
+    pub fn heartbeat(&mut self, node: NodeId, period: Duration) -> Duration {
+        let silence = self.peers.silence(self.now, node, period);
+        silence.inspect(|_| self.ping(node)).unwrap_or_default()
     }
 
     pub fn suspects(&self, node: NodeId) -> bool {

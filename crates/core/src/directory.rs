@@ -1,43 +1,32 @@
-//! The directory: hints for references whose inbox's old node is silent or has forgotten.
+//! The directory: hints for a reference that cannot be asked after, and whose own question goes to
+//! a node that is suspected.
 //!
-//! A reference that needs a hint has a detached seat at the inbox, so a holder knows when one is
-//! needed and publishes only then. An undisturbed move costs the directory nothing, and entries can be
-//! so short-lived that nothing is ever withdrawn or handed from shard to shard.
+//! That happens when a reference and its inbox both leave a node as it dies, and to one that joins
+//! by name. A holder knows when either may be so, and publishes only then. An undisturbed move costs
+//! the directory nothing, and entries are so short-lived that nothing is ever withdrawn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use std::time::Duration;
 
 use crate::context::Context;
 use crate::id::{Id, InboxId, NodeId};
-use crate::limits::{SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
 use crate::roster::{Roster, Zone, affinity};
 use crate::time::Time;
+use crate::timing::DIRECTORY_LIFE;
 use crate::wire::{Address, Message};
 
-/// How long an attach may take, with no sign of a fault, before the directory is used. A cluster that
-/// is merely slow would otherwise have every node dial every shard, and be slower still.
-pub(crate) const PATIENCE: Duration = ms(700);
-const ENTRY_LIFE: Duration = ms(3_000);
 const ENTRIES_MAX: usize = 1 << 20;
 /// Each entry is on this many shards, in different zones if there are that many.
 const COPIES: usize = 3;
 const COPIES_WIDE: usize = 8;
 
-/// On how many shards a holder and a reference try to meet.
+/// On how many shards a holder publishes. A reference asks them all.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reach {
     Usual,
     /// The usual ones may have failed together with the inbox's old node.
     Wide,
-}
-
-impl Reach {
-    /// For a reference that has been out of touch for this long.
-    pub fn after(age: Duration) -> Self {
-        if age >= SUSPECT_UNPROVEN { Self::Wide } else { Self::Usual }
-    }
 }
 
 #[derive(Default)]
@@ -46,7 +35,7 @@ pub(crate) struct Directory {
     /// This node's part, if it is a shard.
     entries: BTreeMap<InboxId, (Address, Time)>,
     to_publish: BTreeMap<InboxId, (Address, Reach)>,
-    to_look_up: BTreeMap<InboxId, Reach>,
+    to_look_up: BTreeSet<InboxId>,
 }
 
 impl Directory {
@@ -65,9 +54,8 @@ impl Directory {
         self.to_publish.insert(inbox, (address, reach.max(earlier)));
     }
 
-    pub fn look_up(&mut self, inbox: InboxId, reach: Reach) {
-        let widest = self.to_look_up.entry(inbox).or_insert(reach);
-        *widest = reach.max(*widest);
+    pub fn look_up(&mut self, inbox: InboxId) {
+        self.to_look_up.insert(inbox);
     }
 
     /// Sends one frame to each shard for all that has gathered.
@@ -83,16 +71,13 @@ impl Directory {
         }
         entries.into_iter().for_each(|(shard, batch)| cx.send(shard, Message::Publish(batch)));
         let mut lookups = BTreeMap::<_, Vec<_>>::new();
-        for (inbox, reach) in take(&mut self.to_look_up) {
+        for inbox in take(&mut self.to_look_up) {
             cx.mark(Mark::DirectoryLookup);
-            let mut asked = self.shards_of(inbox, reach);
+            let mut asked = self.shards_of(inbox, Reach::Wide);
             // The inbox may have come to this very node, and no shard be within reach to say so.
             asked.insert(cx.id);
-            if reach == Reach::Wide {
-                cx.mark(Mark::SearchWidened);
-                // The holder may choose its shards from a roster that this node has lost.
-                asked.extend(cx.buddies.former());
-            }
+            // The holder may choose its shards from a roster that this node has lost.
+            asked.extend(cx.buddies.former());
             asked.into_iter().for_each(|node| lookups.entry(node).or_default().push(inbox));
         }
         lookups.into_iter().for_each(|(node, batch)| cx.send(node, Message::Lookup(batch)));
@@ -133,8 +118,8 @@ impl Directory {
         }
     }
 
-    pub fn census(&mut self, now: Time) {
-        self.entries.retain(|_, (_, published)| now.since(*published) < ENTRY_LIFE);
+    pub fn sweep(&mut self, now: Time) {
+        self.entries.retain(|_, (_, published)| now.since(*published) < DIRECTORY_LIFE);
     }
 
     fn shards_of(&self, inbox: InboxId, reach: Reach) -> BTreeSet<NodeId> {

@@ -2,14 +2,16 @@
 //!
 //! A driver carries out effects in order, and decides nothing about what is safe to send.
 //!
-//! # Links
+//! # The mesh
 //!
-//! The driver opens a link on the first `Effect::Send`, and keeps trying until it succeeds or gets
-//! `Effect::Disconnect`. A link delivers whole frames. A frame may overtake an earlier one only if
-//! that one is large, or waits behind a large one, and their `Frame::lane`s differ.
+//! The core has no countdown and repeats nothing on a timer. It relies on the mesh below it:
 //!
-//! When an open link breaks or is replaced, the driver drops what it had queued in both directions
-//! and gives `Input::LinkReset`, before anything from or for the next link.
+//! - A node is *watched* from the first frame to or from it, or `Effect::Watch`, until it is lost
+//!   or released. A watched node that falls out of touch yields `PeerEvent::Lost`.
+//! - Frames arrive whole, once, and in order within their `Frame::lane`. A frame may overtake one
+//!   of another lane only if that one is large, or waits behind a large one.
+//! - Frames are lost only at a reset or a loss. Both nodes hear of those, each before any later
+//!   frame from the other.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,7 @@ use crate::arbiter::{Answer, Era, Query, QueryId};
 use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
 use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId};
 use crate::roster::{Duty, Roster};
-use crate::wire::{Frame, Sign};
+use crate::wire::Frame;
 
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -31,15 +33,6 @@ pub enum Input {
         node: NodeId,
         event: PeerEvent,
     },
-    /// It is enough to collect these just before each `Tick`.
-    Sign {
-        from: NodeId,
-        sign: Sign,
-    },
-    LinkReset(NodeId),
-    /// Frames have been waiting on this node's links for over a tenth of a second, for want of CPU.
-    /// Repeat it for as long as that lasts.
-    Behind,
     /// `Node::next_deadline` has come.
     Tick,
 
@@ -113,15 +106,6 @@ pub enum Effect {
     Watch(NodeId),
     /// Nothing here depends on this node any more: stop watching it, and close the link.
     Release(NodeId),
-    /// Send as an authenticated datagram, which may be lost or late.
-    Signal {
-        to: NodeId,
-        sign: Sign,
-    },
-    /// Close the link, stop dialling and drop what is queued. No `Input::LinkReset` is owed.
-    Disconnect(NodeId),
-    /// A silent node was heard again. If the link is sitting out a retransmission delay, reset it.
-    Revived(NodeId),
     Query {
         id: QueryId,
         query: Query,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::budget::{Account, Held};
 use crate::call::{Direction, Endpoint, Framing, Interest, Status};
 use crate::context::{Context, Custody, Parting};
-use crate::id::{InboxId, ProcessId, ReferenceId};
+use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::inbox::{Inboxes, Ledger};
 use crate::listener::{Listener, Listeners};
 use crate::marks::Mark;
@@ -68,6 +68,12 @@ impl Endpoints {
         self.inboxes.has_changes() || self.listeners.has_changes() || self.names.has_changes()
     }
 
+    /// The nodes from which an answer or a loss is awaited.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        let streams = self.references.nodes().chain(self.inboxes.nodes());
+        streams.chain(self.listeners.nodes()).chain(self.names.nodes())
+    }
+
     /// Makes the reference that `inbox` was made with, or is about to be made with on another node.
     pub fn first_reference(
         &mut self,
@@ -77,7 +83,7 @@ impl Endpoints {
         direction: Direction,
     ) -> (Direction, ReferenceId) {
         let id = inbox.first_reference(direction);
-        let tether = Tether::new(id, inbox, Address::first(inbox.0.birth), Keeper::Owner, cx.now);
+        let tether = Tether::new(id, inbox, Address::first(inbox.0.birth), Keeper::Owner);
         self.references.insert(cx, Reference::new(tether, direction, Some(owner), account));
         (direction, id)
     }
@@ -177,10 +183,10 @@ impl Endpoints {
                 }
             }
             (Parcel::Listener(listener), Custody::Begins) => self.listeners.share(cx, listener),
-            (Parcel::Listener(listener), Custody::Passes | Custody::Lost) => {
-                self.listeners.unshare(cx, &listener, Parting::ToSuccessor)
+            (Parcel::Listener(listener), Custody::Passes(successor)) => {
+                self.listeners.unshare(cx, &listener, Parting::To(successor.node))
             }
-            (Parcel::Listener(listener), Custody::Ends) => {
+            (Parcel::Listener(listener), Custody::Ends | Custody::Lost) => {
                 self.listeners.unshare(cx, &listener, Parting::ForGood)
             }
         }

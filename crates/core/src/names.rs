@@ -6,19 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
-use std::time::Duration;
 
 use crate::arbiter::{Answer, Name, Query};
 use crate::context::{Asker, Context, Event, Parting};
 use crate::driver::{Effect, Placement, Role};
 use crate::id::{NodeId, ProcessId};
-use crate::limits::{LINGER, ms};
 use crate::time::Time;
+use crate::timing::NAME_DOUBT;
 use crate::wire::Message;
-
-/// A query that went unanswered may yet take effect, and undo a later one. So the later one is made
-/// again at every census for this long.
-const RECHECK: Duration = ms(5_000);
 
 #[derive(Default)]
 pub(crate) struct Names {
@@ -29,12 +24,14 @@ pub(crate) struct Names {
 #[derive(Default)]
 struct Keeping {
     users: u32,
-    /// Until when it waits for successors, and for how many.
-    linger: Option<(Time, u32)>,
+    /// The nodes that users have left for. This node keeps the name until those do, or are lost.
+    successors: Vec<NodeId>,
     /// Whether the arbiter counts this node as a keeper, if that is known.
     counted: Option<bool>,
     /// What the query in flight would make of `counted`.
     asking: Option<bool>,
+    /// A query that went unanswered may yet take effect, and undo a later one. So the later one is
+    /// made again at every sweep until then.
     recheck: Option<Time>,
     /// When last kept, the name stood for something else.
     taken: bool,
@@ -55,12 +52,33 @@ impl Names {
         self.entry(name).users += 1;
     }
 
-    pub fn release(&mut self, now: Time, name: Name, parting: Parting) {
-        let keeping = self.entry(name);
+    pub fn release(&mut self, cx: &mut Context, name: Name, parting: Parting) {
+        let keeping = self.entry(name.clone());
         keeping.users = keeping.users.saturating_sub(1);
-        if parting == Parting::ToSuccessor {
-            keeping.linger =
-                Some((now + LINGER, keeping.linger.map_or(0, |(_, successors)| successors) + 1));
+        if let Parting::To(successor) = parting {
+            keeping.successors.push(successor);
+            cx.send(successor, Message::NameHandedOn(name));
+        }
+    }
+
+    /// The nodes from which an answer or a loss is awaited.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.names.values().flat_map(|keeping| keeping.successors.iter().copied())
+    }
+
+    pub fn on_reset(&self, cx: &mut Context, node: NodeId) {
+        for (name, keeping) in &self.names {
+            for _ in keeping.successors.iter().filter(|&&successor| successor == node) {
+                cx.send(node, Message::NameHandedOn(name.clone()));
+            }
+        }
+    }
+
+    pub fn on_lost(&mut self, node: NodeId) {
+        for (name, keeping) in self.names.iter_mut().filter(|(_, it)| it.successors.contains(&node))
+        {
+            keeping.successors.retain(|&successor| successor != node);
+            self.changed.push(name.clone());
         }
     }
 
@@ -93,19 +111,16 @@ impl Names {
         None
     }
 
-    pub fn inherit(&mut self, name: Name, predecessor: NodeId) {
+    pub fn on_handed_on(&mut self, name: Name, predecessor: NodeId) {
         self.entry(name).predecessors.push(predecessor);
     }
 
-    /// Returns whether no other successor is still to report. The one that has may soon let go.
-    pub fn on_kept_elsewhere(&mut self, name: &Name) -> bool {
-        if !self.names.contains_key(name) {
-            return true;
+    pub fn on_kept_elsewhere(&mut self, name: Name, from: NodeId) {
+        let Some(Keeping { successors, .. }) = self.names.get_mut(&name) else { return };
+        if let Some(at) = successors.iter().position(|&node| node == from) {
+            successors.swap_remove(at);
+            self.changed.push(name);
         }
-        let linger = &mut self.entry(name.clone()).linger;
-        *linger =
-            linger.map(|(until, successors)| (until, successors - 1)).filter(|&(_, left)| left > 0);
-        linger.is_none()
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, name: Name, answer: &Answer) {
@@ -113,14 +128,14 @@ impl Names {
         let Some(keeping) = self.names.get_mut(&name) else { return };
         cx.events.extend(keeping.watchers.drain(..).map(Event::Stirred));
         match (keeping.asking.take(), answer) {
-            // The next census asks again; at once, it could spin.
+            // The next sweep asks again; at once, it could spin.
             (None, _) | (_, Answer::Unavailable) => return keeping.doubt(cx.now),
             (Some(keep), _) => {
                 keeping.counted = Some(keep);
                 // Another took the name while this node was out of the roster; it may yet let go.
                 keeping.taken = keep && !stands;
                 if keeping.taken {
-                    keeping.recheck = Some(cx.now + RECHECK);
+                    keeping.recheck = Some(cx.now + NAME_DOUBT);
                 }
             }
         }
@@ -134,14 +149,13 @@ impl Names {
         }
     }
 
-    pub fn census(&mut self, now: Time) {
+    pub fn sweep(&mut self, now: Time) {
         for (name, keeping) in &mut self.names {
-            let lapsed = keeping.linger.take_if(|(until, _)| *until <= now).is_some();
             if keeping.recheck.is_some() {
                 keeping.counted = None;
                 keeping.recheck.take_if(|time| *time <= now);
             }
-            if lapsed || keeping.counted.is_none() {
+            if keeping.counted.is_none() {
                 self.changed.push(name.clone());
             }
         }
@@ -163,7 +177,7 @@ impl Names {
             if !replace(&mut keeping.recorded, true) {
                 cx.effects.push(Effect::Placement(Placement::Took(role())));
             }
-            let wanted = keeping.users > 0 || keeping.linger.is_some();
+            let wanted = keeping.users > 0 || !keeping.successors.is_empty();
             if keeping.counted != Some(wanted) {
                 keeping.asking = Some(wanted);
                 let Name { text, binding } = name.clone();
@@ -193,6 +207,6 @@ impl Names {
 impl Keeping {
     fn doubt(&mut self, now: Time) {
         self.counted = None;
-        self.recheck = Some(now + RECHECK);
+        self.recheck = Some(now + NAME_DOUBT);
     }
 }

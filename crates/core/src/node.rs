@@ -1,21 +1,25 @@
 //! One node: routes each input, and all that follows from it, to the part that owns the state.
 
+use std::collections::BTreeSet;
+
 use crate::arbiter::{Answer, Era, QueryId};
 use crate::budget::{Account, Quota};
 use crate::context::{Asker, Caller, Context, Event};
 use crate::directory::Directory;
-use crate::drain::{Drain, Holdings};
+use crate::drain::{self, Holdings};
 use crate::driver::{Effect, Input, PeerEvent};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
-use crate::limits::{BEAT, CENSUS, Limits};
+use crate::limits::Limits;
 use crate::marks::{Mark, Marks};
 use crate::moving::Moves;
 use crate::process::Processes;
+use crate::questions::{Question, Questions};
 use crate::reference::Reference;
 use crate::roster::{Duty, Roster};
 use crate::time::Time;
+use crate::timing::{CACHE_LIFE, SWEEP, TICK};
 use crate::view::{CopyView, InboxView, Place, ProcessView, ReferenceView, Usage};
-use crate::wire::{Message, Sign};
+use crate::wire::{Message, ToReference};
 
 pub struct Config {
     pub id: NodeId,
@@ -29,9 +33,10 @@ pub struct Node {
     processes: Processes,
     moves: Moves,
     directory: Directory,
-    drain: Drain,
-    next_beat: Time,
-    next_census: Time,
+    questions: Questions,
+    next_slow_tick: Time,
+    next_release: Time,
+    next_sweep: Time,
 }
 
 impl Node {
@@ -41,9 +46,10 @@ impl Node {
             processes: Processes::default(),
             moves: Moves::default(),
             directory: Directory::default(),
-            drain: Drain::default(),
-            next_beat: now + BEAT,
-            next_census: now,
+            questions: Questions::default(),
+            next_slow_tick: now + TICK,
+            next_release: now + CACHE_LIFE,
+            next_sweep: now,
         };
         node.on_roster(config.roster);
         node
@@ -91,8 +97,8 @@ impl Node {
         self.inboxes_after(None).collect()
     }
 
-    pub fn references(&self, now: Time) -> Vec<ReferenceView> {
-        self.references_after(now, None).collect()
+    pub fn references(&self) -> Vec<ReferenceView> {
+        self.references_after(None).collect()
     }
 
     /// `None` too if the reference is not on this node.
@@ -110,7 +116,6 @@ impl Node {
 
     pub fn references_after(
         &self,
-        now: Time,
         after: Option<ReferenceId>,
     ) -> impl Iterator<Item = ReferenceView> {
         let view = move |reference: &Reference| ReferenceView {
@@ -121,7 +126,6 @@ impl Node {
             holder: reference.tether.hint().node,
             attached: reference.tether.is_attached(),
             failed: reference.tether.ending().is_some(),
-            out_of_touch: now.since(reference.tether.in_touch(&self.cx)),
             outbox_bytes: reference.bytes(),
             blocked: reference
                 .outbox()
@@ -169,6 +173,7 @@ impl Node {
             ..Usage::default()
         };
         endpoints.inboxes.add_usage(&mut usage);
+        usage.tombstones += (endpoints.references.forwards() + self.questions.len()) as u64;
         usage
     }
 
@@ -189,36 +194,25 @@ impl Node {
             directory_entries: usage.directory_entries,
             names: usage.names,
             unannounced: !cx.roster.is_leaving(cx.id),
-            tombstones_for: self.drain.tombstones_for(cx),
+            forwards: usage.tombstones,
         }
     }
 
     fn on_input(&mut self, input: Input) {
         let Self { cx, processes, moves, .. } = self;
         match input {
-            Input::Frame { from, .. } | Input::Sign { from, .. } | Input::LinkReset(from)
-                if from == cx.id => {}
-            Input::Frame { from, frame } => match frame.0 {
-                Message::Sign(sign) => self.on_sign(from, sign, true),
-                message if cx.peers.admit_frame(cx.now, from) => self.on_message(from, message),
-                _ => {}
-            },
-            Input::Sign { from, sign } => self.on_sign(from, sign, false),
-            Input::Peer { event: PeerEvent::Suspected | PeerEvent::Cleared, .. } => {}
-            Input::LinkReset(node) | Input::Peer { node, .. } => {
-                cx.mark(Mark::LinkReset);
-                if let Some(time) = cx.peers.on_link_reset(cx.now, node, &mut cx.effects) {
-                    cx.tick_by(time);
-                }
-                self.on_reset(node);
+            Input::Frame { from, .. } | Input::Peer { node: from, .. } if from == cx.id => {}
+            Input::Frame { from, frame } => {
+                cx.peers.on_frame(cx.now, from);
+                self.on_message(from, frame.0);
             }
-            Input::Behind => cx.note_behind(),
+            Input::Peer { node, event } => self.on_peer(node, event),
             Input::Tick => self.tick(),
             Input::Roster(roster) => self.on_roster(roster),
             Input::Superseded(node) => moves.on_superseded(cx.now, node),
             Input::Era(era) => moves.on_era(cx, era),
             Input::Reregistered => processes.on_reregistered(cx.now),
-            Input::Duty(duty) => self.drain.set_duty(cx, duty),
+            Input::Duty(duty) => drain::set_duty(cx, duty),
             Input::Answer { query, answer } => self.on_answer(query, answer),
             Input::Call { process, call } => processes.call(cx, process, call),
             Input::Cancel { process, call } => processes.cancel(cx, Caller { process, call }),
@@ -264,11 +258,6 @@ impl Node {
         let endpoints = &mut processes.endpoints;
         match event {
             Event::Message(message) => self.on_message(self.cx.id, message),
-            Event::Unanswered(node) => {
-                if cx.peers.drop_if_link_dead(cx.now, node, &mut cx.effects) {
-                    self.on_reset(node);
-                }
-            }
             Event::Done(caller, result) => processes.on_done(cx, caller, result),
             Event::Read { caller, chunks, parcels } => {
                 processes.on_read(cx, caller, chunks, parcels)
@@ -278,34 +267,48 @@ impl Node {
                 processes.on_connected(cx, caller, framing, reads, writes)
             }
             Event::Unclaimed(caller) => processes.on_unclaimed(cx, caller),
-            Event::ConnectionRefused(caller, hope) => processes.on_refused(cx, caller, hope),
-            Event::Born { child, hint, in_touch, ending } => {
-                endpoints.references.on_born(cx, child, hint, in_touch, ending)
+            Event::ConnectionRefused { caller, doubtful } => {
+                processes.on_refused(cx, caller, doubtful)
+            }
+            Event::Born { child, hint, ending } => {
+                endpoints.references.on_born(cx, child, hint, ending)
             }
             Event::Custody(parcel, keeper, custody) => {
                 endpoints.on_custody(cx, parcel, keeper, custody)
             }
-            Event::Nested(reader, depth) => endpoints.references.on_nested(cx, reader, depth),
-            Event::SeatGone(reference) => endpoints.inboxes.note_gone(cx.now, reference),
+            Event::Stored { reference, depth, knows } => {
+                endpoints.references.on_stored(cx, reference, depth, knows)
+            }
             Event::KeepName(name) => endpoints.names.keep(name),
-            Event::ReleaseName(name, parting) => endpoints.names.release(cx.now, name, parting),
+            Event::ReleaseName(name, parting) => endpoints.names.release(cx, name, parting),
             Event::Publish(inbox, address, reach) => directory.publish(inbox, address, reach),
-            Event::Lookup(inbox, reach) => directory.look_up(inbox, reach),
+            Event::Lookup(inbox) => directory.look_up(inbox),
         }
     }
 
     fn on_message(&mut self, node: NodeId, message: Message) {
-        let Self { cx, processes, moves, directory, .. } = self;
+        let Self { cx, processes, moves, directory, questions, .. } = self;
         let endpoints = &mut processes.endpoints;
         match message {
-            Message::Sign(_) => {} // Taken on arrival.
+            Message::Ping(number) => cx.send(node, Message::Pong(number)),
+            Message::Pong(number) => cx.peers.on_pong(node, number),
             Message::ToInbox { inbox, from, body } => {
                 endpoints.inboxes.on_message(cx, node, inbox, from, body)
+            }
+            Message::ToReference { inbox, to, body: ToReference::Ask { address } } => {
+                cx.mark(Mark::AskedAfter);
+                questions.put(cx, endpoints, moves, Question { inbox, party: to, address });
+            }
+            // A joiner that tried two nodes may have ended at the second, and have a seat at the first.
+            Message::ToReference { inbox, to, body: ToReference::Attached { address, .. } }
+                if endpoints.references.get(to.reference).is_none() =>
+            {
+                questions.put(cx, endpoints, moves, Question { inbox, party: to, address });
             }
             Message::ToReference { inbox, to, body } => {
                 endpoints.references.on_message(cx, node, inbox, to, body);
             }
-            Message::Offer { inbox, stamp } => endpoints.inboxes.on_offer(cx, node, inbox, stamp),
+            Message::Offer { inbox } => endpoints.inboxes.on_offer(cx, node, inbox),
             Message::ToMirror { inbox, ticket, body } => {
                 endpoints.inboxes.on_to_mirror(cx, node, inbox, ticket, body)
             }
@@ -320,11 +323,10 @@ impl Node {
                 directory.on_lookup(cx, node, batch, |inbox| endpoints.inboxes.address(inbox))
             }
             Message::Found(found) => endpoints.references.on_found(cx, found),
-            Message::NameKept(name) => {
-                if endpoints.names.on_kept_elsewhere(&name) {
-                    endpoints.listeners.on_kept_elsewhere(&name);
-                }
-            }
+            Message::AskFloors(batch) => endpoints.inboxes.on_ask_floors(cx, node, batch),
+            Message::Floors(floors) => endpoints.inboxes.on_floors(node, floors),
+            Message::NameHandedOn(name) => endpoints.names.on_handed_on(name, node),
+            Message::NameKept(name) => endpoints.names.on_kept_elsewhere(name, node),
         }
     }
 
@@ -343,24 +345,53 @@ impl Node {
         }
     }
 
-    fn on_sign(&mut self, from: NodeId, sign: Sign, on_link: bool) {
+    fn on_peer(&mut self, node: NodeId, event: PeerEvent) {
         let cx = &mut self.cx;
-        if cx.peers.on_sign(cx.now, from, sign, on_link, cx.input_delay(), &mut cx.effects) {
-            cx.mark(Mark::SessionChanged);
-            self.on_reset(from);
-        }
-        if let Some(seeking) = sign.seeking {
-            self.processes.endpoints.inboxes.on_seeking(&self.cx, from, seeking);
+        match event {
+            PeerEvent::Suspected => {
+                cx.mark(Mark::PeerSuspected);
+                cx.peers.set_suspected(node, true);
+                // One sweep serves for all the nodes of a zone that fall silent together.
+                self.next_sweep = cx.now;
+                cx.tick_soon();
+            }
+            PeerEvent::Cleared => cx.peers.set_suspected(node, false),
+            PeerEvent::Reset => self.on_reset(node),
+            PeerEvent::Lost => self.on_lost(node),
         }
     }
 
-    /// Frames to or from `node` may have been lost, and nothing is attached across to it any more.
+    /// Frames to or from `node` may have been lost, so every part asks again what it had asked.
     fn on_reset(&mut self, node: NodeId) {
-        let Self { cx, processes, moves, .. } = self;
-        processes.endpoints.inboxes.on_reset(cx, node);
-        processes.endpoints.references.on_reset(cx, node);
-        processes.endpoints.listeners.on_reset(cx, node);
+        let Self { cx, processes, moves, questions, .. } = self;
+        cx.mark(Mark::LinkReset);
+        let was_pinged = cx.peers.on_reset(node);
+        questions.drop_those_of(node);
+        // A commit or a grant goes first, since it makes what the rest may ask after.
         moves.on_reset(cx, processes, node);
+        let endpoints = &mut processes.endpoints;
+        endpoints.listeners.on_reset(cx, node);
+        endpoints.inboxes.on_reset(cx, node);
+        endpoints.references.on_reset(cx, node);
+        endpoints.names.on_reset(cx, node);
+        if was_pinged {
+            cx.ping(node);
+        }
+    }
+
+    /// The one cause, besides a process's death, for which a stream ends early.
+    fn on_lost(&mut self, node: NodeId) {
+        let Self { cx, processes, moves, questions, .. } = self;
+        cx.mark(Mark::PeerLost);
+        cx.peers.forget(node);
+        cx.buddies.shun(cx.now, node);
+        questions.drop_those_of(node);
+        let endpoints = &mut processes.endpoints;
+        endpoints.references.on_lost(cx, node);
+        endpoints.inboxes.on_lost(cx, node);
+        endpoints.listeners.on_lost(cx, node);
+        endpoints.names.on_lost(node);
+        moves.on_lost(cx, processes, node);
     }
 
     fn on_roster(&mut self, roster: Roster) {
@@ -375,52 +406,55 @@ impl Node {
         if now < self.cx.next_tick {
             return; // Only a call's deadline has come.
         }
-        self.cx.peers.note_tick(now, self.cx.next_tick);
-        let beat = now >= self.next_beat;
-        if beat {
-            self.next_beat = now + BEAT;
+        let slow = now >= self.next_slow_tick;
+        if slow {
+            self.next_slow_tick = now + TICK;
         }
-        (self.cx.ticked, self.cx.next_tick) = (now, self.next_beat);
-        // The census goes first: after a pause it renews the watches that the peers' tick would find lapsed.
-        let census = now >= self.next_census;
-        if census {
-            self.next_census = now + (CENSUS - BEAT / 2);
-            self.census();
+        self.cx.next_tick = self.next_slow_tick;
+        if now >= self.next_sweep {
+            self.next_sweep = now + (SWEEP - TICK / 2);
+            self.sweep();
         }
-        self.tick_peers(beat);
-        let Self { cx, processes, moves, .. } = self;
-        processes.endpoints.references.tick(cx);
-        processes.endpoints.inboxes.tick(cx, beat, census);
+        let Self { cx, processes, moves, questions, .. } = self;
+        if slow {
+            processes.endpoints.references.tick(cx);
+        }
+        processes.endpoints.inboxes.tick(cx, slow);
         processes.endpoints.listeners.tick(cx);
         moves.tick(cx, processes);
+        questions.tick(cx, &mut processes.endpoints, moves);
     }
 
-    fn tick_peers(&mut self, beat: bool) {
-        let cx = &mut self.cx;
-        let findings = cx.peers.tick(cx.now, beat, cx.may_suspect(), &mut cx.effects);
-        (0..findings.newly_suspected).for_each(|_| cx.mark(Mark::PeerSuspected));
-        (0..findings.revived).for_each(|_| cx.mark(Mark::PeerRevived));
-        if findings.any_suspected {
-            cx.hurry();
-        }
-        if findings.newly_suspected > 0 && !cx.peers.is_strained(cx.now) {
-            self.census();
-        }
-        findings.dropped.into_iter().for_each(|node| self.on_reset(node));
-    }
-
-    fn census(&mut self) {
+    fn sweep(&mut self) {
         let Self { cx, processes, moves, directory, .. } = self;
-        processes.endpoints.references.census(cx);
-        processes.endpoints.inboxes.census(cx);
-        processes.endpoints.listeners.census(cx.now);
-        processes.endpoints.names.census(cx.now);
-        processes.census(cx.now);
-        moves.census(cx);
-        directory.census(cx.now);
-        if cx.duty == Duty::Draining {
+        let endpoints = &mut processes.endpoints;
+        endpoints.references.sweep(cx);
+        endpoints.inboxes.sweep(cx, |reference| endpoints.references.address(reference));
+        endpoints.listeners.sweep(cx);
+        endpoints.names.sweep(cx.now);
+        processes.sweep(cx.now);
+        moves.sweep(cx);
+        directory.sweep(cx.now);
+        if cx.now >= self.next_release {
+            self.next_release = cx.now + CACHE_LIFE;
+            self.release_idle_peers();
+        }
+        if self.cx.duty == Duty::Draining {
             let left = self.holdings();
-            self.drain.census(&mut self.cx, left);
+            drain::finish_if_empty(&mut self.cx, left);
+        }
+    }
+
+    fn release_idle_peers(&mut self) {
+        let Self { cx, processes, moves, .. } = self;
+        let mut idle: BTreeSet<_> = cx.peers.idle(cx.now).collect();
+        for named in processes.endpoints.nodes().chain(moves.nodes()) {
+            idle.remove(&named);
+        }
+        for node in idle {
+            cx.mark(Mark::PeerReleased);
+            cx.peers.forget(node);
+            cx.effects.push(Effect::Release(node));
         }
     }
 }

@@ -53,6 +53,10 @@ impl<K: Ord + Copy, V> VecMap<K, V> {
         self.0.iter().map(|(key, value)| (*key, value))
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (K, &mut V)> {
+        self.0.iter_mut().map(|(key, value)| (*key, value))
+    }
+
     pub fn keys(&self) -> Vec<K> {
         self.0.iter().map(|(key, _)| *key).collect()
     }

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +63,6 @@ pub struct ReferenceView {
     pub holder: NodeId,
     pub attached: bool,
     pub failed: bool,
-    pub out_of_touch: Duration,
     pub outbox_bytes: u64,
     /// `None` also when only its inbox knows why.
     pub blocked: Option<Blockage>,
@@ -101,6 +99,7 @@ pub struct Usage {
     pub inboxes: u64,
     pub mirrors: u64,
     pub moves: u64,
+    /// For inboxes and for references, and the questions about them that wait.
     pub tombstones: u64,
     pub directory_entries: u64,
     pub listeners: u64,

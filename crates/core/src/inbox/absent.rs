@@ -1,32 +1,29 @@
-//! What this node does about inboxes that it does not hold: it parks frames for those that are on
-//! their way in or out, and keeps tombstones for those that have left. It never forwards.
+//! What this node does about inboxes that it does not hold: it parks frames for those that may be
+//! on their way in or out, and keeps tombstones for those that have left. It never forwards data.
+//!
+//! "Gone" is final for whoever asks, so a tombstone stays for as long as a reference may name this
+//! node. The inbox's next node knows when that ends, and is asked at every sweep.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{DEADLINE, TOMBSTONE_LIFE, TOMBSTONES_MAX};
-use crate::time::Time;
-use crate::wire::{Address, Party, ToInbox, ToReference};
-
-/// Where an inbox went, and since when this node has not vouched for it.
-type Tombstone = (Address, Time);
+use crate::wire::{Address, Floor, Message, Party, ToInbox};
 
 #[derive(Default)]
 pub(super) struct Absent {
-    expected: BTreeMap<InboxId, Expected>,
-    tombstones: BTreeMap<InboxId, (Tombstone, Time)>,
-    by_age: VecDeque<(InboxId, Time)>,
-    /// References that lately left or were lost here. One that moved or was cut off may not know.
-    gone: BTreeMap<ReferenceId, Time>,
+    /// How many moves may bring each inbox. One can still be in doubt when a later one begins.
+    expected: BTreeMap<InboxId, u32>,
+    /// Bounded by the senders' windows.
+    parked: BTreeMap<InboxId, Vec<Parked>>,
+    tombstones: BTreeMap<InboxId, Tombstone>,
 }
 
-#[derive(Default)]
-struct Expected {
-    /// One move can still be in doubt here when a later one brings the same inbox.
-    moves: u32,
-    /// Bounded by the senders' windows.
-    parked: Vec<(Time, Parked)>,
+#[derive(Clone, Copy)]
+pub(super) struct Tombstone {
+    pub address: Address,
+    /// No reference names an address of a lower rank than this.
+    pub floor: u64,
 }
 
 pub(super) struct Parked {
@@ -35,28 +32,23 @@ pub(super) struct Parked {
     pub body: ToInbox,
 }
 
-impl Parked {
-    /// Drops the frame. An attach gets `answer`, so that its sender does not wait for ever.
-    pub fn answer_attach(self, cx: &mut Context, inbox: InboxId, answer: ToReference) {
-        if let ToInbox::Attach { .. } = self.body {
-            cx.tell(self.node, inbox, self.from, answer);
-        }
-    }
-}
-
 impl Absent {
     pub fn len(&self) -> usize {
-        self.tombstones.len() + self.expected.len()
+        self.tombstones.len() + self.expected.len() + self.parked.len()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.tombstones.values().map(|tombstone| tombstone.address.node)
     }
 
     pub fn tombstone(&self, inbox: InboxId) -> Option<Tombstone> {
-        self.tombstones.get(&inbox).map(|&(tombstone, _)| tombstone)
+        self.tombstones.get(&inbox).copied()
     }
 
-    pub fn bury(&mut self, now: Time, inbox: InboxId, tombstone: Tombstone) {
-        if self.tombstone(inbox).is_none_or(|(known, _)| known.rank() < tombstone.0.rank()) {
-            self.tombstones.insert(inbox, (tombstone, now));
-            self.by_age.push_back((inbox, now));
+    pub fn bury(&mut self, inbox: InboxId, tombstone: Tombstone) {
+        if self.tombstone(inbox).is_none_or(|known| known.address.rank() < tombstone.address.rank())
+        {
+            self.tombstones.insert(inbox, tombstone);
         }
     }
 
@@ -65,67 +57,70 @@ impl Absent {
         self.tombstones.remove(&inbox);
     }
 
-    pub fn note_gone(&mut self, now: Time, reference: ReferenceId) {
-        self.gone.insert(reference, now);
-    }
-
-    pub fn is_gone(&self, reference: ReferenceId) -> bool {
-        self.gone.contains_key(&reference)
-    }
-
     pub fn expect(&mut self, inbox: InboxId) {
-        self.expected.entry(inbox).or_default().moves += 1;
+        *self.expected.entry(inbox).or_default() += 1;
     }
 
     pub fn is_expected(&self, inbox: InboxId) -> bool {
         self.expected.contains_key(&inbox)
     }
 
-    pub fn park(&mut self, now: Time, inbox: InboxId, frame: Parked) {
-        self.expected.entry(inbox).or_default().parked.push((now, frame));
+    pub fn stop_expecting(&mut self, inbox: InboxId) {
+        if let Some(moves @ 2..) = self.expected.remove(&inbox) {
+            self.expected.insert(inbox, moves - 1);
+        }
     }
 
-    /// Takes the frames that wait for the inbox, which is still expected.
+    pub fn park(&mut self, inbox: InboxId, frame: Parked) {
+        self.parked.entry(inbox).or_default().push(frame);
+    }
+
+    /// Whether a frame of this reference must wait, so as not to overtake an earlier one.
+    pub fn has_parked(&self, inbox: InboxId, reference: ReferenceId) -> bool {
+        let parked = self.parked.get(&inbox);
+        parked.is_some_and(|parked| parked.iter().any(|frame| frame.from.reference == reference))
+    }
+
+    /// Takes the frames that wait for the inbox, to be handled afresh.
     pub fn unpark(&mut self, inbox: InboxId) -> Vec<Parked> {
-        let parked = self.expected.get_mut(&inbox).map(|expected| expected.parked.drain(..));
-        parked.into_iter().flatten().map(|(_, frame)| frame).collect()
+        self.parked.remove(&inbox).unwrap_or_default()
     }
 
-    /// Ends one `expect`, and returns the frames to be handled afresh.
-    pub fn stop_expecting(&mut self, inbox: InboxId) -> Vec<Parked> {
-        let Some(mut expected) = self.expected.remove(&inbox) else { return Vec::new() };
-        if expected.moves > 1 {
-            self.expected.insert(inbox, Expected { moves: expected.moves - 1, parked: Vec::new() });
-        }
-        expected.parked.drain(..).map(|(_, frame)| frame).collect()
+    /// The inboxes whose frames wait for something other than a move.
+    pub fn awaited(&self) -> Vec<InboxId> {
+        self.parked.keys().copied().filter(|&inbox| !self.is_expected(inbox)).collect()
     }
 
-    pub fn on_reset(&mut self, node: NodeId) {
-        for expected in self.expected.values_mut() {
-            expected.parked.retain(|(_, frame)| frame.node != node);
-        }
+    /// Its references will attach again, or are lost.
+    pub fn drop_frames_of(&mut self, node: NodeId) {
+        self.parked.retain(|_, parked| {
+            parked.retain(|frame| frame.node != node);
+            !parked.is_empty()
+        });
     }
 
-    /// Takes the frames that have waited so long that only congestion can have kept their senders.
-    pub fn take_stale(&mut self, now: Time) -> Vec<(InboxId, Parked)> {
-        let mut stale = Vec::new();
-        for (&inbox, expected) in &mut self.expected {
-            let old =
-                expected.parked.extract_if(.., |(since, _)| now.since(*since) >= 2 * DEADLINE);
-            stale.extend(old.map(|(_, frame)| (inbox, frame)));
-        }
-        stale
+    pub fn on_lost(&mut self, node: NodeId) {
+        self.drop_frames_of(node);
+        self.tombstones.retain(|_, tombstone| tombstone.address.node != node);
     }
 
-    pub fn census(&mut self, now: Time) {
-        self.gone.retain(|_, since| now.since(*since) < DEADLINE);
-        while let Some(&(inbox, buried)) = self.by_age.front()
-            && (now.since(buried) >= TOMBSTONE_LIFE || self.by_age.len() > TOMBSTONES_MAX)
-        {
-            self.by_age.pop_front();
-            if self.tombstones.get(&inbox).is_some_and(|&(_, latest)| latest == buried) {
-                self.tombstones.remove(&inbox);
+    pub fn on_floors(&mut self, from: NodeId, floors: Vec<Floor>) {
+        for Floor { inbox, asked, floor } in floors {
+            let Some(tombstone) = self.tombstones.get_mut(&inbox) else { continue };
+            if (tombstone.address.node, tombstone.address.rank()) == (from, asked) {
+                tombstone.floor = tombstone.floor.max(floor);
+                if floor >= asked {
+                    self.tombstones.remove(&inbox);
+                }
             }
         }
+    }
+
+    pub fn sweep(&self, cx: &mut Context) {
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for (&inbox, &Tombstone { address, .. }) in &self.tombstones {
+            batches.entry(address.node).or_default().push((inbox, address.rank()));
+        }
+        batches.into_iter().for_each(|(node, batch)| cx.send(node, Message::AskFloors(batch)));
     }
 }

@@ -8,8 +8,8 @@ use super::replication::{Owed, Sequel};
 use super::seat::{Seat, Writing};
 use crate::context::Context;
 use crate::id::ReferenceId;
-use crate::limits::DEADLINE;
 use crate::marks::Mark;
+use crate::timing::ISOLATION_PATIENCE;
 use crate::view::Blockage;
 use crate::wire::*;
 
@@ -126,9 +126,9 @@ impl Holder {
         let Some(&Seat { node, epoch, .. }) = self.ledger.seats.get(writer) else { return };
         cx.mark(Mark::OutboxRetired);
         self.remove(cx, writer, false);
-        self.replication.feed(cx, self.id, self.address, None);
+        self.replication.feed(cx, self.id, self.address, false);
         let party = Party { reference: writer, epoch };
-        self.replication.answer(cx, self.id, node, party, ToReference::Evicted);
+        self.replication.answer(cx, self.id, node, party, ToReference::Gone);
     }
 
     pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
@@ -142,7 +142,8 @@ impl Holder {
 
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {
         let replication = &self.replication;
-        let uncopied = replication.unsettled || !replication.mirrors.iter().any(|it| it.seeded);
+        let uncopied = replication.election.is_open(self.ledger.questions())
+            || !replication.mirrors.iter().any(|it| it.seeded);
         if replication.owes() && uncopied {
             Some(Blockage::NoSecondCopy)
         } else if !self.declined.has_waiting() {
@@ -167,11 +168,12 @@ impl Holder {
         let mut receipts = take(&mut self.receipts);
         // A failover could still bring the last reader back, and others could then join by the name.
         let revocable = self.ledger.was_named()
-            && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left(_)));
+            && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left));
         // With no second node to be had, a write that may have been read can be neither saved nor refused.
         let overdue = self.ledger.ending().is_some()
-            && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= DEADLINE;
-        if overdue && (revocable || self.replication.owes()) {
+            && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= ISOLATION_PATIENCE
+            && self.replication.finds_no_mirror(cx);
+        if overdue && self.replication.owes() {
             receipts.extend(self.ledger.seats.keys());
         }
 

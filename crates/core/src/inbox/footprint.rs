@@ -26,7 +26,7 @@ impl Footprint {
         }
     }
 
-    pub fn change_to(self, cx: &mut Context, after: Self, parting: Parting) {
+    pub fn change_to(self, cx: &mut Context, after: Self) {
         let (before, now) = (Held::queued(self.bytes), Held::queued(after.bytes));
         if self.account == after.account {
             cx.budget.record(self.account, before, now);
@@ -40,7 +40,7 @@ impl Footprint {
         }
         if self.name != after.name {
             cx.events.extend(after.name.map(Event::KeepName));
-            cx.events.extend(self.name.map(|name| Event::ReleaseName(name, parting)));
+            cx.events.extend(self.name.map(|name| Event::ReleaseName(name, Parting::ForGood)));
         }
     }
 }

@@ -3,23 +3,17 @@
 //! This file serves the references. Their writes are in `appending`, and how the inbox is kept on two
 //! nodes is in `keeping`.
 
-use std::time::Duration;
-
 use super::ledger::{Aftermath, Command, Ledger};
 use super::replication::{Owed, Replication, Sequel};
-use super::seat::Seat;
+use super::seat::{Presence, Seat};
 use super::turns::Turns;
 use crate::call::Direction;
 use crate::context::{Context, Custody, Event};
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{AILING, DEADLINE, SUSPECT_UNHEARD, SUSPECT_UNPROVEN, ms};
 use crate::marks::Mark;
 use crate::time::Time;
+use crate::timing::{INVITATION_PATIENCE, WAKE_PATIENCE};
 use crate::wire::*;
-
-/// An unanswered wake passes to the next reader after this long.
-const WAKE_PATIENCE: Duration = ms(30);
-const INVITATION_PATIENCE: Duration = ms(500);
 
 pub(crate) struct Holder {
     pub(super) id: InboxId,
@@ -32,11 +26,6 @@ pub(crate) struct Holder {
     pub(super) turned_down: Turns,
     /// Writers that are due a receipt.
     pub(super) receipts: Vec<ReferenceId>,
-    /// When the detached seats were last told, through the directory too, where the inbox is.
-    pub(super) announced: Time,
-    /// When the references were last forewarned and of how many writers and readers, unless that has
-    /// been taken back.
-    pub(super) forewarned: Option<(Time, [usize; 2])>,
     pub(super) arrived: Time,
     /// When the last reader went.
     pub(super) deserted: Option<Time>,
@@ -60,12 +49,13 @@ impl Holder {
             declined: Turns::default(),
             turned_down: Turns::default(),
             receipts: Vec::new(),
-            announced: cx.now,
-            forewarned: None,
             arrived: cx.now,
             deserted: None,
         };
-        holder.ledger.seats.values_mut().for_each(|seat| seat.knows_address = false);
+        for seat in holder.ledger.seats.values_mut() {
+            seat.presence = Presence::Unasked;
+            cx.watch(seat.node);
+        }
         holder.shared |= holder.must_be_shared(cx);
         holder.tell_custody(cx, Custody::Begins);
         holder
@@ -79,33 +69,30 @@ impl Holder {
         body: ToInbox,
     ) {
         let id = from.reference;
-        if let ToInbox::Attach { in_touch, join } = body {
-            return self.on_attach(cx, node, from, cx.local(node, in_touch), join);
-        }
-        let seat = self.ledger.seats.get_mut(id);
-        let Some(seat) = seat.filter(|seat| seat.epoch.keeper <= from.epoch.keeper) else {
+        let seat = self.ledger.seats.get(id);
+        let seat = match (seat.filter(|seat| seat.epoch.keeper <= from.epoch.keeper), &body) {
+            (_, &ToInbox::Attach { join, .. }) => return self.on_attach(cx, node, from, join),
+            (_, &ToInbox::Left(successor)) => return self.on_left(cx, node, from, successor),
+            (Some(seat), _) => seat,
+            (None, ToInbox::Gone | ToInbox::Withdraw) => return,
             // A keeper that was succeeded may believe itself attached, and would wait for ever.
-            if !matches!(body, ToInbox::Detach { .. } | ToInbox::Abandon | ToInbox::Withdraw) {
-                self.replication.answer(cx, self.id, node, from, ToReference::Evicted);
+            (None, _) => {
+                return self.replication.answer(cx, self.id, node, from, ToReference::Gone);
             }
-            return;
         };
         match body {
-            _ if from.epoch < seat.epoch => cx.mark(Mark::StaleEpochIgnored),
-            ToInbox::Detach { since } => {
-                seat.detach(cx, cx.local(node, since));
-                seat.has_left = true;
-                self.turned_down.remove(id);
+            _ if !seat.heeds(node, from.epoch) => cx.mark(Mark::StaleEpochIgnored),
+            ToInbox::Gone => {
+                self.detach(id);
+                self.remove(cx, id, true)
             }
-            ToInbox::Abandon => self.lose(cx, id),
             ToInbox::Withdraw => self.apply(cx, Command::Withdraw { writer: id }),
             // It need not attach again to say so. A deposed holder may lack the close, and stays silent.
             ToInbox::Leave { .. } if seat.writing().is_some_and(|writing| writing.closed) => {
                 self.remove(cx, id, false)
             }
             _ if from.epoch != seat.epoch || !seat.is_attached_at(node) => {}
-            ToInbox::Condemn { writer } => self.on_condemned(cx, writer),
-            ToInbox::Nested { depth } => self.on_nested(cx, id, depth),
+            ToInbox::Stored { depth, knows } => self.on_stored(cx, id, depth, knows),
             ToInbox::Register { number, child } => self.on_register(cx, id, number, child),
             ToInbox::Write { number, item, tight } => self.on_write(cx, id, number, item, tight),
             ToInbox::Claim { number, want } => self.on_claim(cx, id, number, want),
@@ -118,11 +105,11 @@ impl Holder {
                 self.confirm(cx, id, seen);
                 self.remove(cx, id, false);
                 if is_reader {
-                    self.replication.defer(Sequel::Left(id));
-                    self.replication.answer(cx, self.id, node, from, ToReference::Evicted);
+                    self.replication.defer(Sequel::Left);
+                    self.replication.answer(cx, self.id, node, from, ToReference::Gone);
                 }
             }
-            ToInbox::Attach { .. } => {} // Taken above.
+            ToInbox::Attach { .. } | ToInbox::Left(_) => {} // Taken above.
         }
     }
 
@@ -153,8 +140,7 @@ impl Holder {
             match sequel {
                 Sequel::Read(writer, _) => self.receipts.push(writer),
                 Sequel::Custody(parcel, custody) => self.raise_custody(cx, parcel, custody),
-                Sequel::Left(reader) => {
-                    cx.raise(Event::SeatGone(reader));
+                Sequel::Left => {
                     if self.ledger.ending().is_some() {
                         self.receipts.extend(self.ledger.seats.keys());
                     }
@@ -167,7 +153,7 @@ impl Holder {
                 Owed::Saved(number) => self.save(reference, number),
                 Owed::Retired => self.retire(cx, reference),
                 Owed::Joined => self.tell(cx, reference, self.attached()),
-                Owed::Registered(number, _) => {
+                Owed::Registered(number) => {
                     self.tell(cx, reference, ToReference::Registered { number })
                 }
             }
@@ -175,26 +161,13 @@ impl Holder {
         self.send_receipts(cx);
     }
 
-    pub(super) fn detach_from(&mut self, cx: &Context, node: NodeId) {
-        for id in self.ledger.seats.keys() {
-            if let Some(seat) =
-                self.ledger.seats.get_mut(id).filter(|seat| seat.is_attached_at(node))
-            {
-                seat.detach(cx, cx.peers.countdown_after_reset(cx.now, node));
-                self.turned_down.remove(id);
-            }
-        }
-    }
-
     /// Whether its references need it to be looked at on every tick.
-    pub(super) fn has_restless_seats(&self, cx: &Context) -> bool {
+    pub(super) fn has_seats_to_tick(&self, cx: &Context) -> bool {
+        let needs_tick =
+            |seat: &Seat| seat.presence == Presence::Unasked || self.may_be_sought(cx, seat);
         !self.declined.is_empty()
             || self.turned_down.has_called()
-            || self
-                .ledger
-                .seats
-                .values()
-                .any(|seat| cx.now.since(seat.in_touch(cx)) >= AILING || !seat.is_attached())
+            || self.ledger.seats.values().any(needs_tick)
     }
 
     pub(super) fn tick_seats(&mut self, cx: &mut Context) {
@@ -202,60 +175,17 @@ impl Holder {
             cx.mark(Mark::WakeUnanswered);
         }
         self.declined.expire(cx.now, INVITATION_PATIENCE);
-        // A duplicate cannot attach before it is told to, so its sponsor counts down for both.
-        for (sponsor, child) in self.replication.unborn() {
-            let in_touch = self.ledger.seats.get(sponsor).map(|seat| seat.in_touch(cx));
-            if let Some((seat, in_touch)) = self.ledger.seats.get_mut(child).zip(in_touch)
-                && !seat.is_attached()
-            {
-                seat.inherit(in_touch);
-            }
-        }
-        let mut retry = None;
-        for seat in self.ledger.seats.values_mut().filter(|seat| !seat.is_attached()) {
-            cx.watch(seat.node, false);
-            // One that has not reached this holder yet may be anywhere, and speaks for itself in signs.
-            if !seat.has_left && seat.knows_address {
-                seat.inherit(cx.waiting_since(seat.node, seat.in_touch(cx)));
-            }
-            retry = Some(cx.retry_period(seat.node).min(retry.unwrap_or(Duration::MAX)));
-        }
-        let ages = self.ledger.seats.iter().map(|(id, seat)| (id, cx.now.since(seat.in_touch(cx))));
-        for (id, age) in ages.filter(|&(_, age)| age >= AILING).collect::<Vec<_>>() {
-            cx.hurry();
-            // A holder that may have been deposed cannot tell a lost reference from one that has gone
-            // over to its successor. Its own references are counting down anyway.
-            if age >= DEADLINE && !self.replication.unsettled {
-                self.evict(cx, id);
-            }
-        }
-        self.forewarn(cx);
-        if let Some(retry) = retry {
-            cx.hurry();
-            if cx.now.since(self.announced) >= retry {
-                self.announce(cx);
-                self.publish(cx);
-            }
-        }
-    }
-
-    /// Everyone who counts on this node for an answer.
-    pub(super) fn parties(&self) -> Vec<(NodeId, Party)> {
-        // Writers first: they hold the stream up, and may each need a new link.
-        let (writers, readers): (Vec<_>, Vec<_>) =
-            self.ledger.seats.iter().partition(|(_, seat)| seat.writing().is_some());
-        let seats = writers.into_iter().chain(readers);
-        let seated =
-            seats.map(|(reference, seat)| (seat.node, Party { reference, epoch: seat.epoch }));
-        let unseated =
-            |(_, party): &(NodeId, Party)| self.ledger.seats.get(party.reference).is_none();
-        seated.chain(self.replication.held_parties().filter(unseated)).collect()
+        self.ask_seats(cx);
     }
 
     pub(super) fn tell_custody(&self, cx: &mut Context, custody: Custody) {
         for sequel in self.replication.sequels() {
-            if let Sequel::Custody(parcel, _) = sequel {
-                self.raise_custody(cx, parcel.clone(), Custody::Passes);
+            match *sequel {
+                Sequel::Custody(ref parcel, read @ Custody::Passes(_)) => {
+                    self.raise_custody(cx, parcel.clone(), read)
+                }
+                Sequel::Custody(ref parcel, _) => self.raise_custody(cx, parcel.clone(), custody),
+                Sequel::Read(..) | Sequel::Left => {}
             }
         }
         for parcel in self.ledger.parcels() {
@@ -270,7 +200,7 @@ impl Holder {
     pub(super) fn apply(&mut self, cx: &mut Context, command: Command) {
         self.replication.record(&command);
         let mut after = Aftermath::default();
-        self.ledger.apply(cx.now, command, &mut after);
+        self.ledger.apply(command, &mut after);
         for (writer, number) in after.released {
             self.replication.defer(Sequel::Read(writer, number));
         }
@@ -285,14 +215,7 @@ impl Holder {
         }
     }
 
-    fn on_attach(
-        &mut self,
-        cx: &mut Context,
-        node: NodeId,
-        party: Party,
-        in_touch: Time,
-        join: Option<Direction>,
-    ) {
+    fn on_attach(&mut self, cx: &mut Context, node: NodeId, party: Party, join: Option<Direction>) {
         let (id, had_reader_here) = (party.reference, self.has_reader_here(cx));
         if let Some(direction) = join.filter(|&direction| self.ledger.may_join(id, direction))
             && self.ledger.seats.get(id).is_none()
@@ -300,7 +223,7 @@ impl Holder {
             self.apply(cx, Command::Admit { reference: id, direction, node, sponsor: None });
         }
         let Some(seat) = self.ledger.seats.get_mut(id) else {
-            return self.replication.answer(cx, self.id, node, party, ToReference::Evicted);
+            return self.replication.answer(cx, self.id, node, party, ToReference::Gone);
         };
         if party.epoch <= seat.epoch {
             return cx.mark(Mark::StaleEpochIgnored);
@@ -309,36 +232,24 @@ impl Holder {
         if party.epoch.keeper != seat.epoch.keeper
             && seat.writing().is_some_and(|writing| writing.closed)
         {
-            return self.replication.answer(cx, self.id, node, party, ToReference::Evicted);
+            return self.replication.answer(cx, self.id, node, party, ToReference::Gone);
         }
-        // Its last attachment may never have been answered, so the node's signs prove nothing for it.
-        seat.detach(cx, in_touch);
         self.turned_down.remove(id);
         if node == cx.id {
             self.replication.unguarded = self.replication.index();
         }
-        self.apply(cx, Command::Attach { party, node });
+        // Whoever takes it out of a message has only the address that it was sent with.
+        let knows = if party.epoch.keeper == Keeper::Owner { self.address.rank() } else { 0 };
+        self.apply(cx, Command::Attach { party, node, knows });
         let Some(seat) = self.ledger.seats.get_mut(id) else { return };
-        // A stranger's greeting may have waited for the dial, and make any time of its look fresh.
-        let stranger = cx.in_touch(node) == Time::LONG_AGO && !cx.peers.is_congested(cx.now, node);
-        seat.attach(if stranger { Time::LONG_AGO } else { in_touch });
-        // Whoever takes it out of a message has only the hint that it was sent with.
-        seat.knows_address = party.epoch.keeper == Keeper::Owner;
+        (seat.presence, seat.depth) = (Presence::Attached, 0);
         let reads_here = seat.reading().is_some() && node == cx.id;
-        // Signs that start only now take two periods to prove anything, and one may be lost.
-        let busy = cx.peers.is_congested(cx.now, node);
-        if cx.now.since(seat.in_touch(cx)) >= if busy { SUSPECT_UNPROVEN } else { SUSPECT_UNHEARD }
-        {
-            cx.chase(node);
-        }
         self.shared |= self.must_be_shared(cx);
-        cx.watch(node, self.shared);
         // A new FIFO must outlive this node before any other is told that it has opened it.
         if join.is_some() && node != cx.id && self.ledger.is_open_fifo() {
             self.replication.owe(id, Owed::Joined);
         } else {
             self.answer(cx, id, self.attached());
-            self.forewarn_newcomer(cx, id);
         }
         self.acknowledge_again(cx, id);
         if reads_here && !had_reader_here {
@@ -359,7 +270,6 @@ impl Holder {
     ) {
         let Some(seat) = self.ledger.seats.get(sponsor) else { return };
         let (direction, node, registered) = (seat.direction(), seat.node, seat.registered);
-        let in_touch = seat.in_touch(cx);
         if number > registered {
             if number - registered > 1 || self.ledger.seats.get(child).is_some() {
                 return;
@@ -368,15 +278,11 @@ impl Holder {
                 cx,
                 Command::Admit { reference: child, direction, node, sponsor: Some(sponsor) },
             );
-            // The request may have waited out a pause, and must not bring a fresh deadline with it.
-            if let Some(seat) = self.ledger.seats.get_mut(child) {
-                seat.inherit(in_touch);
-            }
             self.shared |= self.must_be_shared(cx);
         }
         match direction {
             // A second reader may leave this node, and the bytes must be there for it if this dies.
-            Direction::Read => self.replication.owe(sponsor, Owed::Registered(number, child)),
+            Direction::Read => self.replication.owe(sponsor, Owed::Registered(number)),
             Direction::Write => self.answer(cx, sponsor, ToReference::Registered { number }),
         }
     }
@@ -416,17 +322,6 @@ impl Holder {
         {
             self.apply(cx, Command::Confirm { reader });
         }
-    }
-
-    pub(super) fn evict(&mut self, cx: &mut Context, id: ReferenceId) {
-        cx.mark(Mark::SeatLost);
-        cx.raise(Event::SeatGone(id));
-        self.lose(cx, id);
-    }
-
-    fn lose(&mut self, cx: &mut Context, id: ReferenceId) {
-        self.tell(cx, id, ToReference::Evicted);
-        self.remove(cx, id, true);
     }
 
     /// News of a loss does not wait for the standby: it must not be late, and it takes nothing back.

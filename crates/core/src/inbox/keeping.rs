@@ -4,9 +4,7 @@
 //! roles with it, within one term: the same nodes may bid before and after, so no failure can fall
 //! between two arrangements.
 
-use std::time::Duration;
-
-use super::candidacy;
+use super::election::{self, Outcome};
 use super::holder::Holder;
 use super::ledger::Command;
 use super::placement::{self, Plan};
@@ -16,16 +14,10 @@ use crate::arbiter::{Era, Question};
 use crate::context::Context;
 use crate::driver::{Effect, Placement};
 use crate::id::NodeId;
-use crate::limits::{BEAT, DEADLINE, HURRY, ms};
 use crate::marks::Mark;
 use crate::time::Time;
+use crate::timing::{HOLDER_ELECTION, OFFER_PATIENCE, TICK};
 use crate::wire::*;
-
-const OFFER_PATIENCE: Duration = ms(300);
-/// Sooner than a standby bids, so that a cut between the two leaves the inbox with its reader.
-const BID_AFTER: Duration = ms(700);
-/// From here on the references count down too, from when the standby fell silent.
-const UNSETTLE_AFTER: Duration = ms(2_000);
 
 /// What has become of a holder.
 pub(super) enum Fate {
@@ -33,8 +25,10 @@ pub(super) enum Fate {
     SwapsWith(NodeId),
     /// No reference is left.
     Finished,
-    /// It cannot go on, and has been unable to since then.
-    Deposed(Time),
+    /// Another holder goes on, at this address.
+    Deposed(Address),
+    /// It has lost a standby and can get no verdict, so nothing that it says could be final.
+    GaveUp,
 }
 
 impl Holder {
@@ -63,53 +57,43 @@ impl Holder {
             || self.replication.copied(self.shared) >= Some(self.replication.unguarded)
     }
 
-    pub(super) fn is_restless(&self, cx: &Context) -> bool {
+    pub(super) fn needs_tick(&self, cx: &Context) -> bool {
         let failing =
             |member: &Member| cx.suspects(member.node) || cx.roster.is_leaving(member.node);
         self.shared
-            || self.forewarned.is_some()
             || self.is_stranded(cx)
             || !self.is_protected(cx)
             || self.replication.is_tight()
             || self.replication.mirrors.iter().any(failing)
-            || self.has_restless_seats(cx)
+            || self.has_seats_to_tick(cx)
     }
 
     /// Ends a round of work: mends the mirrors, feeds them, and answers.
-    pub(super) fn flush(&mut self, cx: &mut Context, mut pulse: bool) -> Fate {
+    pub(super) fn flush(&mut self, cx: &mut Context, mut poll: bool) -> Fate {
         let mut swap_with = None;
         self.shared |= self.is_stranded(cx);
         if self.shared {
             let plan = self.plan(cx);
-            pulse |= !self.needs_every_standby(cx) && self.demote_all_but(&plan.keep);
+            poll |= !self.needs_every_standby(cx) && self.demote_all_but(&plan.keep);
             self.recruit(cx, plan.recruit);
             swap_with = plan.swap_with;
         }
         if !self.shared {
             self.mend_plain_mirror(cx);
         }
-        let in_touch = pulse.then(|| self.seats_in_touch(cx));
-        self.replication.feed(cx, self.id, self.address, in_touch);
+        self.replication.feed(cx, self.id, self.address, poll);
         self.send_answers(cx);
         if self.ledger.seats.is_empty() && !self.replication.holds_answers() {
             return Fate::Finished;
         }
         swap_with
-            .filter(|&node| cx.has_caught_up() && self.may_swap() && !self.lingers(cx, node))
+            .filter(|&node| self.may_swap(cx) && !self.lingers(cx, node))
             .map_or(Fate::Stays, Fate::SwapsWith)
     }
 
-    pub(super) fn on_ticket(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        ticket: Ticket,
-        offered: Time,
-    ) {
+    pub(super) fn on_ticket(&mut self, cx: &mut Context, from: NodeId, ticket: Ticket) {
         let already = self.replication.standbys().any(|member| member.node == from);
-        // After a pause, the mirror may have forgotten a ticket that has only now been read.
-        let fresh = self.replication.offer.is_some() && cx.now.since(offered) < DEADLINE / 2;
-        if !fresh || already {
+        if self.replication.offer.is_none() || already {
             return cx
                 .send(from, Message::ToMirror { inbox: self.id, ticket, body: ToMirror::Dismiss });
         }
@@ -117,74 +101,73 @@ impl Holder {
             let question = Question { era: cx.era, subject: cx.mint.id() };
             self.apply(cx, Command::Questions(vec![question]));
         }
-        self.replication.feed(cx, self.id, self.address, None);
+        self.replication.feed(cx, self.id, self.address, false);
         self.replication.enlist(cx, from, ticket, self.shared);
         let new = |member: &Member| member.node == from && member.ticket == ticket;
         self.replication.seed(cx, self.id, self.address, &self.ledger, new);
     }
 
     pub(super) fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        self.detach_from(cx, node);
+        self.ask_again(cx, node);
         self.replication.offer.take_if(|&mut (offered, _)| offered == node);
         self.replication
             .dismiss(cx, self.id, |member| member.node == node && !member.may_take_over());
         // Nothing is kept to feed again. A new seed does as well, and is always right.
-        self.replication.feed(cx, self.id, self.address, None);
+        self.replication.feed(cx, self.id, self.address, false);
         self.replication
             .seed(cx, self.id, self.address, &self.ledger, |member| member.node == node);
     }
 
-    /// Looks at the standbys, and at the bid to go on without them.
-    pub(super) fn tick_standbys(&mut self, cx: &mut Context) -> Fate {
-        for member in &mut self.replication.mirrors {
-            member.in_touch = cx.waiting_since(member.node, member.in_touch);
-        }
-        let Some(since) = self.replication.standbys().map(|member| member.in_touch).min() else {
-            self.replication.unsettled = false;
-            return Fate::Stays;
-        };
-        let silence = cx.now.since(since);
-        let suspected = self.replication.standbys().any(|member| cx.suspects(member.node));
-        let overdue = candidacy::is_overdue(cx, since, BID_AFTER, suspected);
-        match self.replication.candidacy.pursue(cx, self.id, self.ledger.questions(), overdue) {
-            candidacy::Result::Won => self.go_on_alone(cx),
-            candidacy::Result::Lost(winner) => {
-                cx.mark(Mark::HolderDeposed);
-                // The others can only lose too, and until then would keep the name from its next use.
-                self.replication.dismiss(cx, self.id, |member| member.node != winner);
-                return Fate::Deposed(since);
-            }
-            candidacy::Result::Open if silence >= DEADLINE => {
-                cx.mark(Mark::HolderGaveUp);
-                return Fate::Deposed(since);
-            }
-            candidacy::Result::Open => {
-                let unsettled = silence >= UNSETTLE_AFTER;
-                if unsettled && !self.replication.unsettled {
-                    self.unsettle(cx, since);
+    pub(super) fn on_lost(&mut self, cx: &mut Context, node: NodeId) -> Fate {
+        if self.replication.standbys().any(|member| member.node == node) {
+            return match self.pursue_election(cx, false) {
+                Fate::Stays if self.replication.standbys().next().is_none() => {
+                    self.on_lost(cx, node)
                 }
-                self.replication.unsettled = unsettled;
-                self.renew_question(cx, silence);
-            }
+                Fate::Stays => Fate::GaveUp,
+                fate => fate,
+            };
         }
+        self.replication.offer.take_if(|&mut (offered, _)| offered == node);
+        self.replication.mirrors.retain(|member| member.node != node);
+        self.evict_all_on(cx, node);
         Fate::Stays
     }
 
-    pub(super) fn unsettle(&self, cx: &mut Context, since: Time) {
-        for (node, party) in self.parties() {
-            cx.tell(node, self.id, party, ToReference::Unsettled { since });
+    /// Looks at the standbys, and at the bid to go on without them.
+    pub(super) fn tick_standbys(&mut self, cx: &mut Context) -> Fate {
+        let standbys = || self.replication.standbys();
+        let Some(silence) = standbys().map(|member| election::silence(cx, member.node)).max()
+        else {
+            return Fate::Stays;
+        };
+        let suspected = standbys().any(|member| cx.suspects(member.node));
+        let gone = standbys().any(|member| member.gone);
+        let overdue = gone || election::is_overdue(cx, silence, HOLDER_ELECTION, suspected);
+        let fate = self.pursue_election(cx, overdue);
+        if matches!(fate, Fate::Stays) && self.replication.standbys().next().is_some() {
+            self.renew_question(cx, !gone && silence <= TICK);
         }
+        fate
     }
 
-    pub(super) fn seats_in_touch(&self, cx: &Context) -> Vec<Time> {
-        self.ledger.seats.values().map(|seat| seat.in_touch(cx)).collect()
+    fn pursue_election(&mut self, cx: &mut Context, overdue: bool) -> Fate {
+        match self.replication.election.pursue(cx, self.id, self.ledger.questions(), overdue) {
+            Outcome::Won => self.go_on_alone(cx),
+            Outcome::Lost(winner) => return Fate::Deposed(self.address.next_term(winner)),
+            Outcome::Refused if self.replication.standbys().any(|member| member.gone) => {
+                return Fate::GaveUp;
+            }
+            Outcome::Refused | Outcome::Open => {}
+        }
+        Fate::Stays
     }
 
     /// No other node can take over now, so the address can stay and nothing need attach again.
     fn go_on_alone(&mut self, cx: &mut Context) {
         cx.mark(Mark::HolderWon);
         for member in self.replication.standbys() {
-            if cx.now.since(member.in_touch) >= BID_AFTER {
+            if election::silence(cx, member.node) > TICK {
                 cx.buddies.shun(cx.now, member.node);
             }
         }
@@ -193,12 +176,12 @@ impl Holder {
 
     /// For a new era, and to take back a bid that proved needless: while one is open, nobody can be
     /// demoted or swapped with, and the arbiter may be down for long.
-    fn renew_question(&mut self, cx: &mut Context, silence: Duration) {
-        let has_bid = self.replication.candidacy.has_asked(self.ledger.questions())
+    fn renew_question(&mut self, cx: &mut Context, all_answer: bool) {
+        let has_bid = self.replication.election.is_open(self.ledger.questions())
             || self.replication.standbys().any(|member| member.standing == Standing::Asked);
         let outdated = |era: Era| era.generation != cx.era.generation || era.number < cx.era.number;
         match *self.ledger.questions() {
-            [old] if outdated(old.era) || (has_bid && silence < BEAT + HURRY) => {
+            [old] if outdated(old.era) || (has_bid && all_answer) => {
                 let new = Question { era: cx.era, subject: cx.mint.id() };
                 self.apply(cx, Command::Questions(vec![old, new]));
                 self.replication.renewed_at = self.replication.index();
@@ -250,14 +233,17 @@ impl Holder {
     }
 
     /// The new holder goes on from where all the standbys are, so nothing may be in flight.
-    fn may_swap(&self) -> bool {
+    ///
+    /// And each holder takes a moment to find a seat's node lost, so the inbox must not hop for ever.
+    fn may_swap(&self, cx: &Context) -> bool {
         let replication = &self.replication;
         replication
             .standbys()
             .all(|member| member.is_dependable() && member.standing == Standing::Standby)
             && replication.agreed() == replication.index()
             && !replication.owes()
-            && !replication.candidacy.has_asked(self.ledger.questions())
+            && self.ledger.seats.values().all(|seat| seat.is_attached() || !cx.suspects(seat.node))
+            && !replication.election.is_open(self.ledger.questions())
     }
 
     fn needs_mirror(&self, cx: &Context) -> bool {
@@ -325,11 +311,9 @@ impl Holder {
     fn recruit(&mut self, cx: &mut Context, node: Option<NodeId>) {
         if let Some(node) = node.filter(|_| self.replication.offer.is_none()) {
             self.replication.offer = Some((node, cx.now));
-            // Without signs of life, nothing would notice a cut heal and revive the link.
-            cx.watch(node, false);
             cx.tick_by(cx.now + OFFER_PATIENCE);
             cx.effects.push(Effect::Placement(Placement::Recruits { inbox: self.id, node }));
-            cx.send(node, Message::Offer { inbox: self.id, stamp: cx.now });
+            cx.send(node, Message::Offer { inbox: self.id });
         }
     }
 }

@@ -15,9 +15,8 @@ use crate::call::{Direction, Framing};
 use crate::context::Custody;
 use crate::id::{NodeId, ReferenceId};
 use crate::limits::{PARCEL_BYTES, SET_ASIDE_MAX, WRITE_OVERHEAD_BYTES};
-use crate::time::Time;
 use crate::vec_map::VecMap;
-use crate::wire::{Ending, Grant, Item, Losses, Parcel, Party, Want};
+use crate::wire::{Address, Ending, Grant, Item, Keeper, Losses, Parcel, Party, Successor, Want};
 
 /// A join can be repeated after its sender has moved on and closed. This many are told apart.
 const DEPARTED_MAX: usize = 64;
@@ -75,6 +74,12 @@ pub(crate) enum Command {
     Attach {
         party: Party,
         node: NodeId,
+        knows: u64,
+    },
+    /// Gives a reference that lies in a message here the present address of its inbox.
+    Readdress {
+        reference: ReferenceId,
+        hint: Address,
     },
     Append {
         writer: ReferenceId,
@@ -208,6 +213,22 @@ impl Ledger {
         self.queue.iter().flat_map(|entry| &entry.parcels).chain(granted)
     }
 
+    /// Whether the reference lies in one of its messages.
+    pub fn carries(&self, reference: ReferenceId) -> bool {
+        self.parcels().flat_map(Parcel::halves).any(|half| half.reference == reference)
+    }
+
+    /// Whether a reader may have been sent the message in which the reference lies.
+    pub fn has_granted(&self, reference: ReferenceId) -> bool {
+        let granted = self.unconfirmed().flat_map(|grant| &grant.parcels);
+        granted.flat_map(Parcel::halves).any(|half| half.reference == reference)
+    }
+
+    /// No reference names an address of a lower rank than this.
+    pub fn floor(&self) -> u64 {
+        self.seats.values().map(|seat| seat.knows).min().unwrap_or(u64::MAX)
+    }
+
     pub fn can_grant(&self, want: Want) -> bool {
         match want {
             Want::Read { .. } => !self.queue.is_empty(),
@@ -225,25 +246,41 @@ impl Ledger {
         self.queue.is_empty() && self.writers > 0 && !endless && self.seats.values().all(settled)
     }
 
-    pub fn apply(&mut self, now: Time, command: Command, after: &mut Aftermath) {
+    pub fn apply(&mut self, command: Command, after: &mut Aftermath) {
         match command {
             Command::Admit { reference, direction, node, sponsor } => {
+                let mut knows = 0;
                 if let Some(sponsor) = sponsor.and_then(|sponsor| self.seats.get_mut(sponsor)) {
                     sponsor.registered = sponsor.registered.saturating_add(1);
+                    knows = sponsor.knows;
                 }
                 self.writers = self.writers.saturating_add((direction == Direction::Write).into());
-                self.seats.insert(reference, Seat::new(direction, node, now));
+                self.seats.insert(reference, Seat::new(direction, node, knows));
             }
-            Command::Attach { party, node } => {
+            Command::Attach { party, node, knows } => {
                 if let Some(seat) = self.seats.get_mut(party.reference) {
                     (seat.epoch, seat.node) = (party.epoch, node);
+                    seat.knows = seat.knows.max(knows);
+                }
+            }
+            Command::Readdress { reference, hint } => {
+                let granted = self.seats.values_mut().filter_map(Seat::reading_mut);
+                let granted = granted.filter_map(|reading| reading.unconfirmed.as_mut());
+                let parcels = self.queue.iter_mut().flat_map(|entry| &mut entry.parcels);
+                let parcels = parcels.chain(granted.flat_map(|it| &mut it.grant.parcels));
+                for half in parcels.flat_map(Parcel::halves_mut) {
+                    if half.reference == reference {
+                        half.hint = hint;
+                    }
                 }
             }
             Command::Append { writer, item } => self.append(writer, item, after),
             Command::Grant { reader, want } => self.grant(reader, want, after),
             Command::Confirm { reader } => {
-                if let Some(unconfirmed) = self.take_unconfirmed(reader) {
-                    after.note(unconfirmed.grant.parcels, Custody::Passes);
+                let node = self.seats.get(reader).map(|seat| seat.node);
+                if let Some((unconfirmed, node)) = self.take_unconfirmed(reader).zip(node) {
+                    let owner = Successor { node, keeper: Keeper::Owner };
+                    after.note(unconfirmed.grant.parcels, Custody::Passes(owner));
                 }
             }
             Command::Remove { reference, lost } => self.remove(reference, lost, after),

@@ -1,72 +1,75 @@
 //! A copy of an inbox on another node than its holder.
 
-use std::time::Duration;
-
-use super::candidacy::{self, Candidacy};
+use super::election::{self, Election, Outcome};
 use super::ledger::{Aftermath, Ledger};
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
-use crate::limits::{DEADLINE, SUSPECT_UNHEARD, ms};
 use crate::marks::Mark;
 use crate::time::Time;
+use crate::timing::{CACHE_LIFE, STANDBY_ELECTION, SWEEP};
 use crate::wire::*;
-
-/// Later than the holder bids; see there.
-const BID_AFTER: Duration = ms(1_200);
-/// A dismissed mirror stays this long, as the second copy until its successor is seeded.
-const DISMISSAL: Duration = ms(2_000);
-const IDLE_PERIOD: Duration = ms(30_000);
 
 pub(super) struct Mirror {
     pub address: Address,
     pub ledger: Ledger,
     pub index: u64,
-    /// Only a standby has one.
-    pub candidacy: Option<Candidacy>,
-    /// When the holder sent the latest feed.
-    in_touch: Time,
-    dismissed: Option<Time>,
-    /// When it last asked whether it is still wanted.
-    asked: Time,
+    part: Part,
+    /// When it is next to ask whether it is still wanted.
+    ask_at: Time,
     /// The swap that made this node a mirror, until the new holder has been heard.
     handover: Option<(Ticket, Handover)>,
+}
+
+/// What the mirror is to its inbox.
+enum Part {
+    /// `forsaken` if the holder's node has said that it does not count on this standby.
+    Standby {
+        election: Election,
+        forsaken: bool,
+    },
+    Plain,
+    /// It is fed no more, and stays only until the holder has another second copy.
+    Dismissed,
 }
 
 pub(super) enum Fate {
     Stays,
     TakesOver,
-    Goes,
+    /// With the winner of the election that it has lost, if that is why.
+    Goes(Option<NodeId>),
 }
 
 impl Mirror {
     pub fn new(now: Time, address: Address, ledger: Ledger, index: u64, standby: bool) -> Self {
-        let candidacy = standby.then(Candidacy::default);
-        Self {
-            address,
-            ledger,
-            index,
-            candidacy,
-            in_touch: now,
-            dismissed: None,
-            asked: now,
-            handover: None,
-        }
+        let part = match standby {
+            true => Part::Standby { election: Election::default(), forsaken: false },
+            false => Part::Plain,
+        };
+        Self { address, ledger, index, part, ask_at: now + CACHE_LIFE, handover: None }
     }
 
     pub fn holder(&self) -> NodeId {
         self.address.node
     }
 
-    pub fn in_touch(&self) -> Time {
-        self.in_touch
-    }
-
     pub fn is_standby(&self) -> bool {
-        self.candidacy.is_some()
+        matches!(self.part, Part::Standby { .. })
     }
 
     pub fn is_dismissed(&self) -> bool {
-        self.dismissed.is_some()
+        matches!(self.part, Part::Dismissed)
+    }
+
+    pub fn election(&mut self) -> Option<&mut Election> {
+        if let Part::Standby { election, .. } = &mut self.part { Some(election) } else { None }
+    }
+
+    /// Whether this node may be about to hold the inbox at an address of this rank: by a handover
+    /// that is on its way, or by a verdict that it has yet to hear.
+    pub fn may_succeed_at(&self, rank: u64) -> bool {
+        let by_swap = rank < self.address.next_term(self.holder()).rank();
+        rank > self.address.rank()
+            && (self.standing() == Standing::Asked || self.is_standby() && by_swap)
     }
 
     pub fn hand_over(
@@ -77,114 +80,101 @@ impl Mirror {
         handover: Handover,
     ) {
         self.handover = Some((ticket, handover));
-        self.on_reset(cx, inbox);
+        self.repeat_handover(cx, inbox);
     }
 
-    /// Returns the stamp to acknowledge, if the seed is one to act on.
-    pub fn on_seed(&mut self, cx: &Context, from: NodeId, seed: Seed) -> Option<Time> {
-        if !self.accepts(from, seed.address) || seed.index < self.index {
-            return None;
+    /// Returns whether the seed is one to acknowledge.
+    pub fn on_seed(&mut self, from: NodeId, seed: Seed) -> bool {
+        let accepted = self.accepts(from, seed.address) && seed.index >= self.index;
+        if accepted {
+            (self.index, self.ledger) = (seed.index, seed.ledger);
+            self.hear(seed.address);
         }
-        (self.address, self.index, self.ledger) = (seed.address, seed.index, seed.ledger);
-        self.ledger.seats.values_mut().for_each(|seat| seat.shift(cx, from));
-        Some(self.hear(cx, seed.stamp))
+        accepted
     }
 
-    /// Returns the stamp to acknowledge, if the feed is one to act on.
+    /// Returns whether the feed is one to acknowledge.
     ///
     /// A standby that has bid goes on acknowledging until it hears that it won: the bid may be
     /// needless, and the arbiter down.
-    pub fn on_feed(&mut self, cx: &Context, from: NodeId, feed: Feed) -> Option<Time> {
+    pub fn on_feed(&mut self, from: NodeId, feed: Feed) -> bool {
         if !self.accepts(from, feed.address) || feed.after != self.index {
-            return None;
+            return false;
         }
-        self.address = feed.address;
         for command in feed.commands {
             self.index = self.index.saturating_add(1);
-            self.ledger.apply(cx.now, command, &mut Aftermath::default());
+            self.ledger.apply(command, &mut Aftermath::default());
         }
-        self.inherit_countdowns(cx, from, &feed.in_touch);
         if feed.demote && self.standing() == Standing::Standby {
-            self.candidacy = None;
+            self.part = Part::Plain;
         }
-        Some(self.hear(cx, feed.stamp))
-    }
-
-    pub fn inherit_countdowns(&mut self, cx: &Context, from: NodeId, in_touch: &[Time]) {
-        for (seat, &time) in self.ledger.seats.values_mut().zip(in_touch) {
-            seat.inherit(cx.local(from, time));
-        }
-    }
-
-    /// The holder vouched for the references on its own node for as long as it could send, which
-    /// across a one-way cut is longer than they could be reached.
-    pub fn doubt_holders_seats(&mut self, cx: &Context) {
-        let (holder, answered) = (self.holder(), cx.in_touch(self.holder()));
-        for seat in self.ledger.seats.values_mut().filter(|seat| seat.node == holder) {
-            let in_touch = seat.in_touch(cx);
-            seat.inherit(in_touch.min(answered.max(in_touch - SUSPECT_UNHEARD)));
-        }
+        self.hear(feed.address);
+        true
     }
 
     pub fn standing(&self) -> Standing {
-        match &self.candidacy {
-            None => Standing::Plain,
-            Some(candidacy) if candidacy.has_asked(self.ledger.questions()) => Standing::Asked,
-            Some(_) => Standing::Standby,
+        match &self.part {
+            Part::Standby { election, .. } if election.is_open(self.ledger.questions()) => {
+                Standing::Asked
+            }
+            Part::Standby { .. } => Standing::Standby,
+            Part::Plain | Part::Dismissed => Standing::Plain,
         }
     }
 
-    pub fn dismiss(&mut self, now: Time) {
-        self.candidacy = None;
-        self.dismissed.get_or_insert(now);
+    pub fn on_dismissal(&mut self) -> Fate {
+        self.part = Part::Dismissed;
+        if self.ledger.bytes() == 0 { Fate::Goes(None) } else { Fate::Stays }
     }
 
-    /// A plain mirror waits to be dismissed. Its holder may not have heard that it was demoted, and
-    /// would need the arbiter to be rid of one that fell silent.
+    /// A standby may be all that is left of the inbox, so only a verdict can tell it to go.
+    pub fn on_vacancy(&mut self, from: NodeId) -> Fate {
+        match &mut self.part {
+            _ if from != self.address.node => {}
+            Part::Standby { forsaken, .. } => *forsaken = true,
+            Part::Plain | Part::Dismissed => return Fate::Goes(None),
+        }
+        Fate::Stays
+    }
+
+    /// A handover or a dismissal may have been lost.
     pub fn on_reset(&mut self, cx: &mut Context, inbox: InboxId) {
-        if let Some((ticket, handover)) = self.handover.clone() {
-            cx.send(
-                self.holder(),
-                Message::ToMirror { inbox, ticket, body: ToMirror::Handover(handover) },
-            );
-        }
+        self.repeat_handover(cx, inbox);
+        self.ask_at = cx.now;
     }
 
-    /// A holder that is deposed leaves its standbys alone, and one of them may just have been demoted.
-    /// The holder's node would vouch for that one for ever.
     pub fn is_due_to_ask(&mut self, cx: &Context) -> bool {
-        let period = if cx.duty.is_leaving() { DISMISSAL } else { IDLE_PERIOD };
-        let due = !self.is_standby() && cx.now.since(self.in_touch.max(self.asked)) >= period;
+        let due = self.is_dismissed() || cx.duty.is_leaving() || cx.now >= self.ask_at;
         if due {
-            self.asked = cx.now;
+            // The answer may be withheld while the holder's node is busy with a move.
+            let pressing = self.handover.is_some();
+            self.ask_at = cx.now + if pressing { SWEEP } else { CACHE_LIFE };
         }
         due
     }
 
     pub fn tick(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
         let holder = self.holder();
-        self.in_touch = cx.waiting_since(holder, self.in_touch);
-        let silence = cx.now.since(self.in_touch);
-        let Some(candidacy) = &mut self.candidacy else {
-            let forsaken = cx.now.since(self.in_touch.max(cx.in_touch(holder))) >= DEADLINE;
-            let over = self.dismissed.is_some_and(|since| cx.now.since(since) >= DISMISSAL);
-            return if forsaken || over { Fate::Goes } else { Fate::Stays };
-        };
+        let Part::Standby { election, forsaken } = &mut self.part else { return Fate::Stays };
+        let silence = election::silence(cx, holder);
         // If every reader is with the holder, a quick win helps nobody, and across a cut it loses them all.
-        // Nor do missing signs tell a crash from a cut; they may be missed before the holder's own bid.
-        let urgent = cx.suspects(holder)
-            && cx.peers.is_broken(holder)
-            && self.ledger.readers().any(|seat| seat.node != holder);
-        let overdue = candidacy::is_overdue(cx, self.in_touch, BID_AFTER, urgent);
-        match candidacy.pursue(cx, inbox, self.ledger.questions(), overdue) {
-            candidacy::Result::Won => Fate::TakesOver,
-            candidacy::Result::Lost(_) => {
+        let urgent = cx.suspects(holder) && self.ledger.readers().any(|seat| seat.node != holder);
+        let overdue = *forsaken || election::is_overdue(cx, silence, STANDBY_ELECTION, urgent);
+        match election.pursue(cx, inbox, self.ledger.questions(), overdue) {
+            Outcome::Won => Fate::TakesOver,
+            Outcome::Lost(winner) => {
                 cx.mark(Mark::StandbyLost);
-                Fate::Goes
+                Fate::Goes(Some(winner))
             }
-            // Every reference has run out of time by now, so there is nobody to take over for.
-            candidacy::Result::Open if silence >= 2 * DEADLINE => Fate::Goes,
-            candidacy::Result::Open => Fate::Stays,
+            Outcome::Refused if *forsaken => Fate::Goes(None),
+            Outcome::Refused | Outcome::Open => Fate::Stays,
+        }
+    }
+
+    fn repeat_handover(&self, cx: &mut Context, inbox: InboxId) {
+        if let Some((ticket, handover)) = self.handover.clone() {
+            let body = ToMirror::Handover(handover);
+            cx.send(self.holder(), Message::ToMirror { inbox, ticket, body });
         }
     }
 
@@ -192,9 +182,10 @@ impl Mirror {
         !self.is_dismissed() && address.node == from && address.rank() >= self.address.rank()
     }
 
-    fn hear(&mut self, cx: &Context, stamp: Time) -> Time {
-        self.in_touch = self.in_touch.max(cx.local(self.holder(), stamp));
-        self.handover = None;
-        stamp
+    fn hear(&mut self, holder: Address) {
+        (self.address, self.handover) = (holder, None);
+        if let Part::Standby { forsaken, .. } = &mut self.part {
+            *forsaken = false;
+        }
     }
 }

@@ -1,8 +1,9 @@
 //! The mirrors on this node, and the tickets that it has given out for more.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 
-use super::candidacy::Candidacy;
+use super::absent::Tombstone;
 use super::footprint::Footprint;
 use super::holder::Holder;
 use super::ledger::Ledger;
@@ -10,13 +11,11 @@ use super::mirror::{Fate, Mirror};
 use super::replication::Replication;
 use super::turns::Turns;
 use crate::arbiter::{Answer, Name, Question};
-use crate::context::{Context, Custody, Parting};
+use crate::context::{Context, Custody};
 use crate::driver::Role;
-use crate::id::{InboxId, NodeId};
-use crate::limits::DEADLINE;
+use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::marks::Mark;
 use crate::roster::Duty;
-use crate::time::Time;
 use crate::wire::*;
 
 /// An inbox can have a dismissed mirror and a new one on the same node, so the ticket is part of the key.
@@ -25,7 +24,16 @@ type Key = (InboxId, Ticket);
 #[derive(Default)]
 pub(super) struct Mirrors {
     mirrors: BTreeMap<Key, Box<Mirror>>,
-    tickets: BTreeMap<Key, Time>,
+    /// With the node that each was given to.
+    tickets: BTreeMap<Key, NodeId>,
+}
+
+/// What a mirror's end leaves for the rest of this node.
+pub(super) enum Legacy {
+    /// This node is to hold the inbox now.
+    Holder(Box<Holder>),
+    /// Another node has won it. References may name this one, if a swap to it was under way.
+    Tombstone(InboxId, Tombstone),
 }
 
 impl Mirrors {
@@ -42,47 +50,58 @@ impl Mirrors {
         self.of(inbox).map(|(_, mirror)| mirror.address).max_by_key(|address| address.rank())
     }
 
-    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId, echo: Time) {
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.mirrors.values().map(|mirror| mirror.holder()).chain(self.tickets.values().copied())
+    }
+
+    /// See `Mirror::may_succeed_at`.
+    pub fn may_succeed_at(&self, inbox: InboxId, rank: u64) -> bool {
+        self.of(inbox).any(|(_, mirror)| mirror.may_succeed_at(rank))
+    }
+
+    /// Whether this node may be about to carry the reference, in an inbox at an address of this rank.
+    pub fn may_carry(&self, reference: ReferenceId, rank: u64) -> bool {
+        self.mirrors.values().any(|it| it.may_succeed_at(rank) && it.ledger.carries(reference))
+    }
+
+    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {
         if cx.duty == Duty::Drained {
             return;
         }
         let ticket = Ticket(cx.mint.serial());
-        self.tickets.insert((inbox, ticket), cx.now);
-        cx.send(from, Message::ToHolder { inbox, ticket, body: ToHolder::Ticket { echo } });
+        self.tickets.insert((inbox, ticket), from);
+        cx.send(from, Message::ToHolder { inbox, ticket, body: ToHolder::Ticket });
     }
 
-    /// Returns the inbox, if this node is to hold it now.
     pub fn on_message(
         &mut self,
         cx: &mut Context,
         from: NodeId,
         key: Key,
         body: ToMirror,
-    ) -> Option<Holder> {
+    ) -> Option<Legacy> {
         // A seed without a live ticket may be a late one for a role that this node has since given up.
         let invited = self.tickets.remove(&key).is_some();
-        let echo = match body {
+        let accepted = match body {
             ToMirror::Seed(seed) => {
                 if invited {
                     let empty = Ledger::new(Default::default(), crate::call::Framing::Bytes, None);
                     self.insert(cx, key, Mirror::new(cx.now, seed.address, empty, 0, seed.standby));
-                } else if !self.mirrors.contains_key(&key) {
-                    say_gone(cx, from, key);
                 }
-                self.update(cx, key, |mirror, cx| mirror.on_seed(cx, from, *seed))
+                self.update(cx, key, |mirror, _| mirror.on_seed(from, *seed))
             }
-            ToMirror::Feed(feed) => {
-                self.update(cx, key, |mirror, cx| mirror.on_feed(cx, from, feed))
-            }
-            ToMirror::Handover(handover) => return self.on_handover(cx, from, key, handover),
-            ToMirror::Dismiss => {
-                self.update(cx, key, |mirror, cx| mirror.dismiss(cx.now)).map(|()| None)
-            }
+            ToMirror::Feed(feed) => self.update(cx, key, |mirror, _| mirror.on_feed(from, feed)),
+            ToMirror::Handover(handover) => return self.on_handover(cx, key, handover),
+            ToMirror::Dismiss => return self.decide(cx, key, |mirror, _| mirror.on_dismissal()),
+            ToMirror::Vacant => return self.decide(cx, key, |mirror, _| mirror.on_vacancy(from)),
         };
-        let (echo, mirror) = (echo??, self.mirrors.get(&key)?);
+        let Some(mirror) = self.mirrors.get(&key).filter(|mirror| !mirror.is_dismissed()) else {
+            say_gone(cx, from, key);
+            return None;
+        };
+        accepted.filter(|&accepted| accepted)?;
         let fed = Fed {
             index: mirror.index,
-            echo,
             standing: mirror.standing(),
             tight: cx.budget.free_bytes(mirror.ledger.account) == 0,
         };
@@ -95,27 +114,24 @@ impl Mirrors {
         cx.mark(Mark::Swapped);
         let (inbox, ticket) = (holder.id, Ticket(cx.mint.serial()));
         let address = holder.address.next_epoch(successor);
-        holder.tell_custody(cx, Custody::Passes);
+        holder.tell_custody(cx, Custody::Passes(address.carrier()));
         holder.replication.dismiss(cx, inbox, |member| !member.may_take_over());
         let members = holder.replication.standbys().map(|member| (member.node, member.ticket));
         let (theirs, mut standbys): (Vec<_>, Vec<_>) =
             members.partition(|&(node, _)| node == successor);
         standbys.push((cx.id, ticket));
-        let (index, in_touch) = (holder.replication.index(), holder.seats_in_touch(cx));
-        let parties = holder.parties();
+        let (index, parties) = (holder.replication.index(), holder.parties());
         let mut mirror = Mirror::new(cx.now, address, holder.ledger, index, true);
-        mirror.inherit_countdowns(cx, cx.id, &in_touch);
         if let Some(&(_, theirs)) = theirs.first() {
             mirror.hand_over(
                 cx,
                 inbox,
                 theirs,
-                Handover { address, index, standbys, declined: holder.declined.order(), in_touch },
+                Handover { address, index, standbys, declined: holder.declined.order() },
             );
         }
-        // If the successor is dead, this starts the countdown that this node's signs would hold off.
         for (node, party) in parties {
-            cx.tell(node, inbox, party, ToReference::Moved { address, since: cx.now });
+            cx.tell(node, inbox, party, ToReference::Moved { address });
         }
         self.insert(cx, (inbox, ticket), mirror);
     }
@@ -128,8 +144,9 @@ impl Mirrors {
         answer: &Answer,
     ) {
         for key in self.of(inbox).map(|(key, _)| key).collect::<Vec<_>>() {
-            let candidacy = self.mirrors.get_mut(&key).and_then(|mirror| mirror.candidacy.as_mut());
-            candidacy.into_iter().for_each(|candidacy| candidacy.on_answer(cx, question, answer));
+            if let Some(election) = self.mirrors.get_mut(&key).and_then(|it| it.election()) {
+                election.on_answer(cx, question, answer);
+            }
         }
     }
 
@@ -139,48 +156,59 @@ impl Mirrors {
         }
     }
 
-    pub fn census(&mut self, cx: &mut Context) {
-        self.tickets.retain(|_, given| cx.now.since(*given) < DEADLINE);
-        for (&(inbox, ticket), mirror) in
-            self.mirrors.iter_mut().filter(|(_, mirror)| !mirror.is_dismissed())
-        {
-            cx.watch(mirror.holder(), false);
-            if mirror.is_due_to_ask(cx) {
-                cx.send(mirror.holder(), Message::ToHolder { inbox, ticket, body: ToHolder::Idle });
-            }
+    /// The references of an inbox whose holder is lost are lost too, so a standby that has no
+    /// verdict by now has nobody to take over for.
+    pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
+        self.tickets.retain(|_, holder| *holder != node);
+        for key in self.keys(|mirror| mirror.holder() == node) {
+            self.remove(cx, key);
         }
     }
 
-    /// Returns the inboxes that this node is to hold now. Plain mirrors wait for a `census`.
-    pub fn tick(&mut self, cx: &mut Context, census: bool) -> Vec<Holder> {
-        let mut taken = Vec::new();
-        for key in self.keys(|mirror| census || mirror.is_standby()) {
-            match self.update(cx, key, |mirror, cx| mirror.tick(cx, key.0)) {
-                None | Some(Fate::Stays) => {}
-                Some(Fate::Goes) => {
-                    if let Some(mirror) = self.remove(cx, key).filter(|it| !it.is_dismissed()) {
-                        say_gone(cx, mirror.holder(), key);
-                    }
-                }
-                Some(Fate::TakesOver) => taken.extend(self.remove(cx, key).map(|mut mirror| {
-                    cx.mark(Mark::StandbyWon);
-                    mirror.doubt_holders_seats(cx);
-                    cx.buddies.shun(cx.now, mirror.holder());
-                    let address = mirror.address.next_term(cx.id);
-                    Holder::new(cx, key.0, address, mirror.ledger, Replication::default())
-                })),
-            }
+    pub fn sweep(&mut self, cx: &mut Context) {
+        let mut asking: Vec<_> = self.tickets.iter().map(|(&key, &holder)| (key, holder)).collect();
+        for (&key, mirror) in &mut self.mirrors {
+            asking.extend(mirror.is_due_to_ask(cx).then(|| (key, mirror.holder())));
         }
-        taken
+        for ((inbox, ticket), holder) in asking {
+            cx.send(holder, Message::ToHolder { inbox, ticket, body: ToHolder::Idle });
+        }
     }
 
-    fn on_handover(
+    pub fn tick(&mut self, cx: &mut Context) -> Vec<Legacy> {
+        let standbys = self.keys(Mirror::is_standby).into_iter();
+        standbys
+            .filter_map(|key| self.decide(cx, key, |mirror, cx| mirror.tick(cx, key.0)))
+            .collect()
+    }
+
+    /// Makes a change that may be the mirror's end.
+    fn decide(
         &mut self,
         cx: &mut Context,
-        from: NodeId,
         key: Key,
-        handover: Handover,
-    ) -> Option<Holder> {
+        change: impl FnOnce(&mut Mirror, &mut Context) -> Fate,
+    ) -> Option<Legacy> {
+        let winner = match self.update(cx, key, change)? {
+            Fate::Stays => return None,
+            Fate::TakesOver => Some(cx.id),
+            Fate::Goes(winner) => winner,
+        };
+        let Mirror { address, ledger, .. } = self.remove(cx, key)?;
+        let next = address.next_term(winner?);
+        say_gone(cx, address.node, key);
+        if next.node != cx.id {
+            let tombstone = Tombstone { address: next, floor: ledger.floor() };
+            return (next.node != address.node).then_some(Legacy::Tombstone(key.0, tombstone));
+        }
+        cx.mark(Mark::StandbyWon);
+        cx.buddies.shun(cx.now, address.node);
+        let mut holder = Holder::new(cx, key.0, next, ledger, Replication::default());
+        holder.ask_seats(cx);
+        Some(Legacy::Holder(Box::new(holder)))
+    }
+
+    fn on_handover(&mut self, cx: &mut Context, key: Key, handover: Handover) -> Option<Legacy> {
         self.mirrors.get(&key).filter(|mirror| {
             mirror.is_standby()
                 && mirror.index == handover.index
@@ -188,14 +216,10 @@ impl Mirrors {
                 && handover.address.rank() > mirror.address.rank()
         })?;
         let mut mirror = self.remove(cx, key)?;
-        mirror.inherit_countdowns(cx, from, &handover.in_touch);
-
-        let in_touch = mirror.in_touch();
-        let candidacy = mirror.candidacy.unwrap_or_else(Candidacy::default);
-        let replication = Replication::resume(in_touch, &handover, candidacy);
+        let replication = Replication::resume(&handover, take(mirror.election()?));
         let mut holder = Holder::new(cx, key.0, handover.address, mirror.ledger, replication);
         holder.declined = Turns::from_order(handover.declined);
-        Some(holder)
+        Some(Legacy::Holder(Box::new(holder)))
     }
 
     fn of(&self, inbox: InboxId) -> impl Iterator<Item = (Key, &Mirror)> {
@@ -208,14 +232,14 @@ impl Mirrors {
     }
 
     fn insert(&mut self, cx: &mut Context, key: Key, mirror: Mirror) {
-        cx.watch(mirror.holder(), false);
-        Footprint::default().change_to(cx, footprint(key.0, &mirror), Parting::ForGood);
+        cx.watch(mirror.holder());
+        Footprint::default().change_to(cx, footprint(key.0, &mirror));
         self.mirrors.insert(key, Box::new(mirror));
     }
 
     fn remove(&mut self, cx: &mut Context, key: Key) -> Option<Mirror> {
         let mirror = self.mirrors.remove(&key)?;
-        footprint(key.0, &mirror).change_to(cx, Footprint::default(), Parting::ForGood);
+        footprint(key.0, &mirror).change_to(cx, Footprint::default());
         Some(*mirror)
     }
 
@@ -228,12 +252,12 @@ impl Mirrors {
         let mirror = self.mirrors.get_mut(&key)?;
         let before = footprint(key.0, mirror);
         let result = change(mirror, cx);
-        before.change_to(cx, footprint(key.0, mirror), Parting::ForGood);
+        before.change_to(cx, footprint(key.0, mirror));
         Some(result)
     }
 }
 
-/// A holder that was only paused sees no reset, and would count on this mirror for ever.
+/// A holder whose standby's node answers its heartbeats would count on this mirror for ever.
 fn say_gone(cx: &mut Context, holder: NodeId, (inbox, ticket): Key) {
     cx.send(holder, Message::ToHolder { inbox, ticket, body: ToHolder::Gone });
 }

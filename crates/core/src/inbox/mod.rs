@@ -2,9 +2,8 @@
 
 mod absent;
 mod appending;
-mod candidacy;
+mod election;
 mod footprint;
-mod forewarning;
 mod holder;
 mod keeping;
 mod ledger;
@@ -21,23 +20,22 @@ mod whereabouts;
 use std::collections::BTreeSet;
 use std::mem::take;
 
-use self::absent::{Absent, Parked};
+use self::absent::{Absent, Parked, Tombstone};
 use self::footprint::Footprint;
 use self::holder::Holder;
 use self::keeping::Fate;
 pub(crate) use self::ledger::{Command, Ledger};
-use self::mirrors::Mirrors;
+use self::mirrors::{Legacy, Mirrors};
 use self::replication::{Member, Replication};
 pub(crate) use self::sealed::SealedInbox;
 pub(crate) use self::turns::Order;
 use self::turns::Turns;
 use crate::arbiter::{Answer, Question};
 use crate::call::Direction;
-use crate::context::{Context, Custody, Event, Parting};
+use crate::context::{Context, Custody, Event};
 use crate::directory::Reach;
 use crate::id::{InboxId, NodeId, ReferenceId, Table};
 use crate::marks::Mark;
-use crate::time::Time;
 use crate::view::{EndView, InboxView, Place, Usage};
 use crate::wire::*;
 
@@ -49,10 +47,10 @@ pub(crate) struct Inboxes {
     holders: Table<InboxId, Box<Holder>>,
     mirrors: Mirrors,
     absent: Absent,
-    /// Holders that have changed since the last `flush`, and whether each is due a pulse.
+    /// Holders that have changed since the last `flush`, and whether each is to poll its mirrors.
     changed: Table<InboxId, bool>,
-    /// Holders that need looking at on every tick. The rest wait for a census.
-    restless: BTreeSet<InboxId>,
+    /// Holders that need looking at on every tick. The rest wait for a sweep.
+    ticking: BTreeSet<InboxId>,
 }
 
 impl Inboxes {
@@ -71,7 +69,7 @@ impl Inboxes {
                 node,
                 sponsor: None,
             };
-            ledger.apply(cx.now, admit, &mut Default::default());
+            ledger.apply(admit, &mut Default::default());
         }
         let holder = Holder::new(cx, id, Address::first(cx.id), ledger, Replication::default());
         self.insert(cx, holder);
@@ -85,47 +83,58 @@ impl Inboxes {
         from: Party,
         body: ToInbox,
     ) {
-        if self.holders.contains_key(&inbox) {
-            return self.update(cx, inbox, |holder, cx| holder.on_message(cx, node, from, body));
-        }
-        if self.absent.is_expected(inbox) {
+        let held = self.address(inbox);
+        let asked = if let ToInbox::Attach { rank, .. } = body { rank } else { 0 };
+        // The holder here may be of an earlier term, and not know yet that it was deposed.
+        let is_early = held.is_none_or(|held| held.rank() < asked)
+            && (self.absent.is_expected(inbox) || self.mirrors.may_succeed_at(inbox, asked));
+        if is_early || self.absent.has_parked(inbox, from.reference) {
             cx.mark(Mark::FrameParked);
-            return self.absent.park(cx.now, inbox, Parked { node, from, body });
+            return self.absent.park(inbox, Parked { node, from, body });
         }
-        if self.absent.is_gone(from.reference) {
-            return cx.tell(node, inbox, from, ToReference::Evicted);
+        if held.is_some() {
+            return self.update(cx, inbox, |holder, cx| holder.on_message(cx, node, from, body));
         }
         // Whatever waits for an answer gets one, so that the push only saves time.
         if let ToInbox::Attach { .. }
+        | ToInbox::Left(_)
         | ToInbox::Write { .. }
         | ToInbox::Claim { .. }
         | ToInbox::Leave { .. } = body
         {
-            let mirrored = self.mirrors.address(inbox).map(|address| (address, cx.now));
-            let known = [mirrored, self.absent.tombstone(inbox)];
-            let newest = known.into_iter().flatten().max_by_key(|(address, _)| address.rank());
-            let redirect = newest.map(|(address, since)| ToReference::Redirect { address, since });
-            cx.tell(node, inbox, from, redirect.unwrap_or(ToReference::NotHere));
+            let buried = self.absent.tombstone(inbox).map(|tombstone| tombstone.address);
+            let known = self.mirrors.address(inbox).into_iter().chain(buried);
+            // An older address than the one asked for could lead round in a circle.
+            let newest = known.filter(|at| at.rank() >= asked).max_by_key(|at| at.rank());
+            let redirect = newest.map(|address| ToReference::Redirect { address });
+            cx.tell(node, inbox, from, redirect.unwrap_or(ToReference::Gone));
         }
     }
 
-    pub fn on_seeking(&mut self, cx: &Context, from: NodeId, seeking: Seeking) {
-        let Seeking { inbox, party, in_touch } = seeking;
-        let seats = self.holders.get_mut(&inbox).map(|holder| &mut holder.ledger.seats);
-        if let Some(seat) = seats.and_then(|seats| seats.get_mut(party.reference))
-            && seat.epoch < party.epoch
-        {
-            seat.catch_up(cx.local(from, in_touch));
-            seat.knows_address = party.epoch.keeper == Keeper::Owner;
-        }
+    /// Tells a node with tombstones that lead here which addresses may still be named.
+    pub fn on_ask_floors(&self, cx: &mut Context, from: NodeId, batch: Vec<(InboxId, u64)>) {
+        let answer = |(inbox, asked): (InboxId, u64)| {
+            if self.absent.is_expected(inbox) || self.mirrors.may_succeed_at(inbox, asked) {
+                return None;
+            }
+            let floor = match (self.holders.get(&inbox), self.absent.tombstone(inbox)) {
+                (Some(holder), _) if holder.ledger.floor() < holder.address.rank() => {
+                    holder.ledger.floor()
+                }
+                (None, Some(tombstone)) if tombstone.address.rank() >= asked => tombstone.floor,
+                _ => u64::MAX,
+            };
+            Some(Floor { inbox, asked, floor })
+        };
+        cx.send(from, Message::Floors(batch.into_iter().filter_map(answer).collect()));
     }
 
-    pub fn note_gone(&mut self, now: Time, reference: ReferenceId) {
-        self.absent.note_gone(now, reference);
+    pub fn on_floors(&mut self, from: NodeId, floors: Vec<Floor>) {
+        self.absent.on_floors(from, floors);
     }
 
-    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId, stamp: Time) {
-        self.mirrors.on_offer(cx, from, inbox, stamp);
+    pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {
+        self.mirrors.on_offer(cx, from, inbox);
     }
 
     pub fn on_to_mirror(
@@ -136,8 +145,13 @@ impl Inboxes {
         ticket: Ticket,
         body: ToMirror,
     ) {
-        if let Some(holder) = self.mirrors.on_message(cx, from, (inbox, ticket), body) {
-            self.succeed(cx, holder);
+        let own =
+            if let ToMirror::Handover(handover) = &body { handover.standbys.last() } else { None };
+        match (own.copied(), self.mirrors.on_message(cx, from, (inbox, ticket), body)) {
+            (_, Some(legacy)) => self.inherit(cx, legacy),
+            // The sender of a handover that came too late is a standby with no holder.
+            (Some((_, ticket)), None) => self.on_idle(cx, from, inbox, ticket),
+            (None, None) => {}
         }
     }
 
@@ -150,16 +164,11 @@ impl Inboxes {
         body: ToHolder,
     ) {
         if let ToHolder::Idle = body {
-            let mut members =
-                self.holders.get(&inbox).into_iter().flat_map(|holder| &holder.replication.mirrors);
-            let wanted = members.any(|member| (member.node, member.ticket) == (from, ticket));
-            if !wanted && !self.absent.is_expected(inbox) {
-                cx.send(from, Message::ToMirror { inbox, ticket, body: ToMirror::Dismiss });
-            }
+            return self.on_idle(cx, from, inbox, ticket);
         }
         self.update(cx, inbox, |holder, cx| match body {
             ToHolder::Idle => {}
-            ToHolder::Ticket { echo } => holder.on_ticket(cx, from, ticket, echo),
+            ToHolder::Ticket => holder.on_ticket(cx, from, ticket),
             ToHolder::Fed(fed) => holder.replication.on_fed(cx, from, ticket, fed),
             ToHolder::Gone => holder.replication.on_gone(from, ticket),
         });
@@ -173,7 +182,7 @@ impl Inboxes {
         answer: &Answer,
     ) {
         self.update(cx, inbox, |holder, cx| {
-            holder.replication.candidacy.on_answer(cx, question, answer)
+            holder.replication.election.on_answer(cx, question, answer)
         });
         self.mirrors.on_answer(cx, inbox, question, answer);
         if let Answer::Verdict(_) = answer {
@@ -182,16 +191,37 @@ impl Inboxes {
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        self.absent.on_reset(node);
+        self.absent.drop_frames_of(node);
         self.mirrors.on_reset(cx, node);
-        let involves = |holder: &Holder| {
-            holder.ledger.seats.values().any(|seat| seat.is_attached_at(node))
-                || holder.replication.mirrors.iter().any(|member| member.node == node)
-        };
-        let involved = self.holders.values().filter(|holder| involves(holder));
-        for id in involved.map(|holder| holder.id).collect::<Vec<_>>() {
+        for id in self.naming(node) {
             self.update(cx, id, |holder, cx| holder.on_reset(cx, node));
         }
+    }
+
+    pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
+        self.absent.on_lost(node);
+        self.mirrors.on_lost(cx, node);
+        for id in self.naming(node) {
+            let mut fate = Fate::Stays;
+            self.update(cx, id, |holder, cx| fate = holder.on_lost(cx, node));
+            self.meet(cx, id, fate);
+        }
+    }
+
+    /// The nodes from which an answer or a loss is awaited.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        let held = self.holders.values().flat_map(|holder| holder.nodes());
+        held.chain(self.mirrors.nodes()).chain(self.absent.nodes())
+    }
+
+    /// Whether this node may be about to carry the reference in a message, as this keeper.
+    pub fn may_carry(&self, reference: ReferenceId, keeper: Keeper) -> bool {
+        matches!(keeper, Keeper::Carrier(rank) if self.mirrors.may_carry(reference, rank))
+    }
+
+    /// The reference is sealed for a move, so an inbox that stays must not count on its being here.
+    pub fn detach(&mut self, cx: &mut Context, inbox: InboxId, reference: ReferenceId) {
+        self.update(cx, inbox, |holder, _| holder.detach(reference));
     }
 
     pub fn has_changes(&self) -> bool {
@@ -201,11 +231,11 @@ impl Inboxes {
     /// Receipts and feeds wait until here, so that a write which is read at once costs one of each.
     pub fn flush(&mut self, cx: &mut Context) {
         let mut changed = take(&mut self.changed);
-        for (id, pulse) in changed.drain(..) {
+        for (id, poll) in changed.drain(..) {
             let Some(holder) = self.holders.get_mut(&id) else { continue };
-            let fate = holder.flush(cx, pulse);
-            if holder.is_restless(cx) {
-                self.restless.insert(id);
+            let fate = holder.flush(cx, poll);
+            if holder.needs_tick(cx) {
+                self.ticking.insert(id);
             }
             self.meet(cx, id, fate);
         }
@@ -214,45 +244,45 @@ impl Inboxes {
         }
     }
 
-    pub fn census(&mut self, cx: &mut Context) {
-        self.absent.census(cx.now);
-        for (inbox, parked) in self.absent.take_stale(cx.now) {
-            parked.answer_attach(cx, inbox, ToReference::NotHere);
-        }
-        self.mirrors.census(cx);
-        // In a pass of its own, which is so short that the holders' cache misses overlap.
-        let mut peers = Vec::new();
-        for holder in self.holders.values() {
-            let seats = holder.ledger.seats.values().filter(|seat| seat.is_attached());
-            peers.extend(seats.map(|seat| (seat.node, holder.shared)));
-            peers.extend(holder.replication.mirrors.iter().map(|it| (it.node, holder.shared)));
-        }
-        peers.into_iter().for_each(|(node, keen)| cx.watch(node, keen));
-        for (&id, holder) in &self.holders {
-            holder.report_nesting(cx);
+    /// `address` says where the inbox is of a reference that is attached from this node.
+    pub fn sweep(&mut self, cx: &mut Context, address: impl Fn(ReferenceId) -> Option<Address>) {
+        self.absent.sweep(cx);
+        self.mirrors.sweep(cx);
+        for (&id, holder) in &mut self.holders {
+            if holder.ledger.parcels().next().is_some() {
+                holder.report_stored(cx);
+                holder.readdress(cx, &address);
+                self.changed.entry(id).or_default();
+            }
             // Those who would join by name have no seat, so the holder cannot know that they seek it.
             if holder.ledger.name().is_some() {
                 cx.raise(Event::Publish(id, holder.address, Reach::Usual));
             }
-            if holder.is_restless(cx) {
-                self.restless.insert(id);
+            if holder.needs_tick(cx) {
+                self.ticking.insert(id);
             }
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, beat: bool, census: bool) {
-        for holder in self.mirrors.tick(cx, census) {
-            self.succeed(cx, holder);
+    /// `slow` is false for the extra ticks between the regular ones.
+    pub fn tick(&mut self, cx: &mut Context, slow: bool) {
+        for legacy in self.mirrors.tick(cx) {
+            self.inherit(cx, legacy);
         }
-        for id in take(&mut self.restless) {
-            let mut fate = Fate::Stays;
+        self.absent.awaited().into_iter().for_each(|inbox| self.unpark(cx, inbox));
+        for id in take(&mut self.ticking) {
+            let (mut fate, mut poll) = (Fate::Stays, false);
             self.update(cx, id, |holder, cx| {
                 fate = holder.tick_standbys(cx);
                 if let Fate::Stays = fate {
                     holder.tick_seats(cx);
                 }
+                if slow {
+                    holder.publish(cx);
+                    poll = holder.replication.is_tight();
+                }
             });
-            *self.changed.entry(id).or_default() |= beat;
+            *self.changed.entry(id).or_default() |= poll;
             self.meet(cx, id, fate);
         }
     }
@@ -297,9 +327,9 @@ impl Inboxes {
         self.holders
             .get(&inbox)
             .filter(|holder| !holder.shared && holder.ledger.seats.get(reader).is_some())?;
-        let mut holder = self.remove(cx, inbox, Parting::ToSuccessor)?;
-        holder.tell_custody(cx, Custody::Passes);
-        holder.ledger.seats.values_mut().for_each(|seat| seat.detach(cx, cx.now));
+        let holder = self.remove(cx, inbox)?;
+        // The name stays with this node until it knows where the inbox goes on.
+        cx.events.extend(holder.ledger.name().cloned().map(Event::KeepName));
         self.absent.expect(inbox);
         let mirrors =
             holder.replication.mirrors.iter().map(|member| (member.node, member.ticket)).collect();
@@ -317,14 +347,7 @@ impl Inboxes {
         self.absent.expect(inbox);
     }
 
-    /// Answers the attaches that wait for a sealed inbox. What followed them is sent again or given up.
-    pub fn answer_parked(&mut self, cx: &mut Context, inbox: InboxId, answer: &ToReference) {
-        for parked in self.absent.unpark(inbox) {
-            parked.answer_attach(cx, inbox, answer.clone());
-        }
-    }
-
-    /// Starts acting for an inbox that `source` sealed. `announce` if nobody else will push its address.
+    /// Starts acting for an inbox that `source` sealed. `announce` if nobody will push its address.
     pub fn install(
         &mut self,
         cx: &mut Context,
@@ -336,36 +359,28 @@ impl Inboxes {
         if source == cx.id {
             address = address.next_epoch(cx.id); // That one was the target's to use.
         }
-        for seat in ledger.seats.values_mut() {
-            seat.shift(cx, source);
-            if seat.reading().is_some() {
-                seat.node = cx.id;
-                seat.inherit(cx.now);
-            }
+        for seat in ledger.seats.values_mut().filter(|seat| seat.reading().is_some()) {
+            seat.node = cx.id;
         }
         let address = address.next_epoch(cx.id);
         let mut holder = Holder::new(cx, id, address, ledger, Replication::default());
         holder.declined = Turns::from_order(declined);
         if announce {
-            holder.announce(cx);
+            holder.ask_seats(cx);
         }
         self.insert(cx, holder);
         address
     }
 
-    /// Ends an `expect`. With `gone_to` and the time of the seal, leaves a tombstone.
-    pub fn stop_expecting(
-        &mut self,
-        cx: &mut Context,
-        inbox: InboxId,
-        gone_to: Option<(Address, Time)>,
-    ) {
-        if let Some(tombstone) = gone_to {
-            self.absent.bury(cx.now, inbox, tombstone);
-        }
-        for Parked { node, from, body } in self.absent.stop_expecting(inbox) {
-            self.on_message(cx, node, inbox, from, body);
-        }
+    /// Ends an `expect`. What was parked gets its answer, unless another move may bring the inbox.
+    pub fn stop_expecting(&mut self, cx: &mut Context, inbox: InboxId) {
+        self.absent.stop_expecting(inbox);
+        self.unpark(cx, inbox);
+    }
+
+    /// Notes where an inbox has gone that was sealed here.
+    pub fn bury(&mut self, inbox: &SealedInbox, address: Address) {
+        self.absent.bury(inbox.id, Tombstone { address, floor: inbox.ledger.floor() });
     }
 
     pub fn add_usage(&self, usage: &mut Usage) {
@@ -399,61 +414,94 @@ impl Inboxes {
         crate::view::beyond(&self.holders, after).map(move |(_, holder)| view(holder))
     }
 
-    /// Takes over from another holder, by a swap or a verdict.
-    fn succeed(&mut self, cx: &mut Context, mut holder: Holder) {
-        if self
-            .holders
-            .get(&holder.id)
-            .is_some_and(|held| held.address.rank() >= holder.address.rank())
-        {
-            return holder.tell_custody(cx, Custody::Passes);
+    fn inherit(&mut self, cx: &mut Context, legacy: Legacy) {
+        match legacy {
+            Legacy::Tombstone(inbox, tombstone) => self.absent.bury(inbox, tombstone),
+            Legacy::Holder(holder) => match self.address(holder.id) {
+                Some(held) if held.rank() >= holder.address.rank() => {
+                    holder.tell_custody(cx, Custody::Passes(held.carrier()))
+                }
+                _ => {
+                    // Its standbys learn of a swap from their first feed.
+                    self.changed.insert(holder.id, true);
+                    let id = holder.id;
+                    self.insert(cx, *holder);
+                    self.unpark(cx, id);
+                }
+            },
         }
-        // In a swap the old holder has told them all, and a reader with no link here is dialling.
-        let swapped = holder.address.epoch > 0;
-        holder.announce_to(cx, |cx, seat| {
-            let dialling = seat.node != cx.id && !cx.peers.is_linked(seat.node, Time::LONG_AGO);
-            !(swapped && dialling && seat.reading().is_some())
+    }
+
+    fn unpark(&mut self, cx: &mut Context, inbox: InboxId) {
+        for Parked { node, from, body } in self.absent.unpark(inbox) {
+            self.on_message(cx, node, inbox, from, body);
+        }
+    }
+
+    /// A mirror stays while it is a member, or may be the only second copy.
+    fn on_idle(&self, cx: &mut Context, from: NodeId, inbox: InboxId, ticket: Ticket) {
+        let is_wanted = self.holders.get(&inbox).is_some_and(|holder| {
+            let mut members = holder.replication.mirrors.iter();
+            members.any(|it| (it.node, it.ticket) == (from, ticket)) || !holder.is_protected(cx)
         });
-        self.changed.insert(holder.id, true);
-        self.insert(cx, holder);
+        if !is_wanted && !self.absent.is_expected(inbox) {
+            cx.send(from, Message::ToMirror { inbox, ticket, body: ToMirror::Vacant });
+        }
+    }
+
+    fn naming(&self, node: NodeId) -> Vec<InboxId> {
+        let involved = self.holders.values().filter(|holder| holder.nodes().any(|it| it == node));
+        involved.map(|holder| holder.id).collect()
     }
 
     fn meet(&mut self, cx: &mut Context, id: InboxId, fate: Fate) {
         if let Fate::Stays = fate {
             return;
         }
-        let Some(mut holder) = self.remove(cx, id, Parting::ForGood) else { return };
+        let Some(mut holder) = self.remove(cx, id) else { return };
         match fate {
             Fate::Stays => {}
             Fate::SwapsWith(successor) => {
-                self.absent.bury(cx.now, id, (holder.address.next_epoch(successor), cx.now));
+                let address = holder.address.next_epoch(successor);
+                self.absent.bury(id, Tombstone { address, floor: holder.ledger.floor() });
                 self.mirrors.swap(cx, holder, successor);
             }
             Fate::Finished => {
                 holder.tell_custody(cx, Custody::Ends);
                 holder.replication.dismiss(cx, id, |_| true);
             }
-            Fate::Deposed(since) => {
-                holder.tell_custody(cx, Custody::Passes);
-                holder.unsettle(cx, since);
-                holder.replication.dismiss(cx, id, |member| !member.may_take_over());
+            Fate::Deposed(address) => {
+                cx.mark(Mark::HolderDeposed);
+                holder.tell_custody(cx, Custody::Passes(address.carrier()));
+                holder.tell_parties(cx, ToReference::Moved { address });
+                // The others can only lose too, and until then would keep the name from its next use.
+                holder.replication.dismiss(cx, id, |member| member.node != address.node);
+                self.absent.bury(id, Tombstone { address, floor: holder.ledger.floor() });
+            }
+            Fate::GaveUp => {
+                cx.mark(Mark::HolderGaveUp);
+                holder.tell_custody(cx, Custody::Lost);
+                holder.tell_parties(cx, ToReference::Gone);
+                for member in &holder.replication.mirrors {
+                    member.send(cx, id, ToMirror::Vacant);
+                }
             }
         }
     }
 
     fn insert(&mut self, cx: &mut Context, holder: Holder) {
         // A holder of an earlier term can be here still, not yet knowing that it was deposed.
-        self.meet(cx, holder.id, Fate::Deposed(cx.now));
-        Footprint::default().change_to(cx, Footprint::of(&holder), Parting::ForGood);
+        self.meet(cx, holder.id, Fate::Deposed(holder.address));
+        Footprint::default().change_to(cx, Footprint::of(&holder));
         self.absent.exhume(holder.id);
         self.changed.entry(holder.id).or_default();
         self.holders.insert(holder.id, Box::new(holder));
     }
 
-    fn remove(&mut self, cx: &mut Context, id: InboxId, parting: Parting) -> Option<Holder> {
+    fn remove(&mut self, cx: &mut Context, id: InboxId) -> Option<Holder> {
         let holder = self.holders.swap_remove(&id)?;
-        self.restless.remove(&id);
-        Footprint::of(&holder).change_to(cx, Footprint::default(), parting);
+        self.ticking.remove(&id);
+        Footprint::of(&holder).change_to(cx, Footprint::default());
         Some(*holder)
     }
 
@@ -466,7 +514,7 @@ impl Inboxes {
         let Some(holder) = self.holders.get_mut(&id) else { return };
         let before = Footprint::of(holder);
         change(holder, cx);
-        before.change_to(cx, Footprint::of(holder), Parting::ForGood);
+        before.change_to(cx, Footprint::of(holder));
         holder.call_turns(cx);
         self.changed.entry(id).or_default();
     }

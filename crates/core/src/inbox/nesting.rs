@@ -1,27 +1,49 @@
-//! Frees inboxes that nobody can ever read, because their readers lie in each other's messages.
+//! Looks after the references that lie in an inbox's messages.
 //!
+//! Their addresses are kept up to date, so that the nodes which those replace can be forgotten. And
+//! inboxes are freed that nobody can ever read, because their readers lie in each other's messages.
 //! An inbox's depth is that of its shallowest reader, and a reader in a message lies one deeper than
 //! the inbox that carries it. Where some process can reach them, depths stay small. In a cycle they
 //! count up without end, and at the limit the readers are closed.
 
-use std::time::Duration;
-
 use super::holder::Holder;
-use crate::call::Direction;
+use super::ledger::Command;
 use crate::context::{Context, Event};
 use crate::id::{NodeId, ReferenceId};
-use crate::limits::{NESTING_MAX, ms};
+use crate::limits::NESTING_MAX;
 use crate::marks::Mark;
 use crate::roster::affinity;
-use crate::wire::{Keeper, Parcel, ToReference};
-
-const LINGER: Duration = ms(100);
+use crate::timing::SWAP_DELAY;
+use crate::wire::{Address, Keeper, Parcel, ToReference};
 
 impl Holder {
-    pub(super) fn report_nesting(&self, cx: &mut Context) {
+    /// `address` says where the inbox is of a reference that is attached from this node.
+    pub(super) fn readdress(
+        &mut self,
+        cx: &mut Context,
+        address: impl Fn(ReferenceId) -> Option<Address>,
+    ) {
         let carried = self.ledger.parcels().flat_map(Parcel::halves);
-        for reader in carried.filter(|half| half.direction == Direction::Read) {
-            cx.raise(Event::Nested(reader.reference, self.depth().saturating_add(1)));
+        let outdated: Vec<_> = carried
+            .filter_map(|half| Some((half, address(half.reference)?)))
+            .filter(|(half, hint)| hint.rank() > half.hint.rank())
+            .map(|(half, hint)| Command::Readdress { reference: half.reference, hint })
+            .collect();
+        for command in outdated {
+            cx.mark(Mark::ParcelReaddressed);
+            self.apply(cx, command);
+            self.replication.readdressed_at = self.replication.index();
+        }
+    }
+
+    pub(super) fn report_stored(&self, cx: &mut Context) {
+        let agreed = self.replication.agreed() >= self.replication.readdressed_at;
+        let depth = self.depth().saturating_add(1);
+        for half in self.ledger.parcels().flat_map(Parcel::halves) {
+            // A standby or a reader may have the message with an older address.
+            let is_everywhere = agreed && !self.ledger.has_granted(half.reference);
+            let knows = if is_everywhere { half.hint.rank() } else { 0 };
+            cx.raise(Event::Stored { reference: half.reference, depth, knows });
         }
     }
 
@@ -31,25 +53,25 @@ impl Holder {
         let heads = affinity(self.id.0, cx.id).rotate_right(self.address.epoch) & 1 == 1;
         let mut followed = self.ledger.readers().filter(|seat| seat.is_attached_at(successor));
         heads
-            && cx.now.since(self.arrived) < LINGER
+            && cx.now.since(self.arrived) < SWAP_DELAY
             && followed.all(|seat| matches!(seat.epoch.keeper, Keeper::Carrier(_)))
     }
 
-    pub(super) fn on_nested(&mut self, cx: &mut Context, reader: ReferenceId, depth: u8) {
+    pub(super) fn on_stored(&mut self, cx: &mut Context, id: ReferenceId, depth: u8, knows: u64) {
         let before = self.depth();
-        if let Some(seat) = self.ledger.seats.get_mut(reader) {
-            seat.depth = depth;
+        if let Some(seat) = self.ledger.seats.get_mut(id) {
+            (seat.depth, seat.knows) = (depth, seat.knows.max(knows));
         }
         if self.depth() > NESTING_MAX {
             cx.mark(Mark::CycleCollected);
             for id in self.ledger.seats.keys() {
                 if self.ledger.seats.get(id).is_some_and(|seat| seat.reading().is_some()) {
-                    self.tell(cx, id, ToReference::Evicted);
+                    self.tell(cx, id, ToReference::Gone);
                     self.remove(cx, id, false);
                 }
             }
         } else if self.depth() != before {
-            self.report_nesting(cx);
+            self.report_stored(cx);
         }
     }
 

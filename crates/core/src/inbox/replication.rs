@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::mem::take;
 
-use super::candidacy::Candidacy;
+use super::election::Election;
 use super::ledger::{Command, Ledger};
 use crate::context::{Context, Custody};
 use crate::id::{InboxId, NodeId, ReferenceId};
@@ -22,13 +22,13 @@ pub(super) struct Replication {
     pub mirrors: Vec<Member>,
     /// A node that has been asked to be a mirror, and when.
     pub offer: Option<(NodeId, Time)>,
-    pub candidacy: Candidacy,
+    pub election: Election,
     /// The index of the command that added a question, while the old one remains.
     pub renewed_at: u64,
     /// Writes up to this index may have lost their second copy, by their outbox coming here.
     pub unguarded: u64,
-    /// The seats have been told that the standby is overdue.
-    pub unsettled: bool,
+    /// The index of the last command that changed an address in a message.
+    pub readdressed_at: u64,
     unsent: Vec<Command>,
     /// Answers that wait until every standby has the commands before them.
     held: VecDeque<(u64, NodeId, Party, ToReference)>,
@@ -44,8 +44,8 @@ pub(super) enum Sequel {
     Read(ReferenceId, u64),
     /// An earlier keeper can never take over again, nor a closed reference reopen.
     Custody(Parcel, Custody),
-    /// A reader may be told that it has left, even once the inbox is gone.
-    Left(ReferenceId),
+    /// A reader has left. If it was the last, the writers may be told that the pipe is broken.
+    Left,
 }
 
 pub(super) struct Member {
@@ -53,7 +53,8 @@ pub(super) struct Member {
     pub ticket: Ticket,
     pub standing: Standing,
     pub demoting: bool,
-    pub in_touch: Time,
+    /// Its node says that it has no such mirror, so it has taken over or lost an election.
+    pub gone: bool,
     /// It has acknowledged its seed.
     pub seeded: bool,
     /// The commands that it has, or will have if it ever has any.
@@ -64,7 +65,7 @@ pub(super) struct Member {
 #[derive(Clone, Copy)]
 pub(super) enum Owed {
     Saved(u64),
-    Registered(u64, ReferenceId),
+    Registered(u64),
     Retired,
     Joined,
 }
@@ -82,15 +83,13 @@ impl Member {
 
 impl Replication {
     /// For a node that has been handed the inbox, with standbys that have all of it.
-    ///
-    /// They count as last heard at `in_touch`: the handover may have sat out a cut, in which one took over.
-    pub fn resume(in_touch: Time, handover: &Handover, candidacy: Candidacy) -> Self {
+    pub fn resume(handover: &Handover, election: Election) -> Self {
         let member = |&(node, ticket)| Member {
             node,
             ticket,
             standing: Standing::Standby,
             demoting: false,
-            in_touch,
+            gone: false,
             seeded: true,
             has: handover.index,
             tight: false,
@@ -100,7 +99,7 @@ impl Replication {
             index: handover.index,
             renewed_at: handover.index,
             mirrors,
-            candidacy,
+            election,
             ..Self::default()
         }
     }
@@ -137,12 +136,9 @@ impl Replication {
         self.owed.iter().any(|&(_, creditor, _)| creditor == reference)
     }
 
-    /// Each duplicate that has not been told of its seat, after its sponsor.
-    pub fn unborn(&self) -> impl Iterator<Item = (ReferenceId, ReferenceId)> {
-        self.owed.iter().filter_map(|&(_, sponsor, owed)| match owed {
-            Owed::Registered(_, child) => Some((sponsor, child)),
-            Owed::Saved(_) | Owed::Retired | Owed::Joined => None,
-        })
+    /// It has no mirror, and no node that seems alive is left to ask.
+    pub fn finds_no_mirror(&self, cx: &Context) -> bool {
+        self.mirrors.is_empty() && self.offer.is_none_or(|(node, _)| cx.suspects(node))
     }
 
     pub fn holds_answers(&self) -> bool {
@@ -225,27 +221,14 @@ impl Replication {
         Some((reference, owed))
     }
 
-    /// Sends what has gathered. With `pulse`, standbys and tight mirrors are fed even if that is nothing.
-    pub fn feed(
-        &mut self,
-        cx: &mut Context,
-        inbox: InboxId,
-        address: Address,
-        pulse: Option<Vec<Time>>,
-    ) {
+    /// Sends what has gathered. With `poll` the mirrors are fed even if that is nothing, so that they answer.
+    pub fn feed(&mut self, cx: &mut Context, inbox: InboxId, address: Address, poll: bool) {
         let commands = take(&mut self.unsent);
         let after = self.index - commands.len() as u64;
         for member in &self.mirrors {
-            let pulse = pulse.as_ref().filter(|_| member.may_take_over() || member.tight);
-            if !commands.is_empty() || pulse.is_some() {
-                let feed = Feed {
-                    address,
-                    after,
-                    commands: commands.clone(),
-                    in_touch: pulse.cloned().unwrap_or_default(),
-                    demote: member.demoting,
-                    stamp: cx.now,
-                };
+            if !commands.is_empty() || poll {
+                let feed =
+                    Feed { address, after, commands: commands.clone(), demote: member.demoting };
                 member.send(cx, inbox, ToMirror::Feed(feed));
             }
         }
@@ -253,14 +236,13 @@ impl Replication {
 
     pub fn enlist(&mut self, cx: &mut Context, node: NodeId, ticket: Ticket, standby: bool) {
         cx.mark(if standby { Mark::StandbySeeded } else { Mark::MirrorSeeded });
-        cx.watch(node, false);
         self.offer = None;
         self.mirrors.push(Member {
             node,
             ticket,
             standing: if standby { Standing::Standby } else { Standing::Plain },
             demoting: false,
-            in_touch: cx.now,
+            gone: false,
             seeded: false,
             has: self.index,
             tight: false,
@@ -277,14 +259,11 @@ impl Replication {
         chosen: impl Fn(&Member) -> bool,
     ) {
         for member in self.mirrors.iter().filter(|member| chosen(member)) {
-            let mut ledger = ledger.clone();
-            ledger.seats.values_mut().for_each(|seat| seat.inherit(seat.in_touch(cx)));
             let seed = Seed {
                 address,
                 index: self.index,
-                ledger,
+                ledger: ledger.clone(),
                 standby: member.may_take_over(),
-                stamp: cx.now,
             };
             member.send(cx, inbox, ToMirror::Seed(Box::new(seed)));
         }
@@ -295,7 +274,7 @@ impl Replication {
         let Some(member) = self.mirrors.iter_mut().find(sender) else { return };
         member.seeded = true;
         member.has = member.has.max(fed.index.min(self.index));
-        member.in_touch = member.in_touch.max(fed.echo.min(cx.now));
+        member.gone = false;
         member.tight = fed.tight;
         if member.may_take_over() {
             member.standing = fed.standing;
@@ -308,8 +287,9 @@ impl Replication {
 
     /// A standby may be gone because it took over, so only a verdict can end its membership.
     pub fn on_gone(&mut self, from: NodeId, ticket: Ticket) {
-        self.mirrors.retain(|member| {
-            (member.node, member.ticket) != (from, ticket) || member.may_take_over()
+        self.mirrors.retain_mut(|member| {
+            member.gone |= (member.node, member.ticket) == (from, ticket);
+            !member.gone || member.may_take_over()
         });
     }
 

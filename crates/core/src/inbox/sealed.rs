@@ -4,10 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
 use super::turns::Order;
-use crate::context::Context;
+use crate::context::{Context, Custody, Event};
 use crate::id::{InboxId, NodeId};
-use crate::time::Time;
-use crate::wire::{Address, Message, Party, Ticket, ToMirror, ToReference};
+use crate::wire::{Address, Message, Parcel, Party, Ticket, ToMirror, ToReference};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SealedInbox {
@@ -21,30 +20,18 @@ pub(crate) struct SealedInbox {
 }
 
 impl SealedInbox {
-    /// Tells every reference that stays behind, or is elsewhere.
-    ///
-    /// `body` is given the start of the countdown: the seal, or the seat's last sign of life before it.
-    pub fn tell_seats(&self, cx: &mut Context, sealed: Time, body: impl Fn(Time) -> ToReference) {
-        for (reference, seat) in
-            self.ledger.seats.iter().filter(|(_, seat)| seat.writing().is_some())
-        {
-            let body = body(sealed.min(seat.in_touch(cx)));
-            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+    /// Tells every reference but the reader that it travels with.
+    pub fn tell_writers(&self, cx: &mut Context, body: ToReference) {
+        for (reference, seat) in self.ledger.seats.iter().filter(|(_, it)| it.writing().is_some()) {
+            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body.clone());
         }
     }
 
-    /// When each writer that could be lost was last in touch.
-    pub fn countdowns(&self, cx: &Context) -> impl Iterator<Item = Time> {
-        let seats = self.ledger.seats.values();
-        seats
-            .filter(|seat| seat.writing().is_some_and(|it| !it.closed))
-            .map(|seat| seat.in_touch(cx))
-    }
-
-    pub fn push(&self, cx: &mut Context, target: NodeId, since: Time) -> Address {
-        let address = self.address.next_epoch(target);
-        self.tell_seats(cx, since, |since| ToReference::Moved { address, since });
-        address
+    /// The source keeps what lies in the inbox's messages until it knows where the inbox goes on.
+    pub fn tell_custody(&self, cx: &mut Context, which: fn(&Parcel) -> bool, custody: Custody) {
+        for parcel in self.ledger.parcels().filter(|parcel| which(parcel)) {
+            cx.raise(Event::Custody(parcel.clone(), self.address.carrier().keeper, custody));
+        }
     }
 
     pub fn dismiss_mirrors(&self, cx: &mut Context) {

@@ -3,9 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
-use crate::context::Context;
 use crate::id::NodeId;
-use crate::time::Time;
 use crate::wire::{Epoch, Grant, Keeper};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,16 +16,21 @@ pub(crate) struct Seat {
     /// How deep in messages it last said that it lies, in this attachment.
     #[serde(skip)]
     pub depth: u8,
-    /// Its node has said that it is no longer there, so that node's signs say nothing of it.
-    pub has_left: bool,
-    /// The reference has reached this holder, so it needs no directory to find it again.
+    /// Whoever speaks for the reference, now or later, has an address of at least this rank.
+    pub knows: u64,
+    /// Only the holder's own attachments count, so every copy starts out unasked.
     #[serde(skip)]
-    pub knows_address: bool,
-    /// Only the holder's own attachments count, so every copy starts out detached.
-    #[serde(skip)]
-    attached: bool,
-    /// The start of the countdown, unless attached, when the node's signs of life stand in for it.
-    in_touch: Time,
+    pub presence: Presence,
+}
+
+/// How the holder stands with the node that a seat names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Presence {
+    /// The reference is likely to attach of its own accord. If not, the next tick asks after it.
+    #[default]
+    Unasked,
+    Asked,
+    Attached,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,23 +67,13 @@ pub(crate) struct Unconfirmed {
 }
 
 impl Seat {
-    pub fn new(direction: Direction, node: NodeId, now: Time) -> Self {
+    pub fn new(direction: Direction, node: NodeId, knows: u64) -> Self {
         let role = match direction {
             Direction::Read => Role::Reader(Reading::default()),
             Direction::Write => Role::Writer(Writing::default()),
         };
         let epoch = Epoch::first(Keeper::Sender);
-        Self {
-            epoch,
-            node,
-            registered: 0,
-            role,
-            depth: 0,
-            has_left: false,
-            knows_address: false,
-            attached: false,
-            in_touch: now,
-        }
+        Self { epoch, node, registered: 0, role, depth: 0, knows, presence: Presence::Unasked }
     }
 
     pub fn direction(&self) -> Direction {
@@ -107,45 +100,17 @@ impl Seat {
     }
 
     pub fn is_attached(&self) -> bool {
-        self.attached
+        self.presence == Presence::Attached
     }
 
     pub fn is_attached_at(&self, node: NodeId) -> bool {
-        self.attached && self.node == node
+        self.is_attached() && self.node == node
     }
 
-    pub fn in_touch(&self, cx: &Context) -> Time {
-        if self.attached { self.in_touch.max(cx.in_touch(self.node)) } else { self.in_touch }
-    }
-
-    /// An attach proves only one direction, so it brings the reference's own countdown along
-    /// instead of stopping this one. Otherwise a reference that kept moving could keep its seat.
-    pub fn attach(&mut self, in_touch: Time) {
-        self.catch_up(in_touch);
-        (self.attached, self.has_left, self.depth) = (true, false, 0);
-    }
-
-    /// Takes the reference's word for how the countdown stands.
-    pub fn catch_up(&mut self, in_touch: Time) {
-        self.in_touch = self.in_touch.max(in_touch);
-    }
-
-    /// Starts the countdown, from the last sign of life or from `since` if that is earlier.
-    pub fn detach(&mut self, cx: &Context, since: Time) {
-        if self.attached {
-            self.in_touch = self.in_touch.max(cx.in_touch(self.node).min(since));
-            self.attached = false;
-        }
-    }
-
-    /// Takes the countdown over from another copy.
-    pub fn inherit(&mut self, in_touch: Time) {
-        (self.attached, self.in_touch) = (false, in_touch);
-    }
-
-    /// Brings a countdown that `from` kept onto this node's clock.
-    pub fn shift(&mut self, cx: &Context, from: NodeId) {
-        self.inherit(cx.local(from, self.in_touch));
+    /// Whether word that the reference has left or is gone counts. A node that the reference has
+    /// left quotes the same epoch as its new one is asked in, and is no longer the one to say.
+    pub fn heeds(&self, node: NodeId, epoch: Epoch) -> bool {
+        epoch > self.epoch || (epoch, node) == (self.epoch, self.node)
     }
 }
 

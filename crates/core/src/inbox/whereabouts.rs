@@ -1,41 +1,108 @@
-//! How a holder tells the references that are not attached where their inbox is.
+//! How a holder and its references keep track of each other.
+//!
+//! Every seat names one node, and is attached there or waits for that node's answer: an attach,
+//! "left for another node" or "gone". The node answers however late, or the mesh finds it lost. So
+//! a seat needs no deadline.
 
 use super::holder::Holder;
-use super::seat::Seat;
+use super::ledger::Command;
+use super::seat::{Presence, Seat};
 use crate::context::{Context, Event};
-use crate::directory::{self, Reach};
-use crate::wire::{Party, ToReference};
+use crate::directory::Reach;
+use crate::id::{NodeId, ReferenceId};
+use crate::marks::Mark;
+use crate::wire::{Epoch, Party, Successor, ToReference};
 
 impl Holder {
+    /// Asks after every reference that has not attached, unless that has been done.
+    ///
+    /// After a move or a swap this waits for a tick, by when the old node's push has brought most.
+    pub(super) fn ask_seats(&mut self, cx: &mut Context) {
+        for (reference, seat) in self.ledger.seats.iter_mut() {
+            if seat.presence == Presence::Unasked {
+                seat.presence = Presence::Asked;
+                let body = ToReference::Ask { address: self.address };
+                cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+            }
+        }
+    }
+
+    /// Frames to or from `node` were lost, and with them perhaps a question or a last word.
+    pub(super) fn ask_again(&mut self, cx: &mut Context, node: NodeId) {
+        self.seats_on(node).into_iter().for_each(|id| self.detach(id));
+        self.ask_seats(cx);
+    }
+
+    pub(super) fn evict_all_on(&mut self, cx: &mut Context, node: NodeId) {
+        let lost = self.seats_on(node);
+        lost.iter().for_each(|&id| self.detach(id));
+        for id in lost {
+            cx.mark(Mark::SeatLost);
+            self.remove(cx, id, true);
+        }
+    }
+
+    pub(super) fn detach(&mut self, id: ReferenceId) {
+        if let Some(seat) = self.ledger.seats.get_mut(id) {
+            seat.presence = Presence::Unasked;
+            self.turned_down.remove(id);
+        }
+    }
+
+    /// The answer frees the sender, which may forget the reference once no copy of the ledger names it.
+    pub(super) fn on_left(&mut self, cx: &mut Context, node: NodeId, from: Party, to: Successor) {
+        let id = from.reference;
+        if self.ledger.seats.get(id).is_some_and(|seat| seat.heeds(node, from.epoch)) {
+            cx.mark(Mark::SeatForwarded);
+            let party = Party { epoch: from.epoch.max(Epoch::first(to.keeper)), ..from };
+            self.apply(cx, Command::Attach { party, node: to.node, knows: 0 });
+            self.detach(id);
+            self.ask_seats(cx);
+        }
+        self.replication.answer(cx, self.id, node, from, ToReference::Gone);
+    }
+
+    /// Whether a reference and its inbox may both name one dead node, having left it at one time.
+    pub(super) fn may_be_sought(&self, cx: &Context, seat: &Seat) -> bool {
+        !seat.is_attached() && seat.knows < self.address.rank() && cx.suspects(seat.node)
+    }
+
     /// Tells the directory, if a reference may have no other way to find the inbox.
     pub(super) fn publish(&self, cx: &mut Context) {
-        let patient = cx.now.since(self.arrived) < directory::PATIENCE;
-        let astray = self.ledger.seats.values().filter(|seat| {
-            !seat.is_attached() && !seat.knows_address && (!patient || cx.suspects(seat.node))
-        });
-        if let Some(oldest) = astray.map(|seat| seat.in_touch(cx)).min() {
-            cx.raise(Event::Publish(self.id, self.address, Reach::after(cx.now.since(oldest))));
+        if self.ledger.seats.values().any(|seat| self.may_be_sought(cx, seat)) {
+            cx.raise(Event::Publish(self.id, self.address, Reach::Wide));
         }
     }
 
-    /// Pushes the address to the seats that are not attached. Each gets its seat's countdown: one
-    /// that was beside a deposed holder has none running yet.
-    pub(super) fn announce(&mut self, cx: &mut Context) {
-        self.announce_to(cx, |_, _| true);
+    /// Everyone who counts on this node for an answer.
+    pub(super) fn parties(&self) -> Vec<(NodeId, Party)> {
+        // Writers first: they hold the stream up, and may each need a new link.
+        let (writers, readers): (Vec<_>, Vec<_>) =
+            self.ledger.seats.iter().partition(|(_, seat)| seat.writing().is_some());
+        let seats = writers.into_iter().chain(readers);
+        let seated =
+            seats.map(|(reference, seat)| (seat.node, Party { reference, epoch: seat.epoch }));
+        let unseated = |&(node, party): &(NodeId, Party)| {
+            let seat = self.ledger.seats.get(party.reference);
+            seat.is_none_or(|seat| (seat.node, seat.epoch) != (node, party.epoch))
+        };
+        seated.chain(self.replication.held_parties().filter(unseated)).collect()
     }
 
-    pub(super) fn announce_to(
-        &mut self,
-        cx: &mut Context,
-        chosen: impl Fn(&Context, &Seat) -> bool,
-    ) {
-        self.announced = cx.now;
-        for (reference, seat) in self.ledger.seats.iter().filter(|(_, seat)| !seat.is_attached()) {
-            if !chosen(cx, seat) {
-                continue;
-            }
-            let body = ToReference::Moved { address: self.address, since: seat.in_touch(cx) };
-            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+    pub(super) fn tell_parties(&self, cx: &mut Context, body: ToReference) {
+        for (node, party) in self.parties() {
+            cx.tell(node, self.id, party, body.clone());
         }
+    }
+
+    /// The nodes that its seats, its mirrors and its offer name.
+    pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        let mirrors = self.replication.mirrors.iter().map(|member| member.node);
+        let offered = self.replication.offer.map(|(node, _)| node);
+        self.ledger.seats.values().map(|seat| seat.node).chain(mirrors).chain(offered)
+    }
+
+    fn seats_on(&self, node: NodeId) -> Vec<ReferenceId> {
+        self.ledger.seats.iter().filter(|(_, seat)| seat.node == node).map(|(id, _)| id).collect()
     }
 }

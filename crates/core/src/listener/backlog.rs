@@ -1,51 +1,59 @@
 //! The connections to a listener that wait on the node that made them.
 //!
-//! This node alone grants them, each to the first claim, so each goes to exactly one sharer.
+//! This node alone grants them, each to the first claim, so each goes to exactly one sharer. One is
+//! refused only when every desk that is not lost knows of no sharer, or of none that is not lost.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use super::Listener;
 use crate::call::CallError;
 use crate::context::{Caller, Context, Event};
 use crate::id::{InboxId, NodeId};
-use crate::limits::{DEADLINE, DESKS, HURRY, RETRY, ms};
+use crate::limits::DESKS;
 use crate::marks::Mark;
 use crate::time::Time;
-use crate::wire::{Matching, Message, Report, ToDesk};
+use crate::timing::{CACHE_LIFE, FAST_TICK, OFFER_PATIENCE, REMEMBERED_PATIENCE, RETRY};
+use crate::vec_map::VecMap;
+use crate::wire::{Matching, Message, Report, Sharers, ToDesk};
 
-/// Covers a sign-in that is still on its way.
-const NOBODY_PATIENCE: Duration = ms(300);
-/// A remembered listener that shows no sign of a sharer for this long has its name resolved afresh.
-pub(crate) const REMEMBERED_PATIENCE: Duration = ms(700);
-/// A sign-in this old is no such sign. Its desk may have missed the sharer's leaving.
-const REMEMBERED_SILENCE: Duration = ms(1_800);
-/// What it has learnt of the desks is kept this long for the next connection.
-const IDLE_LIFE: Duration = ms(30_000);
-
+/// Events here are ordered by the node's serial numbers, which seeks carry and reports quote.
 pub(super) struct Backlog {
     listener: Listener,
     waiting: VecDeque<Waiting>,
-    /// The listener's desks, and when each first and last said that nobody is signed in, unless it
-    /// has since said otherwise.
-    desks: Vec<(NodeId, Option<(Time, Time)>)>,
+    desks: Vec<DeskView>,
     turn: usize,
-    /// The latest time at which a sharer is known to have been there, if busy.
-    hope: Time,
-    hope_renewed: Time,
+    /// When a live sharer was last heard of.
+    hope: u64,
+    /// When each node was last found lost, while a connection that is older waits.
+    lost: VecMap<NodeId, u64>,
     /// When every desk was last asked.
     canvassed: Time,
     last_arrival: Time,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Waiting {
-    pub caller: Caller,
-    pub since: Time,
-    /// The start of its countdown, which it may have brought from another node.
-    pub hope: Time,
+struct Waiting {
+    caller: Caller,
+    since: Time,
+    serial: u64,
     /// The listener was remembered, and may have lost its name since.
-    pub doubtful: bool,
+    doubtful: bool,
+}
+
+struct DeskView {
+    node: NodeId,
+    /// The last seek, and since when there has been no report, unless that seek has been answered.
+    unanswered: Option<(u64, Time)>,
+    word: Option<Word>,
+}
+
+/// What a desk has kept saying. It was so all the time between `from` and `to`.
+#[derive(Clone, Copy)]
+struct Word {
+    sharers: Sharers,
+    /// When the first such report came.
+    from: u64,
+    /// When the seek was sent that the latest answers.
+    to: u64,
 }
 
 impl Backlog {
@@ -55,8 +63,8 @@ impl Backlog {
             waiting: VecDeque::new(),
             desks: Vec::new(),
             turn: cx.id.0 as usize % DESKS,
-            hope: Time::LONG_AGO,
-            hope_renewed: Time::LONG_AGO,
+            hope: 0,
+            lost: VecMap::default(),
             canvassed: Time::LONG_AGO,
             last_arrival: cx.now,
         };
@@ -65,34 +73,52 @@ impl Backlog {
     }
 
     pub fn choose_desks(&mut self, cx: &Context) {
-        let desks = cx.roster.top_and_draining(self.listener.id.0, DESKS);
-        self.desks = desks.into_iter().map(|node| (node, None)).collect();
+        let mut known = std::mem::take(&mut self.desks);
+        for node in cx.roster.top_and_draining(self.listener.id.0, DESKS) {
+            let at = known.iter().position(|desk| desk.node == node);
+            let fresh = DeskView { node, unanswered: None, word: None };
+            self.desks.push(at.map_or(fresh, |at| known.swap_remove(at)));
+        }
     }
 
-    pub fn connect(&mut self, cx: &mut Context, waiting: Waiting) -> Result<(), CallError> {
+    pub fn connect(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        doubtful: bool,
+    ) -> Result<(), CallError> {
         if self.waiting.len() >= self.listener.backlog.max(1) as usize {
             return Err(CallError::BacklogFull);
         }
-        self.waiting.push_back(waiting);
+        self.waiting.push_back(Waiting {
+            caller,
+            since: cx.now,
+            serial: cx.mint.serial(),
+            doubtful,
+        });
         self.last_arrival = cx.now;
-        cx.hurry();
+        cx.tick_soon();
         // One desk at first, in turn, so that none becomes a hotspot.
         let count = self.desks.len();
         let mut turns = (1..=count).map(|step| (self.turn + step) % count);
-        match turns.find(|&at| self.desks[at].1.is_none()) {
+        match turns.find(|&at| self.desks[at].may_be_staffed() && !cx.suspects(self.desks[at].node))
+        {
             Some(at) => {
                 self.turn = at;
-                self.seek(cx, self.desks[at].0, 1);
+                self.seek(cx, at, 1);
             }
             None => self.canvass(cx),
         }
         Ok(())
     }
 
-    /// Returns the start of its countdown.
-    pub fn withdraw(&mut self, caller: Caller) -> Option<Time> {
-        let at = self.waiting.iter().position(|waiting| waiting.caller == caller)?;
-        self.waiting.remove(at).map(|waiting| waiting.hope.max(self.hope))
+    pub fn withdraw(&mut self, caller: Caller) {
+        self.waiting.retain(|waiting| waiting.caller != caller);
+    }
+
+    /// Whether the connection has yet to hear of a live sharer, and so may be about to be refused.
+    pub fn is_in_doubt(&self, caller: Caller) -> bool {
+        self.waiting.iter().any(|waiting| waiting.caller == caller && self.hope < waiting.serial)
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -102,80 +128,126 @@ impl Backlog {
     /// Gives the oldest connection to the claimant that will read `writes`. Returns what this end
     /// reads, and the event that opens this end.
     pub fn grant(&mut self, cx: &mut Context, writes: InboxId) -> Option<(InboxId, Event)> {
-        (self.hope, self.hope_renewed) = (cx.now, cx.now);
+        self.hope = cx.mint.serial();
         let caller = self.waiting.pop_front()?.caller;
         let reads = cx.mint.inbox();
         Some((reads, Event::Connected { caller, framing: self.listener.framing, reads, writes }))
     }
 
     pub fn on_report(&mut self, cx: &mut Context, from: NodeId, report: Report) {
-        let Some((_, nobody)) = self.desks.iter_mut().find(|(node, _)| *node == from) else {
-            return;
-        };
-        let first = nobody.map_or(cx.now, |(first, _)| first);
-        *nobody = matches!(report, Report::Nobody).then_some((first, cx.now));
-        match report {
-            Report::Woke => return,
-            Report::Busy { as_of } => {
-                (self.hope, self.hope_renewed) = (self.hope.max(cx.local(from, as_of)), cx.now);
+        let Some(desk) = self.desks.iter_mut().find(|desk| desk.node == from) else { return };
+        let Report { number, woke, sharers } = report;
+        let now = cx.mint.serial();
+        let word = desk.word.filter(|word| word.sharers == sharers);
+        let word = word.unwrap_or(Word { sharers, from: now, to: 0 });
+        desk.word = Some(Word { to: word.to.max(number), ..word });
+        desk.unanswered =
+            desk.unanswered.filter(|&(last, _)| last > number).map(|it| (it.0, cx.now));
+        self.lost.remove(from);
+        if let Sharers::On(node) = sharers {
+            // The mesh has had no time to suspect a node that it was not watching.
+            if node == cx.id || cx.peers.is_watched(node) && !cx.suspects(node) {
+                self.hope = now;
             }
-            Report::Nobody => {}
+            cx.watch(node);
         }
+        self.refuse_hopeless(cx);
         // A sharer may be idle at another desk. While older connections wait, the ticks keep asking.
-        if self.waiting.front().is_some_and(|oldest| self.canvassed < oldest.since) {
+        if !woke && self.waiting.front().is_some_and(|oldest| self.canvassed < oldest.since) {
             self.canvass(cx);
         }
     }
 
+    pub fn on_reset(&mut self, node: NodeId) {
+        self.desks.iter_mut().filter(|desk| desk.node == node).for_each(|it| it.unanswered = None);
+    }
+
+    pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
+        self.on_reset(node);
+        self.lost.insert(node, cx.mint.serial());
+        self.refuse_hopeless(cx);
+    }
+
     /// Returns false once it is not needed.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        let denied = self.denied();
-        self.waiting.retain(|&Waiting { caller, since, hope, doubtful }| {
-            let nobody =
-                denied.is_some_and(|(from, to)| to.since(from.max(since)) >= NOBODY_PATIENCE);
-            // What was heard before it came may be of a listener that has since lost its name.
-            let seen = if self.hope_renewed >= since { self.hope } else { Time::LONG_AGO };
-            let hope = hope.max(seen);
-            let outdated = doubtful
-                && cx.now.since(since) >= REMEMBERED_PATIENCE
-                && cx.now.since(seen) >= REMEMBERED_SILENCE;
-            let refused = nobody || outdated || cx.now.since(hope) >= DEADLINE;
-            if refused {
-                cx.mark(Mark::ConnectionRefused);
-                cx.raise(Event::ConnectionRefused(caller, hope));
-            }
-            !refused
+        let hope = self.hope;
+        self.waiting.retain(|&Waiting { caller, since, serial, doubtful }| {
+            let outdated = doubtful && hope < serial && cx.now.since(since) >= REMEMBERED_PATIENCE;
+            cx.events.extend(outdated.then_some(Event::ConnectionRefused { caller, doubtful }));
+            !outdated
         });
+        self.refuse_hopeless(cx);
+        let oldest = self.waiting.front().map_or(u64::MAX, |waiting| waiting.serial);
+        self.lost.retain(|&lost| lost > oldest);
         if let Some(&Waiting { since, .. }) = self.waiting.front() {
-            cx.hurry();
-            let pause = if self.canvassed < since { HURRY } else { RETRY };
+            cx.tick_soon();
+            let pause = if self.canvassed < since { FAST_TICK } else { RETRY };
             if cx.now.since(self.canvassed.max(since)) >= pause {
                 self.canvass(cx);
             }
         }
-        self.has_waiting() || cx.now.since(self.last_arrival) < IDLE_LIFE
+        self.has_waiting() || cx.now.since(self.last_arrival) < CACHE_LIFE
     }
 
-    /// The time through which every desk has said that nobody is there. Each one's latest word alone
-    /// proves nothing, because a sharer that moves changes desks.
-    fn denied(&self) -> Option<(Time, Time)> {
-        let denials = self.desks.iter().map(|&(_, nobody)| nobody);
-        denials.reduce(|all, one| all.zip(one).map(|(a, b)| (a.0.max(b.0), a.1.min(b.1))))?
+    /// Each desk's latest word alone proves nothing, because a sharer that moves changes desks. There
+    /// must have been one instant, since the connection came, at which they all knew of none.
+    fn refuse_hopeless(&mut self, cx: &mut Context) {
+        while let Some(&Waiting { caller, serial, doubtful, .. }) = self.waiting.front()
+            && let Some((from, to)) = self.denial(cx, serial)
+        {
+            if from.max(serial) > to {
+                return self.canvass(cx);
+            }
+            cx.mark(Mark::ConnectionRefused);
+            cx.raise(Event::ConnectionRefused { caller, doubtful: doubtful && self.hope < serial });
+            self.waiting.pop_front();
+        }
+    }
+
+    /// The latest `from` and the earliest `to` of the desks' words, if none gives hope to a
+    /// connection that came at `serial`.
+    fn denial(&self, cx: &Context, serial: u64) -> Option<(u64, u64)> {
+        let is_lost = |node| self.lost.get(node).is_some_and(|&lost| lost > serial);
+        let names_lost = |word: Word| matches!(word.sharers, Sharers::On(node) if is_lost(node));
+        // A sharer's loss is to be reported on time, even if a desk has failed since.
+        let is_due = self.desks.iter().any(|desk| desk.word.is_some_and(names_lost));
+        let mut span = (0, u64::MAX);
+        for desk in self.desks.iter().filter(|desk| !is_lost(desk.node)) {
+            let is_late = desk.unanswered.is_some_and(|(_, at)| cx.now.since(at) >= OFFER_PATIENCE);
+            let denies =
+                |word: &Word| names_lost(*word) || matches!(word.sharers, Sharers::Nobody(_));
+            if !(is_due && is_late && desk.word.as_ref().is_none_or(denies)) {
+                let word = desk.word.filter(denies)?;
+                span = (span.0.max(word.from), span.1.min(word.to));
+            }
+        }
+        Some(span)
     }
 
     fn canvass(&mut self, cx: &mut Context) {
         self.canvassed = cx.now;
         // Asking every desk for all of them would wake each idle station many times over, just when
         // this node is behind. Twice a fair share leaves room for desks whose stations are busy.
-        let staffed = self.desks.iter().filter(|(_, nobody)| nobody.is_none()).count();
+        let staffed = self.desks.iter().filter(|desk| desk.may_be_staffed()).count();
         let share = (2 * self.waiting.len()).div_ceil(staffed.max(2));
-        for &(desk, _) in &self.desks {
-            self.seek(cx, desk, share as u32);
+        for at in 0..self.desks.len() {
+            // A desk that is slow is not asked again, which would only add to its queue.
+            if self.desks[at].unanswered.is_none() {
+                self.seek(cx, at, share as u32);
+            }
         }
     }
 
-    fn seek(&self, cx: &mut Context, desk: NodeId, waiting: u32) {
-        let body = Matching::Desk(ToDesk::Seek { waiting, stamp: cx.now });
-        cx.send(desk, Message::Listener { id: self.listener.id, body });
+    fn seek(&mut self, cx: &mut Context, at: usize, waiting: u32) {
+        let (desk, number) = (&mut self.desks[at], cx.mint.serial());
+        desk.unanswered = Some((number, desk.unanswered.map_or(cx.now, |(_, since)| since)));
+        let body = Matching::Desk(ToDesk::Seek { waiting, number });
+        cx.send(desk.node, Message::Listener { id: self.listener.id, body });
+    }
+}
+
+impl DeskView {
+    fn may_be_staffed(&self) -> bool {
+        self.word.is_none_or(|word| matches!(word.sharers, Sharers::On(_)))
     }
 }

@@ -1,113 +1,120 @@
 //! One of a listener's desks, where waiting connections are matched with idle sharers.
 //!
-//! It is soft state and grants nothing: a wrong or missing match only costs time.
+//! It grants nothing: a wrong or missing match only costs time. A station stays signed in until it
+//! signs out or its node is lost, so a slow sharer is busy and never gone.
 
-use std::time::Duration;
-
-use super::SIGN_IN_PERIOD;
 use crate::context::Context;
 use crate::driver::{Effect, Placement, Role};
 use crate::id::{ListenerId, NodeId};
-use crate::limits::ms;
 use crate::time::Time;
+use crate::timing::{CACHE_LIFE, LEAD_LIFE};
 use crate::vec_map::VecMap;
-use crate::wire::{Lead, Matching, Message, Report, ToDesk, ToStation};
+use crate::wire::{Matching, Message, Report, Sharers, ToDesk, ToStation};
 
-/// Outlasts a short pause, so that a paused sharer is busy and not gone.
-const SIGN_IN_LIFE: Duration = ms(3_500);
-/// A connector that still waits says so well within this.
-const SEEK_LIFE: Duration = ms(600);
-
-#[derive(Default)]
 pub(super) struct Desk {
+    id: ListenerId,
     stations: VecMap<NodeId, SignIn>,
-    /// Connectors for which no station was idle, with how many connections wait on each.
+    /// Connectors for which no station was idle.
     connectors: VecMap<NodeId, Seek>,
     wakes: u64,
-    /// The history has been told that this node is a matchmaker.
-    recorded: bool,
+    /// When the last station signed out, and a serial number from then.
+    emptied: Option<(Time, u64)>,
 }
 
 #[derive(Clone, Copy)]
 struct Seek {
-    lead: Lead,
     waiting: u32,
     heard: Time,
 }
 
 struct SignIn {
     idle: bool,
-    as_of: Time,
     /// Stations are woken in turn, by this.
     last_wake: u64,
 }
 
 impl Desk {
+    pub fn new(id: ListenerId) -> Self {
+        let (stations, connectors) = Default::default();
+        Self { id, stations, connectors, wakes: 0, emptied: None }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.stations.is_empty()
     }
 
-    pub fn on_message(&mut self, cx: &mut Context, id: ListenerId, from: NodeId, body: ToDesk) {
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.stations.keys()
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, body: ToDesk) {
         match body {
-            ToDesk::SignIn { idle, as_of } => {
+            ToDesk::SignIn { idle } => {
+                if self.is_empty() {
+                    cx.effects.push(Effect::Placement(Placement::Took(Role::Matchmaker(self.id))));
+                }
                 let last_wake = self.stations.get(from).map_or(0, |known| known.last_wake);
-                self.stations
-                    .insert(from, SignIn { idle, as_of: cx.local(from, as_of), last_wake });
-                cx.send(
-                    from,
-                    Message::Listener { id, body: Matching::Station(ToStation::SignedIn) },
-                );
+                self.stations.insert(from, SignIn { idle, last_wake });
+                self.send(cx, from, Matching::Station(ToStation::SignedIn));
                 for connector in self.connectors.keys().into_iter().filter(|_| idle) {
-                    if let Some(Seek { lead, waiting, heard }) = self.connectors.remove(connector)
-                        && cx.now.since(heard) < SEEK_LIFE
+                    if let Some(Seek { waiting, heard }) = self.connectors.remove(connector)
+                        && cx.now.since(heard) < LEAD_LIFE
                     {
-                        self.wake(cx, id, lead.older(cx.now.since(heard)), waiting);
+                        self.wake(cx, connector, waiting);
                     }
                 }
             }
-            ToDesk::SignOut => drop(self.stations.remove(from)),
-            ToDesk::Seek { waiting, stamp } => {
-                let report = self.wake(cx, id, Lead::new(from, stamp), waiting);
-                cx.send(from, Message::Listener { id, body: Matching::Report(report) });
+            ToDesk::SignOut => self.sign_out(cx, from),
+            ToDesk::Seek { waiting, number } => {
+                let woke = self.wake(cx, from, waiting);
+                let report = Report { number, woke, sharers: self.sharers(cx) };
+                self.send(cx, from, Matching::Report(report));
             }
-            ToDesk::Engaged(lead) => {
+            ToDesk::Engaged { connector } => {
                 if let Some(station) = self.stations.get_mut(from) {
                     station.idle = false;
                 }
-                if let report @ Report::Busy { .. } = self.wake(cx, id, lead, 1) {
-                    cx.send(
-                        lead.connector,
-                        Message::Listener { id, body: Matching::Report(report) },
-                    );
+                if !self.wake(cx, connector, 1) && !self.is_empty() {
+                    let report = Report { number: 0, woke: false, sharers: self.sharers(cx) };
+                    self.send(cx, connector, Matching::Report(report));
                 }
             }
         }
     }
 
-    /// Tells the history when the first station has signed in, and when the last has gone.
-    pub fn record(&mut self, cx: &mut Context, id: ListenerId) {
-        if self.recorded == self.is_empty() {
-            self.recorded = !self.recorded;
-            let change = if self.recorded { Placement::Took } else { Placement::Left };
-            cx.effects.push(Effect::Placement(change(Role::Matchmaker(id))));
+    /// A sign-out may have been lost. If so, the station answers this with another.
+    pub fn on_reset(&self, cx: &mut Context, node: NodeId) {
+        if self.stations.get(node).is_some() {
+            self.send(cx, node, Matching::Station(ToStation::SignedIn));
         }
     }
 
-    pub fn expire(&mut self, now: Time) {
-        self.stations.retain(|station| now.since(station.as_of) < SIGN_IN_LIFE);
-        self.connectors.retain(|seek| now.since(seek.heard) < SEEK_LIFE);
+    pub fn sign_out(&mut self, cx: &mut Context, node: NodeId) {
+        if self.stations.remove(node).is_some() && self.is_empty() {
+            self.emptied = Some((cx.now, cx.mint.serial()));
+            cx.effects.push(Effect::Placement(Placement::Left(Role::Matchmaker(self.id))));
+        }
     }
 
-    fn wake(&mut self, cx: &mut Context, id: ListenerId, lead: Lead, waiting: u32) -> Report {
-        let Some(as_of) = self.stations.values().map(|station| station.as_of).max() else {
-            return Report::Nobody;
-        };
-        let prompt = |station: &SignIn| cx.now.since(station.as_of) < SIGN_IN_PERIOD * 3 / 2;
-        let idle = self.stations.iter().filter(|(_, station)| station.idle && prompt(station));
+    /// Returns false once it is not needed.
+    pub fn sweep(&mut self, now: Time) -> bool {
+        self.connectors.retain(|seek| now.since(seek.heard) < LEAD_LIFE);
+        !self.is_empty() || self.emptied.is_some_and(|(at, _)| now.since(at) < CACHE_LIFE)
+    }
+
+    fn sharers(&self, cx: &Context) -> Sharers {
+        let nodes = self.stations.iter().map(|(node, _)| node);
+        let likeliest = nodes.min_by_key(|&node| cx.suspects(node));
+        likeliest.map_or(Sharers::Nobody(self.emptied.map_or(0, |(_, serial)| serial)), Sharers::On)
+    }
+
+    /// Returns whether any station was idle.
+    fn wake(&mut self, cx: &mut Context, connector: NodeId, waiting: u32) -> bool {
+        let idle = self.stations.iter().filter(|&(node, it)| it.idle && !cx.suspects(node));
         let mut idle: Vec<_> = idle.map(|(node, station)| (station.last_wake, node)).collect();
         if idle.is_empty() {
-            self.connectors.insert(lead.connector, Seek { lead, waiting, heard: cx.now });
-            return Report::Busy { as_of };
+            self.connectors.insert(connector, Seek { waiting, heard: cx.now });
+            return false;
         }
         idle.sort_unstable();
         for (_, node) in idle.into_iter().take(waiting as usize) {
@@ -115,8 +122,12 @@ impl Desk {
             if let Some(station) = self.stations.get_mut(node) {
                 station.last_wake = self.wakes;
             }
-            cx.send(node, Message::Listener { id, body: Matching::Station(ToStation::Wake(lead)) });
+            self.send(cx, node, Matching::Station(ToStation::Wake { connector }));
         }
-        Report::Woke
+        true
+    }
+
+    fn send(&self, cx: &mut Context, to: NodeId, body: Matching) {
+        cx.send(to, Message::Listener { id: self.id, body });
     }
 }

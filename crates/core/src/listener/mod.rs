@@ -5,33 +5,24 @@
 
 mod backlog;
 mod desk;
+mod sign_ins;
 mod station;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
-pub(crate) use self::backlog::{REMEMBERED_PATIENCE, Waiting};
 use self::desk::Desk;
 use self::station::Station;
 use crate::arbiter::{Binding, Name};
 use crate::call::{CallError, Framing};
 use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, ListenerId, NodeId, ProcessId};
-use crate::limits::{DEADLINE, ms};
 use crate::marks::Mark;
-use crate::time::Time;
 use crate::wire::{Matching, Message, ToDesk, ToStation};
-
-const SIGN_IN_PERIOD: Duration = ms(1_000);
-/// A station gives a claim up at the deadline. One that was held up for longer than this is turned
-/// down, since a grant might not be back in time, were it to meet a brief fault. So is a repeat
-/// whose first answer has been forgotten.
-const CLAIM_AGE_MAX: Duration = DEADLINE.saturating_sub(ms(2_000));
 
 /// All there is to a reference to a listener.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,9 +50,19 @@ pub(crate) struct Listeners {
     stations: BTreeMap<ListenerId, Station>,
     backlogs: BTreeMap<ListenerId, Backlog>,
     desks: BTreeMap<ListenerId, Desk>,
-    /// A claim that is repeated after a reset gets the same answer, be it a grant or not.
-    answered: BTreeMap<InboxId, (Option<InboxId>, Time)>,
+    /// By claim, until the claimant is known to have the answer. One that is repeated after a reset
+    /// gets the same, be it a grant or not.
+    answered: BTreeMap<InboxId, Answered>,
     changed: BTreeSet<ListenerId>,
+}
+
+#[derive(Clone, Copy)]
+struct Answered {
+    listener: ListenerId,
+    claimant: NodeId,
+    granted: Option<InboxId>,
+    /// A serial number from when it was last sent.
+    sent: u64,
 }
 
 impl Listeners {
@@ -81,14 +82,20 @@ impl Listeners {
 
     pub fn unshare(&mut self, cx: &mut Context, listener: &Listener, parting: Parting) {
         cx.raise(Event::ReleaseName(listener.name(), parting));
-        self.station(listener.id).into_iter().for_each(|station| station.unshare(cx.now, parting));
+        self.station(listener.id).into_iter().for_each(|station| station.unshare(cx, parting));
     }
 
-    pub fn on_kept_elsewhere(&mut self, name: &Name) {
-        if let Some(station) = Listener::named(name).and_then(|listener| self.station(listener.id))
-        {
-            station.stop_lingering();
-        }
+    /// Whether a connection could find this node's sharers. If not, `process` is stirred when one could.
+    pub fn is_known(&mut self, cx: &Context, id: ListenerId, process: ProcessId) -> bool {
+        self.station(id).is_none_or(|station| station.is_known(cx, process))
+    }
+
+    /// The nodes from which an answer or a loss is awaited.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.stations
+            .values()
+            .flat_map(Station::nodes)
+            .chain(self.desks.values().flat_map(Desk::nodes))
     }
 
     pub fn accept(&mut self, cx: &mut Context, id: ListenerId, caller: Caller) {
@@ -115,37 +122,46 @@ impl Listeners {
         &mut self,
         cx: &mut Context,
         listener: Listener,
-        waiting: Waiting,
+        caller: Caller,
+        doubtful: bool,
     ) -> Result<(), CallError> {
         self.backlogs
             .entry(listener.id)
             .or_insert_with(|| Backlog::new(cx, listener))
-            .connect(cx, waiting)
+            .connect(cx, caller, doubtful)
     }
 
-    /// Returns the start of its countdown.
-    pub fn withdraw_connect(&mut self, id: ListenerId, caller: Caller) -> Option<Time> {
-        self.backlogs.get_mut(&id)?.withdraw(caller)
+    pub fn withdraw_connect(&mut self, id: ListenerId, caller: Caller) {
+        self.backlogs.get_mut(&id).into_iter().for_each(|backlog| backlog.withdraw(caller));
+    }
+
+    /// See `Backlog::is_in_doubt`.
+    pub fn is_in_doubt(&self, id: ListenerId, caller: Caller) -> bool {
+        self.backlogs.get(&id).is_some_and(|backlog| backlog.is_in_doubt(caller))
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, body: Matching) {
         match body {
             Matching::Desk(body) => {
                 cx.mark(Mark::DeskMessage);
-                let desk = self.desks.entry(id).or_default();
-                desk.on_message(cx, id, from, body);
-                desk.record(cx, id);
+                self.desks.entry(id).or_insert_with(|| Desk::new(id)).on_message(cx, from, body);
             }
-            Matching::Station(body) => match (self.station(id), body) {
-                (Some(station), _) => station.on_message(cx, from, body),
-                (None, ToStation::Wake(lead)) => {
-                    for body in [ToDesk::SignOut, ToDesk::Engaged(lead)] {
-                        cx.send(from, Message::Listener { id, body: Matching::Desk(body) });
-                    }
+            Matching::Station(body) => {
+                if let Some(station) = self.station(id) {
+                    return station.on_message(cx, from, body);
                 }
-                (None, _) => {}
-            },
-            Matching::Claim { inbox, stamp } => self.on_claim(cx, from, id, inbox, stamp),
+                let mut reply = |body| cx.send(from, Message::Listener { id, body });
+                match body {
+                    ToStation::SignedIn => reply(Matching::Desk(ToDesk::SignOut)),
+                    ToStation::Wake { connector } => {
+                        reply(Matching::Desk(ToDesk::SignOut));
+                        reply(Matching::Desk(ToDesk::Engaged { connector }));
+                    }
+                    ToStation::HandedOn => reply(Matching::Station(ToStation::TakenOver)),
+                    ToStation::Answer { .. } | ToStation::TakenOver => {}
+                }
+            }
+            Matching::Claim { inbox } => self.on_claim(cx, from, id, inbox),
             Matching::Report(report) => {
                 self.backlogs
                     .get_mut(&id)
@@ -155,12 +171,27 @@ impl Listeners {
         }
     }
 
+    /// It must come before anything else is sent to `node`: a claimant makes its end of a socket
+    /// when it has the grant, and until then would say that it knows nothing of that end.
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
+        for (&claim, answered) in self.answered.iter_mut().filter(|(_, it)| it.claimant == node) {
+            answered.send(cx, claim, false);
+        }
         self.stations.values_mut().for_each(|station| station.on_reset(cx, node));
+        self.backlogs.values_mut().for_each(|backlog| backlog.on_reset(node));
+        self.desks.values().for_each(|desk| desk.on_reset(cx, node));
+    }
+
+    pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
+        self.answered.retain(|_, answered| answered.claimant != node);
+        self.stations.values_mut().for_each(|station| station.on_lost(cx, node));
+        self.backlogs.values_mut().for_each(|backlog| backlog.on_lost(cx, node));
+        self.desks.values_mut().for_each(|desk| desk.sign_out(cx, node));
+        self.changed.extend(self.stations.keys());
     }
 
     pub fn on_roster(&mut self, cx: &Context) {
-        self.stations.values_mut().for_each(|station| station.choose_desks(cx));
+        self.stations.values_mut().for_each(|station| station.sign_ins.choose_desks(cx));
         self.backlogs.values_mut().for_each(|backlog| backlog.choose_desks(cx));
         self.changed.extend(self.stations.keys());
     }
@@ -177,53 +208,40 @@ impl Listeners {
         }
     }
 
-    pub fn census(&mut self, now: Time) {
-        self.answered.retain(|_, (_, answered)| now.since(*answered) < 2 * DEADLINE);
+    pub fn sweep(&mut self, cx: &mut Context) {
+        self.desks.retain(|_, desk| desk.sweep(cx.now));
+        self.answered.retain(|_, &mut Answered { claimant, sent, .. }| {
+            let is_delivered = claimant == cx.id || cx.peers.has_echoed(claimant, sent);
+            if !is_delivered {
+                cx.ping(claimant);
+            }
+            !is_delivered
+        });
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.stations.values_mut().for_each(|station| station.tick(cx));
         self.changed.extend(self.stations.keys());
         self.backlogs.retain(|_, backlog| backlog.tick(cx));
-        self.desks.retain(|&id, desk| {
-            desk.expire(cx.now);
-            desk.record(cx, id);
-            !desk.is_empty()
-        });
     }
 
-    fn on_claim(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        id: ListenerId,
-        claim: InboxId,
-        stamp: Time,
-    ) {
+    fn on_claim(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, claim: InboxId) {
         let mut backlog = self.backlogs.get_mut(&id);
-        let (granted, connected) = match self.answered.entry(claim) {
-            Entry::Occupied(answered) => (answered.get().0, None),
+        let (answered, connected) = match self.answered.entry(claim) {
+            Entry::Occupied(answered) => (answered.into_mut(), None),
             Entry::Vacant(entry) => {
-                let timely = cx.now.since(cx.waiting_since(from, stamp)) < CLAIM_AGE_MAX;
-                let (granted, connected) = backlog
-                    .as_mut()
-                    .filter(|_| timely)
-                    .and_then(|backlog| backlog.grant(cx, claim))
-                    .unzip();
+                let (granted, connected) =
+                    backlog.as_mut().and_then(|backlog| backlog.grant(cx, claim)).unzip();
                 cx.mark(
                     granted.map_or(Mark::ConnectionClaimTurnedDown, |_| Mark::ConnectionGranted),
                 );
-                (entry.insert((granted, cx.now)).0, connected)
+                (
+                    entry.insert(Answered { listener: id, claimant: from, granted, sent: 0 }),
+                    connected,
+                )
             }
         };
-        let more = backlog.is_some_and(|backlog| backlog.has_waiting()).then_some(cx.now);
-        cx.send(
-            from,
-            Message::Listener {
-                id,
-                body: Matching::Station(ToStation::Answer { claim, granted, more }),
-            },
-        );
+        answered.send(cx, claim, backlog.is_some_and(|backlog| backlog.has_waiting()));
         // After the answer: a claimant on this node must make its inbox before this end attaches.
         cx.events.extend(connected);
     }
@@ -231,5 +249,13 @@ impl Listeners {
     fn station(&mut self, id: ListenerId) -> Option<&mut Station> {
         self.changed.insert(id);
         self.stations.get_mut(&id)
+    }
+}
+
+impl Answered {
+    fn send(&mut self, cx: &mut Context, claim: InboxId, more: bool) {
+        self.sent = cx.mint.serial();
+        let body = Matching::Station(ToStation::Answer { claim, granted: self.granted, more });
+        cx.send(self.claimant, Message::Listener { id: self.listener, body });
     }
 }

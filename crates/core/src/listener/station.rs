@@ -1,111 +1,82 @@
 //! A listener on a node that has sharers of it. It signs in once for them all, and claims for them.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use super::{Listener, SIGN_IN_PERIOD};
+use super::Listener;
+use super::sign_ins::SignIns;
 use crate::context::{Caller, Context, Event, Parting};
-use crate::id::{Id, InboxId, NodeId, ProcessId};
-use crate::limits::{DEADLINE, DESKS, LINGER, SUSPECT_UNPROVEN, ms};
-use crate::marks::Mark;
-use crate::roster::affinity;
+use crate::id::{InboxId, NodeId, ProcessId};
 use crate::time::Time;
+use crate::timing::LEAD_LIFE;
 use crate::vec_map::VecMap;
-use crate::wire::{Lead, Matching, Message, ToDesk, ToStation};
-
-const SIGN_INS: usize = 2;
-const DESK_PATIENCE: Duration = ms(700);
-const DESK_SHUN: Duration = ms(5_000);
-/// A connector that still waits is heard of again well within this.
-const LEAD_LIFE: Duration = ms(600);
+use crate::wire::{Matching, Message, ToStation};
 
 pub(super) struct Station {
     listener: Listener,
     shares: u32,
-    /// When a sharer last left for another node, which may not have signed in yet.
-    parted: Option<Time>,
+    pub sign_ins: SignIns,
+    /// The nodes that sharers have left for. This station stays signed in until theirs are.
+    successors: Vec<NodeId>,
+    /// The nodes that stay signed in until this one is.
+    predecessors: Vec<NodeId>,
     /// Accepts for which no claim is open.
     idle: VecDeque<Caller>,
+    /// Each waits for its connector's answer, or for that node's loss.
     claims: VecMap<InboxId, Claim>,
-    /// Nodes on which a connection is believed to wait.
-    leads: VecDeque<(Lead, Time)>,
+    /// Nodes on which a connection is believed to wait, and when that was heard.
+    leads: VecDeque<(NodeId, Time)>,
     /// Processes that wait for the listener to become readable.
     watchers: Vec<ProcessId>,
-    /// The listener's desks, in this node's order of preference.
-    desks: Vec<DeskView>,
+    /// Processes that wait for a desk to know of it.
+    openers: Vec<ProcessId>,
 }
 
 struct Claim {
     caller: Caller,
-    lead: Lead,
-    /// Or rather its lead, by whose age the connector judges it. So a lead that has outlived its
-    /// connector holds the accept up for no longer than one that was fresh at the crash.
-    made: Time,
-}
-
-struct DeskView {
-    node: NodeId,
-    /// When it was last signed in at, if it is in use.
-    signed: Option<Time>,
-    thinks_idle: bool,
-    unanswered: Option<Time>,
-    shunned_until: Time,
+    connector: NodeId,
 }
 
 impl Station {
     pub fn new(cx: &Context, listener: Listener) -> Self {
-        let mut station = Self {
+        Self {
+            sign_ins: SignIns::new(cx, listener.id),
             listener,
             shares: 0,
-            parted: None,
+            successors: Vec::new(),
+            predecessors: Vec::new(),
             idle: VecDeque::new(),
             claims: VecMap::default(),
             leads: VecDeque::new(),
             watchers: Vec::new(),
-            desks: Vec::new(),
-        };
-        station.choose_desks(cx);
-        station
+            openers: Vec::new(),
+        }
     }
 
-    pub fn choose_desks(&mut self, cx: &Context) {
-        let mut nodes = cx.roster.top(self.listener.id.0, DESKS);
-        let key = Id { birth: cx.id, ..self.listener.id.0 };
-        // A desk on this node costs no message, and cannot be dead.
-        nodes.sort_by_key(|&node| (node != cx.id, Reverse(affinity(key, node))));
-        let mut known = std::mem::take(&mut self.desks);
-        for node in nodes {
-            let fresh = DeskView {
-                node,
-                signed: None,
-                thinks_idle: false,
-                unanswered: None,
-                shunned_until: Time::LONG_AGO,
-            };
-            let at = known.iter().position(|desk| desk.node == node);
-            self.desks.push(at.map_or(fresh, |at| known.swap_remove(at)));
-        }
+    /// The nodes from which an answer or a loss is awaited.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        let connectors = self.claims.values().map(|claim| claim.connector);
+        self.sign_ins.nodes().chain(connectors).chain(self.successors.iter().copied())
     }
 
     pub fn share(&mut self) {
-        if self.shares == 0 {
-            // Its desks know only of the sharer that left, and may be about to forget that one.
-            let signed = self.desks.iter_mut().filter_map(|desk| desk.signed.as_mut());
-            signed.for_each(|signed| *signed = Time::LONG_AGO);
-        }
         self.shares += 1;
     }
 
-    pub fn unshare(&mut self, now: Time, parting: Parting) {
+    pub fn unshare(&mut self, cx: &mut Context, parting: Parting) {
         self.shares = self.shares.saturating_sub(1);
-        if parting == Parting::ToSuccessor {
-            self.parted = Some(now);
+        if let Parting::To(successor) = parting {
+            self.successors.push(successor);
+            self.send(cx, successor, Matching::Station(ToStation::HandedOn));
         }
     }
 
-    pub fn stop_lingering(&mut self) {
-        self.parted = None;
+    /// Whether a connection could find it. If not, `process` is stirred when one could.
+    pub fn is_known(&mut self, cx: &Context, process: ProcessId) -> bool {
+        let is_known = self.sign_ins.is_known(cx);
+        if !is_known && !self.openers.contains(&process) {
+            self.openers.push(process);
+        }
+        is_known
     }
 
     /// Safe to repeat: a thaw and the end of a claim can each ask, and a second claim would take a
@@ -136,31 +107,15 @@ impl Station {
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, body: ToStation) {
         match body {
-            ToStation::SignedIn => {
-                self.desks
-                    .iter_mut()
-                    .filter(|desk| desk.node == from)
-                    .for_each(|desk| desk.unanswered = None);
-            }
-            // A desk may reach a connector that this node does not. Claims there would keep failing.
-            ToStation::Wake(lead) if cx.suspects(lead.connector) => {
-                cx.watch(lead.connector, false);
-            }
-            ToStation::Wake(lead) => {
+            ToStation::SignedIn => self.sign_ins.on_signed_in(cx, from),
+            // A claim there could hold an accept up until that node is lost.
+            ToStation::Wake { connector } if cx.suspects(connector) => {}
+            ToStation::Wake { connector } => {
                 if let Some(caller) = self.idle.pop_front() {
-                    return self.claim(cx, caller, lead);
+                    return self.claim(cx, caller, connector);
                 }
-                self.note_lead(cx, lead);
-                let stalled = self.claims.iter().find(|(_, claim)| claim.is_stalled(cx));
-                if let Some(claim) = stalled.map(|(it, _)| it).and_then(|it| self.claims.remove(it))
-                {
-                    cx.raise(Event::Unclaimed(claim.caller));
-                }
-                self.desks
-                    .iter_mut()
-                    .filter(|desk| desk.node == from)
-                    .for_each(|desk| desk.thinks_idle = false);
-                self.tell_desk(cx, from, ToDesk::Engaged(lead));
+                self.note_lead(cx, connector);
+                self.sign_ins.engaged(cx, from, connector);
             }
             ToStation::Answer { claim: reads, granted, more } => {
                 let Some(Claim { caller, .. }) = self.claims.remove(reads) else { return };
@@ -169,106 +124,79 @@ impl Station {
                     Some(writes) => Event::Connected { caller, framing, reads, writes },
                     None => Event::Unclaimed(caller),
                 });
-                if let Some(stamp) = more {
-                    self.note_lead(cx, Lead::new(from, stamp));
+                if more {
+                    self.note_lead(cx, from);
+                }
+            }
+            ToStation::HandedOn => self.predecessors.push(from),
+            ToStation::TakenOver => {
+                if let Some(at) = self.successors.iter().position(|&node| node == from) {
+                    self.successors.swap_remove(at);
                 }
             }
         }
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        self.leads.retain(|(lead, _)| lead.connector != node);
-        for (inbox, claim) in self.claims.iter().filter(|(_, claim)| claim.lead.connector == node) {
-            self.send_claim(cx, inbox, claim.lead);
+        self.leads.retain(|&(connector, _)| connector != node);
+        self.sign_ins.on_reset(cx, node);
+        for (inbox, _) in self.claims.iter().filter(|(_, claim)| claim.connector == node) {
+            self.send(cx, node, Matching::Claim { inbox });
+        }
+        for _ in self.successors.iter().filter(|&&successor| successor == node) {
+            self.send(cx, node, Matching::Station(ToStation::HandedOn));
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
-        self.parted.take_if(|parted| cx.now.since(*parted) >= LINGER);
-        self.leads.retain(|&(_, heard)| cx.now.since(heard) < LEAD_LIFE);
-        for claim in self.claims.values_mut() {
-            cx.watch(claim.lead.connector, false);
-            claim.made = cx.waiting_since(claim.lead.connector, claim.made);
-        }
-        // If such a claim was granted, its connector is out of touch too, and reports the loss.
-        for inbox in self.claims.keys() {
-            if self.claims.get(inbox).is_some_and(|claim| cx.now.since(claim.made) >= DEADLINE) {
-                cx.events
-                    .extend(self.claims.remove(inbox).map(|claim| Event::Unclaimed(claim.caller)));
-            }
-        }
-        for desk in &mut self.desks {
-            if desk.unanswered.take_if(|sent| cx.now.since(*sent) >= DESK_PATIENCE).is_some() {
-                cx.mark(Mark::DeskReplaced);
-                desk.shunned_until = cx.now + DESK_SHUN;
-            }
-        }
+    /// If a claim there was granted, its connector is told of the loss too.
+    pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
+        self.leads.retain(|&(connector, _)| connector != node);
+        self.sign_ins.on_lost(node);
+        self.successors.retain(|&successor| successor != node);
+        let lost = self.claims.values().filter(|claim| claim.connector == node);
+        cx.events.extend(lost.map(|claim| Event::Unclaimed(claim.caller)));
+        self.claims.retain(|claim| claim.connector != node);
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        self.leads.retain(|&(node, heard)| cx.now.since(heard) < LEAD_LIFE && !cx.suspects(node));
     }
 
     /// Follows up leads and keeps the desks informed. Returns false once the station is not needed.
     pub fn pump(&mut self, cx: &mut Context) -> bool {
         while !self.idle.is_empty()
-            && let Some((lead, heard)) = self.leads.pop_front()
+            && let Some((connector, _)) = self.leads.pop_front()
             && let Some(caller) = self.idle.pop_front()
         {
-            self.claim(cx, caller, lead.older(cx.now.since(heard)));
+            self.claim(cx, caller, connector);
         }
-        let as_of = if self.shares > 0 { Some(cx.now) } else { self.parted };
-        let stalled = self.claims.values().any(|claim| claim.is_stalled(cx));
-        let idle =
-            self.shares > 0 && (stalled || !(self.idle.is_empty() && self.watchers.is_empty()));
-        let mut order: Vec<_> = (0..self.desks.len()).collect();
-        order.sort_by_key(|&at| self.desks[at].shunned_until.max(cx.now));
-        for (rank, at) in order.into_iter().enumerate() {
-            let desk = &mut self.desks[at];
-            let body = match as_of.filter(|_| rank < SIGN_INS) {
-                None if desk.signed.take().is_some() => ToDesk::SignOut,
-                // A desk that thinks a busy station idle finds out from its first wake.
-                Some(as_of) if desk.is_due(cx.now) || (idle && !desk.thinks_idle) => {
-                    (desk.signed, desk.thinks_idle) = (Some(cx.now), idle);
-                    desk.unanswered.get_or_insert(cx.now);
-                    ToDesk::SignIn { idle, as_of }
-                }
-                _ => continue,
-            };
-            self.tell_desk(cx, self.desks[at].node, body);
+        let present = self.shares > 0 || !self.successors.is_empty();
+        let idle = self.shares > 0 && !(self.idle.is_empty() && self.watchers.is_empty());
+        self.sign_ins.update(cx, present, idle);
+        if !present || self.sign_ins.is_known(cx) {
+            self.openers.drain(..).for_each(|opener| cx.stir(opener));
+            for predecessor in std::mem::take(&mut self.predecessors) {
+                self.send(cx, predecessor, Matching::Station(ToStation::TakenOver));
+            }
         }
-        as_of.is_some() || !self.claims.is_empty()
+        present || !self.claims.is_empty()
     }
 
-    fn claim(&mut self, cx: &mut Context, caller: Caller, lead: Lead) {
+    fn claim(&mut self, cx: &mut Context, caller: Caller, connector: NodeId) {
         let inbox = cx.mint.inbox();
-        self.claims.insert(inbox, Claim { caller, lead, made: cx.now - lead.age.min(DEADLINE) });
-        self.send_claim(cx, inbox, lead);
+        self.claims.insert(inbox, Claim { caller, connector });
+        self.send(cx, connector, Matching::Claim { inbox });
     }
 
-    fn send_claim(&self, cx: &mut Context, inbox: InboxId, Lead { connector, stamp, .. }: Lead) {
-        let body = Matching::Claim { inbox, stamp };
-        cx.send(connector, Message::Listener { id: self.listener.id, body });
-    }
-
-    fn note_lead(&mut self, cx: &mut Context, lead: Lead) {
-        match self.leads.iter_mut().find(|(known, _)| known.connector == lead.connector) {
-            Some(known) => *known = (lead, cx.now),
-            None => self.leads.push_back((lead, cx.now)),
+    fn note_lead(&mut self, cx: &mut Context, connector: NodeId) {
+        match self.leads.iter_mut().find(|(known, _)| *known == connector) {
+            Some((_, heard)) => *heard = cx.now,
+            None => self.leads.push_back((connector, cx.now)),
         }
         self.watchers.drain(..).for_each(|watcher| cx.stir(watcher));
     }
 
-    fn tell_desk(&self, cx: &mut Context, desk: NodeId, body: ToDesk) {
-        cx.send(desk, Message::Listener { id: self.listener.id, body: Matching::Desk(body) });
-    }
-}
-
-impl Claim {
-    /// Its connector has been silent for longer than a brief fault lasts. It gives way to any other.
-    fn is_stalled(&self, cx: &Context) -> bool {
-        cx.suspects(self.lead.connector) && cx.now.since(self.made) >= SUSPECT_UNPROVEN
-    }
-}
-
-impl DeskView {
-    fn is_due(&self, now: Time) -> bool {
-        self.signed.is_none_or(|signed| now.since(signed) >= SIGN_IN_PERIOD)
+    fn send(&self, cx: &mut Context, to: NodeId, body: Matching) {
+        cx.send(to, Message::Listener { id: self.listener.id, body });
     }
 }

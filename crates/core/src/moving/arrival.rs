@@ -1,30 +1,20 @@
 //! A move, on its target.
 
 use std::mem::replace;
-use std::time::Duration;
 
 use super::cargo::{Cargo, Unsettled};
-use super::{ASK_SUSPECTED, Doubt, RESERVE_PATIENCE, Winner, is_hopeless};
+use super::{Doubt, Winner, is_hopeless, is_silent, is_urgent, seems_dead, stop_expecting};
 use crate::arbiter::Answer;
 use crate::budget::{Account, Held};
 use crate::call::MoveRefusal;
 use crate::context::Context;
 use crate::driver::{Effect, MoveStep};
-use crate::id::{MoveId, NodeId, ProcessId};
-use crate::limits::{DEADLINE, RETRY, SIGN_PERIOD, ms};
+use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
+use crate::timing::{SOURCE_DOUBT, TARGET_HANDICAP};
 use crate::wire::*;
-
-/// Later than the source asks; see there.
-const ASK_AFTER: Duration = ms(1_250);
-/// With a loss due, likewise.
-const ASK_URGENTLY: Duration = ms(300);
-/// A target whose question has gone unanswered this long gives way to a source that it can hear.
-const YIELD_AFTER: Duration = ms(300);
-/// Outlasts the source's own limit on saving and copying.
-const RESERVATION_MAX: Duration = ms(700_000);
 
 pub(super) struct Arrival {
     id: MoveId,
@@ -36,8 +26,6 @@ pub(super) struct Arrival {
     reserved: Held,
     phase: Phase,
     since: Time,
-    /// When it last asked whether the move is still on.
-    reminded: Time,
     /// What is to be remembered, for a source that may still be in doubt.
     pub winner: Option<Winner>,
 }
@@ -67,9 +55,8 @@ impl Arrival {
         (account, reserved): (Account, Held),
         mut peers: Vec<NodeId>,
     ) -> Self {
-        peers.retain(|&peer| peer != cx.id && !cx.peers.is_linked(peer, cx.now - SIGN_PERIOD));
-        peers.iter().for_each(|&peer| cx.probe(peer));
-        cx.watch(source, false);
+        peers.retain(|&peer| peer != cx.id && !cx.peers.is_linked(peer));
+        peers.iter().for_each(|&peer| cx.ping(peer));
         let (ticket, phase) = (Ticket(cx.mint.serial()), Phase::Linking(peers));
         Self {
             id,
@@ -81,7 +68,6 @@ impl Arrival {
             reserved,
             phase,
             since: cx.now,
-            reminded: cx.now,
             winner: None,
         }
     }
@@ -100,6 +86,13 @@ impl Arrival {
 
     pub fn cargo(&self) -> Option<&Cargo> {
         if let Phase::Prepared { seal, .. } = &self.phase { Some(&seal.cargo) } else { None }
+    }
+
+    /// The cargo, unless its peers have been told not to wait for it.
+    pub fn awaited_cargo(&self) -> Option<&Cargo> {
+        let forsaken =
+            matches!(self.phase, Phase::Prepared { doubt: Some(Doubt { forsaken: true, .. }), .. });
+        self.cargo().filter(|_| !forsaken)
     }
 
     pub fn held(&self) -> Held {
@@ -129,10 +122,8 @@ impl Arrival {
             (Phase::Ready, ToTarget::Seal(seal))
                 if seal.ticket == self.ticket && seal.cargo.is_sound() =>
             {
-                // The only signs so far may have sat out a pause, and would put off every countdown.
-                if let Some(sealed) = seal.cargo.sealed_at() {
-                    cx.peers.note_stamp(cx.now, self.source, sealed, self.since);
-                }
+                // So that the loss of one is known here no later than elsewhere.
+                seal.cargo.nodes().for_each(|node| cx.watch(node));
                 seal.cargo
                     .inboxes
                     .iter()
@@ -149,7 +140,7 @@ impl Arrival {
             // It may have won, and the source may have heard so. It gives way, but holds on until
             // the source says which it is.
             (Phase::Prepared { doubt: Some(doubt), yielded, .. }, ToTarget::Doubt) => {
-                *yielded |= cx.now.since(doubt.since) >= YIELD_AFTER;
+                *yielded |= cx.now.since(doubt.since) >= TARGET_HANDICAP;
                 if *yielded {
                     cx.mark(Mark::TargetYielded);
                     self.send(cx, ToSource::Yield);
@@ -203,11 +194,33 @@ impl Arrival {
 
     pub fn on_reset(&self, cx: &mut Context, node: NodeId) {
         match &self.phase {
-            Phase::Linking(peers) if peers.contains(&node) => cx.probe(node),
             // The source may have called the move off, and keeps no record from which to say so again.
             Phase::Reserved if node == self.source => self.send(cx, ToSource::Ticket(self.ticket)),
             Phase::Ready if node == self.source => self.send(cx, ToSource::Ready),
+            Phase::Prepared { doubt: None, .. } if node == self.source => {
+                self.send(cx, ToSource::Prepared)
+            }
             _ => {}
+        }
+    }
+
+    pub fn on_lost(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
+        match &mut self.phase {
+            Phase::Linking(peers) if peers.contains(&node) => {
+                self.refuse(cx, processes, MoveRefusal::PeerUnreachable(node))
+            }
+            _ if node != self.source => {}
+            Phase::Linking(_) | Phase::Reserved | Phase::Restoring | Phase::Ready => {
+                self.winner = Some(Winner::Source);
+                self.discard(cx, processes);
+            }
+            Phase::Prepared { seal, doubt, .. } => {
+                let doubt = doubt.get_or_insert_with(|| Doubt::new(cx, self.id, self.process));
+                if !replace(&mut doubt.forsaken, true) {
+                    stop_expecting(cx, processes, seal.cargo.inbox_ids());
+                }
+            }
+            Phase::Settling(_) | Phase::Over => self.phase = Phase::Over,
         }
     }
 
@@ -215,7 +228,7 @@ impl Arrival {
     pub fn advance(&mut self, cx: &mut Context, processes: &Processes) {
         match &mut self.phase {
             Phase::Linking(peers) => {
-                peers.retain(|&peer| !cx.peers.is_linked(peer, self.since));
+                peers.retain(|&peer| !cx.peers.is_linked(peer));
                 if peers.is_empty() {
                     self.phase = Phase::Reserved;
                     self.send(cx, ToSource::Ticket(self.ticket));
@@ -234,24 +247,13 @@ impl Arrival {
     }
 
     pub fn tick(&mut self, cx: &mut Context, processes: &mut Processes) {
-        cx.watch(self.source, false);
         let waited = cx.now.since(self.since);
         match &mut self.phase {
             Phase::Linking(peers) => {
-                if let Some(&peer) = peers.first().filter(|_| waited >= RESERVE_PATIENCE) {
+                // One that was suspected may have been cleared with no frame.
+                peers.iter().for_each(|&peer| cx.ping(peer));
+                if let Some(&peer) = peers.iter().find(|&&peer| seems_dead(cx, peer)) {
                     self.refuse(cx, processes, MoveRefusal::PeerUnreachable(peer));
-                }
-            }
-            Phase::Reserved | Phase::Restoring | Phase::Ready => {
-                if cx.now.since(cx.in_touch(self.source).max(self.since)) >= DEADLINE
-                    || waited >= RESERVATION_MAX
-                {
-                    self.winner = Some(Winner::Source);
-                    self.refuse(cx, processes, MoveRefusal::TargetSilent);
-                } else if cx.now.since(self.reminded) >= DEADLINE {
-                    // A link that broke unnoticed would otherwise keep a whole state here for minutes.
-                    self.reminded = cx.now;
-                    self.send(cx, ToSource::Ticket(self.ticket));
                 }
             }
             Phase::Prepared { doubt, .. }
@@ -260,49 +262,34 @@ impl Arrival {
                 self.discard(cx, processes)
             }
             Phase::Prepared { seal, doubt, yielded } => {
-                cx.hurry();
-                if cx.peers.is_congested(cx.now, self.source) {
-                    seal.cargo.watch_peers(cx);
+                // Later than the source, so that a cut between the two leaves the process where it was.
+                let patience = (SOURCE_DOUBT, TARGET_HANDICAP);
+                if is_silent(cx, self.source, patience, is_urgent(cx, seal)) && doubt.is_none() {
+                    *doubt = Some(Doubt::new(cx, self.id, self.process));
                 }
-                let overdue = || {
-                    waited >= if cx.suspects(self.source) { ASK_SUSPECTED } else { ASK_AFTER }
-                        || waited >= ASK_URGENTLY
-                            && (seal.urgent || seal.cargo.has_loss_due(cx, self.source))
-                };
-                if doubt.is_none() && overdue() && cx.may_suspect() {
-                    cx.mark(Mark::TargetAsked);
-                    cx.effects.push(Effect::MoveStep {
-                        id: self.id,
-                        process: self.process,
-                        step: MoveStep::Asked,
-                    });
-                    *doubt = Some(Doubt::new(cx.now));
-                }
-                if doubt
-                    .as_mut()
-                    .is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question, RETRY))
-                {
+                if doubt.as_mut().is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question)) {
                     let body = if *yielded { ToSource::Yield } else { ToSource::Prepared };
                     self.send(cx, body);
                 }
             }
-            // The source has stopped waiting by now.
-            Phase::Settling(_) if waited >= DEADLINE + DEADLINE / 3 => self.phase = Phase::Over,
-            Phase::Settling(unsettled) => unsettled.sift(&processes.endpoints),
-            Phase::Over => {}
+            Phase::Reserved | Phase::Restoring | Phase::Ready => {}
+            Phase::Settling(_) | Phase::Over => {}
         }
     }
 
     fn run(&mut self, cx: &mut Context, processes: &mut Processes, announce: bool) {
+        let expected = self.expected();
         let Phase::Prepared { seal, .. } = replace(&mut self.phase, Phase::Over) else { return };
-        let inboxes = seal.cargo.inbox_ids();
         let unsettled = seal.cargo.install(cx, processes, self.source, self.process, announce);
         cx.effects.push(Effect::Run { id: self.id, process: self.process });
         processes.thaw(cx, self.process);
-        inboxes
-            .into_iter()
-            .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox, None));
-        (self.phase, self.since) = (Phase::Settling(unsettled), cx.now);
+        stop_expecting(cx, processes, expected);
+        self.phase = Phase::Settling(unsettled);
+    }
+
+    /// The inboxes whose frames are parked for this move.
+    fn expected(&self) -> Vec<InboxId> {
+        self.awaited_cargo().map(Cargo::inbox_ids).unwrap_or_default()
     }
 
     fn refuse(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
@@ -311,13 +298,8 @@ impl Arrival {
     }
 
     fn discard(&mut self, cx: &mut Context, processes: &mut Processes) {
+        stop_expecting(cx, processes, self.expected());
         let phase = replace(&mut self.phase, Phase::Over);
-        if let Phase::Prepared { seal, .. } = &phase {
-            seal.cargo
-                .inboxes
-                .iter()
-                .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox.id, None));
-        }
         if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });
         }

@@ -6,20 +6,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
-use crate::context::{Context, Parting};
+use crate::context::{Context, Custody, Event, Parting};
 use crate::endpoints::{Description, Endpoints};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::inbox::SealedInbox;
-use crate::limits::{DEADLINE, RETRY, SUSPECT_UNPROVEN};
 use crate::listener::Listener;
 use crate::process::{Process, Processes};
-use crate::reference::Reference;
-use crate::time::Time;
-use crate::wire::{Parcel, ToInbox, ToReference};
+use crate::reference::{Reference, Tether};
+use crate::wire::{Parcel, Successor, ToInbox, ToReference};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Cargo {
     process: Process,
+    /// In the order of their identifiers.
     pub references: Vec<Reference>,
     pub inboxes: Vec<SealedInbox>,
 }
@@ -52,79 +51,85 @@ impl Cargo {
             }
         }
         // One that the source cannot reach either is no reason to stay.
-        let reached = |&peer: &NodeId| {
-            peer != cx.id
-                && !cx.suspects(peer)
-                && cx.now.since(cx.in_touch(peer)) < SUSPECT_UNPROVEN
-        };
+        let reached = |&peer: &NodeId| peer != cx.id && !cx.suspects(peer);
         (bytes, peers.into_iter().filter(reached).collect())
     }
 
-    pub(super) fn may_seal(cx: &Context, endpoints: &Endpoints, process: ProcessId) -> bool {
+    pub(super) fn may_seal(endpoints: &Endpoints, process: ProcessId) -> bool {
         let mut halves = endpoints.references.owned_by(process);
-        halves.all(|half| {
-            !half.tether.is_overdue(cx)
-                && endpoints.inboxes.may_be_left(half.tether.inbox, half.direction())
-        })
+        halves.all(|half| endpoints.inboxes.may_be_left(half.tether.inbox, half.direction()))
     }
 
     pub(super) fn seal(cx: &mut Context, processes: &mut Processes, id: ProcessId) -> Option<Self> {
         let mut cargo =
             Self { process: processes.take(cx, id)?, references: Vec::new(), inboxes: Vec::new() };
-        let Endpoints { references, inboxes, listeners, .. } = &mut processes.endpoints;
+        let Endpoints { references, inboxes, .. } = &mut processes.endpoints;
         for reference in references.ids_owned_by(id) {
-            let Some(mut reference) = references.remove(cx, reference) else { continue };
+            let Some(reference) = references.remove(cx, reference) else { continue };
             if reference.direction() == Direction::Read {
                 cargo.inboxes.extend(inboxes.seal(cx, reference.tether.inbox, reference.tether.id));
             }
-            reference.tether.seal(cx);
             cargo.references.push(reference);
         }
-        // An inbox that stays must stop counting on a reader's being here. Those elsewhere are told
-        // only if the move is slow, since the attach from the target says it all.
-        cargo.detach(cx, cx.now, true);
-        cargo
-            .listeners()
-            .for_each(|listener| listeners.unshare(cx, listener, Parting::ToSuccessor));
+        // Inboxes elsewhere are told only if the move is slow, since the attach from the target says it all.
+        cargo.references.iter().for_each(|it| inboxes.detach(cx, it.tether.inbox, it.tether.id));
         Some(cargo)
     }
 
-    /// Starts the countdowns of its references' seats, at the inboxes here or at those elsewhere.
-    pub(super) fn detach(&self, cx: &mut Context, since: Time, here: bool) {
+    /// Whether the reference is part of it, if only in a message.
+    pub(super) fn has(&self, id: ReferenceId) -> bool {
+        self.references.binary_search_by_key(&id, |reference| reference.tether.id).is_ok()
+            || self.inboxes.iter().any(|inbox| inbox.ledger.carries(id))
+    }
+
+    /// The nodes of the other ends.
+    pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        let holders = self.references.iter().filter_map(|reference| reference.tether.holder());
+        let seats = self.inboxes.iter().flat_map(|inbox| inbox.ledger.seats.values());
+        holders.chain(seats.map(|seat| seat.node))
+    }
+
+    /// The references whose inboxes do not travel with them.
+    pub(super) fn tethers_left_behind(&self) -> impl Iterator<Item = &Tether> {
         let travelling: BTreeSet<_> = self.inboxes.iter().map(|inbox| inbox.id).collect();
-        for reference in &self.references {
-            let travels = travelling.contains(&reference.tether.inbox);
-            if !travels && (reference.tether.hint().node == cx.id) == here {
-                let since = since.min(reference.tether.in_touch(cx));
-                reference.tether.send(cx, ToInbox::Detach { since });
-            }
+        let tethers = self.references.iter().map(|reference| &reference.tether);
+        tethers.filter(move |tether| !travelling.contains(&tether.inbox))
+    }
+
+    /// On the source, at the commit: leaves word of where each part has gone.
+    pub(super) fn hand_on(&self, cx: &mut Context, endpoints: &mut Endpoints, target: NodeId) {
+        for tether in self.tethers_left_behind() {
+            let successor = Successor { node: target, keeper: tether.epoch().keeper };
+            endpoints.references.forward(tether, successor);
+        }
+        for inbox in &self.inboxes {
+            let address = inbox.address.next_epoch(target);
+            inbox.tell_writers(cx, ToReference::Moved { address });
+            inbox.tell_custody(cx, |_| true, Custody::Passes(address.carrier()));
+            endpoints.inboxes.bury(inbox, address);
+        }
+        self.release_names(cx, endpoints, Parting::To(target));
+    }
+
+    /// On the source, before it installs the cargo again: lets go of what it had kept meanwhile.
+    pub(super) fn take_back(&self, cx: &mut Context, endpoints: &mut Endpoints) {
+        for inbox in &self.inboxes {
+            inbox.dismiss_mirrors(cx);
+            inbox.tell_custody(cx, |parcel| parcel.listener().is_some(), Custody::Ends);
+        }
+        self.release_names(cx, endpoints, Parting::ForGood);
+    }
+
+    /// On a source that has lost its target and has no verdict: tells the other ends not to wait.
+    pub(super) fn forsake(&self, cx: &mut Context) {
+        self.tethers_left_behind().for_each(|tether| tether.send(cx, ToInbox::Gone));
+        for inbox in &self.inboxes {
+            inbox.tell_writers(cx, ToReference::Gone);
+            inbox.tell_custody(cx, |parcel| parcel.listener().is_none(), Custody::Lost);
         }
     }
 
-    /// Keeps signs of life going with the other ends, whose proofs then stand in once it runs here.
-    pub(super) fn watch_peers(&self, cx: &mut Context) {
-        let holders = self.references.iter().filter_map(|reference| reference.tether.holder());
-        let seats = self.inboxes.iter().flat_map(|inbox| inbox.ledger.seats.values());
-        holders.chain(seats.map(|seat| seat.node)).for_each(|node| cx.watch(node, false));
-    }
-
-    /// Tells its references' seats that they will be sought again, from one of two nodes that were
-    /// in touch at `since`.
-    pub(super) fn vouch(&self, cx: &mut Context, since: Time) {
-        self.references.iter().for_each(|reference| reference.tether.vouch(cx, since));
-    }
-
-    pub(super) fn answer_parked(
-        &self,
-        cx: &mut Context,
-        processes: &mut Processes,
-        answer: &ToReference,
-    ) {
-        let inboxes = &mut processes.endpoints.inboxes;
-        self.inboxes.iter().for_each(|inbox| inboxes.answer_parked(cx, inbox.id, answer));
-    }
-
-    /// Makes it live on this node, still frozen. `announce` if nobody else will push the addresses.
+    /// Makes it live on this node, still frozen. `announce` if nobody will push the addresses.
     pub(super) fn install(
         self,
         cx: &mut Context,
@@ -133,11 +138,7 @@ impl Cargo {
         id: ProcessId,
         announce: bool,
     ) -> Unsettled {
-        let Endpoints { references, inboxes, listeners, names } = &mut processes.endpoints;
-        let inbox_names = self.inboxes.iter().filter_map(|inbox| inbox.ledger.name().cloned());
-        for name in self.listeners().map(Listener::name).chain(inbox_names) {
-            names.inherit(name, source);
-        }
+        let Endpoints { references, inboxes, listeners, .. } = &mut processes.endpoints;
         self.listeners().for_each(|listener| listeners.share(cx, listener.clone()));
         let live = self.references.iter().filter(|reference| reference.tether.ending().is_none());
         let unsettled = Unsettled {
@@ -152,24 +153,11 @@ impl Cargo {
             .map(|inbox| (inbox.id, inboxes.install(cx, source, inbox, announce)))
             .collect();
         for mut reference in self.references {
-            reference.arrive(cx, source, addresses.get(&reference.tether.inbox).copied());
+            reference.tether.arrive(addresses.get(&reference.tether.inbox).copied());
             references.insert(cx, reference);
         }
-        processes.install(cx, source, id, self.process);
+        processes.install(cx, id, self.process);
         unsettled
-    }
-
-    /// On the source's clock.
-    pub(super) fn sealed_at(&self) -> Option<Time> {
-        self.process.sealed
-    }
-
-    /// Whether a loss is due, which the process cannot be told of until it runs. `source` sealed it.
-    pub(super) fn has_loss_due(&self, cx: &Context, source: NodeId) -> bool {
-        let seats = self.inboxes.iter().flat_map(|inbox| inbox.countdowns(cx));
-        let references = self.references.iter().filter_map(|reference| reference.countdown(cx));
-        let earliest = references.chain(seats).min();
-        earliest.is_some_and(|since| cx.now.since(cx.local(source, since)) >= DEADLINE - RETRY)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -179,10 +167,17 @@ impl Cargo {
 
     pub(super) fn is_sound(&self) -> bool {
         self.references.iter().all(Reference::is_sound)
+            && self.references.is_sorted_by_key(|reference| reference.tether.id)
     }
 
     pub(super) fn inbox_ids(&self) -> Vec<InboxId> {
         self.inboxes.iter().map(|inbox| inbox.id).collect()
+    }
+
+    fn release_names(&self, cx: &mut Context, endpoints: &mut Endpoints, parting: Parting) {
+        self.listeners().for_each(|listener| endpoints.listeners.unshare(cx, listener, parting));
+        let names = self.inboxes.iter().filter_map(|inbox| inbox.ledger.name().cloned());
+        cx.events.extend(names.map(|name| Event::ReleaseName(name, parting)));
     }
 
     fn listeners(&self) -> impl Iterator<Item = &Listener> {
@@ -201,13 +196,6 @@ impl Unsettled {
         strike_off(&mut self.references, |id| is_done(endpoints, id, &mut self.all_attached))
             && strike_off(&mut self.travelled, |inbox| inboxes.has_every_seat_attached(inbox))
             && strike_off(&mut self.touched, |inbox| inboxes.is_protected(cx, inbox))
-    }
-
-    /// Looks past the first too. Or one that waits out its deadline would be followed by another
-    /// that came loose meanwhile, and together they would outlast the source's patience.
-    pub fn sift(&mut self, endpoints: &Endpoints) {
-        self.references.retain(|&id| !is_done(endpoints, id, &mut self.all_attached));
-        self.travelled.retain(|&inbox| !endpoints.inboxes.has_every_seat_attached(inbox));
     }
 }
 

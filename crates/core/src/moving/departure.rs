@@ -6,33 +6,19 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::cargo::Cargo;
-use super::{ASK_SUSPECTED, Doubt, RESERVE_PATIENCE, Winner, is_hopeless};
+use super::{Doubt, Winner, is_hopeless, is_silent, is_urgent, seems_dead, stop_expecting};
 use crate::arbiter::{Answer, Question};
 use crate::budget::Account;
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
 use crate::driver::{Effect, MoveStep};
-use crate::id::{MoveId, NodeId, ProcessId};
-use crate::limits::{DEADLINE, RETRY, STATE_BYTES_MAX, SUSPECT_UNPROVEN, ms};
+use crate::id::{InboxId, MoveId, NodeId, ProcessId};
+use crate::limits::STATE_BYTES_MAX;
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
+use crate::timing::*;
 use crate::wire::*;
-
-/// Sooner than the target asks, so that a cut between the two leaves the process where it was.
-/// Any sooner, and a target that is only short of CPU loses moves; an election at the arbiter is over by then.
-const ASK_AFTER: Duration = ms(1_000);
-/// A frozen process hears of no loss. So while it has one waiting, its move may stall only this long.
-const URGENT_PATIENCE: Duration = ms(200);
-/// From here on, peers are told to count down from the seal.
-const WARN_AFTER: Duration = ms(300);
-const QUIETING_MAX: Duration = ms(200);
-/// Outlasts the replacement of a dead standby.
-const SEALING_MAX: Duration = ms(2_000);
-/// What a link sends without waiting for its receiver.
-const CONGESTED_SEAL_BYTES_MAX: u64 = 128 << 10;
-/// Saving and restoring a real program can be slow, but a move must end.
-const COPY_MAX: Duration = ms(300_000);
 
 pub(super) struct Departure {
     id: MoveId,
@@ -42,25 +28,21 @@ pub(super) struct Departure {
     pub target_dead: bool,
     tag: u64,
     phase: Phase,
-    begun: Time,
-    /// When the phase began. From the seal on, the seal's time.
+    /// When the phase began.
     since: Time,
     /// What is to be remembered, for a target that may still be in doubt.
     pub winner: Option<Winner>,
     killed: bool,
     quieting: Quieting,
-    /// The peers have been told to count down.
-    warned: bool,
-    /// How many losses the process knew of when it was frozen, and since when there is another.
+    /// How many losses the process knew of when it was frozen.
     losses: u64,
-    urgent: Option<Time>,
 }
 
 /// Whether new calls are being parked, so that those in progress can drain.
 #[derive(Clone, Copy)]
 enum Quieting {
     NotYet,
-    Since(Time),
+    Begun,
     /// One of them is stuck behind a fault. The move waits for it, but the process must not.
     GivenUp,
 }
@@ -76,7 +58,7 @@ enum Phase {
     /// From here on the source may not resume alone.
     Sealed(Box<Seal>, Option<Doubt>),
     /// The cargo stays as the second copy until the target reports.
-    Committed(Cargo, Time),
+    Committed(Cargo),
     Over,
 }
 
@@ -98,18 +80,14 @@ impl Departure {
             target_dead: false,
             tag,
             phase,
-            begun: since,
             since,
             winner: None,
             killed: false,
             quieting: Quieting::NotYet,
-            warned: false,
             losses: 0,
-            urgent: None,
         };
         departure.step(cx, MoveStep::Begun { target });
         departure.repeat(cx, processes);
-        cx.watch(target, false);
         (id, departure)
     }
 
@@ -129,7 +107,15 @@ impl Departure {
     pub fn cargo(&self) -> Option<&Cargo> {
         match &self.phase {
             Phase::Sealed(seal, _) => Some(&seal.cargo),
-            Phase::Committed(cargo, _) => Some(cargo),
+            Phase::Committed(cargo) => Some(cargo),
+            _ => None,
+        }
+    }
+
+    /// The cargo while it is sealed, unless its peers have been told not to wait for it.
+    pub fn awaited_cargo(&self) -> Option<&Cargo> {
+        match &self.phase {
+            Phase::Sealed(seal, None | Some(Doubt { forsaken: false, .. })) => Some(&seal.cargo),
             _ => None,
         }
     }
@@ -174,14 +160,15 @@ impl Departure {
             // It has run the process and moved on, and the word that it had won was lost.
             (Phase::Sealed(..), ToSource::Settled { attached }) => {
                 self.commit(cx, processes);
-                self.settle(cx, Some(attached));
+                self.settle(cx, processes, Some(attached));
             }
             (Phase::Sealed(_, Some(_)), ToSource::Yield) => self.resume(cx, processes),
             // Not even a target that disowns the move lets the source resume: it may have run the
             // process and forgotten. And a source that has proposed itself may have won.
+            (Phase::Sealed(..), ToSource::Refuse(_)) => _ = self.doubt(cx),
             (Phase::Sealed(..), _) => {}
             (Phase::Committed(..), ToSource::Settled { attached }) => {
-                self.settle(cx, Some(attached))
+                self.settle(cx, processes, Some(attached))
             }
             (Phase::Committed(..), ToSource::Prepared | ToSource::Yield) => {
                 self.repeat(cx, processes)
@@ -231,20 +218,29 @@ impl Departure {
         }
     }
 
+    pub fn on_target_lost(&mut self, cx: &mut Context, processes: &mut Processes) {
+        match &self.phase {
+            Phase::Sealed(..) => {
+                self.awaited_cargo().inspect(|cargo| cargo.forsake(cx));
+                stop_expecting(cx, processes, self.expected());
+                self.doubt(cx).into_iter().for_each(|doubt| doubt.forsaken = true);
+            }
+            Phase::Committed(_) => self.settle(cx, processes, None),
+            Phase::Over => {}
+            _ => self.call_off(cx, processes, MoveRefusal::TargetSilent),
+        }
+    }
+
     /// Goes on from a phase that waits for this node itself. Nothing may be left to route.
     pub fn advance(&mut self, cx: &mut Context, processes: &mut Processes, settled: bool) {
         if processes.get(self.process).is_none_or(|process| process.is_exiting()) {
             return self.call_off(cx, processes, MoveRefusal::NoSuchProcess);
         }
         match self.phase {
-            // A move that had to wait freezes nothing for a target that may have died meanwhile.
-            Phase::Quieting(_) if settled && self.is_stale(cx) => cx.chase(self.target),
-            Phase::Quieting(ticket) if settled && !self.would_crawl(cx, processes) => {
-                let quiet = processes.is_quiet(self.process)
-                    && Cargo::may_seal(cx, &processes.endpoints, self.process);
-                if !quiet {
+            Phase::Quieting(ticket) if settled && !self.is_stale(cx) => {
+                if !(processes.is_quiet(self.process) && self.may_seal(processes)) {
                     if let Quieting::NotYet = self.quieting {
-                        self.quieting = Quieting::Since(cx.now);
+                        (self.quieting, self.since) = (Quieting::Begun, cx.now);
                         processes.quiet(cx, self.process);
                     }
                     return;
@@ -255,7 +251,7 @@ impl Departure {
                 cx.effects.push(Effect::Freeze { id: self.id, process: self.process });
                 self.enter(cx, Phase::Freezing(ticket));
             }
-            Phase::Sealing(ticket) if self.may_seal(cx, processes) => {
+            Phase::Sealing(ticket) if self.may_seal(processes) => {
                 let urgent = processes.has_news(self.process, self.losses);
                 let Some(cargo) = Cargo::seal(cx, processes, self.process) else { return };
                 self.step(cx, MoveStep::Sealed { buffered: cargo.bytes() });
@@ -271,120 +267,87 @@ impl Departure {
     }
 
     pub fn tick(&mut self, cx: &mut Context, processes: &mut Processes) {
-        cx.watch(self.target, false);
         let waited = cx.now.since(self.since);
-        let suspected = cx.suspects(self.target);
-        if waited >= WARN_AFTER {
-            self.warn(cx);
-        }
-        if let Some(refusal) = self.holds_up_news(cx, processes) {
-            return self.call_off(cx, processes, refusal);
-        }
-        match &mut self.phase {
-            Phase::Sealed(seal, doubt) => {
-                cx.hurry();
-                // Two nodes that are only slow will settle it, and the streams are to wait for that.
-                if !suspected && cx.peers.is_congested(cx.now, self.target) {
-                    seal.cargo.watch_peers(cx);
-                    seal.cargo.vouch(cx, cx.in_touch(self.target));
-                }
-                // Writers wait on for a node that is slow, and cannot know that its target is gone.
-                if cx.now.since(cx.in_touch(self.target).max(self.since)) >= DEADLINE {
-                    seal.cargo.answer_parked(cx, processes, &ToReference::Evicted);
-                }
-                let overdue = || {
-                    waited >= if suspected { ASK_SUSPECTED } else { ASK_AFTER }
-                        || waited >= URGENT_PATIENCE
-                            && (seal.urgent || seal.cargo.has_loss_due(cx, cx.id))
-                };
-                // A strained node is for ever just out of a pause, and its streams cannot wait.
-                let awake = cx.may_suspect() || cx.peers.is_strained(cx.now);
-                if doubt.is_none() && overdue() && awake {
-                    cx.mark(Mark::SourceAsked);
-                    cx.effects.push(Effect::MoveStep {
-                        id: self.id,
-                        process: self.process,
-                        step: MoveStep::Asked,
-                    });
-                    *doubt = Some(Doubt::new(cx.now));
-                }
-                if is_hopeless(doubt.as_ref(), waited, self.target_dead) {
-                    self.give_up(cx, processes);
-                } else if doubt
-                    .as_mut()
-                    .is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question, RETRY))
-                {
-                    self.repeat(cx, processes);
-                }
+        match (&self.phase, self.quieting) {
+            (Phase::Sealed(..), _) => self.tick_sealed(cx, processes),
+            // The target may be dead, and the other ends must be able to find that out.
+            (Phase::Committed(_), _) if waited >= FORWARD_AFTER => self.forward(cx, processes),
+            (Phase::Committed(_) | Phase::Over, _) => {}
+            _ if let Some(refusal) = self.reason_to_call_off(cx, processes) => {
+                self.call_off(cx, processes, refusal)
             }
-            &mut Phase::Committed(_, at) if cx.now.since(at) >= DEADLINE + DEADLINE / 4 => {
-                self.settle(cx, None)
-            }
-            Phase::Committed(..) | Phase::Over => {}
-            Phase::Quieting(_) if waited >= DEADLINE + DEADLINE / 2 => {
-                self.call_off(cx, processes, MoveRefusal::NotQuiet)
-            }
-            Phase::Sealing(_) if waited >= SEALING_MAX => {
-                self.call_off(cx, processes, MoveRefusal::NotQuiet)
-            }
-            Phase::Quieting(_) if matches!(self.quieting, Quieting::Since(since) if cx.now.since(since) >= QUIETING_MAX) =>
-            {
+            (Phase::Quieting(_), Quieting::Begun) if waited >= QUIETING_MAX => {
                 self.quieting = Quieting::GivenUp;
                 processes.thaw(cx, self.process);
-            }
-            Phase::Reserving if waited >= RESERVE_PATIENCE + ms(1_000) => {
-                self.call_off(cx, processes, MoveRefusal::TargetSilent)
-            }
-            _ if waited >= COPY_MAX
-                || (suspected
-                    && cx.now.since(cx.in_touch(self.target).max(self.since))
-                        >= RESERVE_PATIENCE) =>
-            {
-                self.call_off(cx, processes, MoveRefusal::TargetSilent);
             }
             _ => {}
         }
     }
 
-    /// After a pause, the word that the target is ready may be from one that has long been dead.
-    fn may_seal(&self, cx: &Context, processes: &Processes) -> bool {
-        cx.has_caught_up()
-            && cx.now.since(cx.in_touch(self.target).max(self.begun)) < SUSPECT_UNPROVEN
-            && Cargo::may_seal(cx, &processes.endpoints, self.process)
+    fn tick_sealed(&mut self, cx: &mut Context, processes: &mut Processes) {
+        let Phase::Sealed(seal, doubt) = &self.phase else { return };
+        if is_hopeless(doubt.as_ref(), cx.now.since(self.since), self.target_dead) {
+            // Nobody can say who has the process. To drop it is safe whoever does.
+            self.commit(cx, processes);
+            return self.settle(cx, processes, None);
+        }
+        let (id, question, patience) = (self.id, seal.question, (SOURCE_DOUBT, Duration::ZERO));
+        if (is_silent(cx, self.target, patience, is_urgent(cx, seal)) || doubt.is_some())
+            && self.doubt(cx).is_some_and(|doubt| doubt.pursue(cx, id, question))
+        {
+            self.repeat(cx, processes);
+        }
     }
 
-    /// Says why the move has stalled, if it keeps a frozen process from news of a loss. A move that
-    /// is only slow goes on, or a large process whose peers come and go could never move.
-    fn holds_up_news(&mut self, cx: &mut Context, processes: &Processes) -> Option<MoveRefusal> {
-        if !self.is_frozen() {
-            return None;
-        }
-        if cx.peers.has_hung_up(self.target) {
-            return Some(MoveRefusal::TargetSilent);
-        }
-        cx.hurry();
-        // After a pause, the seal waits for a proof of the target.
-        if cx.now.since(cx.in_touch(self.target).max(self.begun)) >= SUSPECT_UNPROVEN {
-            cx.chase(self.target);
-        }
-        if !processes.has_news(self.process, self.losses) {
-            return None;
-        }
-        cx.probe(self.target);
-        let urgent = *self.urgent.get_or_insert(cx.now);
-        // After a pause, the probe's time and the time to catch up run side by side.
-        let stalled =
-            |since: Time| cx.may_suspect() && cx.now.since(since.max(urgent)) >= URGENT_PATIENCE;
-        if stalled(cx.in_touch(self.target)) {
-            return Some(MoveRefusal::TargetSilent);
-        }
-        let waits_for_standby = matches!(self.phase, Phase::Sealing(_)) && stalled(self.since);
-        waits_for_standby.then_some(MoveRefusal::NotQuiet)
+    /// Puts a sealed move in doubt.
+    fn doubt(&mut self, cx: &mut Context) -> Option<&mut Doubt> {
+        let Phase::Sealed(_, doubt) = &mut self.phase else { return None };
+        Some(doubt.get_or_insert_with(|| Doubt::new(cx, self.id, self.process)))
     }
 
-    fn is_stale(&self, cx: &Context) -> bool {
-        let unproven = cx.now.since(cx.in_touch(self.target).max(self.since));
-        unproven >= WARN_AFTER && !cx.peers.is_congested(cx.now, self.target)
+    fn may_seal(&self, processes: &Processes) -> bool {
+        Cargo::may_seal(&processes.endpoints, self.process)
+    }
+
+    /// A frozen process hears of no loss, so while it has one waiting its move may not stall. One
+    /// that is only slow goes on, or a large process whose peers come and go could never move.
+    fn reason_to_call_off(&self, cx: &mut Context, processes: &Processes) -> Option<MoveRefusal> {
+        let waited = cx.now.since(self.since);
+        let has_news = self.is_frozen() && processes.has_news(self.process, self.losses);
+        if self.is_frozen() {
+            cx.tick_soon();
+        }
+        if seems_dead(cx, self.target)
+            || has_news && is_silent(cx, self.target, Default::default(), true)
+        {
+            return Some(MoveRefusal::TargetSilent);
+        }
+        let too_slow = || format!("it took more than {} s", COPY_MAX.as_secs());
+        match (&self.phase, self.quieting) {
+            (Phase::Sealing(_), _) if has_news && waited >= URGENT_SILENCE => {
+                Some(MoveRefusal::NotQuiet)
+            }
+            (Phase::Sealing(_), _) | (Phase::Quieting(_), Quieting::GivenUp) => {
+                (waited >= BUSY_MAX).then_some(MoveRefusal::NotQuiet)
+            }
+            (Phase::Freezing(_), _) if waited >= COPY_MAX => {
+                Some(MoveRefusal::SaveFailed(too_slow()))
+            }
+            (Phase::Copying(..), _) if waited >= COPY_MAX => {
+                Some(MoveRefusal::RestoreFailed(too_slow()))
+            }
+            _ => None,
+        }
+    }
+
+    /// A move that had to wait freezes nothing for a target that may have died meanwhile.
+    fn is_stale(&self, cx: &mut Context) -> bool {
+        cx.now.since(self.since) >= QUIETING_MAX && !cx.heartbeat(self.target, TICK).is_zero()
+    }
+
+    /// The inboxes whose frames are parked for this move.
+    fn expected(&self) -> Vec<InboxId> {
+        self.awaited_cargo().map(Cargo::inbox_ids).unwrap_or_default()
     }
 
     /// Frozen, and not yet sealed.
@@ -392,22 +355,10 @@ impl Departure {
         matches!(self.phase, Phase::Freezing(_) | Phase::Copying(..) | Phase::Sealing(_))
     }
 
-    /// The streams count down while a seal travels, so a large one waits until both nodes keep up.
-    fn would_crawl(&self, cx: &Context, processes: &Processes) -> bool {
-        cx.peers.is_congested(cx.now, self.target)
-            && Cargo::survey(cx, &processes.endpoints, self.process).0 > CONGESTED_SEAL_BYTES_MAX
-    }
-
-    /// This node's signs of life would go on vouching for what it has sealed.
-    fn warn(&mut self, cx: &mut Context) {
-        let Some(cargo) = self.cargo().filter(|_| !self.warned) else { return };
-        cargo.detach(cx, self.since, false);
-        if let Phase::Sealed(..) = self.phase {
-            cargo.inboxes.iter().for_each(|inbox| {
-                inbox.tell_seats(cx, self.since, |since| ToReference::Unsettled { since })
-            });
+    fn forward(&self, cx: &mut Context, processes: &mut Processes) {
+        for tether in self.cargo().into_iter().flat_map(Cargo::tethers_left_behind) {
+            processes.endpoints.references.tell_forward(cx, tether);
         }
-        self.warned = true;
     }
 
     fn call_off(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
@@ -424,15 +375,13 @@ impl Departure {
     }
 
     fn resume(&mut self, cx: &mut Context, processes: &mut Processes) {
+        let expected = self.expected();
         let Phase::Sealed(seal, _) = replace(&mut self.phase, Phase::Over) else { return };
         self.send(cx, ToTarget::Abort);
         self.winner = Some(Winner::Source);
-        let inboxes = seal.cargo.inbox_ids();
-        seal.cargo.inboxes.iter().for_each(|inbox| inbox.dismiss_mirrors(cx));
+        seal.cargo.take_back(cx, &mut processes.endpoints);
         seal.cargo.install(cx, processes, cx.id, self.process, true);
-        inboxes
-            .into_iter()
-            .for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox, None));
+        stop_expecting(cx, processes, expected);
         if self.killed {
             processes.kill(cx, self.process);
         } else {
@@ -443,31 +392,23 @@ impl Departure {
     }
 
     fn commit(&mut self, cx: &mut Context, processes: &mut Processes) {
+        let expected = self.expected();
         let Phase::Sealed(seal, _) = replace(&mut self.phase, Phase::Over) else { return };
         self.step(cx, MoveStep::Committed);
         self.send(cx, ToTarget::Commit);
-        for inbox in &seal.cargo.inboxes {
-            let address = inbox.push(cx, self.target, self.since);
-            processes.endpoints.inboxes.stop_expecting(cx, inbox.id, Some((address, self.since)));
-        }
+        seal.cargo.hand_on(cx, &mut processes.endpoints, self.target);
+        stop_expecting(cx, processes, expected);
         cx.effects.push(Effect::Departed { id: self.id, process: self.process });
-        self.phase = Phase::Committed(seal.cargo, cx.now);
-    }
-
-    /// Nobody can say who has the process. To drop it is safe whoever does.
-    fn give_up(&mut self, cx: &mut Context, processes: &mut Processes) {
-        if let Some(cargo) = self.cargo() {
-            let since = cx.in_touch(self.target).max(self.since);
-            cargo.answer_parked(cx, processes, &ToReference::Unsettled { since });
-        }
-        self.commit(cx, processes);
-        self.settle(cx, None);
+        self.enter(cx, Phase::Committed(seal.cargo));
     }
 
     /// `attached` is what the target reported, if it did.
-    fn settle(&mut self, cx: &mut Context, attached: Option<bool>) {
-        if attached != Some(true) {
-            self.warn(cx);
+    fn settle(&mut self, cx: &mut Context, processes: &mut Processes, attached: Option<bool>) {
+        if attached == Some(true) {
+            let tethers = self.cargo().into_iter().flat_map(Cargo::tethers_left_behind);
+            tethers.for_each(|tether| processes.endpoints.references.drop_forward(tether));
+        } else {
+            self.forward(cx, processes);
         }
         self.cargo()
             .iter()

@@ -18,21 +18,15 @@ use crate::arbiter::{Answer, Era, Query, Question};
 use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::{Asker, Context};
-use crate::driver::Effect;
-use crate::id::{MoveId, NodeId, ProcessId};
-use crate::limits::ms;
+use crate::driver::{Effect, MoveStep};
+use crate::id::{InboxId, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::roster::Duty;
 use crate::time::Time;
-use crate::wire::{Message, ToSource, ToTarget};
+use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, URGENT_SILENCE};
+use crate::wire::{Message, Seal, ToSource, ToTarget};
 
-/// Outlasts a short pause or cut.
-const RESERVE_PATIENCE: Duration = ms(2_500);
-/// A move stays in doubt this long at most, when neither the arbiter nor the other side will say.
-const DOUBT_MAX: Duration = ms(600_000);
-/// One lost datagram is enough for suspicion, so the other side's answer must be overdue too.
-const ASK_SUSPECTED: Duration = ms(250);
 const MOVES_MAX: usize = 10_000;
 
 #[derive(Default)]
@@ -65,6 +59,8 @@ struct Doubt {
     /// Only the other side can end the doubt now.
     futile: bool,
     said: Time,
+    /// The other side is lost, and the process's peers have been told not to wait.
+    forsaken: bool,
 }
 
 /// Nobody will ever say who has the process, so there is nothing to wait for.
@@ -72,23 +68,47 @@ fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: bool) -> boo
     waited >= DOUBT_MAX || (other_dead && doubt.is_some_and(|doubt| doubt.futile))
 }
 
+/// Keeps heartbeats going with the other node of a move, and says whether it has been silent for
+/// `patience`. It gets less if it is suspected or the move is `urgent`, though `handicap` more.
+fn is_silent(
+    cx: &mut Context,
+    node: NodeId,
+    (patience, handicap): (Duration, Duration),
+    urgent: bool,
+) -> bool {
+    cx.tick_soon();
+    let patience = if urgent || cx.suspects(node) { URGENT_SILENCE } else { patience };
+    cx.heartbeat(node, FAST_TICK) >= patience + handicap
+}
+
+/// Whether the node is suspected, and does not answer either.
+fn seems_dead(cx: &mut Context, node: NodeId) -> bool {
+    cx.suspects(node) && is_silent(cx, node, Default::default(), true)
+}
+
+/// Whether news of a loss is waiting for the sealed process, or may soon be.
+fn is_urgent(cx: &Context, seal: &Seal) -> bool {
+    seal.urgent || seal.cargo.nodes().any(|node| cx.suspects(node))
+}
+
+fn stop_expecting(cx: &mut Context, processes: &mut Processes, inboxes: Vec<InboxId>) {
+    inboxes.into_iter().for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox));
+}
+
 impl Doubt {
-    fn new(now: Time) -> Self {
-        Self { since: now, asked: false, futile: false, said: Time::LONG_AGO }
+    fn new(cx: &mut Context, id: MoveId, process: ProcessId) -> Self {
+        cx.mark(if id.0.birth == cx.id { Mark::SourceAsked } else { Mark::TargetAsked });
+        cx.effects.push(Effect::MoveStep { id, process, step: MoveStep::Asked });
+        cx.tick_by(cx.now);
+        Self { since: cx.now, asked: false, futile: false, said: Time::LONG_AGO, forsaken: false }
     }
 
     /// Asks until there is an answer. Returns whether the other side is due another word.
-    fn pursue(
-        &mut self,
-        cx: &mut Context,
-        id: MoveId,
-        question: Question,
-        period: Duration,
-    ) -> bool {
+    fn pursue(&mut self, cx: &mut Context, id: MoveId, question: Question) -> bool {
         if !std::mem::replace(&mut self.asked, true) {
             cx.ask(Asker::Move(id), Query::Propose(question));
         }
-        let due = cx.now.since(self.said) >= period;
+        let due = cx.now.since(self.said) >= RETRY;
         if due {
             self.said = cx.now;
         }
@@ -124,6 +144,20 @@ impl Moves {
             .values()
             .filter_map(Departure::cargo)
             .chain(self.arrivals.values().filter_map(Arrival::cargo))
+    }
+
+    /// Whether the reference is sealed or prepared here, in a move whose end is still awaited.
+    pub fn may_bring(&self, reference: ReferenceId) -> bool {
+        let sealed = self.departures.values().filter_map(Departure::awaited_cargo);
+        let prepared = self.arrivals.values().filter_map(Arrival::awaited_cargo);
+        sealed.chain(prepared).any(|cargo| cargo.has(reference))
+    }
+
+    /// The nodes from which an answer or a loss is awaited.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        let targets = self.departures.values().map(|departure| departure.target);
+        let sources = self.arrivals.values().map(|arrival| arrival.source);
+        targets.chain(sources).chain(self.cargoes().flat_map(Cargo::nodes))
     }
 
     pub fn begin(
@@ -219,7 +253,9 @@ impl Moves {
             (Some((Winner::Target, _)), ToTarget::Doubt | ToTarget::Seal(_)) => {
                 ToSource::Settled { attached: false }
             }
-            (_, ToTarget::State(_)) => ToSource::Refuse(MoveRefusal::TargetSilent),
+            (_, ToTarget::State(_) | ToTarget::Seal(_)) => {
+                ToSource::Refuse(MoveRefusal::TargetSilent)
+            }
             // Only a target that was prepared is told to commit, so it has run the process.
             (_, ToTarget::Commit) => ToSource::Settled { attached: false },
             _ => return,
@@ -272,6 +308,16 @@ impl Moves {
         self.arrivals.values().for_each(|arrival| arrival.on_reset(cx, node));
     }
 
+    pub fn on_lost(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
+        let departures = self.departures.iter().filter(|(_, departure)| departure.target == node);
+        for id in departures.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.depart(cx, id, |departure, cx| departure.on_target_lost(cx, processes));
+        }
+        for id in self.arrivals.keys().copied().collect::<Vec<_>>() {
+            self.arrive(cx, id, |arrival, cx| arrival.on_lost(cx, processes, node));
+        }
+    }
+
     pub fn on_era(&mut self, cx: &mut Context, era: Era) {
         if era.generation != cx.era.generation || era.number.saturating_sub(cx.era.number) > 1 {
             self.amnesia = Some(cx.now);
@@ -313,16 +359,10 @@ impl Moves {
         }
     }
 
-    pub fn census(&mut self, cx: &mut Context) {
-        // A peer that is forgotten takes its clock's offset along, and a cargo's countdowns need that.
-        let targets = self.departures.values().map(|departure| departure.target);
-        targets
-            .chain(self.arrivals.values().map(|arrival| arrival.source))
-            .for_each(|node| cx.watch(node, false));
+    pub fn sweep(&mut self, cx: &mut Context) {
         if cx.duty == Duty::Draining {
             // A source that is done with the move answers this with an abort.
             for id in self.yielded(cx).collect::<Vec<_>>() {
-                cx.watch(id.0.birth, false);
                 cx.send(id.0.birth, Message::ToSource { id, body: ToSource::Ready });
             }
         }
@@ -332,7 +372,6 @@ impl Moves {
         self.unconfirmed.retain(|id, _| self.remembered.contains_key(id));
         for (&id, &target) in &self.unconfirmed {
             if cx.duty == Duty::Draining && cx.roster.contains(target) {
-                cx.watch(target, false);
                 cx.send(target, Message::ToTarget { id, body: ToTarget::Commit });
             }
         }

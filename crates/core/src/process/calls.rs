@@ -31,10 +31,10 @@ pub(super) enum Started {
 }
 
 impl Calls<'_> {
-    /// The times are earlier than now for a call that was parked.
-    pub fn make(&mut self, call: Call, made: Time, timed_from: Time) {
+    /// `made` is earlier than now for a call that was parked.
+    pub fn make(&mut self, call: Call, made: Time) {
         if self.process.must_park(&call.request) && self.process.parked.len() < PARKED_MAX {
-            return self.process.parked.push(Parked { call, made, timed_from });
+            return self.process.parked.push(Parked { call, made });
         }
         let Call { id, request, timeout } = call;
         let timeout = timeout.filter(|_| can_expire(&request));
@@ -45,7 +45,7 @@ impl Calls<'_> {
                 if let Task::Opening(opening) = &mut task {
                     opening.started = made;
                 }
-                let deadline = timeout.map(|timeout| (timed_from + timeout, timeout.is_zero()));
+                let deadline = timeout.map(|timeout| (made + timeout, timeout.is_zero()));
                 self.process.calls.insert(id, Pending { task, deadline, expiry: None });
                 self.pursue(id);
                 self.arm(id);

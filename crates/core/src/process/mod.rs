@@ -11,15 +11,15 @@ use bytes::Bytes;
 
 use self::calls::Calls;
 pub(crate) use self::record::Process;
-use self::record::{Hold, Parked, Stage, Task};
+use self::record::{Hold, Parked, Pending, Stage, Task};
 use crate::arbiter::{Answer, Name, QueryId};
 use crate::budget::{Account, Held};
-use crate::call::{Call, CallError, Direction, Framing, Opened, Reply};
+use crate::call::{Call, CallError, CallId, Direction, Framing, Opened, Reply};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::{Description, Endpoints};
-use crate::id::{InboxId, NodeId, ProcessId, Table};
-use crate::time::{Skew, Time};
+use crate::id::{InboxId, ProcessId, Table};
+use crate::time::Time;
 use crate::view::ProcessView;
 use crate::wire::Parcel;
 
@@ -56,7 +56,7 @@ impl Processes {
 
     pub fn call(&mut self, cx: &mut Context, process: ProcessId, call: Call) {
         if self.processes.contains_key(&process) {
-            self.with(cx, process, |calls| calls.make(call, calls.cx.now, calls.cx.now));
+            self.with(cx, process, |calls| calls.make(call, calls.cx.now));
         } else {
             cx.effects.push(Effect::Complete {
                 process,
@@ -72,6 +72,9 @@ impl Processes {
 
     pub fn kill(&mut self, cx: &mut Context, id: ProcessId) {
         self.quiet(cx, id);
+        self.with(cx, id, |calls| {
+            calls.process.calls.keys().into_iter().for_each(|call| opening::withdraw(calls, call))
+        });
         let Some(process) = self.take(cx, id) else { return };
         let Endpoints { references, listeners, .. } = &mut self.endpoints;
         for listener in process.descriptors.values().filter_map(Description::listener) {
@@ -134,8 +137,8 @@ impl Processes {
         self.with(cx, caller.process, |calls| calls.pursue(caller.call));
     }
 
-    pub fn on_refused(&mut self, cx: &mut Context, caller: Caller, hope: Time) {
-        self.with(cx, caller.process, |calls| opening::on_refused(calls, caller.call, hope));
+    pub fn on_refused(&mut self, cx: &mut Context, caller: Caller, doubtful: bool) {
+        self.with(cx, caller.process, |calls| opening::on_refused(calls, caller.call, doubtful));
     }
 
     pub fn on_answer(
@@ -192,8 +195,8 @@ impl Processes {
         self.shared.resolved.doubt_all(now);
     }
 
-    pub fn census(&mut self, now: Time) {
-        self.shared.resolved.census(now);
+    pub fn sweep(&mut self, now: Time) {
+        self.shared.resolved.sweep(now);
     }
 
     /// The first step of a move: the process starts nothing more that could not be sealed halfway.
@@ -201,7 +204,9 @@ impl Processes {
         self.with(cx, id, |calls| {
             calls.process.hold = Hold::Quieting;
             for call in calls.process.calls.keys() {
-                opening::withdraw(calls, call);
+                if !opening::is_in_doubt(calls, call) {
+                    opening::withdraw(calls, call);
+                }
                 if let Some(&Task::Accept(_, listener)) =
                     calls.process.calls.get(call).map(|pending| &pending.task)
                 {
@@ -213,10 +218,18 @@ impl Processes {
 
     pub fn is_quiet(&self, id: ProcessId) -> bool {
         let Endpoints { references, listeners, .. } = &self.endpoints;
-        // A connection that waits in its backlog can be withdrawn at any moment.
-        let asking = |task: &Task| matches!(task, Task::Opening(opening) if matches!(opening.stage, Stage::Asking(_) | Stage::Joining(_)));
-        self.get(id)
-            .is_some_and(|process| !process.calls.values().any(|pending| asking(&pending.task)))
+        let is_asking = |(call, pending): (CallId, &Pending)| match pending.task {
+            Task::Opening(ref opening) => match opening.stage {
+                Stage::Asking(_) | Stage::Joining(_) => true,
+                // Or a caller that kept moving would never be refused.
+                Stage::Connecting(listener) => {
+                    listeners.is_in_doubt(listener, Caller { process: id, call })
+                }
+                Stage::Due(_) => false,
+            },
+            _ => false,
+        };
+        self.get(id).is_some_and(|process| !process.calls.iter().any(is_asking))
             && references.owned_by(id).all(|reference| reference.tether.is_sealable())
             && !listeners.has_claim_for(id)
     }
@@ -258,44 +271,26 @@ impl Processes {
             }
             take(&mut calls.process.parked)
                 .into_iter()
-                .for_each(|Parked { call, made, timed_from }| calls.make(call, made, timed_from));
+                .for_each(|Parked { call, made }| calls.make(call, made));
         });
     }
 
     pub fn take(&mut self, cx: &mut Context, id: ProcessId) -> Option<Process> {
         let mut process = self.processes.swap_remove(&id)?;
         cx.budget.record(process.account, process.held(), Held::NOTHING);
-        process.sealed = Some(cx.now);
         for (call, pending) in process.calls.iter() {
             if let Some((deadline, _)) = pending.deadline {
                 self.shared.deadlines.remove(&(deadline, Caller { process: id, call }));
             }
         }
+        process.rebase(cx.now, Time::ZERO);
         Some(*process)
     }
 
-    /// Takes in a process that `source` sealed, still frozen.
-    pub fn install(
-        &mut self,
-        cx: &mut Context,
-        source: NodeId,
-        id: ProcessId,
-        mut process: Process,
-    ) {
+    /// Takes in a process that was sealed, still frozen.
+    pub fn install(&mut self, cx: &mut Context, id: ProcessId, mut process: Process) {
         cx.budget.record(process.account, Held::NOTHING, process.held());
-        // As if no time had passed since the seal: a call may run out of time late, but never early.
-        let skew = Skew::between(process.sealed.take().unwrap_or(cx.now), cx.now);
-        for parked in &mut process.parked {
-            (parked.made, parked.timed_from) =
-                (cx.local(source, parked.made), skew.apply(parked.timed_from));
-        }
-        for pending in process.calls.values_mut() {
-            pending.deadline.iter_mut().for_each(|(deadline, _)| *deadline = skew.apply(*deadline));
-            if let Task::Opening(opening) = &mut pending.task {
-                (opening.stage, opening.started) =
-                    (Stage::Due(cx.now), cx.local(source, opening.started));
-            }
-        }
+        process.rebase(Time::ZERO, cx.now);
         self.processes.insert(id, Box::new(process));
     }
 

@@ -8,25 +8,15 @@ use super::record::{Hold, Opening, Stage, Task};
 use crate::arbiter::{Answer, Binding, Name, Query, QueryId};
 use crate::call::{CallError, CallId, Descriptor, Direction, Framing, Reply, Request};
 use crate::context::Asker;
-use crate::endpoints::Description;
+use crate::endpoints::{Description, Endpoints};
 use crate::id::{InboxId, NodeId};
 use crate::inbox::Ledger;
-use crate::limits::{DEADLINE, HURRY, NAME_BYTES_MAX, RETRY, ms};
-use crate::listener::{Listener, REMEMBERED_PATIENCE, Waiting};
+use crate::limits::NAME_BYTES_MAX;
+use crate::listener::Listener;
 use crate::reference::{Reference, Tether};
 use crate::time::Time;
+use crate::timing::*;
 use crate::wire::{Address, Keeper};
-
-/// Outlasts an election at the arbiter, and leaves time for one more try within five seconds.
-const PATIENCE: Duration = ms(3_000);
-/// A move can hold a retry back. One that began later than this would go unanswered past the five seconds.
-const LAST_TRY: Duration = ms(3_800);
-/// A name is released in the background, so one that was just closed may seem in use for a moment.
-const IN_USE_PATIENCE: Duration = ms(200);
-const TRY_MIN: Duration = ms(300);
-const RESOLVED_LIFE: Duration = ms(30_000);
-/// An arbiter that has forgotten holds names back for 4 s. Then it denies them, until their keepers next try.
-const RECLAIM_PATIENCE: Duration = ms(6_000);
 
 /// The listeners that names were last found to stand for, so that connecting needs no arbiter.
 #[derive(Default)]
@@ -40,12 +30,12 @@ struct Remembered {
 }
 
 impl Resolved {
-    pub fn census(&mut self, now: Time) {
-        self.0.retain(|_, known| now.since(known.used) < RESOLVED_LIFE);
+    pub fn sweep(&mut self, now: Time) {
+        self.0.retain(|_, known| now.since(known.used) < CACHE_LIFE);
     }
 
     pub fn doubt_all(&mut self, now: Time) {
-        self.0.values_mut().for_each(|known| known.outdated = Some(now + RECLAIM_PATIENCE));
+        self.0.values_mut().for_each(|known| known.outdated = Some(now + NAME_DOUBT));
     }
 
     fn get(&mut self, now: Time, name: &str, even_outdated: bool) -> Option<Listener> {
@@ -64,7 +54,6 @@ pub(super) fn start(now: Time, request: Request) -> Result<Started, CallError> {
         request,
         stage: Stage::Due(now),
         started: now,
-        grace: TRY_MIN,
         unanswered: false,
         known: None,
         strays: Vec::new(),
@@ -121,7 +110,7 @@ pub(super) fn on_answer(
             {
                 return connect(calls, call, listener, false);
             }
-            return retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
+            return retry(calls, call, OPENING_PATIENCE, CallError::ArbiterUnavailable);
         }
     };
     let stray = opening.strays.contains(&(binding, keeper));
@@ -144,14 +133,15 @@ pub(super) fn on_answer(
             calls.endpoints.names.keep_anew(name);
             join_listener(calls, call, listener)
         }
-        (Request::Listen { .. }, _, Some(listener)) if ours => share(calls, call, listener),
+        (Request::Listen { .. }, _, Some(listener)) if ours => join_listener(calls, call, listener),
         // An earlier try of its own may have taken the name, which is about to be released.
         (Request::BindDatagram { .. }, ..) if stray => {
-            retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
+            retry(calls, call, OPENING_PATIENCE, CallError::ArbiterUnavailable);
         }
         (Request::BindDatagram { .. } | Request::Listen { .. }, ..) => {
+            // A name is released in the background, so one that was just closed may seem in use.
             // What kept an answer from this call may have held up the name's release too.
-            let patience = if unanswered { PATIENCE } else { IN_USE_PATIENCE };
+            let patience = if unanswered { OPENING_PATIENCE } else { RETRY };
             retry(calls, call, patience, CallError::NameInUse(name.text));
         }
         (Request::JoinListener { .. }, _, Some(listener)) => join_listener(calls, call, listener),
@@ -168,21 +158,19 @@ pub(super) fn on_answer(
     }
 }
 
-/// `hope` is when a sharer was last known to be there.
-pub(super) fn on_refused(calls: &mut Calls, call: CallId, hope: Time) {
-    let Some(Opening { request, stage, started, .. }) = opening(calls, call).cloned() else {
-        return;
-    };
-    let started = started.max(hope);
-    if matches!(stage, Stage::Connecting { doubtful: true, .. })
-        && calls.cx.now.since(started) < PATIENCE
-    {
-        restart(calls, call, started);
-        // The name may stand for a new listener by now.
-        return query(calls, call, name_of(&request).to_owned(), None);
+pub(super) fn on_refused(calls: &mut Calls, call: CallId, doubtful: bool) {
+    let Some(name) = opening(calls, call).map(|it| name_of(&it.request).to_owned()) else { return };
+    if doubtful {
+        return query(calls, call, name, None);
     }
-    calls.shared.resolved.0.remove(name_of(&request));
+    calls.shared.resolved.0.remove(&name);
     calls.complete(call, Err(CallError::ConnectionRefused));
+}
+
+/// Whether it is a connection that waits, and has yet to hear of a live sharer.
+pub(super) fn is_in_doubt(calls: &mut Calls, call: CallId) -> bool {
+    matches!(opening(calls, call).map(|opening| opening.stage), Some(Stage::Connecting(listener))
+        if calls.endpoints.listeners.is_in_doubt(listener, calls.caller(call)))
 }
 
 pub(super) fn expire(calls: &mut Calls, call: CallId, error: CallError) {
@@ -204,11 +192,11 @@ pub(super) fn expire(calls: &mut Calls, call: CallId, error: CallError) {
 /// Takes a connection out of its backlog. It starts over when next pursued.
 pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
     let (caller, now) = (calls.caller(call), calls.cx.now);
-    if let Some(&mut Opening { stage: Stage::Connecting { listener, .. }, started, .. }) =
-        opening(calls, call)
+    if let Some(opening) = opening(calls, call)
+        && let Stage::Connecting(listener) = opening.stage
     {
-        let hope = calls.endpoints.listeners.withdraw_connect(listener, caller);
-        restart(calls, call, hope.unwrap_or(now).max(started));
+        (opening.stage, opening.started) = (Stage::Due(now), now);
+        calls.endpoints.listeners.withdraw_connect(listener, caller);
     }
 }
 
@@ -226,30 +214,14 @@ fn discard(calls: &mut Calls, descriptor: Descriptor) {
     }
 }
 
-fn restart(calls: &mut Calls, call: CallId, started: Time) {
-    let now = calls.cx.now;
-    if let Some(opening) = opening(calls, call) {
-        (opening.stage, opening.started) = (Stage::Due(now), started);
-        // Or a process that keeps moving would never be refused.
-        opening.grace = DEADLINE.saturating_sub(now.since(started)).min(TRY_MIN);
-    }
-}
-
-/// Retries and moves do not restart an opening's countdown, but each try has a little time.
-fn countdown(calls: &mut Calls, call: CallId) -> Time {
-    let now = calls.cx.now;
-    opening(calls, call)
-        .map_or(now, |opening| opening.started.max(now - DEADLINE.saturating_sub(opening.grace)))
-}
-
 fn ask(calls: &mut Calls, call: CallId, request: &Request) {
     let (text, now) = (name_of(request).to_owned(), calls.cx.now);
     let Some(opening) = opening(calls, call) else { return };
     let stray = opening.strays.first().map(|&(binding, _)| binding);
-    // Each move starts a connection's try afresh, but must not renew its trust in what is remembered.
-    let trusting = opening.unanswered || now.since(opening.started) < REMEMBERED_PATIENCE;
     // This late, an unanswered query would put its refusal off past the deadline.
-    if let Some(known) = opening.known.clone().filter(|_| now.since(opening.started) >= PATIENCE) {
+    if let Some(known) =
+        opening.known.clone().filter(|_| now.since(opening.started) >= OPENING_PATIENCE)
+    {
         return connect(calls, call, known, false);
     }
     if opening.unanswered && now.since(opening.started) >= LAST_TRY {
@@ -262,7 +234,7 @@ fn ask(calls: &mut Calls, call: CallId, request: &Request) {
         Request::Listen { framing, backlog, .. } => {
             stray.or_else(|| Some(Binding::Listener { id: calls.cx.mint.id(), framing, backlog }))
         }
-        Request::Connect { .. } if trusting => match calls.shared.resolved.get(now, &text, false) {
+        Request::Connect { .. } => match calls.shared.resolved.get(now, &text, false) {
             Some(listener) => return connect(calls, call, listener, true),
             None => None,
         },
@@ -296,36 +268,33 @@ fn create(
     calls.complete(call, Ok(Reply::Opened(opened)));
 }
 
-fn share(calls: &mut Calls, call: CallId, listener: Listener) {
-    let description = calls.endpoints.share(calls.cx, calls.process.account, listener);
-    let opened = calls.open(description);
-    calls.complete(call, Ok(Reply::Opened(opened)));
-}
-
 fn join_listener(calls: &mut Calls, call: CallId, listener: Listener) {
     let descriptor =
         calls.process.add(calls.endpoints.share(calls.cx, calls.process.account, listener));
     advance(calls, call, Stage::Joining(descriptor));
 }
 
+/// Completes once the arbiter counts this node among the name's keepers, and a desk knows of it.
+///
 /// The listener may have closed since its name was resolved, and another may have taken that.
 fn confirm_share(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
     let listener = calls.process.descriptors.get(descriptor).and_then(Description::listener);
-    match listener.map_or(Some(false), |it| calls.endpoints.names.is_held(it.name(), calls.id)) {
+    let Endpoints { names, listeners, .. } = calls.endpoints;
+    match listener.map_or(Some(false), |it| names.is_held(it.name(), calls.id)) {
         None => {}
+        Some(true) if listener.is_some_and(|it| !listeners.is_known(calls.cx, it.id, calls.id)) => {
+        }
         Some(true) => calls.complete(call, calls.opened(descriptor).map(Reply::Opened)),
         Some(false) => {
             discard(calls, descriptor);
-            retry(calls, call, PATIENCE, CallError::ArbiterUnavailable);
+            retry(calls, call, OPENING_PATIENCE, CallError::ArbiterUnavailable);
         }
     }
 }
 
 fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Direction) {
     let id = calls.cx.mint.id();
-    let tether =
-        Tether::new(id, inbox, Address::first(keeper), Keeper::Owner, countdown(calls, call))
-            .joining(end);
+    let tether = Tether::new(id, inbox, Address::first(keeper), Keeper::Owner).joining(end);
     let reference = Reference::new(tether, end, Some(calls.id), calls.process.account);
     calls.endpoints.references.insert(calls.cx, reference);
     let descriptor = calls.process.add(Description::of([(end, id)]));
@@ -351,18 +320,13 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     } else {
         CallError::Lost
     };
-    retry(calls, call, DEADLINE - RETRY, error);
+    retry(calls, call, LAST_TRY, error);
 }
 
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {
     opening(calls, call).into_iter().for_each(|opening| opening.known = Some(listener.clone()));
-    if calls.process.hold != Hold::Free {
-        return advance(calls, call, Stage::Due(calls.cx.now));
-    }
-    let stage = Stage::Connecting { listener: listener.id, doubtful };
-    let hope = countdown(calls, call);
-    let waiting = Waiting { caller: calls.caller(call), since: calls.cx.now, hope, doubtful };
-    match calls.endpoints.listeners.connect(calls.cx, listener, waiting) {
+    let (stage, caller) = (Stage::Connecting(listener.id), calls.caller(call));
+    match calls.endpoints.listeners.connect(calls.cx, listener, caller, doubtful) {
         Ok(()) => advance(calls, call, stage),
         Err(error) => calls.complete(call, Err(error)),
     }
@@ -371,7 +335,7 @@ fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) 
 fn retry(calls: &mut Calls, call: CallId, patience: Duration, error: CallError) {
     let now = calls.cx.now;
     if opening(calls, call).is_some_and(|opening| now.since(opening.started) < patience) {
-        advance(calls, call, Stage::Due(now + HURRY));
+        advance(calls, call, Stage::Due(now + FAST_TICK));
     } else {
         calls.complete(call, Err(error));
     }

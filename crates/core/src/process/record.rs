@@ -1,7 +1,5 @@
 //! All that a node knows of a process. It is plain data, because it travels in a move.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{Account, Held};
@@ -18,8 +16,6 @@ pub(crate) struct Process {
     next_descriptor: u64,
     pub(super) calls: VecMap<CallId, Pending>,
     pub(super) hold: Hold,
-    /// When it was sealed, on the clock of its calls' deadlines.
-    pub sealed: Option<Time>,
     /// Calls that are to be made once the move is over, on whichever node.
     pub(super) parked: Vec<Parked>,
     /// Completions that came after the state was saved.
@@ -31,8 +27,6 @@ pub(crate) struct Process {
 pub(super) struct Parked {
     pub call: Call,
     pub made: Time,
-    /// Where its timeout starts. Unlike an opening's countdown, that stands still while sealed.
-    pub timed_from: Time,
 }
 
 /// How far a move has got hold of the process.
@@ -82,8 +76,6 @@ pub(super) struct Opening {
     pub request: Request,
     pub stage: Stage,
     pub started: Time,
-    /// The time that its next try gets at least, however late that is.
-    pub grace: Duration,
     /// The arbiter has failed to answer it, so the names there may be out of date.
     pub unanswered: bool,
     /// What a connection last found its name to stand for. Its next node may not be able to ask.
@@ -99,11 +91,8 @@ pub(super) enum Stage {
     Asking(crate::arbiter::QueryId),
     /// Waits for a seat at a named inbox, or to be counted among the keepers of a listener's name.
     Joining(Descriptor),
-    /// Waits in a listener's backlog. `doubtful` if the name was not resolved afresh.
-    Connecting {
-        listener: ListenerId,
-        doubtful: bool,
-    },
+    /// Waits in a listener's backlog.
+    Connecting(ListenerId),
 }
 
 impl Process {
@@ -133,6 +122,19 @@ impl Process {
 
     pub fn is_exiting(&self) -> bool {
         self.exit.is_some()
+    }
+
+    /// Puts its calls' times on another clock. In a move they count from the seal, as if no time
+    /// passed on the way: a call may run out of time late, but never early.
+    pub(super) fn rebase(&mut self, from: Time, to: Time) {
+        self.parked.iter_mut().for_each(|parked| parked.made = parked.made.rebased(from, to));
+        for pending in self.calls.values_mut() {
+            pending.deadline.iter_mut().for_each(|(time, _)| *time = time.rebased(from, to));
+            if let Task::Opening(opening) = &mut pending.task {
+                (opening.stage, opening.started) =
+                    (Stage::Due(to), opening.started.rebased(from, to));
+            }
+        }
     }
 
     /// Calls are made in order, so once one is parked all are.

@@ -2,16 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::forewarned::Forewarned;
 use super::intake::Intake;
 use super::outbox::{Line, Outbox};
-use super::tether::{Due, Tether};
+use super::tether::Tether;
 use crate::budget::{Account, Held};
 use crate::call::{CallError, CallId, Direction, Interest, Reply, Status};
-use crate::context::{Context, Event};
+use crate::context::Context;
 use crate::id::{NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
-use crate::time::Time;
 use crate::wire::{
     Address, Ending, Epoch, Item, Keeper, Losses, Parcel, ToInbox, ToReference, Want,
 };
@@ -27,26 +25,6 @@ pub(crate) struct Reference {
     pub(super) side: Side,
     /// The interests for which the owner waits, as bits.
     watched: u8,
-    /// How it gave up its seat, if the inbox may not have heard.
-    farewell: Option<Farewell>,
-    pub(super) forewarned: Option<Box<Forewarned>>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum Farewell {
-    Left,
-    Abandoned,
-    Withdrawn,
-}
-
-impl Farewell {
-    pub fn message(self) -> ToInbox {
-        match self {
-            Self::Left => ToInbox::Leave { seen: 0 },
-            Self::Abandoned => ToInbox::Abandon,
-            Self::Withdrawn => ToInbox::Withdraw,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,16 +51,7 @@ impl Reference {
             Direction::Read => Side::Reader(Intake::default()),
             Direction::Write => Side::Writer(Outbox::default()),
         };
-        Self {
-            tether,
-            owner,
-            account,
-            escorts: None,
-            side,
-            watched: 0,
-            farewell: None,
-            forewarned: None,
-        }
+        Self { tether, owner, account, escorts: None, side, watched: 0 }
     }
 
     pub fn direction(&self) -> Direction {
@@ -121,10 +90,6 @@ impl Reference {
                 Side::Writer(outbox) => outbox.has_calls(),
                 Side::Reader(intake) => intake.has_calls(),
             }
-    }
-
-    pub(super) fn farewell(&self) -> Option<Farewell> {
-        self.farewell
     }
 
     /// Nothing is left for it to do.
@@ -249,23 +214,19 @@ impl Reference {
     /// Its process has died, or its message is lost.
     pub fn disown(&mut self, cx: &mut Context) {
         self.owner = None;
-        self.abandon(cx);
+        let unused = self.tether.is_joining() && self.direction() == Direction::Write;
+        self.tether.send(cx, if unused { ToInbox::Withdraw } else { ToInbox::Gone });
+        self.end(cx, Ending::Lost);
     }
 
-    /// Gives the reference up as lost, and tells the inbox if it can.
-    pub fn abandon(&mut self, cx: &mut Context) {
-        let unused = self.tether.is_joining() && self.direction() == Direction::Write;
-        let farewell = if unused { Farewell::Withdrawn } else { Farewell::Abandoned };
-        self.farewell = Some(farewell);
-        self.tether.send(cx, farewell.message());
+    /// The node that it names is lost.
+    pub fn on_lost(&mut self, cx: &mut Context) {
+        cx.mark(Mark::ReferenceLost);
         self.end(cx, Ending::Lost);
     }
 
     pub fn attach(&mut self, cx: &mut Context) {
         if self.tether.attach(cx) {
-            for writer in self.forewarned.iter().flat_map(|forewarned| forewarned.condemned()) {
-                self.tether.send(cx, ToInbox::Condemn { writer });
-            }
             match self.split(cx) {
                 (_, Side::Writer(outbox)) => outbox.rewind(),
                 (mut line, Side::Reader(intake)) => intake.rewind(&mut line),
@@ -273,20 +234,14 @@ impl Reference {
         }
     }
 
-    pub fn on_born(
-        &mut self,
-        cx: &mut Context,
-        hint: Address,
-        in_touch: Time,
-        ending: Option<Ending>,
-    ) {
-        self.tether.on_born(hint, in_touch);
-        // The request for its seat may yet be granted.
-        if ending == Some(Ending::Lost) {
-            self.farewell = Some(Farewell::Abandoned);
-        }
+    pub fn on_born(&mut self, cx: &mut Context, hint: Address, ending: Option<Ending>) {
+        self.tether.on_born(hint);
         match ending {
-            Some(ending) => self.end(cx, ending),
+            Some(ending) => {
+                // The request for its seat may have been granted.
+                self.tether.send_anyway(cx, ToInbox::Gone);
+                self.end(cx, ending)
+            }
             None => self.attach(cx),
         }
     }
@@ -297,66 +252,57 @@ impl Reference {
         }
     }
 
+    /// See `Outbox::readdress`.
+    pub fn readdress(&mut self, cx: &mut Context, hints: &[(ReferenceId, Address)]) {
+        if let Side::Writer(outbox) = &mut self.side {
+            outbox.readdress(cx, hints);
+        }
+    }
+
     /// Returns whether the hint led anywhere.
-    pub fn follow(&mut self, cx: &mut Context, address: Address, since: Time) -> bool {
-        let worthwhile = self.tether.learn(cx, address, since);
+    pub fn follow(&mut self, cx: &mut Context, address: Address) -> bool {
+        let worthwhile = self.tether.learn(address);
         if worthwhile {
             self.attach(cx);
         }
         worthwhile
     }
 
-    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch, body: ToReference) {
-        if let ToReference::Moved { address, since } = body {
-            if self.follow(cx, address, cx.local(from, since)) {
-                cx.mark(Mark::Pushed);
-            }
-            return;
-        }
-        if epoch != self.tether.epoch() || self.tether.holder() != Some(from) {
-            return;
-        }
-        match body {
-            ToReference::Attached { address, losses } => {
-                self.tether.on_attached(address);
-                self.forewarned.iter_mut().for_each(|forewarned| forewarned.on_attached(losses));
-                self.forewarned.take_if(|forewarned| forewarned.is_empty());
-                self.on_answer(cx, ToReference::Notice(losses));
-            }
-            ToReference::Redirect { address, since } => {
-                self.tether.on_left(cx, address, cx.local(from, since));
-                self.on_redirect(cx, address);
-            }
-            ToReference::NotHere => {
-                cx.mark(Mark::NotHere);
-                self.tether.on_turned_away(cx);
-                self.on_dead_end(cx);
-            }
-            ToReference::Unsettled { since } => {
-                self.tether.unsettle(cx, cx.local(from, since));
-                self.attach(cx);
-            }
-            ToReference::Forewarning(warning) => {
-                self.forewarned.get_or_insert_default().replace(cx, from, warning);
-                self.forewarned.take_if(|forewarned| forewarned.is_empty());
-            }
-            ToReference::Evicted => self.end(cx, Ending::Lost),
-            ToReference::Registered { number } => self.tether.on_registered(cx, number),
-            body => self.on_answer(cx, body),
+    /// The holder at `address` asks after it, and has last heard of it in `epoch`.
+    pub fn on_question(&mut self, cx: &mut Context, address: Address, epoch: Epoch) {
+        // If it has attached there since that epoch, the answer is on its way.
+        if !self.follow(cx, address)
+            && address == self.tether.hint()
+            && epoch == self.tether.epoch()
+        {
+            self.attach(cx);
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
-        self.heed_forewarning(cx);
-        let pressed = self.outbox().is_some_and(Outbox::has_calls);
-        match self.tether.tick(cx, pressed) {
-            Due::Nothing => {}
-            Due::Attach => self.attach(cx),
-            Due::Loss => {
-                cx.mark(Mark::ReferenceLost);
-                cx.events.extend(self.tether.holder().map(Event::Unanswered));
-                self.abandon(cx);
+    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch, body: ToReference) {
+        let is_current = epoch == self.tether.epoch() && self.tether.holder() == Some(from);
+        match body {
+            ToReference::Attached { address, losses } if is_current => {
+                self.tether.on_attached(address);
+                self.on_answer(cx, ToReference::Notice(losses));
             }
+            ToReference::Moved { address } | ToReference::Attached { address, .. } => {
+                if address.rank() > self.tether.hint().rank() && self.follow(cx, address) {
+                    cx.mark(Mark::Pushed);
+                }
+            }
+            _ if !is_current => {}
+            ToReference::Redirect { address } => {
+                cx.mark(Mark::Redirected);
+                if let Side::Writer(outbox) = &mut self.side {
+                    outbox.note_redirect();
+                }
+                self.tether.redirect(address);
+                self.attach(cx);
+            }
+            ToReference::Gone => self.end(cx, Ending::Lost),
+            ToReference::Registered { number } => self.tether.on_registered(cx, number),
+            body => self.on_answer(cx, body),
         }
     }
 
@@ -374,31 +320,9 @@ impl Reference {
                 let all_read = outbox.is_empty();
                 self.owner = None;
                 if all_read && self.tether.can_send() {
-                    // An inbox that has just been sealed misses this, and its move waits for the seat.
-                    self.farewell = Some(Farewell::Left);
                     self.leave(cx, Ending::Broken);
                 }
             }
-        }
-    }
-
-    fn on_redirect(&mut self, cx: &mut Context, address: Address) {
-        cx.mark(Mark::Redirected);
-        if let Side::Writer(outbox) = &mut self.side {
-            outbox.note_redirect();
-        }
-        self.tether.on_turned_away(cx);
-        if address == self.tether.hint() || !self.follow(cx, address, cx.now) {
-            self.on_dead_end(cx);
-        }
-    }
-
-    /// An inbox that was found by name may have ended since. The name knows; the directory would not.
-    fn on_dead_end(&mut self, cx: &mut Context) {
-        if self.tether.is_stranger(cx.now) {
-            self.abandon(cx);
-        } else {
-            self.tether.search(cx);
         }
     }
 
@@ -444,7 +368,6 @@ impl Reference {
         let ending =
             if self.is_closing() && !self.tether.is_seated() { Ending::Broken } else { ending };
         self.tether.end(cx, ending);
-        self.forewarned = None;
         match self.split(cx) {
             (mut line, Side::Writer(outbox)) => outbox.fail(&mut line, ending),
             (mut line, Side::Reader(intake)) => intake.fail(&mut line),

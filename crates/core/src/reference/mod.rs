@@ -3,7 +3,7 @@
 //! Every change to one goes through `References::update`, which keeps the budget, the indexes and the
 //! owner's waits in step with it.
 
-mod forewarned;
+mod forwards;
 mod hold;
 mod intake;
 mod news;
@@ -12,26 +12,22 @@ mod tether;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use self::hold::Farewell;
+use self::forwards::{Forward, Forwards};
 pub(crate) use self::{hold::Reference, tether::Tether};
 use crate::budget::Held;
 use crate::context::{Context, Custody};
 use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId, Table};
-use crate::limits::{DEADLINE, SUSPECT_UNHEARD};
 use crate::marks::Mark;
-use crate::time::Time;
 use crate::wire::*;
 
 #[derive(Default)]
 pub(crate) struct References {
     references: Table<ReferenceId, Box<Reference>>,
     owned: BTreeSet<(ProcessId, ReferenceId)>,
-    /// Those that need looking at on every tick. The rest wait for a census.
-    restless: BTreeSet<ReferenceId>,
-    /// Those that gave up or left lately. If a cut healed or an inbox moved just then, it may not know.
-    gone: BTreeMap<ReferenceId, (Epoch, Farewell, Time)>,
+    /// Those that have yet to be attached.
+    asking: BTreeSet<ReferenceId>,
+    forwards: Forwards,
 }
 
 impl References {
@@ -41,6 +37,21 @@ impl References {
 
     pub fn ownerless(&self) -> usize {
         self.references.len().saturating_sub(self.owned.len())
+    }
+
+    pub fn forwards(&self) -> usize {
+        self.forwards.len()
+    }
+
+    /// The nodes from which an answer or a loss is awaited.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.iter().filter_map(|reference| reference.tether.holder()).chain(self.forwards.nodes())
+    }
+
+    /// Where its inbox is, if it is attached there.
+    pub fn address(&self, id: ReferenceId) -> Option<Address> {
+        let tether = &self.get(id)?.tether;
+        tether.is_attached().then(|| tether.hint())
     }
 
     pub fn get(&self, id: ReferenceId) -> Option<&Reference> {
@@ -74,21 +85,21 @@ impl References {
         if self.get(id).is_some_and(|known| known.tether.epoch() >= reference.tether.epoch()) {
             return;
         }
-        if let Some(earlier) = self.remove(cx, id) {
-            // Or this node's signs of life would vouch for the seat while the later one seeks elsewhere.
-            earlier.tether.send(cx, ToInbox::Detach { since: cx.now });
-            reference.tether.learn(cx, earlier.tether.hint(), cx.now);
+        let earlier = self.remove(cx, id).map(|earlier| earlier.tether.hint());
+        for hint in earlier.into_iter().chain(self.forwards.remove(id).map(|it| it.hint)) {
+            reference.tether.learn(hint);
         }
         cx.budget.record(reference.account, Held::NOTHING, reference.held());
         self.owned.extend(reference.owner.map(|owner| (owner, id)));
         self.references.insert(id, Box::new(reference));
+        self.asking.insert(id);
         self.update(cx, id, |reference, cx| reference.attach(cx));
     }
 
     pub fn remove(&mut self, cx: &mut Context, id: ReferenceId) -> Option<Reference> {
         let reference = self.references.swap_remove(&id)?;
         cx.budget.record(reference.account, reference.held(), Held::NOTHING);
-        self.restless.remove(&id);
+        self.asking.remove(&id);
         if let Some(owner) = reference.owner {
             self.owned.remove(&(owner, id));
         }
@@ -103,7 +114,6 @@ impl References {
     ) -> Option<T> {
         let reference = self.references.get_mut(&id)?;
         let (held, owner, readiness) = (reference.held(), reference.owner, reference.readiness(cx));
-        let was_live = reference.tether.ending().is_none();
         let was_attached = reference.tether.is_attached();
         let result = change(reference, cx);
         reference.pump(cx);
@@ -117,15 +127,10 @@ impl References {
         {
             cx.stir(owner);
         }
-        if was_live && let Some(farewell) = reference.farewell() {
-            self.gone.insert(id, (reference.tether.epoch(), farewell, cx.now));
-        }
         if reference.is_spent() {
             self.remove(cx, id);
-        } else if !reference.tether.is_attached() || reference.is_forewarned() {
-            self.restless.insert(id);
-        } else if !was_attached && !reference.is_restless(cx) {
-            self.restless.remove(&id);
+        } else if reference.tether.is_attached() != was_attached {
+            _ = if was_attached { self.asking.insert(id) } else { self.asking.remove(&id) };
         }
         Some(result)
     }
@@ -138,26 +143,47 @@ impl References {
         to: Party,
         body: ToReference,
     ) {
-        if let ToReference::Moved { address, .. } | ToReference::Attached { address, .. } = body
-            && let Some(&(epoch, farewell, _)) = self.gone.get(&to.reference)
-        {
-            let (from, body) = (Party { epoch, ..to }, farewell.message());
-            cx.send(address.node, Message::ToInbox { inbox, from, body });
-        }
-        // A late attach has seated one that is gone, or seeks elsewhere. Signs of life would vouch for it for ever.
-        let here = self.get(to.reference).is_some_and(|known| known.tether.holder() == Some(from));
-        // So would they, under congestion, for one that moved on while its inbox did.
-        let missed = matches!(body, ToReference::Moved { address, .. } if address.node == from)
-            && self.get(to.reference).is_none();
-        if missed || !here && matches!(body, ToReference::Attached { .. }) {
-            let body = ToInbox::Detach { since: Time::LONG_AGO }; // The attach said all that is known.
-            cx.send(from, Message::ToInbox { inbox, from: to, body });
-        }
+        self.forwards.on_message(cx, from, to, &body);
         self.update(cx, to.reference, |reference, cx| {
             if reference.tether.inbox == inbox {
                 reference.on_message(cx, from, to.epoch, body);
             }
         });
+    }
+
+    /// Answers the holder at `address`, if the reference that it asks after is here or has left.
+    pub fn on_question(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        party: Party,
+        address: Address,
+    ) -> bool {
+        let is_here = self.get(party.reference).is_some_and(|Reference { tether, .. }| {
+            tether.inbox == inbox && tether.ending().is_none() && tether.epoch() >= party.epoch
+        });
+        if is_here {
+            self.update(cx, party.reference, |it, cx| it.on_question(cx, address, party.epoch));
+        }
+        is_here || self.forwards.on_question(cx, party, address)
+    }
+
+    /// Remembers where a reference has gone, until its inbox knows.
+    pub fn forward(&mut self, tether: &Tether, successor: Successor) {
+        if tether.ending().is_none() {
+            let (inbox, hint, epoch) = (tether.inbox, tether.hint(), tether.epoch());
+            self.forwards.insert(tether.id, Forward { inbox, hint, epoch, successor, told: false });
+        }
+    }
+
+    /// Has the inbox told where the reference has gone.
+    pub fn tell_forward(&mut self, cx: &mut Context, tether: &Tether) {
+        self.forwards.tell(cx, tether.party());
+    }
+
+    /// The reference has attached from where it went.
+    pub fn drop_forward(&mut self, tether: &Tether) {
+        self.forwards.drop_settled(tether.party());
     }
 
     /// Takes up a reference that has come in a message.
@@ -168,7 +194,7 @@ impl References {
         keeper: Keeper,
         owner: Option<ProcessId>,
     ) {
-        let tether = Tether::new(passed.reference, passed.inbox, passed.hint, keeper, cx.now);
+        let tether = Tether::new(passed.reference, passed.inbox, passed.hint, keeper);
         let tether = tether.ended(passed.ending);
         self.insert(cx, Reference::new(tether, passed.direction, owner, passed.account));
     }
@@ -184,11 +210,10 @@ impl References {
         let kept = self.get(id).is_some_and(|known| known.tether.epoch().keeper == keeper);
         match custody {
             Custody::Begins => self.receive(cx, passed, keeper, None),
-            Custody::Passes if kept => {
-                // A receipt may have waited for a failover, while the next keeper had it and died.
-                let late = if keeper == Keeper::Sender { SUSPECT_UNHEARD } else { Duration::ZERO };
-                if let Some(reference) = self.remove(cx, id) {
-                    reference.tether.send(cx, ToInbox::Detach { since: cx.now - late });
+            Custody::Passes(successor) if kept => {
+                if let Some(Reference { tether, .. }) = self.remove(cx, id) {
+                    self.forward(&tether, successor);
+                    self.tell_forward(cx, &tether);
                 }
             }
             Custody::Ends if kept => {
@@ -199,15 +224,15 @@ impl References {
                 });
             }
             Custody::Lost if kept => _ = self.update(cx, id, |reference, cx| reference.disown(cx)),
-            Custody::Passes | Custody::Ends | Custody::Lost => {} // A later keeper is on this node too.
+            Custody::Passes(_) | Custody::Ends | Custody::Lost => {} // A later keeper is on this node too.
         }
     }
 
-    pub fn on_nested(&self, cx: &mut Context, id: ReferenceId, depth: u8) {
+    pub fn on_stored(&self, cx: &mut Context, id: ReferenceId, depth: u8, knows: u64) {
         if let Some(Reference { tether, .. }) = self.get(id)
-            && let Keeper::Carrier(_) = tether.epoch().keeper
+            && tether.epoch().keeper != Keeper::Owner
         {
-            tether.send(cx, ToInbox::Nested { depth });
+            tether.send(cx, ToInbox::Stored { depth, knows });
         }
     }
 
@@ -216,11 +241,10 @@ impl References {
         cx: &mut Context,
         child: ReferenceId,
         hint: Address,
-        in_touch: Time,
         ending: Option<Ending>,
     ) {
         let writer = self.update(cx, child, |reference, cx| {
-            reference.on_born(cx, hint, in_touch, ending);
+            reference.on_born(cx, hint, ending);
             reference.escorts.take()
         });
         if let Some(Some(writer)) = writer {
@@ -230,16 +254,9 @@ impl References {
 
     pub fn on_found(&mut self, cx: &mut Context, found: Vec<(InboxId, Address)>) {
         let found: BTreeMap<_, _> = found.into_iter().collect();
-        let sought = |&id: &ReferenceId| {
-            self.get(id).is_some_and(|reference| found.contains_key(&reference.tether.inbox))
-        };
-        for id in self.restless.iter().copied().filter(sought).collect::<Vec<_>>() {
+        for id in self.astray(cx) {
             self.update(cx, id, |reference, cx| {
-                // A node that said "not here" is asked again on a tick; at once, it would spin.
-                if let Some(&address) = found.get(&reference.tether.inbox)
-                    && address != reference.tether.hint()
-                    && reference.follow(cx, address, cx.now)
-                {
+                if found.get(&reference.tether.inbox).is_some_and(|&at| reference.follow(cx, at)) {
                     cx.mark(Mark::DirectoryFound);
                 }
             });
@@ -247,40 +264,52 @@ impl References {
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        let across = self.iter().filter(|reference| reference.tether.holder() == Some(node));
-        for id in across.map(|reference| reference.tether.id).collect::<Vec<_>>() {
+        self.forwards.on_reset(cx, node);
+        for id in self.naming(node) {
             self.update(cx, id, |reference, cx| reference.attach(cx));
         }
     }
 
-    pub fn census(&mut self, cx: &mut Context) {
-        // For as long as what they last sent may lie parked.
-        self.gone.retain(|_, (.., since)| cx.now.since(*since) < 3 * DEADLINE);
-        // In a pass of its own, which is so short that the references' cache misses overlap.
-        let holders: Vec<_> = self.iter().filter_map(|it| it.tether.holder()).collect();
-        holders.into_iter().for_each(|holder| cx.watch(holder, false));
-        for (&id, reference) in &self.references {
-            if cx.duty.is_leaving() && reference.is_only_a_copy() {
-                reference.tether.send(cx, ToInbox::Retire);
-            }
-            // Nothing tells an outbox that the node's budget has room again, so a tick must.
-            let blocked = reference.outbox().is_some_and(|outbox| !outbox.is_empty());
-            if blocked && let Some(owner) = reference.owner {
-                cx.stir(owner);
-            }
-            if blocked || reference.is_restless(cx) {
-                self.restless.insert(id);
-            }
+    pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
+        self.forwards.on_lost(node);
+        for id in self.naming(node) {
+            self.update(cx, id, |reference, cx| reference.on_lost(cx));
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
-        for id in self.restless.clone() {
-            self.update(cx, id, |reference, cx| reference.tick(cx));
-            if !self.get(id).is_some_and(|reference| reference.is_restless(cx)) {
-                self.restless.remove(&id);
-            }
+    pub fn sweep(&mut self, cx: &mut Context) {
+        let has_writes = |it: &&Reference| it.outbox().is_some_and(|outbox| !outbox.is_empty());
+        for id in self.iter().filter(has_writes).map(|it| it.tether.id).collect::<Vec<_>>() {
+            let passed =
+                self.get(id).into_iter().flat_map(Reference::parcels).flat_map(Parcel::halves);
+            let hints: Vec<_> = passed
+                .filter_map(|half| Some((half.reference, self.address(half.reference)?)))
+                .collect();
+            // The update itself matters too: nothing tells an outbox that the budget has room again.
+            self.update(cx, id, |reference, cx| {
+                reference.readdress(cx, &hints);
+                reference.owner.inspect(|&owner| cx.stir(owner));
+                if cx.duty.is_leaving() && reference.is_only_a_copy() {
+                    reference.tether.send(cx, ToInbox::Retire);
+                }
+            });
         }
+    }
+
+    pub fn tick(&self, cx: &mut Context) {
+        for reference in self.astray(cx).into_iter().filter_map(|id| self.get(id)) {
+            reference.tether.look_up(cx);
+        }
+    }
+
+    fn astray(&self, cx: &Context) -> Vec<ReferenceId> {
+        let astray = |&id: &ReferenceId| self.get(id).is_some_and(|it| it.tether.may_be_astray(cx));
+        self.asking.iter().copied().filter(astray).collect()
+    }
+
+    fn naming(&self, node: NodeId) -> Vec<ReferenceId> {
+        let tethers = self.iter().map(|reference| &reference.tether);
+        tethers.filter(|tether| tether.holder() == Some(node)).map(|tether| tether.id).collect()
     }
 }
 

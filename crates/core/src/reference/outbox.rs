@@ -16,7 +16,7 @@ use crate::id::{ProcessId, ReferenceId};
 use crate::limits::OUTBOX_BYTES_MAX;
 use crate::marks::Mark;
 use crate::view::Blockage;
-use crate::wire::{Address, Ending, Item, Keeper, Parcel, ToInbox};
+use crate::wire::{Address, Ending, Item, Keeper, Parcel, Successor, ToInbox};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outbox {
@@ -165,6 +165,21 @@ impl Outbox {
         }
     }
 
+    /// Brings the addresses up to date in the parcels that no inbox can have, and has their
+    /// references say so. The nodes that those addresses replace can then be forgotten.
+    pub fn readdress(&mut self, cx: &mut Context, hints: &[(ReferenceId, Address)]) {
+        for write in self.writes.iter_mut().skip(self.exposed) {
+            let Item::Data { parcels, .. } = &mut write.item else { continue };
+            for half in parcels.iter_mut().flat_map(Parcel::halves_mut) {
+                if let Some(&(reference, hint)) = hints.iter().find(|(id, _)| *id == half.reference)
+                {
+                    half.hint = hint;
+                    cx.raise(Event::Stored { reference, depth: 0, knows: hint.rank() });
+                }
+            }
+        }
+    }
+
     /// Starts over in a new attachment.
     pub fn rewind(&mut self) {
         self.awaiting_resume = false;
@@ -202,12 +217,13 @@ impl Outbox {
 
     pub fn on_receipt(&mut self, line: &mut Line, saved: u64, released: u64) {
         let saved = self.position(saved).min(self.exposed);
+        let carrier = Successor { node: line.tether.hint().node, keeper: Keeper::Carrier(0) };
         for write in self.writes.iter_mut().take(saved).skip(self.saved) {
             let reply = match write.item {
                 Item::Data { .. } => Reply::Saved { redirects: write.redirects },
                 Item::Close => Reply::Done,
             };
-            write.conclude(line, Ok(reply), Custody::Passes);
+            write.conclude(line, Ok(reply), Custody::Passes(carrier));
             self.flight = self.flight.map(|flight| flight + 1).filter(|&flight| flight < 64);
         }
         self.saved = self.saved.max(saved);

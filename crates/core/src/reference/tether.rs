@@ -1,7 +1,8 @@
-//! What ties a reference to its inbox: finding it, attaching, and the deadline.
+//! What ties a reference to its inbox: the one node that it names, and its attachment there.
 //!
 //! Nothing is ever sent twice in one attachment. The cure for every doubt is a new attachment, with a
-//! new epoch, in which the reference says again all that has not been answered.
+//! new epoch, in which the reference says again all that has not been answered. The named node answers
+//! however late, or the mesh finds it lost, so a reference needs no deadline.
 
 use std::mem::take;
 
@@ -9,11 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
 use crate::context::{Context, Event};
-use crate::directory::{self, Reach};
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::limits::{AILING, DEADLINE, RETRY, SUSPECT_UNPROVEN};
-use crate::time::Time;
-use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, Seeking, ToInbox};
+use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, ToInbox};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tether {
@@ -22,19 +20,11 @@ pub(crate) struct Tether {
     hint: Address,
     epoch: Epoch,
     bond: Bond,
-    /// The start of the countdown, unless attached, when the holder's signs of life stand in for it.
-    in_touch: Time,
-    /// The same, but for what a holder's signs of life have added.
-    answered: Time,
-    /// When the search last asked the holder or the directory.
-    asked: Time,
     /// Set until a named inbox has given the reference a seat.
     joining: Option<Direction>,
     /// Its inbox is to be made by a node that may not have heard so yet, and only this one can tell it.
     pub premature: bool,
-    /// When an attach was last left without an answer, so that a join may have had its effect.
-    unanswered: Time,
-    /// An attach from this node was answered, so whoever has the inbox will push its address here.
+    /// An attach from this node was answered, so whoever has the inbox will ask here.
     #[serde(skip)]
     findable: bool,
     registered: u64,
@@ -46,36 +36,22 @@ pub(crate) struct Tether {
 enum Bond {
     /// A duplicate that has no seat yet.
     Unborn,
-    /// The hinted node does not have the inbox, or has not been asked.
-    Adrift,
-    Seeking {
-        sent: Time,
-    },
+    /// The hinted node has yet to answer the attach.
+    Asking,
     Attached,
     Ended(Ending),
 }
 
-/// What a tick calls for.
-pub(crate) enum Due {
-    Nothing,
-    Attach,
-    Loss,
-}
-
 impl Tether {
-    pub fn new(id: ReferenceId, inbox: InboxId, hint: Address, keeper: Keeper, now: Time) -> Self {
+    pub fn new(id: ReferenceId, inbox: InboxId, hint: Address, keeper: Keeper) -> Self {
         Self {
             id,
             inbox,
             hint,
             epoch: Epoch::first(keeper),
-            bond: Bond::Adrift,
-            in_touch: now,
-            answered: now,
-            asked: now,
+            bond: Bond::Asking,
             joining: None,
             premature: false,
-            unanswered: Time::LONG_AGO,
             findable: false,
             registered: 0,
             children: Vec::new(),
@@ -108,7 +84,7 @@ impl Tether {
 
     /// Whatever is sent now follows an attach, so it need not wait for the answer.
     pub fn can_send(&self) -> bool {
-        matches!(self.bond, Bond::Seeking { .. } | Bond::Attached)
+        matches!(self.bond, Bond::Asking | Bond::Attached)
     }
 
     /// The inbox has a seat for it, or it has ended.
@@ -121,11 +97,6 @@ impl Tether {
         self.is_seated() && !self.has_children() && (self.ending().is_some() || !self.premature)
     }
 
-    /// The next tick will find it lost.
-    pub fn is_overdue(&self, cx: &Context) -> bool {
-        self.ending().is_none() && cx.now.since(self.in_touch(cx)) >= DEADLINE
-    }
-
     pub fn is_joining(&self) -> bool {
         self.joining.is_some()
     }
@@ -134,108 +105,58 @@ impl Tether {
         !self.children.is_empty()
     }
 
-    pub fn in_touch(&self, cx: &Context) -> Time {
-        match self.bond {
-            Bond::Attached => self.in_touch.max(cx.in_touch(self.hint.node)),
-            // Its sponsor counts down for both.
-            Bond::Unborn => cx.now,
-            _ => self.in_touch,
-        }
+    pub fn party(&self) -> Party {
+        Party { reference: self.id, epoch: self.epoch }
     }
 
     pub fn send(&self, cx: &mut Context, body: ToInbox) {
         if self.can_send() {
-            let from = Party { reference: self.id, epoch: self.epoch };
-            cx.send(self.hint.node, Message::ToInbox { inbox: self.inbox, from, body });
+            self.send_anyway(cx, body);
         }
+    }
+
+    /// For a last word, which even a duplicate owes that has not heard whether it has a seat.
+    pub fn send_anyway(&self, cx: &mut Context, body: ToInbox) {
+        cx.send(self.hint.node, Message::ToInbox { inbox: self.inbox, from: self.party(), body });
     }
 
     /// Starts a new attachment at the hinted node. Returns false if there can be none.
     pub fn attach(&mut self, cx: &mut Context) -> bool {
-        if matches!(self.bond, Bond::Unborn | Bond::Ended(_)) {
+        if !self.can_send() {
             return false;
         }
-        if let Bond::Seeking { .. } = self.bond {
-            self.unanswered = cx.now;
-        }
-        self.detach(cx, cx.now);
         self.epoch.attempt = self.epoch.attempt.saturating_add(1);
-        self.bond = Bond::Seeking { sent: cx.now };
-        self.asked = cx.now;
-        cx.watch(self.hint.node, false);
-        self.send(cx, ToInbox::Attach { in_touch: self.in_touch, join: self.joining });
+        self.bond = Bond::Asking;
+        self.send(cx, ToInbox::Attach { rank: self.hint.rank(), join: self.joining });
         for (at, &child) in self.children.iter().enumerate() {
             self.register(cx, at, child);
         }
         true
     }
 
-    /// Starts the countdown, from the last sign of life or from `since` if that is earlier.
-    pub fn detach(&mut self, cx: &Context, since: Time) {
-        if self.is_attached() {
-            self.in_touch = self.in_touch.max(cx.in_touch(self.hint.node).min(since));
-            self.bond = Bond::Adrift;
-        }
-    }
-
-    /// The holder has vouched for nothing from `since` on, whatever its node's signs of life have said.
-    pub fn unsettle(&mut self, cx: &Context, since: Time) {
-        self.detach(cx, since);
-        self.in_touch = self.in_touch.min(since);
-    }
-
-    /// Takes a hint. Returns whether it is worth attaching there.
-    pub fn learn(&mut self, cx: &Context, address: Address, since: Time) -> bool {
-        let newer = address.rank() > self.hint.rank();
-        // A guess, such as a name's keeper, has the rank of the first address and may be wrong.
-        let corrects = self.joining.is_some()
-            && address.rank() == self.hint.rank()
-            && address.node != self.hint.node;
-        if newer || corrects {
-            self.detach(cx, since);
+    /// Takes a hint, and returns whether it is better than the last. If so, attach there.
+    pub fn learn(&mut self, address: Address) -> bool {
+        // An address of equal rank corrects a guess, such as a name's keeper or an election's winner.
+        let better = address.rank() >= self.hint.rank() && address != self.hint;
+        if better {
             self.hint = address;
         }
-        newer || corrects || (address == self.hint && self.bond == Bond::Adrift)
+        better
+    }
+
+    /// The named node's own word counts whatever its rank.
+    pub fn redirect(&mut self, address: Address) {
+        self.hint = address;
     }
 
     pub fn on_attached(&mut self, address: Address) {
-        if let Bond::Seeking { sent } = self.bond {
-            self.in_touch = self.in_touch.max(sent);
-            self.answered = self.in_touch;
-            self.hint = address;
-            self.bond = Bond::Attached;
-            (self.joining, self.premature, self.findable) = (None, false, true);
-        }
-    }
-
-    /// The inbox left at `since`, and the push was missed. That node's later signs vouched for nothing.
-    pub fn on_left(&mut self, cx: &Context, to: Address, since: Time) {
-        if to.rank() > self.hint.rank() {
-            self.unsettle(cx, since.max(self.answered));
-        }
-    }
-
-    pub fn on_turned_away(&mut self, cx: &Context) {
-        self.detach(cx, cx.now);
-        if let Bond::Seeking { .. } = self.bond {
-            self.bond = Bond::Adrift;
-        }
-    }
-
-    /// It has no seat, most likely: an inbox that had given it one would have announced itself
-    /// several times by now.
-    pub fn is_stranger(&self, now: Time) -> bool {
-        self.joining.is_some() && now.since(self.unanswered) >= 5 * RETRY
-    }
-
-    pub fn search(&self, cx: &mut Context) {
-        self.look_up(cx);
-        cx.tick_by(self.asked + RETRY);
+        (self.hint, self.bond) = (address, Bond::Attached);
+        (self.joining, self.premature, self.findable) = (None, false, true);
     }
 
     /// Makes a duplicate, which is unborn until the inbox has given it a seat.
     pub fn beget(&mut self, cx: &mut Context, keeper: Keeper) -> Self {
-        let child = Self::new(cx.mint.id(), self.inbox, self.hint, keeper, cx.now);
+        let child = Self::new(cx.mint.id(), self.inbox, self.hint, keeper);
         if self.ending().is_some() {
             return child.ended(self.ending());
         }
@@ -248,115 +169,43 @@ impl Tether {
         while self.registered < number && self.has_children() {
             self.registered += 1;
             let child = self.children.remove(0);
-            cx.raise(Event::Born {
-                child,
-                hint: self.hint,
-                in_touch: self.in_touch(cx),
-                ending: None,
-            });
+            cx.raise(Event::Born { child, hint: self.hint, ending: None });
         }
     }
 
-    pub fn on_born(&mut self, hint: Address, in_touch: Time) {
+    pub fn on_born(&mut self, hint: Address) {
         if self.bond == Bond::Unborn {
-            (self.hint, self.in_touch, self.bond) = (hint, in_touch, Bond::Adrift);
-            self.answered = in_touch;
+            self.learn(hint);
+            self.bond = Bond::Asking;
         }
     }
 
     pub fn end(&mut self, cx: &mut Context, ending: Ending) {
         self.bond = Bond::Ended(ending);
         for child in take(&mut self.children) {
-            cx.raise(Event::Born {
-                child,
-                hint: self.hint,
-                in_touch: cx.now,
-                ending: Some(ending),
-            });
+            cx.raise(Event::Born { child, hint: self.hint, ending: Some(ending) });
         }
     }
 
-    /// The node whose signs of life matter.
+    /// The node that it names.
     pub fn holder(&self) -> Option<NodeId> {
         self.can_send().then_some(self.hint.node)
     }
 
-    /// Whether it needs looking at on every tick.
-    pub fn is_restless(&self, cx: &Context) -> bool {
-        match self.bond {
-            Bond::Unborn | Bond::Ended(_) => false,
-            Bond::Adrift | Bond::Seeking { .. } => true,
-            Bond::Attached => {
-                cx.suspects(self.hint.node) || cx.now.since(self.in_touch(cx)) >= AILING
-            }
-        }
+    /// Whether it and its inbox may both name one dead node, having left it at one time. Neither's
+    /// question would then reach the other.
+    pub fn may_be_astray(&self, cx: &Context) -> bool {
+        self.bond == Bond::Asking && !self.findable && cx.suspects(self.hint.node)
     }
 
-    /// `pressed` says that a write is waiting.
-    pub fn tick(&mut self, cx: &mut Context, pressed: bool) -> Due {
-        if !self.is_restless(cx) {
-            return Due::Nothing;
-        }
-        // An attach that was only just sent is in no long queue, and may be about to be turned away.
-        if matches!(self.bond, Bond::Seeking { sent } if cx.now.since(sent) >= RETRY / 2) {
-            self.in_touch = cx.waiting_since(self.hint.node, self.in_touch);
-        }
-        if self.is_overdue(cx) {
-            return Due::Loss;
-        }
-        cx.hurry();
-        if cx.now.since(self.asked) < cx.retry_period(self.hint.node) {
-            return Due::Nothing;
-        }
-        if self.bond == Bond::Adrift {
-            return Due::Attach;
-        }
-        self.asked = cx.now;
-        let Self { inbox, in_touch, hint: Address { node, .. }, .. } = *self;
-        let mut in_doubt = true;
-        if let Bond::Seeking { sent } = self.bond {
-            let party = Party { reference: self.id, epoch: self.epoch };
-            let seeking = Seeking { inbox, party, in_touch };
-            cx.peers.tell_seeking(cx.now, node, seeking, &mut cx.effects);
-            in_doubt = cx.suspects(node) || cx.now.since(sent) >= directory::PATIENCE;
-        }
-        // A node that is only slow will answer, and a lookup could cost three more handshakes.
-        let only_slow = cx.peers.is_congested(cx.now, node)
-            && (self.is_attached() || cx.now.since(cx.in_touch(node)) < SUSPECT_UNPROVEN);
-        // When a node dies, its peers have thousands of idle references, and nothing is to be found.
-        if in_doubt && !only_slow && (pressed || !self.findable) {
-            self.look_up(cx);
-        }
-        Due::Nothing
+    pub fn look_up(&self, cx: &mut Context) {
+        cx.raise(Event::Lookup(self.inbox));
     }
 
-    /// Speaks for the attachment that will follow a slow move.
-    pub fn vouch(&self, cx: &mut Context, since: Time) {
-        let Some(node) = self.holder().filter(|&node| node != cx.id) else { return };
-        let epoch = Epoch { attempt: self.epoch.attempt.saturating_add(1), ..self.epoch };
-        let party = Party { reference: self.id, epoch };
-        let seeking = Seeking { inbox: self.inbox, party, in_touch: since.min(cx.in_touch(node)) };
-        cx.peers.tell_seeking(cx.now, node, seeking, &mut cx.effects);
-    }
-
-    /// Freezes the countdown's start, for a move. The epoch stays, for `ToInbox::Detach`.
-    pub fn seal(&mut self, cx: &Context) {
-        if self.is_attached() {
-            self.in_touch = self.in_touch(cx);
-            self.bond = Bond::Seeking { sent: cx.now };
-        }
-    }
-
-    /// Takes up the countdown that `source` kept. `came_along` is the address of an inbox that moved too.
-    pub fn arrive(&mut self, cx: &Context, source: NodeId, came_along: Option<Address>) {
-        self.in_touch = came_along.map_or(cx.local(source, self.in_touch), |_| cx.now);
-        self.answered = came_along.map_or(cx.local(source, self.answered), |_| cx.now);
+    /// `came_along` is the address of an inbox that moved too.
+    pub fn arrive(&mut self, came_along: Option<Address>) {
         self.hint = came_along.unwrap_or(self.hint);
         self.findable = false;
-    }
-
-    fn look_up(&self, cx: &mut Context) {
-        cx.raise(Event::Lookup(self.inbox, Reach::after(cx.now.since(self.in_touch(cx)))));
     }
 
     fn register(&self, cx: &mut Context, at: usize, child: ReferenceId) {

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use super::{Address, Ticket};
 use crate::id::NodeId;
 use crate::inbox::{Command, Ledger, Order};
-use crate::time::Time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMirror {
@@ -13,7 +12,10 @@ pub(crate) enum ToMirror {
     Feed(Feed),
     /// The swap: the receiver holds the inbox now, and the sender is one of its standbys.
     Handover(Handover),
+    /// The holder no longer counts on this mirror. It stays as a second copy until it hears `Vacant`.
     Dismiss,
+    /// Answers `Idle`: the sender does not hold the inbox with this mirror, nor needs its bytes.
+    Vacant,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,7 +24,6 @@ pub(crate) struct Seed {
     pub index: u64,
     pub ledger: Ledger,
     pub standby: bool,
-    pub stamp: Time,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,40 +32,33 @@ pub(crate) struct Feed {
     /// How many commands came before these.
     pub after: u64,
     pub commands: Vec<Command>,
-    /// When each seat was last in touch, so that deadlines survive a failover. Only in a pulse.
-    pub in_touch: Vec<Time>,
     /// Asks a standby to promise that it will never take over.
     pub demote: bool,
-    pub stamp: Time,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Handover {
     pub address: Address,
     pub index: u64,
+    /// The last is the sender.
     pub standbys: Vec<(NodeId, Ticket)>,
     pub declined: Order,
-    pub in_touch: Vec<Time>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToHolder {
-    /// Answers an offer, with its stamp.
-    Ticket {
-        echo: Time,
-    },
+    /// Answers an offer.
+    Ticket,
     Fed(Fed),
-    /// This node has no such mirror, having given up on a holder that was silent.
+    /// This node has no such mirror. If it was a standby, it may have taken over.
     Gone,
-    /// A plain mirror has not been fed for long, and asks whether it is still wanted.
+    /// Asks whether the mirror, or the ticket for one, is still wanted.
     Idle,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Fed {
     pub index: u64,
-    /// The stamp of the feed that this answers, and so on the receiver's clock.
-    pub echo: Time,
     pub standing: Standing,
     /// The mirror's node is over its budget.
     pub tight: bool,
@@ -84,7 +78,7 @@ impl ToMirror {
         match self {
             Self::Seed(seed) => seed.ledger.bytes() as usize,
             Self::Feed(feed) => feed.commands.iter().map(Command::payload_bytes).sum(),
-            Self::Handover(_) | Self::Dismiss => 0,
+            Self::Handover(_) | Self::Dismiss | Self::Vacant => 0,
         }
     }
 
@@ -94,6 +88,7 @@ impl ToMirror {
             Self::Feed(_) => "feed",
             Self::Handover(_) => "handover",
             Self::Dismiss => "dismiss",
+            Self::Vacant => "vacant",
         }
     }
 }

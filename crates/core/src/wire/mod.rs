@@ -15,7 +15,6 @@ pub(crate) use self::{listener::*, mirror::*, moving::*, stream::*};
 use crate::arbiter::Name;
 use crate::id::{Id, InboxId, ListenerId, MoveId};
 use crate::limits::FRAME_BYTES_MAX;
-use crate::time::Time;
 
 /// The encoding is positional, so any change to a type in this module, to one that a move carries,
 /// or to the links' framing needs a new version. `cargo xtask protocol` sees to that for the types.
@@ -25,51 +24,16 @@ pub const PROTOCOL_VERSION: u32 = 20;
 #[derive(Clone, Debug)]
 pub struct Frame(pub(crate) Message);
 
-/// A sign of life.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Sign {
-    /// Rises whenever the sender stops counting on what it had with the receiver.
-    pub(crate) session: u64,
-    pub(crate) stamp: Time,
-    /// The latest stamp that the sender has had from the receiver: the proof of both directions.
-    pub(crate) echo: Option<Time>,
-    pub(crate) pace: Pace,
-    /// Asks for a sign in return, at once.
-    pub(crate) probe: bool,
-    /// The sender is slow to read its links, so an answer may be late and yet come.
-    pub(crate) behind: bool,
-    /// The sender is short of CPU, so asking it again would only slow it further.
-    pub(crate) strained: bool,
-    pub(crate) seeking: Option<Seeking>,
-}
-
-/// Says that an attach is on its way, and how its countdown stands. The attach itself may be behind
-/// a long queue, or a whole handshake, and its inbox may never have heard of the sender.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Seeking {
-    pub inbox: InboxId,
-    pub party: Party,
-    pub in_touch: Time,
-}
-
-/// How often the sender wants signs of life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Pace {
-    Never,
-    Calm,
-    /// A failover must fit into what is left of the deadline, so proofs have to be fresh.
-    Keen,
-}
-
 /// Proves that a seal or a seed answers one particular reservation. Used once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Ticket(pub u64);
 
-/// Every `Time` in a message is on its sender's clock, so that delay cannot make it look fresh.
+/// No message holds a reading of its sender's clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// The first frame of every session, and probes that must also prove the link.
-    Sign(Sign),
+    /// Asks for a `Pong` with the same number.
+    Ping(u64),
+    Pong(u64),
     ToInbox {
         inbox: InboxId,
         from: Party,
@@ -80,9 +44,9 @@ pub(crate) enum Message {
         to: Party,
         body: ToReference,
     },
+    /// Asks the receiver to be a mirror.
     Offer {
         inbox: InboxId,
-        stamp: Time,
     },
     ToMirror {
         inbox: InboxId,
@@ -109,6 +73,11 @@ pub(crate) enum Message {
     Publish(Vec<(InboxId, Address)>),
     Lookup(Vec<InboxId>),
     Found(Vec<(InboxId, Address)>),
+    /// The sender has tombstones that lead to the receiver, at addresses of these ranks.
+    AskFloors(Vec<(InboxId, u64)>),
+    Floors(Vec<Floor>),
+    /// The sender keeps this name until the receiver answers `NameKept`.
+    NameHandedOn(Name),
     /// The sender keeps this name now, so the receiver need not linger.
     NameKept(Name),
 }
@@ -163,7 +132,8 @@ impl Frame {
 
     pub fn kind(&self) -> &'static str {
         match &self.0 {
-            Message::Sign(_) => "sign",
+            Message::Ping(_) => "ping",
+            Message::Pong(_) => "pong",
             Message::ToInbox { body, .. } => body.kind(),
             Message::ToReference { body, .. } => body.kind(),
             Message::Offer { .. } => "offer",
@@ -178,6 +148,9 @@ impl Frame {
             Message::Publish(_) => "publish",
             Message::Lookup(_) => "lookup",
             Message::Found(_) => "found",
+            Message::AskFloors(_) => "ask-floors",
+            Message::Floors(_) => "floors",
+            Message::NameHandedOn(_) => "name-handed-on",
             Message::NameKept(_) => "name-kept",
         }
     }
@@ -191,16 +164,6 @@ impl Frame {
             | Message::ToHolder { inbox, .. } => Some(*inbox),
             _ => None,
         }
-    }
-}
-
-impl Sign {
-    pub fn encode(&self, into: &mut Vec<u8>) {
-        encode(self, into);
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        decode(bytes)
     }
 }
 

@@ -8,7 +8,6 @@ use crate::call::Direction;
 use crate::id::{Id, InboxId, NodeId, ReferenceId};
 use crate::limits::{PARCEL_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::listener::Listener;
-use crate::time::Time;
 
 impl InboxId {
     /// The reference that the inbox is made with, so that either end can name the other's.
@@ -42,6 +41,11 @@ impl Address {
     pub fn next_term(self, node: NodeId) -> Self {
         Self { term: self.term.saturating_add(1), epoch: 0, node }
     }
+
+    /// The keeper of the references that lie in the messages of the inbox at this address.
+    pub fn carrier(self) -> Successor {
+        Successor { node: self.node, keeper: Keeper::Carrier(self.rank()) }
+    }
 }
 
 /// Who speaks for a reference. One that is passed goes through all three, in this order.
@@ -73,17 +77,34 @@ pub(crate) struct Party {
     pub epoch: Epoch,
 }
 
+/// Where a reference has gone, and the least keeper that speaks for it there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Successor {
+    pub node: NodeId,
+    pub keeper: Keeper,
+}
+
+/// Answers a node whose tombstone leads to an address of the rank `asked`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    pub inbox: InboxId,
+    pub asked: u64,
+    /// No reference names an address of a lower rank than this.
+    pub floor: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToInbox {
-    /// `join` asks for a seat at a named inbox; any other reference has been given one already.
+    /// `rank` is that of the address that the reference names. `join` asks for a seat at a named
+    /// inbox; any other reference has been given one already.
     Attach {
-        in_touch: Time,
+        rank: u64,
         join: Option<Direction>,
     },
-    /// The reference has left this node; whoever has it next will attach.
-    Detach {
-        since: Time,
-    },
+    /// The reference is no longer on this node. Answered by `Gone`, once the seat no longer names it.
+    Left(Successor),
+    /// The reference has ended, or this node knows nothing of it.
+    Gone,
     /// Asks for a seat for the sender's `number`th duplicate.
     Register {
         number: u64,
@@ -112,19 +133,16 @@ pub(crate) enum ToInbox {
     Leave {
         seen: u64,
     },
-    Abandon,
-    /// A closed writer's node is draining. Answered by `Evicted`, once what it wrote has another
+    /// A closed writer's node is draining. Answered by `Gone`, once what it wrote has another
     /// second copy than its outbox.
     Retire,
     /// The writer gave its join up before it heard of its seat, so no process ever had it.
     Withdraw,
-    /// A reader has reported this writer as lost, on the strength of a forewarning.
-    Condemn {
-        writer: ReferenceId,
-    },
-    /// The reader lies in a message, and this many must be read before any process can have it.
-    Nested {
+    /// The reference lies in a message. `depth` messages must be read before any process can have
+    /// it, and every copy of the message has an address of at least the rank `knows`.
+    Stored {
         depth: u8,
+        knows: u64,
     },
 }
 
@@ -134,23 +152,20 @@ pub(crate) enum ToReference {
         address: Address,
         losses: Losses,
     },
-    /// The inbox left this node at `since`.
+    /// Where is the reference that has this seat? Answered by an attach, by `Left` or by `Gone`.
+    Ask {
+        address: Address,
+    },
+    /// Answers a reference that has come to a node which the inbox has left.
     Redirect {
         address: Address,
-        since: Time,
     },
-    NotHere,
-    /// The push.
+    /// The push: the same word unasked, which only saves time.
     Moved {
         address: Address,
-        since: Time,
     },
-    /// This node cannot vouch for the inbox, and could not from `since` on.
-    Unsettled {
-        since: Time,
-    },
-    /// The reference has no seat.
-    Evicted,
+    /// The reference has no seat, or this node knows nothing of the inbox.
+    Gone,
     Registered {
         number: u64,
     },
@@ -177,8 +192,6 @@ pub(crate) enum ToReference {
     /// Answers a claim at the end of the stream.
     Finished(Losses),
     Notice(Losses),
-    /// Replaces any earlier one.
-    Forewarning(Forewarning),
 }
 
 /// A close is a reference's last write, so it can neither overtake data nor be applied twice.
@@ -220,6 +233,10 @@ pub(crate) enum Parcel {
 impl Parcel {
     pub fn halves(&self) -> &[Passed] {
         if let Self::Stream(halves) = self { halves } else { &[] }
+    }
+
+    pub fn halves_mut(&mut self) -> &mut [Passed] {
+        if let Self::Stream(halves) = self { halves } else { &mut [] }
     }
 
     pub fn listener(&self) -> Option<&Listener> {
@@ -274,20 +291,11 @@ pub(crate) struct Losses {
     pub set_aside: u32,
 }
 
-/// The losses that are to come at a shared inbox, unless those concerned get back in touch.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Forewarning {
-    /// So far.
-    pub writers_lost: u32,
-    /// Each with the start of its countdown.
-    pub ailing: Vec<(ReferenceId, Time)>,
-}
-
 impl ToInbox {
     pub(super) fn kind(&self) -> &'static str {
         match self {
             Self::Attach { .. } => "attach",
-            Self::Detach { .. } => "detach",
+            Self::Left(_) => "left",
             Self::Register { .. } => "register",
             Self::Write { item: Item::Data { .. }, .. } => "write",
             Self::Write { item: Item::Close, .. } => "close",
@@ -296,11 +304,10 @@ impl ToInbox {
             Self::Watch => "watch",
             Self::Pass => "pass",
             Self::Leave { .. } => "leave",
-            Self::Abandon => "abandon",
+            Self::Gone => "abandon",
             Self::Retire => "retire",
             Self::Withdraw => "withdraw",
-            Self::Condemn { .. } => "condemn",
-            Self::Nested { .. } => "nested",
+            Self::Stored { .. } => "stored",
         }
     }
 }
@@ -310,10 +317,9 @@ impl ToReference {
         match self {
             Self::Attached { .. } => "attached",
             Self::Redirect { .. } => "redirect",
-            Self::NotHere => "not-here",
+            Self::Ask { .. } => "ask",
             Self::Moved { .. } => "moved",
-            Self::Unsettled { .. } => "unsettled",
-            Self::Evicted => "evicted",
+            Self::Gone => "evicted",
             Self::Registered { .. } => "registered",
             Self::Receipt { .. } => "receipt",
             Self::Declined { .. } => "declined",
@@ -323,7 +329,6 @@ impl ToReference {
             Self::TurnedDown { .. } => "turned-down",
             Self::Finished(_) => "finished",
             Self::Notice(_) => "notice",
-            Self::Forewarning(_) => "forewarning",
         }
     }
 }

@@ -12,18 +12,11 @@ use std::time::Duration;
 use crate::arbiter::{Answer, Query, Question};
 use crate::context::{Asker, Context};
 use crate::id::{InboxId, NodeId};
-use crate::limits::{BEAT, HURRY, ms};
 use crate::marks::Mark;
-use crate::time::Time;
-
-/// By now a pulse has gone unanswered. One lost datagram is enough for suspicion, but not for a bid.
-const PULSE_MISSED: Duration = ms(350);
-/// How much longer a node waits that reaches no other: long enough for its rival to bid first, which
-/// goes on hearing a node that is only deaf until their link gives up.
-const HANDICAP: Duration = ms(2_000);
+use crate::timing::{FAST_TICK, ISOLATED_HANDICAP, SUSPECT_ELECTION, TICK};
 
 #[derive(Default)]
-pub(super) struct Candidacy {
+pub(super) struct Election {
     bids: Vec<(Question, Bid)>,
 }
 
@@ -39,16 +32,18 @@ enum Bid {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Result {
+pub(super) enum Outcome {
     Open,
     Won,
     /// To that node.
     Lost(NodeId),
+    /// The arbiter has forgotten the question's era, so there will never be a verdict.
+    Refused,
 }
 
-impl Candidacy {
+impl Election {
     /// Whether this node has asked any of the questions that count.
-    pub fn has_asked(&self, questions: &[Question]) -> bool {
+    pub fn is_open(&self, questions: &[Question]) -> bool {
         self.bids.iter().any(|(question, _)| questions.contains(question))
     }
 
@@ -75,53 +70,59 @@ impl Candidacy {
         inbox: InboxId,
         questions: &[Question],
         overdue: bool,
-    ) -> Result {
+    ) -> Outcome {
         self.bids.retain(|(question, _)| questions.contains(question));
         if questions.is_empty() || (self.bids.is_empty() && !overdue) {
-            return Result::Open;
+            return Outcome::Open;
         }
-        cx.hurry();
+        cx.tick_soon();
         for &question in questions {
             match self.bids.iter().position(|(asked, _)| *asked == question) {
                 Some(at) => match self.bids[at].1 {
                     Bid::Won => continue,
-                    Bid::Lost(winner) => return Result::Lost(winner),
-                    Bid::Asking | Bid::Refused => return Result::Open,
+                    Bid::Lost(winner) => return Outcome::Lost(winner),
+                    Bid::Asking => return Outcome::Open,
+                    Bid::Refused => return Outcome::Refused,
                     Bid::Unanswered => self.bids[at].1 = Bid::Asking,
                 },
                 None => self.bids.push((question, Bid::Asking)),
             }
             cx.ask(Asker::Inbox(inbox, question), Query::Propose(question));
-            return Result::Open;
+            return Outcome::Open;
         }
-        Result::Won
+        Outcome::Won
     }
 }
 
-/// Whether to bid against a rival that fell silent at `since`, and is given `patience` unless it
-/// is `suspected`.
+/// Keeps heartbeats going with a rival's node, and returns for how long it has been silent.
+pub(super) fn silence(cx: &mut Context, rival: NodeId) -> Duration {
+    cx.heartbeat(rival, TICK / 2)
+}
+
+/// Whether to bid against a rival that has been silent for this long, and is given `patience`
+/// unless it is `suspected`.
 ///
-/// A node that reaches only the arbiter would win the inbox for nobody. So it takes a witness to bid
-/// on time: some node that has answered since the rival stopped.
+/// A node that reaches only the arbiter would win the inbox for nobody. So it bids on time only if
+/// some node has been heard since the rival stopped.
 pub(super) fn is_overdue(
     cx: &mut Context,
-    since: Time,
+    silence: Duration,
     patience: Duration,
     suspected: bool,
 ) -> bool {
-    let silence = cx.now.since(since);
-    let due = if suspected { PULSE_MISSED.max(patience / 3) } else { patience };
-    // It makes ready a beat early, or the rivals' ticks would decide which of them bids first.
-    if silence < PULSE_MISSED.max(due - BEAT) || !cx.may_suspect() {
+    let due = if suspected { SUSPECT_ELECTION } else { patience };
+    // It makes ready a tick early, or the rivals' ticks would decide which of them bids first.
+    if silence + TICK < due || silence <= TICK {
         return false;
     }
-    cx.hurry();
-    if silence >= patience + HANDICAP || cx.peers.is_in_touch_with_any(since + PULSE_MISSED) {
+    cx.tick_soon();
+    let lately = cx.now - silence + SUSPECT_ELECTION;
+    if silence >= patience + ISOLATED_HANDICAP || cx.peers.has_heard_any_since(lately) {
         return silence >= due;
     }
-    let turn = (silence.as_millis() / HURRY.as_millis()) as usize;
+    let turn = (silence.as_millis() / FAST_TICK.as_millis()) as usize;
     if let Some(at) = turn.checked_rem(cx.buddies.ranked().len()) {
-        cx.probe(cx.buddies.ranked()[at]);
+        cx.ping(cx.buddies.ranked()[at]);
     }
     false
 }

@@ -1,0 +1,60 @@
+//! Answers the holders that ask after a reference: here, left for another node, or gone.
+//!
+//! "Gone" takes the reference's seat away for good. So while the reference may be on its way to or
+//! from this node, the question is held until this node knows.
+
+use std::mem::take;
+
+use crate::context::Context;
+use crate::endpoints::Endpoints;
+use crate::id::{InboxId, NodeId};
+use crate::marks::Mark;
+use crate::moving::Moves;
+use crate::wire::{Address, Message, Party, ToInbox};
+
+/// Those that are held. They are put again on every tick, since no write waits for one.
+#[derive(Default)]
+pub(crate) struct Questions(Vec<Question>);
+
+pub(crate) struct Question {
+    pub inbox: InboxId,
+    pub party: Party,
+    /// The asker's.
+    pub address: Address,
+}
+
+impl Questions {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn put(
+        &mut self,
+        cx: &mut Context,
+        endpoints: &mut Endpoints,
+        moves: &Moves,
+        question: Question,
+    ) {
+        let Question { inbox, party, address } = question;
+        if endpoints.references.on_question(cx, inbox, party, address) {
+            return;
+        }
+        if moves.may_bring(party.reference)
+            || endpoints.inboxes.may_carry(party.reference, party.epoch.keeper)
+        {
+            cx.mark(Mark::QuestionHeld);
+            cx.tick_soon();
+            return self.0.push(question);
+        }
+        cx.send(address.node, Message::ToInbox { inbox, from: party, body: ToInbox::Gone });
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, endpoints: &mut Endpoints, moves: &Moves) {
+        take(&mut self.0).into_iter().for_each(|held| self.put(cx, endpoints, moves, held));
+    }
+
+    /// The node will ask again, or is lost.
+    pub fn drop_those_of(&mut self, node: NodeId) {
+        self.0.retain(|held| held.address.node != node);
+    }
+}

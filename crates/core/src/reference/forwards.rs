@@ -1,0 +1,112 @@
+//! Where references have gone that were on this node.
+//!
+//! A seat names this node until its inbox learns better, and only this node can say where to ask
+//! next. So a forward stays until the inbox has recorded the new place, or the reference is known
+//! to have attached from there.
+
+use std::collections::BTreeMap;
+
+use crate::context::Context;
+use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::wire::{Address, Epoch, Message, Party, Successor, ToInbox, ToReference};
+
+#[derive(Default)]
+pub(super) struct Forwards(BTreeMap<ReferenceId, Forward>);
+
+pub(super) struct Forward {
+    pub inbox: InboxId,
+    pub hint: Address,
+    /// The last that the reference used on this node.
+    pub epoch: Epoch,
+    pub successor: Successor,
+    /// The inbox has been told, and its answer is awaited. Most moves settle before that is needed.
+    pub told: bool,
+}
+
+impl Forwards {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.0.values().map(|forward| forward.hint.node)
+    }
+
+    pub fn insert(&mut self, id: ReferenceId, forward: Forward) {
+        self.0.insert(id, forward);
+    }
+
+    pub fn remove(&mut self, id: ReferenceId) -> Option<Forward> {
+        self.0.remove(&id)
+    }
+
+    /// The reference that left in this epoch has attached from its new node.
+    pub fn drop_settled(&mut self, party: Party) {
+        if self.of(party).is_some() {
+            self.0.remove(&party.reference);
+        }
+    }
+
+    /// Tells the inbox where the reference that left in this epoch has gone, unless that was done.
+    pub fn tell(&mut self, cx: &mut Context, party: Party) {
+        if let Some(forward) = self.of(party).filter(|forward| !forward.told) {
+            forward.tell(cx, party.reference);
+        }
+    }
+
+    /// Answers the holder at `address`. Returns false if nothing is known of that reference.
+    pub fn on_question(&mut self, cx: &mut Context, party: Party, address: Address) -> bool {
+        let forward = self.0.get_mut(&party.reference);
+        let Some(forward) = forward.filter(|forward| forward.epoch >= party.epoch) else {
+            return false;
+        };
+        if address.rank() >= forward.hint.rank() {
+            forward.hint = address;
+            forward.tell(cx, party.reference);
+        }
+        true
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, to: Party, body: &ToReference) {
+        let Some(forward) = self.0.get_mut(&to.reference) else { return };
+        let answers = forward.told && forward.hint.node == from && forward.epoch == to.epoch;
+        match *body {
+            ToReference::Gone if answers => drop(self.0.remove(&to.reference)),
+            ToReference::Redirect { address } if answers => forward.follow(cx, to, address),
+            ToReference::Moved { address } if address.rank() > forward.hint.rank() => {
+                forward.follow(cx, to, address)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
+        let unanswered = |forward: &Forward| forward.told && forward.hint.node == node;
+        for (&id, forward) in self.0.iter_mut().filter(|(_, forward)| unanswered(forward)) {
+            forward.tell(cx, id);
+        }
+    }
+
+    pub fn on_lost(&mut self, node: NodeId) {
+        self.0.retain(|_, forward| !forward.told || forward.hint.node != node);
+    }
+
+    fn of(&mut self, party: Party) -> Option<&mut Forward> {
+        self.0.get_mut(&party.reference).filter(|forward| forward.epoch == party.epoch)
+    }
+}
+
+impl Forward {
+    fn follow(&mut self, cx: &mut Context, party: Party, address: Address) {
+        self.hint = address;
+        if self.told {
+            self.tell(cx, party.reference);
+        }
+    }
+
+    fn tell(&mut self, cx: &mut Context, reference: ReferenceId) {
+        self.told = true;
+        let (from, body) = (Party { reference, epoch: self.epoch }, ToInbox::Left(self.successor));
+        cx.send(self.hint.node, Message::ToInbox { inbox: self.inbox, from, body });
+    }
+}

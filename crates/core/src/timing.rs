@@ -1,0 +1,92 @@
+//! Every duration in the core.
+//!
+//! None of them loses a stream: only the mesh decides that a node is lost, and only that or a
+//! process's death ends a stream early. These decide when to ask a question, when to try another
+//! node, and when to refuse something whole.
+
+use std::time::Duration;
+
+/// The time between ticks while nothing is pressing.
+pub(crate) const TICK: Duration = ms(250);
+/// The time between ticks while something is.
+pub(crate) const FAST_TICK: Duration = ms(50);
+/// How often all state is looked over, in place of a timer for each stream.
+pub(crate) const SWEEP: Duration = ms(1_000);
+/// Between two tries of something that got no for an answer.
+pub(crate) const RETRY: Duration = ms(200);
+/// How long something is kept that only saves time: a link, a resolved name, a view of a listener.
+pub(crate) const CACHE_LIFE: Duration = ms(30_000);
+/// How long the directory keeps an address that is not published again.
+pub(crate) const DIRECTORY_LIFE: Duration = ms(3_000);
+
+/// An unanswered wake passes to the next reader after this long.
+pub(crate) const WAKE_PATIENCE: Duration = ms(30);
+/// Room that was kept for an invited writer goes to the next one after this long.
+pub(crate) const INVITATION_PATIENCE: Duration = ms(500);
+/// A node that was asked to be a mirror or a matchmaker has this long before another is asked too.
+pub(crate) const OFFER_PATIENCE: Duration = ms(300);
+/// How long a node that failed in such a role is passed over.
+pub(crate) const BACK_OFF: Duration = ms(2_000);
+/// How long a holder whose last reader has gone looks for a second node, if it reaches none.
+pub(crate) const ISOLATION_PATIENCE: Duration = ms(4_000);
+/// How long an inbox that follows only readers in messages may wait before it swaps.
+pub(crate) const SWAP_DELAY: Duration = ms(100);
+
+/// A holder starts an election when a standby's node has been silent for this long.
+pub(crate) const HOLDER_ELECTION: Duration = ms(700);
+/// A standby starts one when its holder's node has been silent for this long.
+pub(crate) const STANDBY_ELECTION: Duration = ms(1_200);
+/// Either does after this long if the mesh suspects the other as well.
+pub(crate) const SUSPECT_ELECTION: Duration = ms(400);
+/// How much longer a node waits that hears from no other node at all.
+pub(crate) const ISOLATED_HANDICAP: Duration = ms(2_000);
+
+/// The source of a sealed move asks the arbiter when the target has been silent for this long.
+pub(crate) const SOURCE_DOUBT: Duration = ms(1_000);
+/// How much longer than its source a target waits, and for how long it then stands by its question.
+pub(crate) const TARGET_HANDICAP: Duration = ms(250);
+/// A move gives a silent node only this long if it is suspected, or news of a loss is waiting.
+pub(crate) const URGENT_SILENCE: Duration = ms(200);
+/// A source says where a reference has gone if its move has not settled this long after the commit.
+pub(crate) const FORWARD_AFTER: Duration = ms(300);
+/// How long a move may hold a process's new calls back while earlier ones finish.
+pub(crate) const QUIETING_MAX: Duration = ms(200);
+/// How long a move waits for such calls, or for a standby, before it is refused as busy.
+pub(crate) const BUSY_MAX: Duration = ms(6_000);
+/// Saving and restoring a real program can be slow, but a move must end.
+pub(crate) const COPY_MAX: Duration = ms(300_000);
+/// A move stays in doubt this long at most, when neither the arbiter nor the other side will say.
+pub(crate) const DOUBT_MAX: Duration = ms(600_000);
+
+/// How long an opening by name keeps trying. It outlasts an election at the arbiter.
+pub(crate) const OPENING_PATIENCE: Duration = ms(3_000);
+/// A try that began later than this would go unanswered past the five seconds that are promised.
+pub(crate) const LAST_TRY: Duration = ms(3_800);
+/// How long the arbiter's word on a name stays in doubt after a query that went unanswered, or after
+/// the arbiter has forgotten its names. It holds those back for 4 s.
+pub(crate) const NAME_DOUBT: Duration = ms(6_000);
+/// A remembered listener that shows no live sharer for this long has its name resolved afresh.
+pub(crate) const REMEMBERED_PATIENCE: Duration = ms(700);
+/// How long word of a waiting connection is acted on. One that still waits is heard of again.
+pub(crate) const LEAD_LIFE: Duration = ms(600);
+
+const _: () = {
+    // Across a cut between the two, the inbox is to stay with its reader and the process where it was.
+    assert!(less(HOLDER_ELECTION, STANDBY_ELECTION));
+    assert!(less(SUSPECT_ELECTION, HOLDER_ELECTION) && less(URGENT_SILENCE, SOURCE_DOUBT));
+    // A heartbeat goes out on a tick, and needs time to be answered.
+    assert!(less(TICK, SUSPECT_ELECTION) && less(FAST_TICK, URGENT_SILENCE));
+    // A node that hears nobody lets both kinds of rival go first.
+    assert!(less(STANDBY_ELECTION, HOLDER_ELECTION.saturating_add(ISOLATED_HANDICAP)));
+    // What is repeated must be repeated before it is forgotten.
+    assert!(less(RETRY, LEAD_LIFE) && less(SWEEP, DIRECTORY_LIFE));
+    assert!(less(OPENING_PATIENCE, LAST_TRY) && less(QUIETING_MAX, BUSY_MAX));
+};
+
+const fn less(shorter: Duration, longer: Duration) -> bool {
+    shorter.as_millis() < longer.as_millis()
+}
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
