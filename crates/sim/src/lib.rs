@@ -23,6 +23,6 @@ pub use scenario::{End, Scenario, frames};
 pub use sweep::{Summary, replay_command, sweep};
 pub use time::{MS, Micros, SECOND};
 pub use world::{
-    Conditions, Counts, Fault, FaultId, Frames, Machine, Notice, Setup, Stage, Tally, Trace,
+    Conditions, Counts, Fault, FaultId, Frames, Impairment, Machine, Notice, Setup, Stage, Tally, Trace,
     Traffic, World,
 };

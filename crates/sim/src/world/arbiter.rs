@@ -189,7 +189,8 @@ impl Arbiter {
     }
 
     fn hears(&self, env: &Env, host: HostId) -> bool {
-        env.hosts[host].life == Life::Up && self.serves(env.hosts[host].machine)
+        let runs = matches!(env.hosts[host].life, Life::Up | Life::Busy { .. });
+        runs && self.serves(env.hosts[host].machine)
     }
 
     fn renew(&mut self, env: &mut Env, host: HostId) {

@@ -3,10 +3,10 @@
 use driftline_core::{Duty, Input, ProcessId};
 
 use super::World;
-use super::env::{Event, Life, Machine, Traffic};
+use super::env::{Event, HostId, Impairment, Life, Machine, Traffic};
 use super::processes::Stage;
 use crate::failure::Checked;
-use crate::time::{MS, SECOND};
+use crate::time::{MS, Micros, SECOND, spread};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -26,6 +26,10 @@ pub enum Fault {
     Partition(Vec<Machine>),
     /// The link between the two breaks, once.
     BreakLink(Machine, Machine),
+    /// A slow or lossy connection. Like starvation it is no fault, and excuses no loss.
+    Slow(Machine, Impairment),
+    /// The main loop runs only in short bursts, up to this far apart. Heartbeats go on.
+    Starve(Machine, Micros),
     /// The process dies, once.
     Kill(ProcessId),
     /// This machine does not reach the arbiter.
@@ -67,7 +71,7 @@ impl World {
     pub fn can_strike(&self, fault: &Fault) -> bool {
         match *fault {
             Fault::Crash(machine) | Fault::PowerLoss(machine) => self.is_alive(machine),
-            Fault::Pause(machine) => self.is_up(machine),
+            Fault::Pause(machine) | Fault::Starve(machine, _) => self.is_up(machine),
             Fault::Kill(process) => self.can_act(process),
             _ => true,
         }
@@ -87,6 +91,7 @@ impl World {
             Fault::Crash(machine) => self.bury(machine, Life::Killed),
             Fault::PowerLoss(machine) => self.bury(machine, Life::Dark),
             Fault::Pause(machine) => self.env.hosts[self.tenants[machine]].life = Life::Paused,
+            Fault::Starve(machine, _) => self.schedule(self.tenants[machine]),
             Fault::BreakLink(a, b) => {
                 self.network.sever(&mut self.env, self.tenants[a], self.tenants[b])
             }
@@ -118,6 +123,7 @@ impl World {
         match fault {
             Fault::Crash(machine) | Fault::PowerLoss(machine) => return self.restart(machine),
             Fault::Pause(machine) => self.wake(self.tenants[machine]),
+            Fault::Starve(machine, _) => self.schedule(self.tenants[machine]),
             _ => self.obstruct(&fault, -1),
         }
         self.recording.healed(self.env.now, id);
@@ -147,6 +153,29 @@ impl World {
         let death = [Fault::Crash(machine), Fault::PowerLoss(machine)];
         let id = self.faults.iter().rposition(|(fault, _)| death.contains(fault));
         self.recording.healed(self.env.now, FaultId(id.expect("only the dead restart")));
+    }
+
+    /// Lets a busy main loop go on, or stops one that is being starved.
+    pub(super) fn schedule(&mut self, host: HostId) {
+        let longest = self.faults.iter().find_map(|fault| match *fault {
+            (Fault::Starve(machine, longest), true) if self.tenants[machine] == host => {
+                Some(longest)
+            }
+            _ => None,
+        });
+        let delay = match (self.env.hosts[host].life, longest) {
+            (Life::Up, Some(longest)) => {
+                self.env.hosts[host].life = Life::Busy { since: self.env.now };
+                spread(&mut self.env.rng, longest / 8..=longest)
+            }
+            (Life::Busy { .. }, _) => {
+                self.wake(host);
+                spread(&mut self.env.rng, 2 * MS..=50 * MS)
+            }
+            (Life::Paused, Some(longest)) => longest,
+            _ => return,
+        };
+        self.env.after(delay, Event::Schedule(host));
     }
 
     fn bury(&mut self, machine: Machine, life: Life) {
@@ -181,6 +210,13 @@ impl World {
                 };
                 self.obstruct(&cut, change);
                 side.iter().for_each(|&machine| self.arbiter.cuts[machine] += change);
+            }
+            Fault::Slow(machine, impairment) => {
+                let (all, this) = (&mut self.env.impairments, (*machine, *impairment));
+                match all.iter().position(|&other| other == this).filter(|_| change < 0) {
+                    Some(place) => _ = all.remove(place),
+                    None => all.push(this),
+                }
             }
             Fault::ArbiterCut(machine) => self.arbiter.cuts[*machine] += change,
             Fault::ArbiterDown => self.arbiter.outages += change,

@@ -9,10 +9,10 @@ use driftline_core::{
 use driftline_history::MoveStep as Step;
 use driftline_transcript as transcript;
 
-use super::env::{Event, HostId, Life, Machine, Presence};
+use super::env::{Clock, Event, HostId, Life, Machine, Packet, Presence};
 use super::processes::Stage;
 use super::rules::{self, Cause};
-use super::{Notice, World, recording};
+use super::{Notice, World, meshing, recording};
 use crate::failure::{Checked, ensure};
 use crate::time::{MS, Micros, SECOND, spread};
 
@@ -53,20 +53,6 @@ impl Counts {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Clock {
-    offset: i64,
-    /// How fast it runs, in parts per million.
-    drift: i64,
-}
-
-impl Clock {
-    fn read(self, now: Micros) -> Time {
-        let now = now.cast_signed();
-        Time(self.offset + now + now * self.drift / 1_000_000)
-    }
-}
-
 impl Host {
     /// Signs wait in the socket until the next tick.
     pub fn collect(&mut self, from: NodeId, sign: Sign) {
@@ -76,7 +62,7 @@ impl Host {
     }
 
     pub fn time(&self, now: Micros) -> Time {
-        self.clock.read(now)
+        Time(self.clock.read(now))
     }
 }
 
@@ -88,20 +74,19 @@ impl World {
             let host = self.env.hosts.len();
             assert!(host < rules::HOSTS_MAX || self.is_crowd(), "this run starts too many nodes");
             let salt = if self.setup.random_ids { self.env.rng.u8(16..) } else { 0 };
-            let [low, high] = u16::try_from(host).expect("ids have room").to_le_bytes();
-            let id = NodeId(u32::from_le_bytes([low, salt, high, 0]).into());
-            self.env.hosts.push(Presence { id, machine, life: Life::Up });
+            self.env.add_host(machine, salt);
+            let id = self.env.hosts[host].id;
             self.arbiter.enrol(&self.env, host);
             self.tenants[machine] = host;
             self.note(format_args!("node {id} starts on machine {machine}"));
         }
         for host in first..self.env.hosts.len() {
-            let rng = &mut self.env.rng;
-            let clock = Clock { offset: rng.i64(-1 << 40..1 << 40), drift: rng.i64(-100..=100) };
+            let clock = self.env.hosts[host].clock;
             let (era, roster) = self.arbiter.briefing(&self.env, host);
+            self.network.boot(&mut self.env, meshing::members(&roster));
             let config =
                 Config { id: self.env.hosts[host].id, limits: self.setup.limits, era, roster };
-            let core = Node::new(clock.read(self.env.now), config);
+            let core = Node::new(Time(clock.read(self.env.now)), config);
             let (backlog, counts, signs, unlucky) = Default::default();
             self.hosts.push(Host { core, backlog, counts, clock, tick: None, signs, unlucky });
             self.plan_tick(host);
@@ -118,7 +103,7 @@ impl World {
         std::mem::take(&mut self.hosts[host].backlog)
             .into_iter()
             .for_each(|event| self.env.after(0, event));
-        self.network.stir(&mut self.env);
+        self.network.wake(&mut self.env, host);
     }
 
     pub(super) fn tick(&mut self, host: HostId) -> Checked {
@@ -136,18 +121,18 @@ impl World {
         let mut signs = std::mem::take(&mut driver.signs);
         signs.drain(..).try_for_each(|(from, sign)| self.feed(host, Input::Sign { from, sign }))?;
         self.hosts[host].signs = signs;
-        self.feed(host, Input::Tick)?;
+        self.feed_core(host, Input::Tick)?;
         let driver = &self.hosts[host];
         ensure!(
             driver.core.next_deadline() > driver.time(now),
             "bounded",
             "a tick is due again at once"
         );
-        Ok(())
+        self.deliver(host)
     }
 
     /// Gives a core one input, carries out its effects, and checks the rules.
-    pub(super) fn feed(&mut self, host: HostId, input: Input) -> Checked {
+    pub(super) fn feed_core(&mut self, host: HostId, input: Input) -> Checked {
         let Presence { id, machine, .. } = self.env.hosts[host];
         self.steps += 1;
         ensure!(self.steps < STEPS_MAX || self.is_crowd(), "bounded", "the run goes on and on");
@@ -225,15 +210,15 @@ impl World {
         match effect {
             Effect::Send { to, frame } => self.send(host, to, frame)?,
             Effect::Signal { to, sign } => self.signal(host, to, sign)?,
-            Effect::Watch(_) => {}
+            Effect::Watch(peer) => {
+                let peer = self.host_of(peer)?;
+                self.network.watch(&mut self.env, host, peer);
+            }
             Effect::Disconnect(peer) | Effect::Release(peer) => {
                 let peer = self.host_of(peer)?;
-                self.network.disconnect(&mut self.env, host, peer);
+                self.network.release(&mut self.env, host, peer);
             }
-            Effect::Revived(peer) => {
-                let peer = self.host_of(peer)?;
-                self.network.revive(&mut self.env, host, peer);
-            }
+            Effect::Revived(_) => {}
             Effect::Query { id, query } => {
                 self.hosts[host].counts.queries += 1;
                 if let Query::Propose(_) = query {
@@ -318,7 +303,7 @@ impl World {
             unlucky.push(to);
             return Ok(());
         }
-        if self.env.signs_pass(from, to) && self.env.is_alive(to) {
+        if self.env.passes(from, to, Packet::Datagram) {
             let delay = self.env.latency();
             self.env.after(delay, Event::Sign { from, to, sign });
         }
@@ -382,7 +367,7 @@ impl World {
         Ok(())
     }
 
-    fn host_of(&self, node: NodeId) -> Checked<HostId> {
+    pub(super) fn host_of(&self, node: NodeId) -> Checked<HostId> {
         ensure!(let Some(host) = self.env.host_of(node), "driver contract", "there never was a node {node}");
         Ok(host)
     }

@@ -8,13 +8,13 @@ mod duty;
 mod env;
 mod faults;
 mod host;
+mod meshing;
 mod network;
 mod processes;
 mod recording;
 mod rules;
 mod setup;
 mod trace;
-mod wire;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,7 +28,7 @@ use fastrand::Rng;
 
 use self::arbiter::Arbiter;
 use self::env::{Env, Event, HostId, Life};
-pub use self::env::{Machine, Traffic};
+pub use self::env::{Impairment, Machine, Traffic};
 pub use self::faults::{Fault, FaultId};
 pub use self::host::Counts;
 use self::host::Host;
@@ -50,7 +50,7 @@ use crate::time::Micros;
 pub struct World {
     env: Env,
     setup: Setup,
-    network: Network,
+    network: Network<Frame>,
     arbiter: Arbiter,
     hosts: Vec<Host>,
     /// The latest host on each machine.
@@ -107,7 +107,7 @@ impl World {
         let mut world = Self {
             arbiter: Arbiter::new(&mut env, setup.zones.clone()),
             env,
-            network: Network::default(),
+            network: Network::new(),
             hosts: Vec::new(),
             tenants: vec![0; machines],
             processes: Processes::default(),
@@ -147,13 +147,13 @@ impl World {
         self.env.now = at;
 
         let told = match event {
-            Event::Dial { from, to } => {
-                self.network.dial(&mut self.env, from, to);
-                None
+            Event::Network(step) => {
+                let host = self.network.step(&mut self.env, step);
+                return host.map_or(Ok(()), |host| self.deliver(host)).map(|()| true);
             }
-            Event::Wire { connection, side } => self.network.carry(&mut self.env, connection, side),
-            Event::Reset { connection, side } => {
-                self.network.reset(&mut self.env, connection, side)
+            Event::Schedule(host) => {
+                self.schedule(host);
+                None
             }
             Event::Sign { from, to, sign } => {
                 self.hosts[to].collect(self.env.hosts[from].id, sign);

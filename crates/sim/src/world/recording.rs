@@ -11,7 +11,7 @@ use driftline_history::{self as history, Nodes, Parser, Record, RecordId, Record
 use driftline_transcript::{self as transcript, Written};
 
 use super::Frames;
-use super::env::{Env, HostId, Machine, Traffic};
+use super::env::{Env, HostId, Machine, SMALL_PACKET_BYTES_MAX, Traffic};
 use super::faults::{Fault, FaultId};
 use super::setup::Setup;
 use crate::failure::{Checked, ensure};
@@ -323,7 +323,7 @@ pub(super) fn node(machine: Machine) -> history::Node {
 
 /// One fault may be up to two in the history.
 fn translate(fault: &Fault, machines: usize) -> Vec<history::Fault> {
-    use history::Fault::{ArbiterOut, Crash, Cut, Flaky, Pause};
+    use history::Fault::{ArbiterOut, Crash, Cut, DataCut, Flaky, Overload, Pause, Slow};
     let nodes = |machines: &[Machine]| machines.iter().copied().map(node).collect();
     let only = |machines: &[Machine]| Nodes::Only(nodes(machines));
     match fault {
@@ -335,7 +335,15 @@ fn translate(fault: &Fault, machines: usize) -> Vec<history::Fault> {
                 |side: &[Machine]| if isolates && side.len() > 1 { Nodes::All } else { only(side) };
             vec![Cut { from: side(from), to: side(to), one_way: *one_way }]
         }
-        Fault::Cut { from, to, .. } => vec![Flaky { from: only(from), to: only(to) }],
+        Fault::Cut { from, to, traffic: Traffic::Signs, .. } => {
+            vec![Flaky { from: only(from), to: only(to) }]
+        }
+        Fault::Cut { from, to, one_way, traffic } => {
+            let passes = if *traffic == Traffic::Large { SMALL_PACKET_BYTES_MAX as u32 } else { 0 };
+            vec![DataCut { from: only(from), to: only(to), one_way: *one_way, passes }]
+        }
+        Fault::Slow(machine, _) => vec![Slow { from: only(&[*machine]), to: Nodes::All }],
+        Fault::Starve(machine, _) => vec![Overload(only(&[*machine]))],
         Fault::Partition(side) => {
             vec![
                 Cut { from: only(side), to: Nodes::AllBut(nodes(side)), one_way: false },
