@@ -252,8 +252,6 @@ impl fmt::Display for CrowdReport {
         writeln!(f, "{:<28}{:>10}{:>14}", "a second", "mean node", "busiest node")?;
         let rows = [
             ("frames received", self.rates(|it| it.frames)),
-            ("signs of life received", self.rates(|it| it.signs)),
-            ("both", self.rates(|it| it.frames + it.signs)),
             ("queries to the arbiter", self.rates(|it| it.queries)),
         ];
         rows.iter()

@@ -299,14 +299,6 @@ impl Scenario {
         self.act(|world| world.strike(fault))
     }
 
-    /// Lets time pass in which `machine` knows that it is behind on its links.
-    pub fn run_behind(&mut self, machine: Machine, span: Micros) {
-        for _ in 0..span / (SECOND / 10) {
-            self.act(|world| world.report_behind(machine));
-            self.run(SECOND / 10);
-        }
-    }
-
     pub fn heal(&mut self, fault: FaultId) {
         self.world.heal(fault);
     }

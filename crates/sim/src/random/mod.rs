@@ -94,8 +94,6 @@ enum Action {
     /// The operator looks after the drain of this machine.
     Tend(Machine),
     Ambush,
-    /// The node has woken to a queue, as a real one does.
-    Behind(Machine),
 }
 
 impl Run<'_> {
@@ -149,10 +147,6 @@ impl Run<'_> {
                 Next::Done => {}
             },
             Action::Ambush => self.ambush()?,
-            Action::Behind(machine) if self.world.is_up(machine) => {
-                self.world.report_behind(machine)?
-            }
-            Action::Behind(_) => {}
         }
         Ok(())
     }

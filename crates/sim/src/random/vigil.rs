@@ -28,9 +28,6 @@ impl Run<'_> {
             let delay = self.rng.u64(earliest..4_500 * MS);
             self.plan(delay, Action::Ambush);
         }
-        if hazard == Hazard::Pause {
-            self.plan(length + 1, Action::Behind(victim));
-        }
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! What every part of the world shares: the time, the dice, who is up and who can reach whom.
 
-use driftline_core::{Input, NodeId, Query, QueryId, Sign};
+use driftline_core::{Input, NodeId, Query, QueryId};
 use fastrand::Rng;
 
 use super::network::Step;
@@ -83,11 +83,6 @@ pub(crate) enum Event {
     Tick(HostId),
     /// Something for a core that does not come over a link.
     Input(HostId, Box<Input>),
-    Sign {
-        from: HostId,
-        to: HostId,
-        sign: Sign,
-    },
     Network(Step),
     /// The main loop of a starved host stops, or goes on.
     Schedule(HostId),

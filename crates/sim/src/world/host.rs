@@ -3,21 +3,18 @@
 use std::ops::Range;
 
 use driftline_core::{
-    Config, Effect, Frame, Input, Mark, MoveId, MoveStep, Node, NodeId, ProcessId, Query, Sign,
-    Time,
+    Config, Effect, Frame, Input, Mark, MoveId, MoveStep, Node, NodeId, ProcessId, Query, Time,
 };
 use driftline_history::MoveStep as Step;
 use driftline_transcript as transcript;
 
-use super::env::{Clock, Event, HostId, Life, Machine, Packet, Presence};
+use super::env::{Clock, Event, HostId, Life, Machine, Presence};
 use super::processes::Stage;
 use super::rules::{self, Cause};
 use super::{Notice, World, meshing, recording};
 use crate::failure::{Checked, ensure};
 use crate::time::{MS, Micros, SECOND, spread};
 
-/// How many signs a socket's buffer holds.
-const SIGNS_MAX: usize = 256;
 /// No run needs this many inputs, unless nodes are talking in circles.
 const STEPS_MAX: u64 = 1_000_000;
 
@@ -29,38 +26,23 @@ pub(super) struct Host {
     clock: Clock,
     /// The deadline that the next tick is for, and when it comes.
     tick: Option<(Time, Micros)>,
-    signs: Vec<(NodeId, Sign)>,
-    /// The hosts to which the last sign was lost.
-    unlucky: Vec<HostId>,
 }
 
 /// What a core has received, and what it has asked of the arbiter.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
     pub frames: u64,
-    pub signs: u64,
     pub queries: u64,
 }
 
 impl Counts {
     pub fn since(self, earlier: Self) -> Self {
-        let Self { frames, signs, queries } = earlier;
-        Self {
-            frames: self.frames - frames,
-            signs: self.signs - signs,
-            queries: self.queries - queries,
-        }
+        let Self { frames, queries } = earlier;
+        Self { frames: self.frames - frames, queries: self.queries - queries }
     }
 }
 
 impl Host {
-    /// Signs wait in the socket until the next tick.
-    pub fn collect(&mut self, from: NodeId, sign: Sign) {
-        if self.signs.len() < SIGNS_MAX {
-            self.signs.push((from, sign));
-        }
-    }
-
     pub fn time(&self, now: Micros) -> Time {
         Time(self.clock.read(now))
     }
@@ -87,8 +69,8 @@ impl World {
             let config =
                 Config { id: self.env.hosts[host].id, limits: self.setup.limits, era, roster };
             let core = Node::new(Time(clock.read(self.env.now)), config);
-            let (backlog, counts, signs, unlucky) = Default::default();
-            self.hosts.push(Host { core, backlog, counts, clock, tick: None, signs, unlucky });
+            let (backlog, counts) = Default::default();
+            self.hosts.push(Host { core, backlog, counts, clock, tick: None });
             self.plan_tick(host);
         }
         self.arbiter.tell_all(&mut self.env);
@@ -118,9 +100,6 @@ impl World {
             self.plan_tick(host);
             return Ok(());
         }
-        let mut signs = std::mem::take(&mut driver.signs);
-        signs.drain(..).try_for_each(|(from, sign)| self.feed(host, Input::Sign { from, sign }))?;
-        self.hosts[host].signs = signs;
         self.feed_core(host, Input::Tick)?;
         let driver = &self.hosts[host];
         ensure!(
@@ -148,7 +127,6 @@ impl World {
         let mut effects = Vec::new();
         let driver = &mut self.hosts[host];
         driver.counts.frames += u64::from(matches!(input, Input::Frame { .. }));
-        driver.counts.signs += u64::from(matches!(input, Input::Sign { .. }));
         driver.core.handle(driver.time(self.env.now), input, &mut effects);
         for effect in &effects {
             self.trace.effect(self.env.now, id, effect);
@@ -209,16 +187,14 @@ impl World {
     fn carry_out(&mut self, host: HostId, effect: Effect) -> Checked {
         match effect {
             Effect::Send { to, frame } => self.send(host, to, frame)?,
-            Effect::Signal { to, sign } => self.signal(host, to, sign)?,
             Effect::Watch(peer) => {
                 let peer = self.host_of(peer)?;
                 self.network.watch(&mut self.env, host, peer);
             }
-            Effect::Disconnect(peer) | Effect::Release(peer) => {
+            Effect::Release(peer) => {
                 let peer = self.host_of(peer)?;
                 self.network.release(&mut self.env, host, peer);
             }
-            Effect::Revived(_) => {}
             Effect::Query { id, query } => {
                 self.hosts[host].counts.queries += 1;
                 if let Query::Propose(_) = query {
@@ -285,28 +261,6 @@ impl World {
             frame = decoded;
         }
         self.network.send(&mut self.env, host, to, frame);
-        Ok(())
-    }
-
-    fn signal(&mut self, from: HostId, to: NodeId, mut sign: Sign) -> Checked {
-        let to = self.host_of(to)?;
-        if self.env.conditions.encode {
-            let mut bytes = Vec::new();
-            sign.encode(&mut bytes);
-            ensure!(let Ok(decoded) = Sign::decode(&bytes), "encoding", "{sign:?} does not decode");
-            sign = decoded;
-        }
-        let unlucky = &mut self.hosts[from].unlucky;
-        if let Some(place) = unlucky.iter().position(|&peer| peer == to) {
-            unlucky.swap_remove(place);
-        } else if self.env.rng.f32() < self.env.conditions.sign_loss {
-            unlucky.push(to);
-            return Ok(());
-        }
-        if self.env.passes(from, to, Packet::Datagram) {
-            let delay = self.env.latency();
-            self.env.after(delay, Event::Sign { from, to, sign });
-        }
         Ok(())
     }
 

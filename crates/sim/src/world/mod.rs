@@ -155,10 +155,6 @@ impl World {
                 self.schedule(host);
                 None
             }
-            Event::Sign { from, to, sign } => {
-                self.hosts[to].collect(self.env.hosts[from].id, sign);
-                None
-            }
             Event::Query { from, id, query } => {
                 self.arbiter.receive(&mut self.env, from, id, *query);
                 None
@@ -294,11 +290,6 @@ impl World {
         self.feed(host, Input::Cancel { process, call })
     }
 
-    /// Tells a node, as its driver would, that it is behind on its links.
-    pub fn report_behind(&mut self, machine: Machine) -> Checked {
-        self.feed(self.tenants[machine], Input::Behind)
-    }
-
     /// Asks the node where the process last ran, which must be up, to move it. Returns the tag.
     pub fn ask_move(&mut self, process: ProcessId, to: Machine) -> Checked<u64> {
         let (source, target) = (self.process(process).host, self.tenants[to]);
@@ -377,7 +368,7 @@ impl World {
             for inbox in driver.core.inboxes() {
                 self.trace.line(now, node, format_args!("has {inbox:?}"));
             }
-            for reference in driver.core.references(driver.time(now)) {
+            for reference in driver.core.references() {
                 self.trace.line(now, node, format_args!("has {reference:?}"));
             }
         }

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use driftline_core::{
-    CallError, CopyView, DEADLINE, Effect, InboxId, Input, Interest, Limits, Node, Place, Query,
-    ReferenceId, Reply, Request, Status, Usage,
+    CallError, CopyView, Effect, Frame, InboxId, Input, Interest, Limits, Node, Place, Query,
+    Reply, Request, Status, Usage,
 };
 use driftline_history::{RecordId, Records};
 
@@ -17,7 +17,6 @@ use super::host::Host;
 use super::recording::identify;
 use super::setup::Setup;
 use crate::failure::{Checked, ensure};
-use crate::time::{MS, Micros};
 
 pub(super) struct Rules {
     limits: Limits,
@@ -41,8 +40,6 @@ pub(super) struct Rules {
 #[derive(Default)]
 struct Picture {
     usage: Usage,
-    /// The references that were past their deadline at the last tick, and since when that is known.
-    overdue: Vec<(ReferenceId, Micros)>,
     /// With their terms.
     inboxes: Vec<(InboxId, u32)>,
     copies: Vec<(RecordId, InboxId, Place)>,
@@ -70,19 +67,16 @@ struct Write {
 /// As much of an input as the rules care about.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Cause {
-    /// A sign or a tick that led to nothing but signs.
-    Quiet {
-        tick: bool,
-    },
-    Tick,
+    /// A tick or a heartbeat that led to nothing but heartbeats.
+    Quiet,
     Other,
 }
 
 impl Cause {
     pub fn of(input: &Input) -> Self {
         match input {
-            Input::Sign { .. } => Self::Quiet { tick: false },
-            Input::Tick => Self::Quiet { tick: true },
+            Input::Frame { frame, .. } if is_heartbeat(frame) => Self::Quiet,
+            Input::Tick => Self::Quiet,
             _ => Self::Other,
         }
     }
@@ -138,12 +132,8 @@ impl Rules {
                 _ => {}
             }
         }
-        let quiet = effects.iter().all(|effect| matches!(effect, Effect::Signal { .. }));
-        Ok(match cause {
-            Cause::Quiet { tick: true } if !quiet => Cause::Tick,
-            Cause::Quiet { tick: false } if !quiet => Cause::Other,
-            _ => cause,
-        })
+        let quiet = |it: &Effect| matches!(it, Effect::Send { frame, .. } if is_heartbeat(frame));
+        Ok(if effects.iter().all(quiet) { cause } else { Cause::Other })
     }
 
     pub fn completed(
@@ -162,17 +152,11 @@ impl Rules {
     }
 
     pub fn judge_state(&mut self, env: &Env, host: HostId, driver: &Host, cause: Cause) -> Checked {
-        if cause == (Cause::Quiet { tick: false }) {
-            return Ok(());
-        }
         self.pictures.resize_with(env.hosts.len(), Picture::default);
         let core = &driver.core;
         let usage = core.usage();
-        if matches!(cause, Cause::Tick | Cause::Quiet { .. }) && usage.references > 0 {
-            self.pictures[host].check_countdowns(env, driver)?;
-        }
         if std::mem::replace(&mut self.pictures[host].usage, usage) == usage
-            && matches!(cause, Cause::Quiet { .. })
+            && cause == Cause::Quiet
         {
             return Ok(());
         }
@@ -222,7 +206,7 @@ impl Rules {
             ensure!(!alone, "two copies", "{record:?} never got its second copy back: {write:x?}");
         }
         for (_, driver) in hosts.iter().enumerate().filter(|&(host, _)| env.is_alive(host)) {
-            for reference in driver.core.references(driver.time(env.now)) {
+            for reference in driver.core.references() {
                 ensure!(
                     reference.attached || reference.failed,
                     "progress",
@@ -297,27 +281,8 @@ impl Rules {
     }
 }
 
-impl Picture {
-    /// Attached or counting down. One that comes out of a move past its deadline gets until the next beat.
-    fn check_countdowns(&mut self, env: &Env, driver: &Host) -> Checked {
-        let before = std::mem::take(&mut self.overdue);
-        for reference in driver.core.references(driver.time(env.now)) {
-            if !reference.failed && reference.out_of_touch > DEADLINE {
-                let since = before
-                    .iter()
-                    .find(|(id, _)| *id == reference.id)
-                    .map_or(env.now, |known| known.1);
-                let node = driver.core.id();
-                ensure!(
-                    env.now - since < 250 * MS,
-                    "attached or counting down",
-                    "node {node} has {reference:?}"
-                );
-                self.overdue.push((reference.id, since));
-            }
-        }
-        Ok(())
-    }
+fn is_heartbeat(frame: &Frame) -> bool {
+    matches!(frame.kind(), "ping" | "pong")
 }
 
 fn living(env: &Env) -> Hosts {

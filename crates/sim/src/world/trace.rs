@@ -31,7 +31,6 @@ impl Trace {
         let text = match input {
             Input::Tick => return,
             Input::Frame { from, frame } => format!("<- {from} {frame:?}"),
-            Input::Sign { from, sign } => format!("<~ {from} {sign:?}"),
             Input::Call { process, call } => {
                 let timeout = call.timeout.map(|span| format!(" for {span:?}")).unwrap_or_default();
                 format!("{process} #{} calls {:?}{timeout}", call.id.0, call.request)
@@ -47,7 +46,6 @@ impl Trace {
         }
         let text = match effect {
             Effect::Send { to, frame } => format!("-> {to} {frame:?}"),
-            Effect::Signal { to, .. } => format!("~> {to}"),
             Effect::Complete { process, call, result } => {
                 format!("{process} #{} gets {result:?}", call.0)
             }

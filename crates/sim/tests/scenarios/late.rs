@@ -24,7 +24,7 @@ fn waking_to_a_queue_restarts_no_countdown() {
     let limit = s.now() + PROMISED;
     s.run(SECOND);
     s.endure(Fault::Pause(1), 2 * SECOND);
-    s.run_behind(1, SECOND / 10);
+    s.run(SECOND / 10);
     assert_eq!(s.within(limit - s.now(), read), Err(CallError::WriterLost));
 }
 
@@ -36,7 +36,7 @@ fn a_busy_node_does_not_count_on_the_node_that_a_lost_writer_had_left() {
     s.stop_before(frames("commit"));
     s.strike(Fault::PowerLoss(2));
     s.run(SECOND);
-    s.run_behind(1, PROMISED - SECOND);
+    s.run(PROMISED - SECOND);
     assert_eq!(s.poll(read), Some(&Err(CallError::WriterLost)));
 }
 

@@ -88,7 +88,7 @@ fn attach_behind_a_queue() -> (Scenario, [End; 2], [CallId; 2]) {
     let (mut s, ends, losses) = idle_pipe();
     s.hold(frames("attach"));
     s.start_move(ends[0].process, 2);
-    s.run_behind(1, 8 * SECOND);
+    s.run(8 * SECOND);
     (s, ends, losses)
 }
 
@@ -107,7 +107,7 @@ fn a_seat_waits_for_an_attach_from_a_busy_stranger() {
     let (mut s, [writer, reader], losses) = idle_pipe();
     s.hold(frames("attach"));
     s.start_move(writer.process, 2);
-    s.run_behind(2, 8 * SECOND);
+    s.run(8 * SECOND);
     s.release_all();
     s.write(writer, 24).unwrap();
     assert_eq!(s.read(reader, 64), Ok(24));
@@ -119,7 +119,7 @@ fn a_busy_stranger_that_dies_is_reported_in_time() {
     let (mut s, ends, losses) = idle_pipe();
     s.hold(frames("attach"));
     s.start_move(ends[0].process, 2);
-    s.run_behind(2, 8 * SECOND);
+    s.run(8 * SECOND);
     s.strike(Fault::PowerLoss(2));
     assert_told(&mut s, &losses[1..]);
 }
@@ -132,7 +132,7 @@ fn a_slow_attach_does_not_trouble_the_directory() {
         s.hold(frames("attach"));
         s.start_move(ends[mover].process, 2);
         if says_so {
-            s.run_behind(2, 3 * SECOND)
+            s.run(3 * SECOND)
         } else {
             s.run(600 * MS)
         }
@@ -191,7 +191,7 @@ fn move_that_crawls(mover: usize) -> (Scenario, [End; 2], [CallId; 2]) {
     s.strike(Fault::ArbiterMute);
     s.hold(frames("prepared"));
     s.start_move(ends[mover].process, 2);
-    s.run_behind(mover, 7 * SECOND);
+    s.run(7 * SECOND);
     (s, ends, losses)
 }
 
@@ -200,7 +200,7 @@ fn streams_wait_for_a_move_that_crawls() {
     for mover in [0, 1] {
         let (mut s, [writer, reader], losses) = move_that_crawls(mover);
         s.release_all();
-        s.run_behind(mover, 2 * SECOND);
+        s.run(2 * SECOND);
         s.write(writer, 24).unwrap();
         assert_eq!(s.read(reader, 64), Ok(24));
         assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
@@ -223,11 +223,11 @@ fn a_crawling_move_whose_target_dies_is_reported_in_time() {
     for (mover, restarts) in [(0, false), (1, false), (1, true)] {
         let (mut s, _, losses) = move_that_crawls(mover);
         let death = s.strike(Fault::Crash(2));
-        s.run_behind(mover, 3 * SECOND);
+        s.run(3 * SECOND);
         if restarts {
             s.heal(death);
         }
-        s.run_behind(mover, PROMISED - 3 * SECOND);
+        s.run(PROMISED - 3 * SECOND);
         assert!(s.poll(losses[1 - mover]).is_some(), "{mover} moved; restarts: {restarts}");
     }
 }
@@ -249,7 +249,7 @@ fn an_inbox_does_not_wait_on_a_busy_node_for_a_writer_that_it_has_never_heard() 
     s.hold(frames("detach"));
     s.run(PROMPT);
     s.strike(Fault::Crash(2));
-    s.run_behind(0, PROMISED);
+    s.run(PROMISED);
     assert!(s.poll(loss).is_some());
 }
 
@@ -257,10 +257,10 @@ fn an_inbox_does_not_wait_on_a_busy_node_for_a_writer_that_it_has_never_heard() 
 fn a_large_seal_waits_for_a_node_that_is_behind() {
     let (mut s, [writer, reader], _) = idle_pipe();
     s.write(writer, 200_000).unwrap();
-    s.run_behind(1, SECOND);
+    s.run(SECOND);
     let seals = s.delivered(frames("seal"));
     let tag = s.start_move(reader.process, 2);
-    s.run_behind(1, 2 * SECOND);
+    s.run(2 * SECOND);
     assert_eq!(s.delivered(frames("seal")), seals);
     assert_eq!(s.outcome(tag), MoveOutcome::Completed);
 }
