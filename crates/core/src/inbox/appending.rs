@@ -169,6 +169,7 @@ impl Holder {
         // A failover could still bring the last reader back, and others could then join by the name.
         let revocable = self.ledger.was_named()
             && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left));
+        let vanished = self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Vanished));
         // With no second node to be had, a write that may have been read can be neither saved nor refused.
         let overdue = self.ledger.ending().is_some()
             && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= ISOLATION_PATIENCE
@@ -185,7 +186,8 @@ impl Holder {
             };
             // "Broken" tells the writer that the rest is refused, so all that was read comes first.
             let known = |&ending: &Ending| {
-                ending == Ending::Lost || writing.saved >= writing.begun && !revocable
+                !vanished
+                    && (ending == Ending::Lost || writing.saved >= writing.begun && !revocable)
             };
             let ending = self.ledger.ending().filter(known).or(overdue.then_some(Ending::Lost));
             let released = writing.released().min(self.replication.releasable(writer));

@@ -83,8 +83,9 @@ impl Holder {
         match body {
             _ if !seat.heeds(node, from.epoch) => cx.mark(Mark::StaleEpochIgnored),
             ToInbox::Gone => {
-                self.detach(id);
-                self.remove(cx, id, true)
+                if self.unseat(cx, id, true) {
+                    self.replication.defer(Sequel::Vanished);
+                }
             }
             ToInbox::Withdraw => self.apply(cx, Command::Withdraw { writer: id }),
             // It need not attach again to say so. A deposed holder may lack the close, and stays silent.
@@ -140,6 +141,7 @@ impl Holder {
             match sequel {
                 Sequel::Read(writer, _) => self.receipts.push(writer),
                 Sequel::Custody(parcel, custody) => self.raise_custody(cx, parcel, custody),
+                Sequel::Vanished => self.announce_losses(cx),
                 Sequel::Left => {
                     if self.ledger.ending().is_some() {
                         self.receipts.extend(self.ledger.seats.keys());
@@ -185,7 +187,7 @@ impl Holder {
                     self.raise_custody(cx, parcel.clone(), read)
                 }
                 Sequel::Custody(ref parcel, _) => self.raise_custody(cx, parcel.clone(), custody),
-                Sequel::Read(..) | Sequel::Left => {}
+                Sequel::Read(..) | Sequel::Left | Sequel::Vanished => {}
             }
         }
         for parcel in self.ledger.parcels() {
@@ -326,6 +328,13 @@ impl Holder {
 
     /// News of a loss does not wait for the standby: it must not be late, and it takes nothing back.
     pub(super) fn remove(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) {
+        if self.unseat(cx, id, lost) {
+            self.announce_losses(cx);
+        }
+    }
+
+    /// Returns whether that is news to the other references.
+    fn unseat(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) -> bool {
         let (before, ending) = (self.ledger.losses(), self.ledger.ending());
         self.forget_turns(id);
         self.apply(cx, Command::Remove { reference: id, lost });
@@ -333,12 +342,14 @@ impl Holder {
         if losses.set_aside > before.set_aside {
             cx.mark(Mark::GrantSetAside);
         }
-        if losses == before && self.ledger.ending() == ending {
-            return;
-        }
         if self.ledger.ending() != ending {
             self.acknowledge_all(cx);
         }
+        losses != before || self.ledger.ending() != ending
+    }
+
+    fn announce_losses(&mut self, cx: &mut Context) {
+        let losses = self.ledger.losses();
         for (id, seat) in self.ledger.seats.iter() {
             match seat.direction() {
                 Direction::Read => self.tell(cx, id, ToReference::Notice(losses)),

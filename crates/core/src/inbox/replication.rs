@@ -46,6 +46,9 @@ pub(super) enum Sequel {
     Custody(Parcel, Custody),
     /// A reader has left. If it was the last, the writers may be told that the pipe is broken.
     Left,
+    /// A node knows nothing of a reference. A holder that has been deposed hears that even of one
+    /// which closed in good order at its successor, so the loss is news only once a standby agrees.
+    Vanished,
 }
 
 pub(super) struct Member {

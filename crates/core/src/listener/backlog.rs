@@ -195,8 +195,10 @@ impl Backlog {
         while let Some(&Waiting { caller, serial, doubtful, .. }) = self.waiting.front()
             && let Some((from, to)) = self.denial(cx, serial)
         {
-            if from.max(serial) > to {
-                return self.canvass(cx);
+            let from = from.max(serial);
+            if from > to {
+                let is_behind = |desk: &DeskView| desk.word.is_some_and(|word| word.to < from);
+                return self.seek_at(cx, 1, is_behind);
             }
             cx.mark(Mark::ConnectionRefused);
             cx.raise(Event::ConnectionRefused { caller, doubtful: doubtful && self.hope < serial });
@@ -230,10 +232,14 @@ impl Backlog {
         // this node is behind. Twice a fair share leaves room for desks whose stations are busy.
         let staffed = self.desks.iter().filter(|desk| desk.may_be_staffed()).count();
         let share = (2 * self.waiting.len()).div_ceil(staffed.max(2));
+        self.seek_at(cx, share as u32, |_| true);
+    }
+
+    /// A desk that is slow is not asked again, which would only add to its queue.
+    fn seek_at(&mut self, cx: &mut Context, waiting: u32, chosen: impl Fn(&DeskView) -> bool) {
         for at in 0..self.desks.len() {
-            // A desk that is slow is not asked again, which would only add to its queue.
-            if self.desks[at].unanswered.is_none() {
-                self.seek(cx, at, share as u32);
+            if self.desks[at].unanswered.is_none() && chosen(&self.desks[at]) {
+                self.seek(cx, at, waiting);
             }
         }
     }

@@ -99,7 +99,7 @@ impl Doubt {
     fn new(cx: &mut Context, id: MoveId, process: ProcessId) -> Self {
         cx.mark(if id.0.birth == cx.id { Mark::SourceAsked } else { Mark::TargetAsked });
         cx.effects.push(Effect::MoveStep { id, process, step: MoveStep::Asked });
-        cx.tick_by(cx.now);
+        cx.tick_soon();
         Self { since: cx.now, asked: false, futile: false, said: Time::LONG_AGO, forsaken: false }
     }
 

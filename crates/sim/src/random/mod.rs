@@ -207,7 +207,7 @@ impl Run<'_> {
         let hazard = hazards[self.rng.usize(..hazards.len())];
         let length = hazard.length(&mut self.rng, *weather);
         if self.profile.vigil {
-            self.keep_vigil(hazard, machines[0], length)?;
+            self.keep_vigil()?;
         }
         for fault in hazard.faults(&mut self.rng, self.world, &setup.zones, machines) {
             if self.world.can_strike(&fault) {

@@ -5,16 +5,10 @@ use super::program::{Deed, Op};
 use super::{Action, Run};
 use crate::failure::Checked;
 use crate::time::{MS, Micros};
-use crate::world::Machine;
 
 impl Run<'_> {
-    /// Comes just before `hazard` strikes `victim` for `length`.
-    pub(super) fn keep_vigil(
-        &mut self,
-        hazard: Hazard,
-        victim: Machine,
-        length: Micros,
-    ) -> Checked {
+    /// Comes just before a fault.
+    pub(super) fn keep_vigil(&mut self) -> Checked {
         let living = self.world.living();
         let held = living.flat_map(|(id, process)| process.usable().map(move |(on, _)| (id, on)));
         for (process, on) in held.collect::<Vec<_>>() {

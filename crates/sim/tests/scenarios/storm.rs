@@ -40,6 +40,6 @@ fn order_and_delivery_hold_with_every_push_lost() {
 
 /// How many senders believe the inbox to be elsewhere than on `holder`.
 fn stale(s: &Scenario, holder: Machine) -> usize {
-    let references = (0..FIRST_STOP).flat_map(|machine| s.node(machine).references(Time(0)));
+    let references = (0..FIRST_STOP).flat_map(|machine| s.node(machine).references());
     references.filter(|reference| reference.holder != s.node(holder).id()).count()
 }
