@@ -28,7 +28,7 @@ pub fn cores(bytes: &[u8]) {
     }
     cluster.pass(Duration::from_millis(500), 12);
     for node in &cluster.nodes {
-        _ = (node.processes(), node.inboxes(), node.references(cluster.now));
+        _ = (node.processes(), node.inboxes(), node.references());
         _ = (node.copies(), node.usage());
     }
 }
@@ -107,7 +107,11 @@ impl Cluster {
             14 => self.muted = choices.flag().then_some(from),
             _ => match choices.below(4) {
                 0 => self.give(host, Input::Kill(process)),
-                1 => self.give(to, Input::LinkReset(id(from))),
+                1 if from != to => {
+                    use PeerEvent::{Cleared, Lost, Reset, Suspected};
+                    let event = [Reset, Lost, Suspected, Cleared][usize::from(subject / 64)];
+                    self.give(to, Input::Peer { node: id(from), event });
+                }
                 2 => self.give(to, Input::Reregistered),
                 _ => _ = self.queue.remove(from),
             },
@@ -148,9 +152,8 @@ impl Cluster {
     fn carry_out(&mut self, node: usize, effect: Effect) {
         let from = id(node);
         let (to, input) = match effect {
-            Effect::Send { .. } | Effect::Signal { .. } if self.muted == Some(node) => return,
+            Effect::Send { .. } if self.muted == Some(node) => return,
             Effect::Send { to, frame } => (to, Input::Frame { from, frame }),
-            Effect::Signal { to, sign } => (to, Input::Sign { from, sign }),
             Effect::Query { id, query } => {
                 (from, Input::Answer { query: id, answer: self.answer(from, query) })
             }

@@ -11,25 +11,26 @@ mod local;
 use std::io::Write;
 use std::time::Duration;
 
-use driftline_core::{Frame, Sign};
+use driftline_core::Frame;
 use driftline_history::Event;
 use driftline_lab::workload::Workload;
+use driftline_mesh::Datagram;
 
 pub use cores::cores;
 pub use driftline_arbiter::fuzzing::arbiter;
 pub use driftline_node::fuzzing::{control, datagram, link};
 pub use local::local;
 
-/// What a frame or a sign decodes to must survive being sent on.
+/// What a frame or a datagram decodes to must survive being sent on.
 pub fn frame(bytes: &[u8]) {
     let (mut once, mut twice) = (Vec::new(), Vec::new());
     if let Ok(frame) = Frame::decode(bytes) {
         _ = (frame.kind(), frame.lane(), frame.inbox(), frame.payload_bytes());
         frame.encode(&mut once);
         Frame::decode(&once).expect("an encoded frame decodes").encode(&mut twice);
-    } else if let Ok(sign) = Sign::decode(bytes) {
-        sign.encode(&mut once);
-        Sign::decode(&once).expect("an encoded sign decodes").encode(&mut twice);
+    } else if let Ok(datagram) = Datagram::decode(bytes) {
+        datagram.encode(&mut once);
+        Datagram::decode(&once).expect("an encoded datagram decodes").encode(&mut twice);
     }
     assert_eq!(once, twice);
 }

@@ -1,6 +1,6 @@
-//! Changes one number in a frame or a sign that a node has yet to send.
+//! Changes one number in a frame that a node has yet to send.
 
-use driftline_core::{Frame, Input, Sign};
+use driftline_core::{Frame, Input};
 
 use crate::choices::Choices;
 
@@ -37,12 +37,8 @@ impl Lie {
 
     /// True if this was the message that it waited for.
     pub fn tell(&mut self, input: &mut Input) -> bool {
-        let kind = match input {
-            Input::Frame { frame, .. } => frame.kind(),
-            Input::Sign { .. } => "sign",
-            _ => return false,
-        };
-        if !self.kinds.is_empty() && !self.kinds.contains(&kind) {
+        let Input::Frame { frame, .. } = input else { return false };
+        if !self.kinds.is_empty() && !self.kinds.contains(&frame.kind()) {
             return false;
         }
         if self.after > 0 {
@@ -50,13 +46,8 @@ impl Lie {
             return false;
         }
         let mut bytes = Vec::new();
-        if let Input::Frame { frame, .. } = input {
-            frame.encode(&mut bytes);
-            _ = Frame::decode(&self.alter(bytes)).map(|altered| *frame = altered);
-        } else if let Input::Sign { sign, .. } = input {
-            sign.encode(&mut bytes);
-            _ = Sign::decode(&self.alter(bytes)).map(|altered| *sign = altered);
-        }
+        frame.encode(&mut bytes);
+        _ = Frame::decode(&self.alter(bytes)).map(|altered| *frame = altered);
         true
     }
 

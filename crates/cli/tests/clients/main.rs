@@ -17,6 +17,7 @@ mod hand;
 mod hostile;
 mod losses;
 mod moves;
+mod networks;
 mod programs;
 mod python;
 mod rig;
@@ -54,6 +55,7 @@ fn main() -> std::io::Result<()> {
         hostile::TESTS,
         losses::TESTS,
         moves::TESTS,
+        networks::TESTS,
         python::TESTS,
         security::certificates::TESTS,
         security::confinement::TESTS,

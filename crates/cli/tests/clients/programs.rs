@@ -11,6 +11,7 @@ pub fn run(role: &str) -> io::Result<()> {
     match role {
         "relay" => driftline_client::run::<Relay>(),
         "server" => driftline_client::run::<Server>(),
+        "large writer" => driftline_client::run::<LargeWriter>(),
         "lingerer" => {
             let words = Node::connect()?.open_fifo("last words", Direction::Write)?;
             words.send(b"saved")?;
@@ -95,6 +96,27 @@ impl Movable for Relay {
             }
             _ => Ok(restored),
         }
+    }
+}
+
+/// Makes one write of the largest size, and ends.
+#[derive(Serialize, Deserialize)]
+struct LargeWriter(Stream);
+
+impl Movable for LargeWriter {
+    type Outcome = ();
+
+    fn start(node: &Node) -> io::Result<Self> {
+        let [to] = node.inherited().try_into().unwrap();
+        Ok(Self(to.into()))
+    }
+
+    fn step(&self, _: &Node) -> io::Result<()> {
+        Ok(self.0.send(&crate::rig::pattern(driftline_local::DATA_BYTES_MAX))?)
+    }
+
+    fn apply(&mut self, (): ()) -> ControlFlow<()> {
+        ControlFlow::Break(())
     }
 }
 

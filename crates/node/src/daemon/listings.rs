@@ -34,7 +34,7 @@ impl Daemon {
 
     pub(super) fn list_references(&self, caller: &Owner, after: Option<Id>) -> Page<ReferenceView> {
         let may_see = self.sight_of(caller);
-        let views = self.core.references_after(self.clock.now(), after.map(ReferenceId));
+        let views = self.core.references_after(after.map(ReferenceId));
         page(views.map(|view| (view.id.0, may_see(view.process).then_some(view))))
     }
 

@@ -1,7 +1,7 @@
 //! The event loop: it gives the core its inputs, and carries out its effects.
 //!
 //! Each kind of work gets a bounded slice of every turn, and what is left over waits for the next.
-//! So no flood of one kind can delay ticks and signs of life, and a busy node stays visibly alive.
+//! So no flood of one kind can starve another. That the node is alive is said by the heartbeat thread.
 
 mod drain;
 mod listings;
@@ -16,7 +16,7 @@ use std::io::{self, ErrorKind};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use driftline_core::{Effect, Input, Node, Sign};
+use driftline_core::{Effect, Input, Node};
 use mio::{Events, Poll};
 
 use self::drain::Evacuation;
@@ -40,12 +40,12 @@ const EVENTS_PER_TURN: usize = 256;
 const BEHIND: Duration = Duration::from_millis(20);
 /// ...except for one turn in this long, so that nothing starves.
 const CLOSED_FOR_MAX: Duration = Duration::from_millis(500);
-/// From here on its peers are told to be patient.
-const FAR_BEHIND: Duration = Duration::from_millis(150);
+/// Handshakes go a step a turn, and put the node behind only once they have waited this long.
+const GREETINGS_BEHIND: Duration = Duration::from_millis(150);
 const CHORES_GAP: Duration = Duration::from_secs(1);
 /// Without trimming, a node's memory would only ever rise, to that of its worst moment.
 const TRIM_GAP: Duration = Duration::from_secs(30);
-/// A trim takes milliseconds of CPU in one piece, which on a starved node are seconds of silence.
+/// A trim takes milliseconds of CPU in one piece, which on a starved node are seconds of waiting.
 /// So it waits until no turn has been slow for this long.
 const TRIM_AFTER_CALM: Duration = Duration::from_secs(5);
 
@@ -57,7 +57,6 @@ pub(crate) struct Daemon {
     clock: Clock,
     peers: Peers,
     links: Links,
-    signs: Vec<(driftline_core::NodeId, Vec<u8>)>,
     host: Host,
     turnstile: Turnstile,
     /// Only while the node drains.
@@ -217,11 +216,11 @@ impl Daemon {
         });
     }
 
-    /// What waits on a link has a deadline running on another node, and is bounded by its windows.
+    /// What waits on a link finishes work that was already begun, and is bounded by its windows.
     /// What programs and outside clients would start is neither, so that is what gives way.
     fn is_open_to_new_work(&mut self) -> bool {
         let now = Instant::now();
-        let greeting = self.links.greeting_since().filter(|&since| now - since > FAR_BEHIND);
+        let greeting = self.links.greeting_since().filter(|&since| now - since > GREETINGS_BEHIND);
         let waiting = self.links.waiting_since().into_iter().chain(greeting).min();
         let lag = waiting.map_or(Duration::ZERO, |since| now - since);
         let behind = lag > BEHIND;
@@ -230,9 +229,6 @@ impl Daemon {
         self.slice = if behind { lag.min(SLICE_MAX) } else { SLICE };
         if behind {
             self.trim_at = self.trim_at.max(now + TRIM_AFTER_CALM);
-        }
-        if lag > FAR_BEHIND {
-            self.give(Input::Behind);
         }
         let open = !behind || now - self.last_open > CLOSED_FOR_MAX;
         if open {
@@ -298,15 +294,7 @@ impl Daemon {
         if now > self.clock.instant(self.core.next_deadline()) + BEHIND {
             self.trim_at = self.trim_at.max(now + TRIM_AFTER_CALM);
         }
-        let mut signs = Vec::new();
-        for (from, bytes) in self.links.liveness.exchange_signs(&mut Vec::new()) {
-            signs.extend(Sign::decode(&bytes).map(|sign| (from, sign)));
-        }
-        signs.retain(|&(from, _)| !self.links.shuns(from));
-        signs.into_iter().for_each(|(from, sign)| self.give(Input::Sign { from, sign }));
         self.give(Input::Tick);
-        // On a starved node, the rest of the turn can take longer than a sign may be late.
-        self.flush_signs();
     }
 
     fn write(&mut self) {
@@ -316,15 +304,8 @@ impl Daemon {
             true
         });
         self.host.flush();
-        self.flush_signs();
         self.post_notices();
         self.control.flush();
-    }
-
-    fn flush_signs(&mut self) {
-        if !self.signs.is_empty() {
-            self.links.liveness.exchange_signs(&mut self.signs);
-        }
     }
 
     fn post_notices(&mut self) {
@@ -340,7 +321,7 @@ impl Daemon {
         let now = Instant::now();
         let mut until = now + SLICE;
         if self.slice > SLICE {
-            // Signs of life come first. Work gets whatever CPU they leave.
+            // A long slice must not make the core late for its tick.
             until = self.clock.instant(self.core.next_deadline()).clamp(until, now + self.slice);
         }
         for _ in 1..times {
@@ -371,14 +352,8 @@ impl Daemon {
     fn carry_out(&mut self, effect: Effect) {
         match effect {
             Effect::Send { to, frame } => self.links.send(to, frame),
-            Effect::Signal { to, sign } => {
-                let mut bytes = Vec::new();
-                sign.encode(&mut bytes);
-                self.signs.push((to, bytes));
-            }
             Effect::Watch(peer) => self.links.watch(peer),
-            Effect::Disconnect(peer) | Effect::Release(peer) => self.links.release(peer),
-            Effect::Revived(_) => {}
+            Effect::Release(peer) => self.links.release(peer),
             Effect::Query { id, query } => self.arbiter.query(id, query),
             Effect::Announce(duty) => self.announce(duty),
             Effect::Complete { process, call, result } => {

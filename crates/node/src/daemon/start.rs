@@ -106,7 +106,6 @@ impl Daemon {
             waker,
             clock,
             peers,
-            signs: Vec::new(),
             control,
             clients,
             arbiter,

@@ -20,7 +20,7 @@ mod session;
 mod trust;
 mod tunnel;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Instant;
 
@@ -81,8 +81,6 @@ pub(crate) struct Links {
     inspect_at: Instant,
     tunnels: Tunnels,
     relay: Relay,
-    /// Peers whose last link was made with a certificate that is no longer trusted.
-    shunned: BTreeSet<NodeId>,
     /// Control clients that have come by tunnels, and their users.
     pub visitors: Vec<(UnixStream, Owner)>,
 }
@@ -133,7 +131,6 @@ impl Links {
             inspect_at: Instant::now(),
             tunnels: Tunnels::default(),
             relay: Relay::default(),
-            shunned: BTreeSet::new(),
             visitors: Vec::new(),
         })
     }

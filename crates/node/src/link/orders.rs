@@ -20,9 +20,6 @@ impl Links {
     /// Returns what the core is to be told.
     pub(super) fn obey(&mut self, order: Order, peers: &Peers) -> Option<Input> {
         match order {
-            // The core's own signs of life take no detour, so it would lose the streams regardless.
-            Order::Dial { route: Route::Via(_), .. } | Order::Test { route: Route::Via(_), .. } => {
-            }
             Order::Dial { peer, route, epoch, tested } => {
                 let errand = Errand::Link { epoch, is_tested: tested };
                 self.dial(from_mesh(peer), relay_of(route), errand, peers);
@@ -127,7 +124,6 @@ impl Links {
         let open = Open { number, connection, epoch, is_stalled: false };
         self.links.entry(peer).or_default().open = Some(open);
         self.owners.insert(number, peer);
-        self.shunned.remove(&peer);
         self.writable.push(peer);
         // More may have come than the handshake has read, and it may have read more than frames.
         self.greeting.remove(&number);

@@ -1,6 +1,5 @@
 //! What becomes of links when the node's credentials change, or a certificate is revoked.
 
-use driftline_core::NodeId;
 use driftline_pki::{Credentials, Revoked};
 
 use super::fault::Fault;
@@ -22,12 +21,6 @@ impl Links {
         }
     }
 
-    /// Signs of life need no link, and would keep a revoked node's streams waiting for ever. They
-    /// count again once it has shown a good certificate, as it does at once after a rotation.
-    pub fn shuns(&self, peer: NodeId) -> bool {
-        self.shunned.contains(&peer)
-    }
-
     fn drop_distrusted(&mut self) {
         // Each belongs to one command, which can be given again.
         self.tunnels = Default::default();
@@ -40,7 +33,6 @@ impl Links {
         };
         let distrusted = self.links.iter().filter(|(_, link)| !is_trusted(link));
         for peer in distrusted.map(|(&peer, _)| peer).collect::<Vec<_>>() {
-            self.shunned.insert(peer);
             self.on_broken(peer, &Fault::Revoked);
         }
     }

@@ -19,7 +19,6 @@ use crate::sys;
 /// About nine times the share of an ordinary thread, which a flood of datagrams could use up.
 const NICENESS: i32 = -10;
 const SCHEDULER_SLICE: Duration = Duration::from_micros(100);
-const SIGN: u8 = 1;
 
 pub(super) struct Heartbeat {
     shared: Arc<Shared>,
@@ -48,17 +47,14 @@ impl Heartbeat {
 
     /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
     fn step(&mut self, has_datagrams: bool) -> Option<Time> {
-        let mut signs = Vec::new();
         if has_datagrams {
-            self.receive(&mut signs);
+            self.receive();
         }
         let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
         let mut state = self.shared.lock();
         if state.is_stopping {
             return None;
         }
-        state.signs_in.append(&mut signs);
-        let signs = std::mem::take(&mut state.signs_out);
         let addresses = std::mem::take(&mut state.addresses);
         let (mesh, now) = (&mut state.mesh, self.shared.now());
         let had_orders = mesh.has_orders();
@@ -80,29 +76,19 @@ impl Heartbeat {
             self.shared.main_loop.wake();
         }
         addresses.into_iter().for_each(|(node, entry)| self.keys.update(node, entry));
-        for (to, sign) in signs {
-            self.keys.seal(to, &mut self.batch, |into| into.extend([SIGN].iter().chain(&sign)));
-        }
         self.shared.datagrams_sent.fetch_add(self.to_send.len() as u64, Relaxed);
         for (to, datagram) in self.to_send.drain(..) {
-            self.keys.seal(to, &mut self.batch, |into| {
-                into.push(0);
-                datagram.encode(into);
-            });
+            self.keys.seal(to, &mut self.batch, |into| datagram.encode(into));
         }
         self.batch.send(&self.socket);
         Some(deadline)
     }
 
     /// Reads one batch, so that a flood cannot hold up our own heartbeats.
-    fn receive(&mut self, signs: &mut Vec<(NodeId, Vec<u8>)>) {
+    fn receive(&mut self) {
         for bytes in self.buffers.receive(&self.socket) {
-            match self.keys.open(bytes) {
-                Some((from, [SIGN, sign @ ..])) => signs.push((from, sign.to_vec())),
-                Some((from, [_, body @ ..])) => {
-                    self.received.extend(Datagram::decode(body).ok().map(|it| (from, it)));
-                }
-                _ => {}
+            if let Some((from, body)) = self.keys.open(bytes) {
+                self.received.extend(Datagram::decode(body).ok().map(|it| (from, it)));
             }
         }
     }

@@ -54,8 +54,6 @@ struct State {
     mesh: Mesh,
     /// Changes to the nodes that datagrams can be exchanged with. `None` forgets one.
     addresses: Vec<(NodeId, Option<Arc<Entry>>)>,
-    signs_out: Vec<(NodeId, Vec<u8>)>,
-    signs_in: Vec<(NodeId, Vec<u8>)>,
     is_stopping: bool,
 }
 
@@ -70,8 +68,7 @@ impl Liveness {
             keys.update(node, entry);
         }
         let mesh = Mesh::new(Time(0), to_mesh(keys.me), Arc::new(peers.mesh_roster()));
-        let (signs_out, signs_in) = Default::default();
-        let state = State { mesh, addresses: Vec::new(), signs_out, signs_in, is_stopping: false };
+        let state = State { mesh, addresses: Vec::new(), is_stopping: false };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             origin: Instant::now(),
@@ -138,18 +135,6 @@ impl Liveness {
 
     pub fn datagrams_sent(&self) -> u64 {
         self.shared.datagrams_sent.load(Relaxed)
-    }
-
-    /// Sends the core's signs, and returns those that have come.
-    pub fn exchange_signs(&self, signs: &mut Vec<(NodeId, Vec<u8>)>) -> Vec<(NodeId, Vec<u8>)> {
-        let (mut state, any) = (self.shared.lock(), !signs.is_empty());
-        state.signs_out.append(signs);
-        let received = if any { Vec::new() } else { std::mem::take(&mut state.signs_in) };
-        drop(state);
-        if any {
-            self.wake();
-        }
-        received
     }
 }
 

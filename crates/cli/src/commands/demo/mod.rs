@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use driftline_cluster::{Cluster, ClusterDir, Plan};
-use driftline_core::{DEADLINE, ProcessId};
+use driftline_core::ProcessId;
 use driftline_lab::{PipelinePlan, Tally, tally};
+use driftline_mesh::DEADLINE;
 use rand::seq::IteratorRandom;
 
 use self::screen::Screen;

@@ -123,7 +123,7 @@ fn revocation(rig: Rig) {
 
     let began = Instant::now();
     assert!(matches!(cause(near.read(&mut [0])), Cause::Lost | Cause::WriterLost));
-    // Five seconds are promised. A stream that signs of life kept waiting would never end.
+    // Five seconds are promised. A stream that heartbeats kept waiting would never end.
     eprintln!("the revoked node's stream failed after {:?}", began.elapsed());
     assert!(matches!(cause(far.send(b"late")), Cause::Lost | Cause::Unknown));
     tunnel.info(PATIENCE).unwrap_err();

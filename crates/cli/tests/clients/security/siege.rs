@@ -6,8 +6,8 @@ use std::os::unix::net::UnixStream;
 
 use driftline_client::Framing;
 use driftline_cluster::ClusterDir;
-use driftline_core::DEADLINE;
 use driftline_local::Kind;
+use driftline_mesh::DEADLINE;
 use driftline_pki::{Authority, CredentialPaths, Credentials};
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
 
@@ -86,7 +86,7 @@ fn a_pipeline_outlasts_a_siege_of_every_port_and_socket() {
             scope.spawn(move || besiege(Box::new(|| pelt(to, ids, &until_over))));
         }
 
-        // Long enough for a stream that was kept from its signs of life to be lost.
+        // Long enough for a stream that was kept from its heartbeats to be lost.
         let began = Instant::now();
         while began.elapsed() < 2 * DEADLINE {
             witness.goes_on();

@@ -1,0 +1,291 @@
+//! Networks that are cut, in each way that a real one can be, and networks that are only slow.
+//!
+//! Each test has a network namespace of its own. The limits on time here are promised ones.
+
+use std::io::Read;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use driftline_client::{Framing, Node, Stream};
+use driftline_cluster::{Cluster, Cut, Impairment, Network, Plan, Traffic};
+use driftline_local::DATA_BYTES_MAX;
+use driftline_node::control::{LinkUsage, Request, Response};
+
+use crate::rig::{Rig, eventually, pattern, role};
+
+crate::tests! {
+    a_cut_between_two_nodes_is_gone_round,
+    a_one_way_cut_is_gone_round,
+    a_cut_of_tcp_alone_is_gone_round,
+    a_one_way_cut_of_large_packets_is_gone_round,
+    a_cut_of_large_packets_is_gone_round_while_small_ones_flow,
+    a_first_link_is_made_round_a_cut,
+    a_detour_outlives_its_relay,
+    an_idle_stream_fails_on_both_sides_when_there_is_no_way_round,
+    a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round,
+    two_nodes_go_on_when_all_others_die,
+    a_large_write_and_a_move_share_a_narrow_link,
+    a_small_write_passes_a_large_one_on_a_narrow_link,
+    loss_and_a_long_round_trip_only_delay,
+    starved_nodes_make_links_and_lose_nothing,
+}
+
+const FLOWS_AGAIN_WITHIN: Duration = Duration::from_secs(2);
+const FAILS_WITHIN: Duration = Duration::from_secs(5);
+/// Several packets' worth.
+const MESSAGE_BYTES: usize = 6000;
+
+/// The two ends of a socket, with the connections to their nodes that keep them open.
+struct Pair([(Node, Stream); 2]);
+
+impl Pair {
+    fn between(rig: &Rig, near: usize, far: usize) -> Self {
+        Self(rig.connected(near, far, Framing::Messages))
+    }
+
+    /// Passes a message each way, and says how long that took.
+    #[track_caller]
+    fn exchange(&self, bytes: usize) -> Duration {
+        let (began, [(_, near), (_, far)]) = (Instant::now(), &self.0);
+        for (from, to) in [(near, far), (far, near)] {
+            from.send(&pattern(bytes)).unwrap();
+            assert!(to.receive(1).unwrap().unwrap().data == pattern(bytes));
+        }
+        began.elapsed()
+    }
+
+    #[track_caller]
+    fn flows_again(&self) {
+        let took = self.exchange(MESSAGE_BYTES);
+        eprintln!("data flowed again after {took:?}");
+        assert!(took < FLOWS_AGAIN_WITHIN, "{took:?}");
+    }
+
+    /// Keeps exchanging for longer than any deadline.
+    fn lasts(&self) {
+        let began = Instant::now();
+        while began.elapsed() < FAILS_WITHIN {
+            self.exchange(MESSAGE_BYTES);
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// Both ends wait to read, and must be told of the loss in time.
+    fn fails_after(&self, fault: impl FnOnce()) {
+        let began = Instant::now();
+        thread::scope(|scope| {
+            for (_, end) in &self.0 {
+                scope.spawn(move || {
+                    end.receive(1).unwrap_err();
+                    eprintln!("the error came after {:?}", began.elapsed());
+                    assert!(began.elapsed() < FAILS_WITHIN, "{:?}", began.elapsed());
+                });
+            }
+            fault();
+        });
+    }
+}
+
+fn start(nodes: usize) -> Rig {
+    let network = Some(Network::enter(Duration::ZERO).unwrap().impairable());
+    let plan = Plan::new(nodes, env!("CARGO_BIN_EXE_driftline").into());
+    Rig(Cluster::start(Plan { network, ..plan }).unwrap())
+}
+
+fn links(rig: &Rig, node: usize) -> LinkUsage {
+    let Response::Usage(usage) = rig.ask(node, Request::Usage) else { panic!() };
+    usage.links
+}
+
+fn status(rig: &Rig) -> String {
+    rig.run(0, Command::new(env!("CARGO_BIN_EXE_driftline")).arg("status")).finish()
+}
+
+fn between(one_way: bool) -> Cut {
+    Cut::Between { victim: 0, other: 1, one_way }
+}
+
+/// The link takes a detour, stays there while the cut lasts, and comes back when it heals.
+fn is_gone_round(cut: Cut, traffic: Traffic) {
+    let rig = start(3);
+    let pair = Pair::between(&rig, 0, 1);
+    pair.exchange(MESSAGE_BYTES);
+    rig.0.cut(&cut, traffic).unwrap();
+    pair.flows_again();
+    let resets = links(&rig, 0).resets;
+    pair.lasts();
+    pair.exchange(100_000);
+    assert_eq!((links(&rig, 0).resets, links(&rig, 2).relayed), (resets, 1));
+    assert!(status(&rig).contains("relayed: n0-n1 via n2"), "{}", status(&rig));
+
+    rig.0.heal(&cut, traffic).unwrap();
+    eventually("the direct path", || {
+        pair.exchange(MESSAGE_BYTES);
+        (links(&rig, 0).detours.is_empty() && links(&rig, 2).relayed == 0).then_some(())
+    });
+    pair.flows_again();
+}
+
+fn a_cut_between_two_nodes_is_gone_round() {
+    is_gone_round(between(false), Traffic::All);
+}
+
+fn a_one_way_cut_is_gone_round() {
+    is_gone_round(between(true), Traffic::All);
+}
+
+fn a_cut_of_tcp_alone_is_gone_round() {
+    is_gone_round(between(false), Traffic::Tcp);
+}
+
+fn a_one_way_cut_of_large_packets_is_gone_round() {
+    is_gone_round(between(true), Traffic::Large);
+}
+
+/// The small packets are acknowledged selectively, which must not pass for progress.
+fn a_cut_of_large_packets_is_gone_round_while_small_ones_flow() {
+    let rig = start(3);
+    let (pair, over) = (Pair::between(&rig, 0, 1), AtomicBool::new(false));
+    let chatter = Pair::between(&rig, 0, 1);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !over.load(Ordering::Relaxed) {
+                chatter.0[0].1.write_ahead("small").unwrap();
+                thread::sleep(Duration::from_millis(20));
+            }
+        });
+        rig.0.cut(&between(false), Traffic::Large).unwrap();
+        let flowed = scope.spawn(|| pair.flows_again()).join();
+        over.store(true, Ordering::Relaxed);
+        flowed.unwrap();
+    });
+}
+
+fn a_first_link_is_made_round_a_cut() {
+    for traffic in [Traffic::All, Traffic::Tcp, Traffic::Large] {
+        let rig = start(3);
+        rig.0.cut(&between(false), traffic).unwrap();
+        let began = Instant::now();
+        Pair::between(&rig, 0, 1).exchange(MESSAGE_BYTES);
+        assert!(began.elapsed() < FLOWS_AGAIN_WITHIN, "{traffic:?}: {:?}", began.elapsed());
+    }
+}
+
+/// The kernel of a paused relay goes on acknowledging what it is sent.
+fn a_detour_outlives_its_relay() {
+    let rig = start(5);
+    let pair = Pair::between(&rig, 0, 1);
+    rig.0.cut(&between(false), Traffic::All).unwrap();
+    pair.flows_again();
+    for fault in [Cluster::kill, Cluster::pause] {
+        let relay = &links(&rig, 0).detours[0].through;
+        fault(&rig.0, relay[1..].parse().unwrap());
+        pair.flows_again();
+        pair.lasts();
+    }
+}
+
+fn an_idle_stream_fails_on_both_sides_when_there_is_no_way_round() {
+    for one_way in [false, true] {
+        let rig = start(3);
+        let pair = Pair::between(&rig, 0, 1);
+        pair.fails_after(|| {
+            rig.0.cut(&Cut::Apart { victims: vec![0], one_way }, Traffic::All).unwrap();
+            eventually("the suspicion", || (links(&rig, 1).suspected == ["n0"]).then_some(()));
+        });
+    }
+}
+
+fn a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round() {
+    for traffic in [Traffic::Tcp, Traffic::Large] {
+        let rig = start(3);
+        let pair = Pair::between(&rig, 0, 1);
+        rig.0.cut(&Cut::Apart { victims: vec![0], one_way: false }, traffic).unwrap();
+        pair.fails_after(|| drop(pair.0[0].1.send(&pattern(MESSAGE_BYTES)).unwrap_err()));
+    }
+}
+
+/// Witnesses answer every heartbeat, so the two nodes that send the least are not among them.
+fn two_nodes_go_on_when_all_others_die() {
+    let rig = start(25);
+    thread::sleep(Duration::from_secs(1));
+    let sent = |node| links(&rig, node).datagrams_sent;
+    let before: Vec<_> = (0..25).map(sent).collect();
+    thread::sleep(Duration::from_secs(2));
+    let mut nodes: Vec<_> = (0..25).collect();
+    nodes.sort_by_cached_key(|&node| sent(node) - before[node]);
+    let pair = Pair::between(&rig, nodes[0], nodes[1]);
+
+    nodes[2..].iter().for_each(|&node| rig.0.kill(node));
+    thread::sleep(FAILS_WITHIN);
+    pair.lasts();
+    let cut = Cut::Between { victim: nodes[0], other: nodes[1], one_way: false };
+    pair.fails_after(|| rig.0.cut(&cut, Traffic::All).unwrap());
+}
+
+fn impair(rig: &Rig, impairment: Impairment) {
+    (0..rig.0.size()).for_each(|node| rig.0.impair(node, impairment).unwrap());
+}
+
+fn assert_nothing_was_lost(rig: &Rig) {
+    (0..rig.0.size()).for_each(|node| assert_eq!(links(rig, node).losses, 0, "n{node}"));
+}
+
+/// The writer is on n1 and its reader on n0. It moves to n2 half a second into its write.
+fn moves_during_a_large_write(rig: &Rig) {
+    let node = rig.node(0);
+    let (mut from, to) = node.pipe().unwrap();
+    let writer = node.spawn(&role("large writer"), vec![to.into()], Some("n1")).unwrap();
+    eventually("the write", || (links(rig, 1).queued_bytes > 1 << 20).then_some(()));
+    thread::sleep(Duration::from_millis(500));
+    thread::scope(|scope| {
+        scope.spawn(|| rig.try_move(writer).unwrap());
+        let mut read = Vec::new();
+        from.read_to_end(&mut read).unwrap();
+        assert!(read == pattern(DATA_BYTES_MAX));
+    });
+    assert_nothing_was_lost(rig);
+}
+
+fn a_large_write_and_a_move_share_a_narrow_link() {
+    let rig = start(3);
+    impair(&rig, Impairment { mbit_s: Some(1.0), ..Impairment::default() });
+    moves_during_a_large_write(&rig);
+}
+
+/// 128 KiB in the kernel's buffer would be a second's wait here.
+fn a_small_write_passes_a_large_one_on_a_narrow_link() {
+    let rig = start(2);
+    impair(&rig, Impairment { mbit_s: Some(1.0), ..Impairment::default() });
+    let [small, large] = [(); 2].map(|()| Pair::between(&rig, 0, 1));
+    large.0[0].1.write_ahead(pattern(DATA_BYTES_MAX)).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    let mut waits: Vec<_> = (0..9).map(|_| small.exchange(10)).collect();
+    waits.sort();
+    eprintln!("beside a large write, small ones took {waits:?}");
+    assert!(waits[4] < Duration::from_secs(1) && links(&rig, 0).queued_bytes > 1 << 20);
+}
+
+fn loss_and_a_long_round_trip_only_delay() {
+    let rig = start(3);
+    let round_trip = Duration::from_millis(200);
+    impair(&rig, Impairment { mbit_s: None, loss_percent: 5.0, round_trip });
+    let idle = Pair::between(&rig, 1, 2);
+    moves_during_a_large_write(&rig);
+    idle.exchange(MESSAGE_BYTES);
+}
+
+fn starved_nodes_make_links_and_lose_nothing() {
+    const NODES: usize = 8;
+    let rig = start(NODES);
+    let _starvation = rig.0.starve(&Vec::from_iter(0..NODES), 30).unwrap();
+    thread::scope(|scope| {
+        for (near, far) in (0..NODES).flat_map(|near| (0..near).map(move |far| (near, far))) {
+            let rig = &rig;
+            scope.spawn(move || Pair::between(rig, near, far).lasts());
+        }
+    });
+    assert_nothing_was_lost(&rig);
+}
