@@ -10,6 +10,7 @@
 mod crowd;
 mod failure;
 mod finale;
+mod meshes;
 mod random;
 mod scenario;
 mod sweep;
@@ -18,10 +19,12 @@ mod world;
 
 pub use crowd::{CrowdPlan, CrowdReport, run_crowd};
 pub use failure::{Checked, Failure};
+pub use meshes::{Meshes, ScaleReport, run_mesh_scale, run_mesh_seed};
 pub use random::{FIRST_VIGIL, Outcome, Weather, run_seed};
 pub use scenario::{End, Scenario, frames};
 pub use sweep::{Summary, replay_command, sweep};
 pub use time::{MS, Micros, SECOND};
+pub use world::network::Packets;
 pub use world::{
     Conditions, Counts, Fault, FaultId, Frames, Impairment, Machine, Notice, Setup, Stage, Tally, Trace,
     Traffic, World,

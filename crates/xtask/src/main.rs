@@ -1,5 +1,6 @@
 //! `cargo xtask`: commands for those who work on Driftline.
 
+mod mesh;
 mod planted;
 mod protocol;
 mod watchdog;
@@ -21,6 +22,10 @@ enum Command {
     Sim(Sim),
     /// Simulates a large cluster under load, and prints what its busiest node receives.
     Crowd(Crowd),
+    /// Runs the meshes alone under random faults, and checks their contract.
+    Mesh(mesh::Seeds),
+    /// Counts the packets of a large cluster's meshes, when it is calm and when it loses a zone.
+    MeshScale(mesh::Scale),
     /// Plants bugs in a copy of the core, one at a time, and requires the tests to catch each.
     Planted(planted::Planted),
     /// Records the formats that travel between nodes, and raises the version if they have changed.
@@ -64,6 +69,8 @@ fn main() -> ExitCode {
     match Command::parse() {
         Command::Sim(sim) => sim.run(),
         Command::Crowd(crowd) => crowd.run(),
+        Command::Mesh(seeds) => exit_code(seeds.run()),
+        Command::MeshScale(scale) => exit_code(scale.run()),
         Command::Planted(planted) => exit_code(planted.run()),
         Command::Protocol => exit_code(protocol::update()),
     }

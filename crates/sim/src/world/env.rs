@@ -104,17 +104,19 @@ pub(crate) struct Env {
     pub conditions: Conditions,
     pub agenda: Agenda<Event>,
     pub hosts: Vec<Presence>,
-    machines: usize,
+    pub machines: usize,
     /// For each ordered pair of machines, how many cuts stop its links, its datagrams and its large
     /// packets. It is empty until the first cut.
     cuts: Vec<[i32; 3]>,
     pub impairments: Vec<(Machine, Impairment)>,
+    /// With the longest that each one's main loop waits.
+    pub starved: Vec<(Machine, Micros)>,
 }
 
 impl Env {
     pub fn new(rng: Rng, conditions: Conditions, machines: usize) -> Self {
-        let (agenda, (hosts, cuts, impairments)) = (Agenda::new(), Default::default());
-        Self { now: 0, rng, conditions, agenda, hosts, machines, cuts, impairments }
+        let (agenda, (hosts, cuts, impairments, starved)) = (Agenda::new(), Default::default());
+        Self { now: 0, rng, conditions, agenda, hosts, machines, cuts, impairments, starved }
     }
 
     /// Adds a host that is up. With a `salt` of zero, the `n`th host has id `n`.

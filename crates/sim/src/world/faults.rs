@@ -3,7 +3,7 @@
 use driftline_core::{Duty, Input, ProcessId};
 
 use super::World;
-use super::env::{Event, HostId, Impairment, Life, Machine, Traffic};
+use super::env::{Env, Event, HostId, Impairment, Life, Machine, Presence, Traffic};
 use super::processes::Stage;
 use crate::failure::Checked;
 use crate::time::{MS, Micros, SECOND, spread};
@@ -45,7 +45,7 @@ pub enum Fault {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FaultId(pub(super) usize);
+pub struct FaultId(pub(crate) usize);
 
 impl Fault {
     /// Cuts everything between two machines, both ways.
@@ -91,7 +91,6 @@ impl World {
             Fault::Crash(machine) => self.bury(machine, Life::Killed),
             Fault::PowerLoss(machine) => self.bury(machine, Life::Dark),
             Fault::Pause(machine) => self.env.hosts[self.tenants[machine]].life = Life::Paused,
-            Fault::Starve(machine, _) => self.schedule(self.tenants[machine]),
             Fault::BreakLink(a, b) => {
                 self.network.sever(&mut self.env, self.tenants[a], self.tenants[b])
             }
@@ -123,7 +122,6 @@ impl World {
         match fault {
             Fault::Crash(machine) | Fault::PowerLoss(machine) => return self.restart(machine),
             Fault::Pause(machine) => self.wake(self.tenants[machine]),
-            Fault::Starve(machine, _) => self.schedule(self.tenants[machine]),
             _ => self.obstruct(&fault, -1),
         }
         self.recording.healed(self.env.now, id);
@@ -155,27 +153,10 @@ impl World {
         self.recording.healed(self.env.now, FaultId(id.expect("only the dead restart")));
     }
 
-    /// Lets a busy main loop go on, or stops one that is being starved.
     pub(super) fn schedule(&mut self, host: HostId) {
-        let longest = self.faults.iter().find_map(|fault| match *fault {
-            (Fault::Starve(machine, longest), true) if self.tenants[machine] == host => {
-                Some(longest)
-            }
-            _ => None,
-        });
-        let delay = match (self.env.hosts[host].life, longest) {
-            (Life::Up, Some(longest)) => {
-                self.env.hosts[host].life = Life::Busy { since: self.env.now };
-                spread(&mut self.env.rng, longest / 8..=longest)
-            }
-            (Life::Busy { .. }, _) => {
-                self.wake(host);
-                spread(&mut self.env.rng, 2 * MS..=50 * MS)
-            }
-            (Life::Paused, Some(longest)) => longest,
-            _ => return,
-        };
-        self.env.after(delay, Event::Schedule(host));
+        if self.env.schedule(host) {
+            self.wake(host);
+        }
     }
 
     fn bury(&mut self, machine: Machine, life: Life) {
@@ -193,35 +174,59 @@ impl World {
 
     /// Puts an obstacle in the way of packets, or with a `change` of -1 takes it away.
     fn obstruct(&mut self, fault: &Fault, change: i32) {
+        self.env.obstruct(fault, change);
         match fault {
-            Fault::Cut { from, to, one_way, traffic } => {
-                for (&a, &b) in from.iter().flat_map(|a| to.iter().map(move |b| (a, b))) {
-                    self.env.cut(a, b, *traffic, change);
-                    self.env.cut(b, a, *traffic, if *one_way { 0 } else { change });
-                }
-            }
-            Fault::Partition(side) => {
-                let rest = (0..self.machines()).filter(|machine| !side.contains(machine)).collect();
-                let cut = Fault::Cut {
-                    from: side.clone(),
-                    to: rest,
-                    one_way: false,
-                    traffic: Traffic::All,
-                };
-                self.obstruct(&cut, change);
-                side.iter().for_each(|&machine| self.arbiter.cuts[machine] += change);
-            }
-            Fault::Slow(machine, impairment) => {
-                let (all, this) = (&mut self.env.impairments, (*machine, *impairment));
-                match all.iter().position(|&other| other == this).filter(|_| change < 0) {
-                    Some(place) => _ = all.remove(place),
-                    None => all.push(this),
-                }
-            }
+            Fault::Partition(side) => side.iter().for_each(|&it| self.arbiter.cuts[it] += change),
+            Fault::Starve(machine, _) => self.schedule(self.tenants[*machine]),
             Fault::ArbiterCut(machine) => self.arbiter.cuts[*machine] += change,
             Fault::ArbiterDown => self.arbiter.outages += change,
             Fault::ArbiterMute => self.arbiter.muted += change,
             _ => {}
         }
+    }
+}
+
+impl Env {
+    /// The part of `World::obstruct` that concerns the network and the CPUs.
+    pub fn obstruct(&mut self, fault: &Fault, change: i32) {
+        fn toggle<T: PartialEq>(all: &mut Vec<T>, this: T, change: i32) {
+            match all.iter().position(|other| *other == this).filter(|_| change < 0) {
+                Some(place) => _ = all.remove(place),
+                None => all.push(this),
+            }
+        }
+        match *fault {
+            Fault::Cut { ref from, ref to, one_way, traffic } => {
+                for (&a, &b) in from.iter().flat_map(|a| to.iter().map(move |b| (a, b))) {
+                    self.cut(a, b, traffic, change);
+                    self.cut(b, a, traffic, if one_way { 0 } else { change });
+                }
+            }
+            Fault::Partition(ref side) => {
+                let to = (0..self.machines).filter(|machine| !side.contains(machine)).collect();
+                let (from, traffic) = (side.clone(), Traffic::All);
+                self.obstruct(&Fault::Cut { from, to, one_way: false, traffic }, change);
+            }
+            Fault::Slow(machine, how) => toggle(&mut self.impairments, (machine, how), change),
+            Fault::Starve(machine, gap) => toggle(&mut self.starved, (machine, gap), change),
+            _ => {}
+        }
+    }
+
+    /// Stops a main loop that is being starved, or ends its wait. Returns whether to wake it.
+    pub fn schedule(&mut self, host: HostId) -> bool {
+        let Presence { machine, life, .. } = self.hosts[host];
+        let longest = self.starved.iter().find(|it| it.0 == machine).map(|it| it.1);
+        let delay = match (life, longest) {
+            (Life::Up, Some(longest)) => {
+                self.hosts[host].life = Life::Busy { since: self.now };
+                spread(&mut self.rng, longest / 8..=longest)
+            }
+            (Life::Busy { .. }, _) => spread(&mut self.rng, 2 * MS..=50 * MS),
+            (Life::Paused, Some(longest)) => longest,
+            _ => return false,
+        };
+        self.after(delay, Event::Schedule(host));
+        matches!(life, Life::Busy { .. })
     }
 }

@@ -5,11 +5,11 @@
 
 mod arbiter;
 mod duty;
-mod env;
+pub(crate) mod env;
 mod faults;
 mod host;
 mod meshing;
-mod network;
+pub(crate) mod network;
 mod processes;
 mod recording;
 mod rules;

@@ -17,7 +17,7 @@ impl Trace {
         Self(Some(Box::new(sink)))
     }
 
-    pub(super) fn line(&mut self, now: Micros, node: Option<NodeId>, text: Arguments<'_>) {
+    pub(crate) fn line(&mut self, now: Micros, node: Option<NodeId>, text: Arguments<'_>) {
         let Some(sink) = &mut self.0 else { return };
         let node = node.map_or("==".to_owned(), |node| node.to_string());
         let text = without_payloads(&text.to_string());

@@ -20,7 +20,16 @@ pub(super) struct Heart {
     socket: Vec<(HostId, Datagram)>,
     /// The main loop has been woken for orders, and has yet to take them.
     pub is_ringing: bool,
-    pub datagrams_sent: u64,
+    pub sent: Packets,
+}
+
+/// What a host has sent for the sake of liveness.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Packets {
+    /// Heartbeats, and all that a witness sends.
+    pub routine: u64,
+    /// Probes and their answers, its own or passed on, and attempts to connect.
+    pub probing: u64,
 }
 
 impl Heart {
@@ -32,7 +41,7 @@ impl Heart {
             beat: Micros::MAX,
             socket: Vec::new(),
             is_ringing: false,
-            datagrams_sent: 0,
+            sent: Packets::default(),
         };
         heart.follow_up(env);
         heart
@@ -101,7 +110,8 @@ impl Heart {
     }
 
     fn send(&mut self, env: &mut Env, to: NodeId, mut datagram: Datagram) {
-        self.datagrams_sent += 1;
+        let is_probing = matches!(datagram.kind(), "probe" | "answer");
+        *if is_probing { &mut self.sent.probing } else { &mut self.sent.routine } += 1;
         let (from, to) = (self.host, host_of(env, to));
         if env.conditions.encode {
             let mut bytes = Vec::new();

@@ -64,7 +64,7 @@ impl<F: Payload> Network<F> {
         if env.stands_still(connection.hosts[0]) {
             return env.plan(env.now + RECHECK, Step::Connect(id));
         }
-        self.dials[connection.hosts[0]] += 1;
+        self.hearts[connection.hosts[0]].sent.probing += 1;
         match connection.purpose {
             _ if !connection.connects(env) => {
                 connection.severed = true;
@@ -204,10 +204,10 @@ impl<F: Payload> Network<F> {
     fn hang_up(&mut self, env: &mut Env, id: usize, side: usize) {
         let Connection { hosts, relay, purpose, sides, .. } = self.connections[id];
         self.connections[id].close(env, side);
-        if let (0, Side::Greeting, Purpose::Link { .. }) = (side, sides[side], purpose) {
+        if let (0, Side::Greeting, Purpose::Link { epoch, .. }) = (side, sides[side], purpose) {
             self.link(hosts[0], hosts[1]).dials.retain(|&dial| dial != id);
             let delay = env.rng.u64(REDIAL);
-            self.dial(env, hosts, relay, purpose, delay);
+            self.dial(env, hosts, relay, Purpose::Link { epoch, tested: true }, delay);
         }
     }
 }

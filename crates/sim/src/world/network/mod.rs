@@ -16,6 +16,7 @@ use driftline_mesh::{Datagram, Mesh, NodeId, PeerEvent, Roster, Time};
 use self::connection::{Connection, Side};
 pub use self::filters::Frames;
 pub(crate) use self::filters::Treatment;
+pub use self::heart::Packets;
 use self::heart::{Heart, id, time};
 use self::wire::Item;
 use super::env::{Env, HostId, Life};
@@ -36,8 +37,6 @@ pub(crate) struct Network<F> {
     filters: Vec<(Frames, Treatment)>,
     /// The frame that has just arrived, with its connection and the side that it is for.
     arrived: Option<(usize, usize, F)>,
-    /// By host, how many times it has tried to connect.
-    dials: Vec<u64>,
 }
 
 /// Something that the network has planned.
@@ -90,23 +89,20 @@ impl<F: Payload> Network<F> {
             connections: Vec::new(),
             filters: Vec::new(),
             arrived: None,
-            dials: Vec::new(),
         }
     }
 
     /// Starts the mesh of the next host.
     pub fn boot(&mut self, env: &mut Env, roster: Arc<Roster>) {
         self.hearts.push(Heart::new(env, self.hearts.len(), roster));
-        self.dials.push(0);
     }
 
     pub fn mesh(&self, host: HostId) -> &Mesh {
         &self.hearts[host].mesh
     }
 
-    /// The datagrams that a host has sent, and its attempts to connect.
-    pub fn packets_sent(&self, host: HostId) -> u64 {
-        self.hearts[host].datagrams_sent + self.dials[host]
+    pub fn packets_sent(&self, host: HostId) -> Packets {
+        self.hearts[host].sent
     }
 
     pub fn set_roster(&mut self, env: &mut Env, host: HostId, roster: Arc<Roster>) {
