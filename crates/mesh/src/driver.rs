@@ -65,7 +65,7 @@ pub struct Greeting {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Order {
     /// Dial by this route, beside any other dials to the peer, and start again after each failure,
-    /// until `Open` or `Close`. If `tested`, and after any failure, the hello waits for a test to pass.
+    /// until `Open` or `Close`. If `tested`, the hello waits until a test has passed.
     Dial { peer: NodeId, route: Route, epoch: Epoch, tested: bool },
     /// This connection is the link. Welcome it if the peer dialled, drop every other dial to the
     /// peer, and send the queue. If the connection has died meanwhile, call `on_link_broken`.
@@ -78,6 +78,7 @@ pub enum Order {
     /// Give the core the event, which is `Suspected` or `Cleared`.
     Report { peer: NodeId, event: PeerEvent },
     /// Connect by this route, once, make a test and hang up. If it passes, call `on_test_passed`.
+    /// It races any earlier tests, and is dropped when the dials are.
     Test { peer: NodeId, route: Route },
     /// Send this over the open link, if there is one, ahead of the frames. The peer's link layer
     /// gives it to `on_carried`. Two nodes so stay in touch where datagrams alone are blocked.

@@ -39,9 +39,10 @@ pub(crate) struct Hop {
 impl Hop {
     pub const UNPROVEN: Self = Self { since: Time::NEVER, latest: Time::LONG_AGO };
 
-    /// One that is taken to have worked until now.
-    pub fn trusted(now: Time) -> Self {
-        Self { since: Time::LONG_AGO, latest: now }
+    /// One that is taken to have worked lately, as far as all of these have.
+    pub fn succeeding(hops: impl Iterator<Item = Self> + Clone) -> Self {
+        let latest = hops.clone().map(|hop| hop.latest).min().unwrap_or(Time::LONG_AGO);
+        Self { since: hops.map(|hop| hop.since).fold(latest - ECHO_AGE_MAX, Time::max), latest }
     }
 
     pub fn prove(&mut self, echo: Time) {
@@ -51,10 +52,10 @@ impl Hop {
         self.latest = self.latest.max(echo);
     }
 
-    /// What a witness's proof is worth here. It is no later than the hop's own, and nothing if the
-    /// hop was not working then, or two cuts in a row would pass for a path that had worked.
-    fn carry(self, proof: Time) -> Option<Time> {
-        Some(proof.min(self.latest)).filter(|&proof| proof >= self.since)
+    /// A witness's proof is worth nothing here unless the hop was working at that time. Otherwise two
+    /// cuts in a row would pass for a path that had worked.
+    fn carries(self, proof: Time) -> bool {
+        (self.since..=self.latest).contains(&proof)
     }
 }
 
@@ -118,7 +119,10 @@ impl Evidence {
             let start = end + run.skip as usize;
             end = start + run.len as usize;
             let Some(nodes) = listing.nodes.get(start..end) else { return };
-            let Some(proof) = hop.carry(sent - AGE_UNIT * u32::from(run.age)) else { continue };
+            let proof = sent - AGE_UNIT * u32::from(run.age);
+            if !hop.carries(proof) {
+                continue;
+            }
             let mut raise = |place: usize, known: &mut Time| {
                 *known = proof.max(*known);
                 each(place, proof);
@@ -148,18 +152,20 @@ impl Evidence {
 
     /// Returns the roster that this one replaces.
     pub fn set_roster(&mut self, now: Time, roster: Arc<Roster>) -> Arc<Roster> {
+        self.departed.retain(|_, proof| now.since(*proof) < MEMORY);
+        for (&node, &proof) in self.roster.listing().nodes.iter().zip(&self.proofs) {
+            if now.since(proof) >= FRESH && roster.place(node).is_none() {
+                let proof = proof.max(self.blind_until(now, node)).max(now - DEADLINE);
+                self.departed.extend((now.since(proof) >= FRESH).then_some((node, proof)));
+            }
+        }
         let old = std::mem::replace(&mut self.roster, roster);
         let (before, after) = (old.listing(), self.roster.listing());
         if before.version == after.version {
             return old;
         }
         self.joined.retain(|_, listed| now.since(*listed) < DEADLINE);
-        self.departed.retain(|_, proof| now.since(*proof) < MEMORY);
-        for (&node, &proof) in before.nodes.iter().zip(&self.proofs) {
-            if now.since(proof) >= FRESH && self.roster.place(node).is_none() {
-                self.departed.insert(node, proof.max(now - DEADLINE));
-            }
-        }
+        self.departed.retain(|&node, _| self.roster.place(node).is_none());
         let newcomers = after.nodes.iter().filter(|&&node| old.place(node).is_none());
         self.joined.extend(newcomers.map(|&node| (node, now)));
         self.proofs = rearrange(&self.proofs, &old, &self.roster, Time::LONG_AGO);
@@ -172,6 +178,11 @@ impl Evidence {
         let mut all = [self.roster.listing()].into_iter().chain(&self.old_rosters);
         all.find(|listing| listing.version == version)
     }
+}
+
+/// Whether an echo of that time is recent enough to prove a hop.
+pub(crate) fn is_recent(now: Time, time: Time) -> bool {
+    time <= now && now.since(time) <= ECHO_AGE_MAX
 }
 
 /// Moves values from their places in one roster to their places in another.

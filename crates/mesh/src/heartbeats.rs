@@ -36,7 +36,7 @@ impl Heartbeats {
         // Nodes that start together must not beat together.
         let phase = HEARTBEAT / WITNESSES_PER_NODE as u32 * u32::from(hash(me) as u8) / 256;
         let mut heartbeats = Self { me, choices: Vec::new(), count: 0, next: now + phase };
-        heartbeats.set_roster(now, roster);
+        heartbeats.set_roster(roster);
         heartbeats
     }
 
@@ -47,16 +47,18 @@ impl Heartbeats {
     }
 
     /// Keeps every witness that is still in one of this node's columns.
-    pub fn set_roster(&mut self, now: Time, roster: &Roster) {
+    pub fn set_roster(&mut self, roster: &Roster) {
         let old = std::mem::take(&mut self.choices);
+        // All nodes may change their witnesses at once, and their evidence must not lapse then.
+        let hops = old.iter().filter(|choice| choice.witness != self.me).map(|choice| choice.hop);
+        let hop = Hop::succeeding(hops);
         for turn in 0..WITNESSES_PER_NODE.min(roster.columns()) {
             let column = ((hash(self.me) >> 32) as usize + turn) % roster.columns();
             let kept = roster.column(column).enumerate().find_map(|(row, node)| {
                 let choice = old.iter().find(|choice| choice.witness == node)?;
                 Some(Choice { column, row, ..*choice })
             });
-            // All nodes may change their witnesses at once, and their evidence must not lapse.
-            let new = Choice { hop: Hop::trusted(now), ..Choice::new(roster, column, 0) };
+            let new = Choice { hop, ..Choice::new(roster, column, 0) };
             self.choices.push(kept.unwrap_or(new));
         }
     }

@@ -15,6 +15,8 @@ pub(crate) struct Link {
     state: State,
     /// When the last link ended.
     ended: Time,
+    /// The route of the last link that was open.
+    last_route: Route,
 }
 
 enum State {
@@ -23,6 +25,8 @@ enum State {
     Open {
         route: Route,
         opened: Time,
+        /// For how long frames had been stuck by then.
+        waited: Duration,
         /// When the direct route was last tested, if this is a detour.
         tested: Time,
         stall: Option<Stuck>,
@@ -39,6 +43,8 @@ struct Stuck {
     tried: Vec<Route>,
     /// The reading of the clock at which to try the next.
     next_route: Duration,
+    /// A test has passed, and has set the clock back.
+    is_vouched_for: bool,
 }
 
 /// What the peer's probes and the driver have shown.
@@ -62,7 +68,7 @@ pub(crate) enum Admission {
 
 impl Link {
     pub fn new(peer: NodeId) -> Self {
-        Self { peer, state: State::None, ended: Time::LONG_AGO }
+        Self { peer, state: State::None, ended: Time::LONG_AGO, last_route: Route::Direct }
     }
 
     pub fn exists(&self) -> bool {
@@ -88,6 +94,14 @@ impl Link {
             // One side's tests are enough.
             State::Open { route: Route::Via(_), tested, .. } if me < self.peer => tested + RETURN,
             State::Open { .. } | State::None => Time::NEVER,
+        }
+    }
+
+    /// Dials directly, and by the last link's detour too if that has only just ended.
+    pub fn start_dialling(&mut self, now: Time, epoch: Epoch, out: &mut Output) {
+        self.dial(now, Route::Direct, epoch, out);
+        if now.since(self.ended) < DEADLINE {
+            self.dial(now, self.last_route, epoch, out);
         }
     }
 
@@ -123,7 +137,10 @@ impl Link {
                 Admission::Refuse
             }
             (State::Dialling(_), _) | (State::None, false) => {
-                self.state = State::Open { route, opened: now, tested: now, stall: None };
+                let waited =
+                    self.stuck().map_or(Duration::ZERO, |it| now.since(it.since + it.excused));
+                self.state = State::Open { route, opened: now, waited, tested: now, stall: None };
+                self.last_route = route;
                 Admission::Open
             }
             (&State::Open { opened, .. }, false) if now.since(opened) > STALL_PATIENCE => {
@@ -145,12 +162,14 @@ impl Link {
     /// breaks every link before the deadline would hold the frames up for ever.
     pub fn redial(&mut self, now: Time, since: Time, epoch: Epoch, out: &mut Output) {
         self.state = State::Dialling(Stuck::new(since, now, now.since(since) + NEXT_ROUTE));
-        self.dial(now, Route::Direct, epoch, out);
+        self.start_dialling(now, epoch, out);
     }
 
     pub fn on_stalled(&mut self, now: Time, since: Time) {
-        if let State::Open { stall, .. } = &mut self.state {
-            stall.get_or_insert_with(|| Stuck::new(since, now, STALL_PATIENCE));
+        if let State::Open { stall, opened, waited, .. } = &mut self.state {
+            // A link that stalls as soon as it is open was no progress.
+            let waited = if since.since(*opened) < STALL { *waited } else { Duration::ZERO };
+            stall.get_or_insert_with(|| Stuck::new(since - waited, now, waited + STALL_PATIENCE));
         }
     }
 
@@ -160,10 +179,15 @@ impl Link {
         }
     }
 
-    /// Whether a route that has passed a test is better than the open link.
-    pub fn prefers(&self, tested: Route) -> bool {
-        match &self.state {
-            State::Open { stall: Some(stuck), .. } if stuck.next_route > STALL_PATIENCE => true,
+    /// Returns whether the route that has passed is better than the open link.
+    pub fn on_test_passed(&mut self, now: Time, tested: Route) -> bool {
+        match &mut self.state {
+            // Only once, or a peer that passes tests and refuses links would never be lost.
+            State::Dialling(stuck) if !stuck.is_vouched_for => {
+                (stuck.excused, stuck.is_vouched_for) = (now.since(stuck.since), true);
+                false
+            }
+            State::Open { stall: Some(stuck), .. } if !stuck.tried.is_empty() => true,
             State::Open { route, .. } => tested == Route::Direct && *route != Route::Direct,
             State::Dialling(_) | State::None => false,
         }
@@ -190,7 +214,8 @@ impl Link {
         };
         let clock = stuck.read(now, open == Some(Route::Direct), known);
         // No main loop is to blame if the peer's heartbeat thread can be reached only indirectly.
-        let is_cut = stuck.tried == [Route::Direct]
+        let is_cut = open.is_none()
+            && stuck.tried == [Route::Direct]
             && known.direct_proof < stuck.since
             && now.since(stuck.since) >= stuck.next_route + STALL;
         // A peer that may be dead is not worth a handshake at each of its relays.
@@ -205,9 +230,13 @@ impl Link {
                     stuck.tried.push(route);
                     out.order(Order::Test { peer, route });
                 }
-                // A dial goes on by itself, but a test is made once.
-                (None, None) => {}
-                (None, Some(_)) => stuck.tried.clear(),
+                // Dials go on by themselves, but on a lossy network all of them may be unlucky.
+                (None, None) if stuck.is_vouched_for => {}
+                (None, None) => out.order(Order::Test { peer, route: Route::Direct }),
+                (None, Some(_)) => {
+                    stuck.tried = vec![Route::Direct];
+                    out.order(Order::Test { peer, route: Route::Direct });
+                }
             }
         }
         clock
@@ -228,7 +257,14 @@ impl Link {
 
 impl Stuck {
     fn new(since: Time, now: Time, next_route: Duration) -> Self {
-        Self { since, excused: Duration::ZERO, looked_at: now, tried: Vec::new(), next_route }
+        Self {
+            since,
+            excused: Duration::ZERO,
+            looked_at: now,
+            tried: Vec::new(),
+            next_route,
+            is_vouched_for: false,
+        }
     }
 
     /// The kernels acknowledge what a direct link carries, whatever the main loops are doing, and

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::Table;
 use crate::datagram::{Body, Datagram, Path};
 use crate::driver::{Epoch, Greeting, NodeId, Order, PeerStatus, Route};
-use crate::evidence::Evidence;
+use crate::evidence::{Evidence, is_recent};
 use crate::heartbeats::Heartbeats;
 use crate::limits::*;
 use crate::output::Output;
@@ -115,7 +115,7 @@ impl Mesh {
             !peer.is_forgotten(now, &self.evidence)
         });
         let old = self.evidence.set_roster(now, roster);
-        self.heartbeats.set_roster(now, &self.evidence.roster);
+        self.heartbeats.set_roster(&self.evidence.roster);
         if let Some(witness) = &mut self.witness {
             witness.set_roster(&old, &self.evidence.roster);
         }
@@ -202,7 +202,7 @@ impl Mesh {
                     self.out.send(from, Body::Evidence { stamp: now, echo: stamp, ages });
                 }
             }
-            Body::Evidence { stamp, echo, ages } if echo <= now => {
+            Body::Evidence { stamp, echo, ages } if is_recent(now, echo) => {
                 evidence.prove(from, echo);
                 if let Some(hop) = self.heartbeats.on_answer(from, stamp, echo, &evidence.roster) {
                     evidence.absorb(now, &ages, hop, echo, |_, _| {});

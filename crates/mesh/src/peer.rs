@@ -94,7 +94,7 @@ impl Peer {
 
     pub fn dial(&mut self, now: Time, out: &mut Output) {
         if self.closes_untaken == 0 && !self.link.exists() {
-            self.link.dial(now, Route::Direct, self.epoch, out);
+            self.link.start_dialling(now, self.epoch, out);
         }
     }
 
@@ -173,7 +173,7 @@ impl Peer {
     }
 
     pub fn on_test_passed(&mut self, now: Time, route: Route, out: &mut Output) {
-        if self.link.prefers(route) {
+        if self.link.on_test_passed(now, route) {
             // The test was progress, so the clock for stuck frames starts afresh.
             self.link.on_flowing();
             self.end_link(now, self.epoch.next_link(), out);

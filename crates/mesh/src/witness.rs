@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::Table;
 use crate::datagram::{Ages, Body, Echo};
 use crate::driver::NodeId;
-use crate::evidence::{Evidence, Hop, rearrange};
+use crate::evidence::{Evidence, Hop, is_recent, rearrange};
 use crate::limits::*;
 use crate::output::Output;
 use crate::roster::Roster;
@@ -163,8 +163,4 @@ impl Witness {
             (self.either_hand[place], self.sources[place]) = (proof, self.me);
         }
     }
-}
-
-fn is_recent(now: Time, time: Time) -> bool {
-    time <= now && now.since(time) <= ECHO_AGE_MAX
 }
