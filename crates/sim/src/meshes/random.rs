@@ -54,8 +54,10 @@ struct Record {
     cut_off_since: Option<Micros>,
     /// When some kind of packet last had none.
     apart: Option<Micros>,
-    /// When either main loop last stood still.
+    /// When the first machine's main loop last stood still.
     still: Micros,
+    /// While the peer stands still, whether its kernel can reach the first machine.
+    held: Option<bool>,
 }
 
 /// Everything that happens follows from the seed.
@@ -237,6 +239,12 @@ impl Run {
             };
             let (ways, record) = (kinds.map(way), self.records.entry([a, b]).or_default());
             let is_cut_off = !ways.contains(&true) && !(self.meshes.zones.len() > 9 && far());
+            // A paused peer has probes in its socket and answers in its kernel. When those get out,
+            // it is as if a way had just worked.
+            let held = env.stands_still(b).then(|| env.passes(b, a, kinds[1]));
+            let is_let_out = std::mem::replace(&mut record.held, held)
+                .is_some_and(|passed| held.is_none_or(|passes| passes && !passed));
+            let is_cut_off = is_cut_off && !is_let_out;
             record.cut_off_since = record.cut_off_since.or(Some(now)).filter(|_| is_cut_off);
             record.apart = if ways.contains(&false) { Some(now) } else { record.apart };
             record.still = if self.meshes.is_up(a) { record.still } else { now + STEP };

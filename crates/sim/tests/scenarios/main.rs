@@ -12,6 +12,8 @@ mod known;
 mod late;
 mod listening;
 mod liveness;
+mod mesh;
+mod mesh_links;
 mod moving;
 mod outages;
 mod paused_holder;

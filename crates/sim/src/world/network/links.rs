@@ -158,9 +158,7 @@ impl<F: Payload> Network<F> {
         let handshakes: Micros = (0..4).map(|_| connection.latency(env)).sum();
         env.plan(env.now + delay + handshakes, Step::Connect(id));
         self.connections.push(connection);
-        if let Purpose::Link { .. } = purpose {
-            self.link(hosts[0], hosts[1]).dials.push(id);
-        }
+        self.link(hosts[0], hosts[1]).dials.push(id);
     }
 
     /// A test has come back to its dialler, or a greeting has come to either side.
@@ -204,10 +202,10 @@ impl<F: Payload> Network<F> {
     fn hang_up(&mut self, env: &mut Env, id: usize, side: usize) {
         let Connection { hosts, relay, purpose, sides, .. } = self.connections[id];
         self.connections[id].close(env, side);
-        if let (0, Side::Greeting, Purpose::Link { epoch, .. }) = (side, sides[side], purpose) {
+        if let (0, Side::Greeting, Purpose::Link { .. }) = (side, sides[side], purpose) {
             self.link(hosts[0], hosts[1]).dials.retain(|&dial| dial != id);
             let delay = env.rng.u64(REDIAL);
-            self.dial(env, hosts, relay, Purpose::Link { epoch, tested: true }, delay);
+            self.dial(env, hosts, relay, purpose, delay);
         }
     }
 }

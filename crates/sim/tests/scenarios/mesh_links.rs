@@ -1,0 +1,190 @@
+//! The mesh without a core: resets, stuck frames and detours.
+
+use driftline_mesh::PeerEvent::{Lost, Reset};
+use driftline_sim::{Fault, Impairment, MS, Meshes, SECOND, Setup, Trace, Traffic};
+
+use crate::mesh::{cluster, confine, has_lost, link, run, told};
+
+const LARGE: usize = 4_000;
+
+fn cut(one_way: bool, traffic: Traffic) -> Fault {
+    Fault::Cut { from: vec![0], to: vec![1], one_way, traffic }
+}
+
+fn every_cut() -> impl Iterator<Item = (bool, Traffic)> {
+    let kinds = [Traffic::All, Traffic::Links, Traffic::Large];
+    kinds.into_iter().flat_map(|traffic| [(false, traffic), (true, traffic)])
+}
+
+/// Sends a large note from 0 to 1, which must arrive within two seconds.
+#[track_caller]
+fn flows(m: &mut Meshes) {
+    m.send(0, 1, LARGE).unwrap();
+    run(m, 2 * SECOND);
+    assert_eq!(m.waited(0, 1), None);
+    assert!(!has_lost(m, 0, 1) && !has_lost(m, 1, 0));
+}
+
+#[test]
+fn a_cut_with_a_way_round_is_a_delay_of_under_two_seconds() {
+    for (machines, is_linked) in [(3, true), (3, false), (40, true), (40, false)] {
+        for (one_way, traffic) in every_cut() {
+            let mut m = cluster(machines);
+            if is_linked {
+                link(&mut m, 0, 1);
+            }
+            m.strike(cut(one_way, traffic));
+            flows(&mut m);
+            assert!(m.relay(0, 1).is_some(), "{traffic:?}");
+        }
+    }
+}
+
+#[test]
+fn a_cut_with_no_way_round_is_a_loss_on_both_sides_in_time() {
+    for (one_way, traffic) in every_cut() {
+        let mut m = cluster(5);
+        link(&mut m, 0, 1);
+        m.strike(Fault::Cut { from: vec![0], to: (1..5).collect(), one_way, traffic });
+        // An idle pair finds out by itself, unless its heartbeats still pass.
+        if traffic != Traffic::All {
+            m.send(0, 1, LARGE).unwrap();
+        }
+        run(&mut m, 5 * SECOND);
+        assert!(has_lost(&m, 0, 1) && has_lost(&m, 1, 0), "{traffic:?}, one way: {one_way}");
+    }
+}
+
+#[test]
+fn a_detour_outlives_its_relays() {
+    let mut m = cluster(6);
+    m.strike(cut(false, Traffic::All));
+    for death in [Fault::Crash, Fault::PowerLoss, Fault::Pause] {
+        flows(&mut m);
+        m.strike(death(m.relay(0, 1).unwrap()));
+    }
+    flows(&mut m);
+}
+
+#[test]
+fn a_draining_node_relays_if_no_other_can() {
+    let mut m = cluster(3);
+    let roster = m.roster(|_| true, |it| it == 2);
+    (0..3).for_each(|machine| m.set_roster(machine, &roster));
+    m.strike(cut(false, Traffic::All));
+    flows(&mut m);
+}
+
+#[test]
+fn the_direct_path_is_taken_again_only_after_a_packet_of_full_size_has_passed() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let wrong_mtu = m.strike(cut(true, Traffic::Large));
+    (0..10).for_each(|_| flows(&mut m));
+    assert_eq!(told(&m, 0, 1), [Reset]);
+
+    m.heal(wrong_mtu);
+    run(&mut m, 4 * SECOND);
+    flows(&mut m);
+    assert_eq!((m.relay(0, 1), told(&m, 0, 1)), (None, vec![Reset; 2]));
+}
+
+#[test]
+fn a_link_that_follows_a_stall_is_not_opened_by_small_packets_alone() {
+    let mut m = cluster(3);
+    link(&mut m, 1, 0);
+    m.strike(cut(false, Traffic::Large));
+    m.send(1, 0, LARGE).unwrap();
+    // These pass, and have node 0 dial again as soon as it hears of the reset.
+    for _ in 0..2_000 {
+        m.send(0, 1, 8).unwrap();
+        run(&mut m, MS);
+    }
+    assert_eq!((m.waited(1, 0), told(&m, 0, 1)), (None, vec![Reset]));
+}
+
+#[test]
+fn a_reset_that_one_side_sees_reaches_the_other_though_nothing_is_sent() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let cut = m.strike(cut(false, Traffic::Links));
+    m.release(0, 1).unwrap();
+    run(&mut m, 100 * MS);
+    m.heal(cut);
+    assert_eq!(told(&m, 1, 0), [Reset]);
+}
+
+#[test]
+fn dials_that_cross_lose_nothing() {
+    let mut m = cluster(3);
+    m.send(0, 1, 8).unwrap();
+    link(&mut m, 1, 0);
+    assert_eq!((m.waited(0, 1), &m.events[..]), (None, &[][..]));
+}
+
+#[test]
+fn a_link_that_has_stalled_and_recovered_is_not_stuck() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let hiccup = m.strike(cut(false, Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 500 * MS);
+    m.heal(hiccup);
+    run(&mut m, 10 * SECOND);
+    assert_eq!(m.events, []);
+}
+
+#[test]
+fn a_slow_and_lossy_link_loses_nobody() {
+    let mut m = cluster(2);
+    let poor = Impairment { delay: 100 * MS, loss_percent: 5, bytes_per_second: 125_000 };
+    m.strike(Fault::Slow(0, poor));
+    m.send(0, 1, 4 << 20).unwrap();
+    for _ in 0..1_200 {
+        m.send(1, 0, 8).unwrap();
+        run(&mut m, 100 * MS);
+    }
+    assert!(!has_lost(&m, 0, 1) && !has_lost(&m, 1, 0));
+    assert_eq!(m.waited(0, 1), None);
+}
+
+#[test]
+fn frames_that_wait_for_a_starved_main_loop_are_not_stuck() {
+    for (starved, is_detour) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut m = cluster(3);
+        if is_detour {
+            m.strike(cut(false, Traffic::Links));
+            flows(&mut m);
+        }
+        m.send(0, 1, 8).unwrap();
+        m.strike(Fault::Starve(starved, 9 * SECOND));
+        for _ in 0..6_000 {
+            if m.is_up(0) {
+                m.send(0, 1, 8).unwrap();
+            }
+            run(&mut m, 10 * MS);
+        }
+        assert_eq!(m.events, []);
+    }
+}
+
+#[test]
+fn a_handshake_that_waits_for_a_starved_main_loop_is_not_stuck() {
+    for (starved, seed) in [0, 1].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
+        let mut m = Meshes::new(&Setup { seed, ..Setup::plain(2) }, Trace::default());
+        m.send(0, 1, 8).unwrap();
+        m.strike(Fault::Starve(starved, 9 * SECOND));
+        run(&mut m, 30 * SECOND);
+        assert_eq!((m.waited(0, 1), &m.events[..]), (None, &[][..]));
+    }
+}
+
+#[test]
+fn two_nodes_whose_datagrams_are_blocked_stay_in_touch_over_their_link() {
+    let mut m = cluster(3);
+    m.watch(0, 1).unwrap();
+    m.strike(confine(&m, 0, &[], Traffic::Signs));
+    run(&mut m, 20 * SECOND);
+    flows(&mut m);
+    assert!(!told(&m, 0, 1).contains(&Lost));
+}
