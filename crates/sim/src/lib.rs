@@ -26,6 +26,6 @@ pub use sweep::{Summary, replay_command, sweep};
 pub use time::{MS, Micros, SECOND};
 pub use world::network::Packets;
 pub use world::{
-    Conditions, Counts, Fault, FaultId, Frames, Impairment, Machine, Notice, Setup, Stage, Tally, Trace,
-    Traffic, World,
+    Conditions, Counts, Fault, FaultId, Frames, Impairment, Machine, Notice, Setup, Stage, Tally,
+    Trace, Traffic, World,
 };

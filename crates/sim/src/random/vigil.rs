@@ -1,10 +1,9 @@
 //! What a vigil adds to a run: someone waits for every loss, and much is done to delay the news.
 
-use super::nemesis::Hazard;
 use super::program::{Deed, Op};
 use super::{Action, Run};
 use crate::failure::Checked;
-use crate::time::{MS, Micros};
+use crate::time::MS;
 
 impl Run<'_> {
     /// Comes just before a fault.
