@@ -80,15 +80,10 @@ impl Pending {
         self.dials.is_empty() && self.callers.is_empty()
     }
 
-    /// Dials by this route from the next `redial` on, in place of any earlier dial by it.
+    /// Dials by this route from the next `redial` on. The mesh repeats only tests, and those race:
+    /// on a long path, each would otherwise be replaced before it could pass.
     pub fn dial(&mut self, peer: NodeId, relay: Option<NodeId>, errand: Errand) {
-        let dials = self.dials.entry(peer).or_default();
-        let is_test = |errand: &Errand| matches!(errand, Errand::Test);
-        let is_same = |it: &mut Dial| it.relay == relay && is_test(&it.errand) == is_test(&errand);
-        for earlier in dials.extract_if(.., is_same) {
-            earlier.attempts().for_each(|number| drop(self.handshakes.remove(&number)));
-        }
-        dials.push(Dial::new(relay, errand));
+        self.dials.entry(peer).or_default().push(Dial::new(relay, errand));
     }
 
     /// Makes a fresh attempt for each dial of `peer` that is due for one.
