@@ -42,3 +42,7 @@ panicked at once.
 **Not covered.** The control and local targets stop at the parsed request, since a live daemon would bind ports and
 start programs at the fuzzer's word. An outbound door's one-line request, a saved process's header and the
 arbiter members' own conversation are not fuzzed.
+
+## The mesh
+
+The `mesh` target lies in the same way, inside the datagrams of twelve live meshes. In 90 s and 750,000 runs it found nothing.

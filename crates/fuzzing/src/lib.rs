@@ -7,6 +7,7 @@ mod choices;
 mod cores;
 mod lie;
 mod local;
+mod meshes;
 
 use std::io::Write;
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub use cores::cores;
 pub use driftline_arbiter::fuzzing::arbiter;
 pub use driftline_node::fuzzing::{control, datagram, link};
 pub use local::local;
+pub use meshes::mesh;
 
 /// What a frame or a datagram decodes to must survive being sent on.
 pub fn frame(bytes: &[u8]) {
