@@ -16,9 +16,6 @@ pub struct Options {
     /// Who may manage the node and every process, besides root and the node's own user. They have no quotas
     #[arg(long, env = "DRIFTLINE_ADMINS", value_delimiter = ',', value_name = "WHO,...", value_parser = who)]
     admins: Vec<Who>,
-    /// Whose unmodified programs may move. CRIU reopens their files as root, so list only those whom you would trust with root's
-    #[arg(long, env = "DRIFTLINE_TRUSTED_USERS", value_delimiter = ',', value_name = "WHO,...", value_parser = who)]
-    trusted_users: Vec<Who>,
     /// The ends of streams that each user may hold on a node; a socket has two
     #[arg(long, env = "DRIFTLINE_QUOTA_STREAMS", default_value_t = Quota::DEFAULT.streams, value_name = "N")]
     quota_streams: usize,
@@ -49,13 +46,7 @@ impl Options {
             program_bytes: self.quota_program_memory.map(|size| size.as_u64()),
             tasks: self.quota_tasks,
         };
-        Users {
-            admitted: self.users,
-            admins: self.admins,
-            allow_root,
-            trusted: self.trusted_users,
-            quota,
-        }
+        Users { admitted: self.users, admins: self.admins, allow_root, quota }
     }
 
     /// For passing on to the nodes of a local cluster.
@@ -70,7 +61,6 @@ impl Options {
         flags.extend(program.map(|size| format!("--quota-program-memory={}", size.as_u64())));
         flags.extend(self.users.iter().map(|who| format!("--users={who}")));
         flags.extend(self.admins.iter().map(|who| format!("--admins={who}")));
-        flags.extend(self.trusted_users.iter().map(|who| format!("--trusted-users={who}")));
         flags
     }
 }

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,8 +15,10 @@ use driftline_core::{
     Call, CallError, CallId, Descriptor, MoveId, MoveRefusal, MoveStep, NodeId, Placement,
     ProcessId, Reply, Request,
 };
+use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
+use ring::rand::SystemRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -62,6 +64,15 @@ pub trait Program {
         Pace::Now
     }
 
+    /// Whether the target fetches part of it after `save`. Its timers and sockets then wake it for as
+    /// long as it is frozen, though what it changes in that time does not go along.
+    fn is_fetched(&self) -> bool {
+        false
+    }
+
+    /// The target has called [`Context::fetch`]. It may not be the target, unless the ticket is right.
+    fn fetched(&mut self, _ticket: Ticket, _tunnel: OwnedFd) {}
+
     /// The move is off, perhaps before `Context::saved`.
     fn thawed(&mut self, _cx: &mut Context) {}
 
@@ -93,6 +104,17 @@ pub enum Anchor {
     Connection,
     /// A program that has not said how to start it again, such as `driftline run` itself.
     Client,
+}
+
+/// A secret in a moving program's state, which proves that who fetches the rest of it is the target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(u128);
+
+impl Ticket {
+    /// `None` if the system has no random numbers.
+    pub fn draw() -> Option<Self> {
+        Some(Self(u128::from_le_bytes(ring::rand::generate(&SystemRandom::new()).ok()?.expose())))
+    }
 }
 
 /// When a program will have done its part of a move.
@@ -266,6 +288,7 @@ pub(crate) enum Order {
     Emit(Bytes),
     Abort,
     Move(NodeId),
+    Fetch { source: NodeId, ticket: Ticket, socket: UnixStream },
     Watch(usize),
     Flush,
     Rename(String),
@@ -343,6 +366,15 @@ impl Context<'_> {
     /// Asks that this process be moved. See [`Program::stayed`].
     pub fn move_to(&mut self, target: NodeId) {
         self.orders.push(Order::Move(target));
+    }
+
+    /// For a program that is arriving, and too large for its state to hold: returns a socket that does
+    /// not block, whose other end the program on `source` gets in [`Program::fetched`]. If a node
+    /// refuses that, the socket gives a 32-bit length and what [`crate::control::refusal_in`] reads.
+    pub fn fetch(&mut self, source: NodeId, ticket: Ticket) -> io::Result<OwnedFd> {
+        let (theirs, socket) = UnixStream::pair()?;
+        self.orders.push(Order::Fetch { source, ticket, socket });
+        Ok(theirs.into())
     }
 
     /// Dies as if killed, so that peers see a loss and not a clean close.

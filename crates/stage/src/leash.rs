@@ -5,9 +5,11 @@ use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Seek, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, OnceLock};
 use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_node::users::Warrant;
@@ -20,7 +22,7 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Plan, WARDEN_ARGUMENT};
+use crate::{Paths, Plan, WARDEN_ARGUMENT};
 
 /// A longer message goes in a file, so that sending never has to wait.
 const PACKET_BYTES_MAX: usize = 1 << 10;
@@ -29,14 +31,20 @@ const IN_FILE: [u8; 1] = [u8::MAX];
 /// One for each port, and one for a long message.
 const FILES_MAX: usize = 3 + Plan::INHERITED_MAX + 1;
 
+/// The first message to a warden. If the program is arriving, it brings a file with its [`Image`] and
+/// a tunnel to the source's warden, and the program is left stopped.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Begin {
+    pub plan: Plan,
+    pub warrant: Warrant,
+    pub paths: Paths,
+    /// The last `FromWarden::Findings` of this user's on this node, or empty.
+    pub findings: Bytes,
+}
+
 #[derive(Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "only a few are ever in memory at once")]
 pub(crate) enum ToWarden {
-    /// Comes first. If it brings a file, that is an [`Image`], whose program is left stopped.
-    Begin {
-        plan: Plan,
-        warrant: Warrant,
-    },
     Signal(i32),
     /// The node has closed its end of the input pipe, and means it.
     EndInput,
@@ -52,6 +60,14 @@ pub(crate) enum ToWarden {
     Still {
         attempt: u64,
     },
+    /// Brings the tunnel through which the target fetches that dump.
+    Send {
+        attempt: u64,
+    },
+    /// That dump, and any before it, is no longer wanted.
+    CallOff {
+        attempt: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,11 +77,13 @@ pub(crate) enum FromWarden {
     Begun(Result<(), String>),
     Ready(Failure),
     Mend(Mend),
-    /// Brings a file with the [`Image`], which the node only carries.
+    /// The program has stopped. Brings a file with the [`Image`], which the node only carries.
     Dumped {
         attempt: u64,
         result: Result<(), String>,
     },
+    /// What CRIU has found out about the kernel, to be kept for its next run.
+    Findings(Bytes),
     Exited(u8),
 }
 
@@ -113,14 +131,21 @@ pub(crate) struct Image {
     pub piped: Vec<Bytes>,
 }
 
-/// CRIU's image of a program and its descendants.
+/// What a target must know of a program and its descendants, before it fetches CRIU's image of them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tree {
     pub root: i32,
     pub last_pid: i32,
     /// What the files call each of the plan's ports.
     pub stream_names: Vec<String>,
-    pub files: Vec<(String, Bytes)>,
+    /// What its monotonic clocks showed once it had stopped.
+    pub clocks: [Duration; 2],
+    /// By which its files were judged.
+    pub paths: Paths,
+    /// Where the file system with its `TMPDIR` is mounted.
+    pub scratch: Option<PathBuf>,
+    /// An estimate, with its `TMPDIR`.
+    pub memory_bytes: u64,
 }
 
 /// In memory, and ready to be read.

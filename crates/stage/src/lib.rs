@@ -7,11 +7,16 @@
 
 mod hosted;
 mod leash;
+mod paths;
 mod plan;
 mod preload;
+mod site;
 mod warden;
 
+use std::rc::Rc;
+
 use driftline_node::program::Programs;
+pub use paths::Paths;
 pub use plan::{Inherited, Input, Order, Plan, Report};
 pub use warden::attend;
 
@@ -20,6 +25,12 @@ pub const KIND: &str = "stage";
 /// Run with this argument, the node's own binary must call [`attend`].
 pub const WARDEN_ARGUMENT: &str = "warden";
 
-pub fn register(programs: &mut Programs) {
-    programs.offer(KIND, hosted::Stage::launch, hosted::Stage::restore);
+pub fn register(programs: &mut Programs, paths: Paths) {
+    let site = Rc::new(site::Site { paths, ..Default::default() });
+    let same_site = site.clone();
+    programs.offer(
+        KIND,
+        move |plan| hosted::Stage::launch(plan, site.clone()),
+        move |state| hosted::Stage::restore(state, same_site.clone()),
+    );
 }

@@ -11,8 +11,6 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 
-use rustix::mount::{MountFlags, mount};
-
 pub(crate) const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
 /// The library knows our files by this time of modification. `preload.c` has the same number.
 pub(crate) const MARK_NANOSECONDS: u32 = 271_828_183;
@@ -34,11 +32,9 @@ pub(crate) fn set(environment: &mut Vec<(OsString, OsString)>, is_wanted: bool) 
     }
 }
 
-/// The caller must be in the stage's own mount namespace.
+/// The caller must have mounted the stage's own file system.
 pub(crate) fn install(library: &[u8]) -> io::Result<()> {
     let install = || {
-        fs::create_dir_all(DIRECTORY)?;
-        mount("tmpfs", DIRECTORY, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=755")?;
         fs::write(PATH, library)?;
         fs::set_permissions(PATH, Permissions::from_mode(0o555))
     };

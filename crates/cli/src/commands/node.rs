@@ -1,6 +1,7 @@
 //! `driftline node`.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -9,6 +10,7 @@ use clap::Parser;
 use driftline_cluster::ClusterDir;
 use driftline_node::Config;
 use driftline_node::program::Programs;
+use driftline_stage::Paths;
 
 use super::Command;
 use crate::options::Certificates;
@@ -60,6 +62,14 @@ pub struct Args {
     /// Let programs run as root. Any node of the cluster can then run anything here
     #[arg(long, env = "DRIFTLINE_ALLOW_ROOT")]
     allow_root: bool,
+    /// Directories that are one file system on all nodes, such as NFS. An unmodified program that has
+    /// written anywhere else, but for its own $TMPDIR, does not move [default: none]
+    #[arg(long, env = "DRIFTLINE_SHARED_PATHS", value_delimiter = ',', value_name = "DIR,...", value_parser = absolute)]
+    shared_paths: Vec<PathBuf>,
+    /// Directories of which all nodes have equal copies. A program may have files open there for
+    /// reading, and still move
+    #[arg(long, env = "DRIFTLINE_SAME_PATHS", value_delimiter = ',', value_name = "DIR,...", value_parser = absolute, default_value = "/usr,/etc,/bin,/sbin,/lib,/lib64")]
+    same_paths: Vec<PathBuf>,
     /// Start no real program, as a node of `driftline machine` must not
     #[arg(long, hide = true)]
     simulated_only: bool,
@@ -82,17 +92,21 @@ impl Args {
         }
         let mut programs = Programs::default();
         driftline_lab::register(&mut programs, dir.path());
-        driftline_stage::register(&mut programs);
+        driftline_stage::register(&mut programs, self.paths());
         if self.simulated_only {
             programs.forbid_real_programs();
         }
         self.monitor.start(monitor::node::watch(dir.socket(&self.name)))?;
-        let fixed = (self.monitor.clone(), self.logging.log_format);
+        let fixed = (self.monitor.clone(), self.logging.log_format, self.paths());
         let mut is_open = self.users.names_others();
         let reread = Box::new(move || {
             reread(&log, &fixed, &mut is_open).map_err(|error| format!("{error:#}"))
         });
         Ok(driftline_node::serve(self.config(dir)?, programs, reread)?)
+    }
+
+    fn paths(&self) -> Paths {
+        Paths::new(&self.shared_paths, &self.same_paths)
     }
 
     pub fn config(self, dir: &ClusterDir) -> Result<Config> {
@@ -111,17 +125,23 @@ impl Args {
     }
 }
 
+fn absolute(text: &str) -> Result<PathBuf, &'static str> {
+    Some(PathBuf::from(text)).filter(|path| path.is_absolute()).ok_or("it must start with /")
+}
+
 /// `is_open` says whether the directory has been opened to other users, which is done only once.
 fn reread(
     log: &logging::Log,
-    fixed: &(monitor::Options, logging::Format),
+    fixed: &(monitor::Options, logging::Format, Paths),
     is_open: &mut bool,
 ) -> Result<Config> {
     let parsed = Cli::try_parse_from(settings::arguments()?);
     let Cli { cluster, command, .. } = parsed.map_err(|error| anyhow!(settings::gist(&error)))?;
     let Some(Command::Node(args)) = command else { unreachable!("our arguments have not changed") };
-    if (args.monitor.clone(), args.logging.log_format) != *fixed {
-        tracing::warn!("`metrics` and `log-format` take effect only when the node restarts");
+    if (args.monitor.clone(), args.logging.log_format, args.paths()) != *fixed {
+        tracing::warn!(
+            "`metrics`, `log-format` and the paths take effect only when the node restarts"
+        );
     }
     let (logging, names_others) = (args.logging.clone(), args.users.names_others());
     let config = args.config(&cluster.dir())?;

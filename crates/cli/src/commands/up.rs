@@ -58,7 +58,8 @@ impl Args {
             dir: Some(dir.path().into()),
             arbiter: self.arbiter.into(),
             port: self.port,
-            node_flags: self.users.flags(),
+            // On one machine, every node sees the same files.
+            node_flags: [self.users.flags(), vec!["--shared-paths=/".to_owned()]].concat(),
             ..plan
         })?;
         let reception = Reception::open(&cluster)?;

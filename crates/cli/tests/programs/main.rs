@@ -8,6 +8,7 @@
 mod benched;
 mod descriptors;
 mod fifos;
+mod files;
 mod loss;
 mod moves;
 mod pipelines;

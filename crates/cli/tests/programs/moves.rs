@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Read;
+use std::os::unix::net::UnixListener;
 
 use super::{Job, MODES, Rig, as_nobody, numbers};
 use crate::sandbox::eventually;
@@ -63,7 +64,8 @@ fn a_stage_that_has_moved_outlives_its_old_node() {
 }
 
 /// The move is refused with these words, and the program goes on where it was.
-fn stays(rig: &Rig, mut job: Job, stage: &str, phrases: &[&str]) {
+#[track_caller]
+pub fn stays(rig: &Rig, mut job: Job, stage: &str, phrases: &[&str]) {
     job.feed(b"before\n");
     assert_eq!(job.read_line(), "before");
     let node = rig.stage(stage)["node"].clone();
@@ -74,22 +76,71 @@ fn stays(rig: &Rig, mut job: Job, stage: &str, phrases: &[&str]) {
 }
 
 #[test]
+fn a_stage_with_a_tie_to_the_outside_stays_and_says_which() {
+    let rig = Rig::new();
+    let refused =
+        |stage: &str, phrases: &[&str]| stays(&rig, rig.start("", stage), &stage[..3], phrases);
+    let python = |code: &str| {
+        format!("python3 -uc 'from socket import *; {code}; print(input()); print(input())'")
+    };
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = server.local_addr().unwrap();
+    let connected = format!("cat 3<>/dev/tcp/127.0.0.1/{}", address.port());
+    refused(&connected, &["could not be saved", &format!("network connection to {address}")]);
+    refused(&python("s = create_server((\"127.0.0.1\", 0))"), &["network socket at 127.0.0.1"]);
+    refused(&python("s = socket(type=SOCK_DGRAM); s.bind((\"\", 0))"), &["network socket at"]);
+    let listens = python("s = socket(AF_UNIX); s.bind(\"door\"); s.listen()");
+    refused(&listens, &["listens on the Unix socket door"]);
+    let hidden = python("s = socket(AF_UNIX, SOCK_DGRAM); s.bind(\"\\0ear\")");
+    refused(&hidden, &["listens on the Unix socket @ear"]);
+    let _outside = UnixListener::bind(rig.path().join("outside")).unwrap();
+    let calls = python("s = socket(AF_UNIX); s.connect(\"outside\")");
+    refused(&calls, &["is connected to the Unix socket", "/outside"]);
+    refused("mkfifo tokens; cat 3<>tokens", &["has the FIFO", "/tokens open"]);
+    refused("flock mutex cat", &["holds a lock on", "/mutex,"]);
+    refused(&python("import ctypes; ctypes.CDLL(None).inotify_init()"), &["uses inotify"]);
+    refused("ipcmk --queue >/dev/null; cat", &["System V IPC"]);
+    refused("(sleep 600 >/dev/null 2>&1 &); cat", &["could not be saved", "parent has ended"]);
+}
+
+#[test]
 fn a_failed_dump_leaves_the_stage_running() {
     let rig = Rig::new();
-    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let connected = format!("cat 3<>/dev/tcp/127.0.0.1/{}", server.local_addr().unwrap().port());
-    stays(&rig, rig.start("", &connected), "cat", &["could not be saved", "CRIU failed", "TCP"]);
-    let large = "python3 -uc 'heap = b\"x\" * 250_000_000; print(input()); print(input())'";
-    stays(&rig, rig.start("", large), "python3", &["could not be saved", "more than 192 MiB"]);
-    let orphan = "(sleep 600 >/dev/null 2>&1 &); cat";
-    stays(&rig, rig.start("", orphan), "(sleep", &["could not be saved", "parent has ended"]);
+    // CRIU cannot carry a file that has lost the name by which it was opened and still has another.
+    let stage = "echo >first; ln first second; exec 3<first; rm first; cat";
+    let job = rig.start("", stage);
+    stays(&rig, job, "echo", &["CRIU failed"]);
+}
+
+#[test]
+fn a_large_program_moves_and_no_node_holds_its_memory() {
+    const LARGE: &str = "
+import hashlib, os
+heap = os.urandom(1_000_003) * 400
+sum = hashlib.md5(heap).digest()
+print(input()); input()
+print(hashlib.md5(heap).digest() == sum)
+";
+    let rig = Rig::new();
+    rig.write("large.py", LARGE);
+    let mut job = rig.start("", "python3 -u large.py");
+    job.feed(b"ready\n");
+    assert_eq!(job.read_line(), "ready");
+    rig.ok(&rig.move_command("python3"));
+    for node in rig.list("nodes") {
+        let status = fs::read_to_string(format!("/proc/{}/status", node["pid"])).unwrap();
+        let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        assert!(peak.unwrap().trim().parse::<u32>().unwrap() < 100_000, "{status}");
+    }
+    job.feed(b"\n");
+    assert_eq!(job.finish().expect(0, &[]), "True\n");
 }
 
 #[test]
 fn a_failed_restore_leaves_the_stage_running() {
     // The real CRIU, on a target whose copy of a file differs from the source's.
     let rig = Rig::with(|sandbox| {
-        let script = "#!/bin/sh\n[ $1 = restore ] && echo more >>\"$TMPDIR/held\"\nPATH=/usr/local/sbin:/usr/sbin exec criu \"$@\"\n";
+        let script = "#!/bin/sh\n[ $1 = restore ] && echo more >>\"${0%/*}/held\"\nPATH=/usr/local/sbin:/usr/sbin exec criu \"$@\"\n";
         sandbox.write("criu.sh", script);
         let mut install = std::process::Command::new("install");
         assert!(
@@ -125,12 +176,15 @@ fn without_criu_pipelines_run_and_moves_are_refused() {
 }
 
 #[test]
-fn without_root_only_buffered_writes_run_and_moves_are_refused() {
+fn without_root_only_buffered_writes_run_and_they_move() {
     let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
     let strict = Job::start(as_nobody(&rig, "run").arg("touch ran")).finish();
     strict.expect(125, &["need FUSE", "--buffered-writes"]);
     assert!(!rig.path().join("ran").exists());
     let pipeline = "cat | (setsid sleep 600 >/dev/null 2>&1 & grep --line-buffered .)";
-    let job = Job::start(as_nobody(&rig, "run --buffered-writes").arg(pipeline));
-    stays(&rig, job, "cat", &["runs as root"]);
+    let mut job = Job::start(as_nobody(&rig, "run --buffered-writes -v --churn 20").arg(pipeline));
+    job.feed(b"before\n");
+    job.await_said(&["(`cat`) moved from"], 3);
+    job.feed(b"after\n");
+    assert_eq!(job.finish().expect(0, &[]), "before\nafter\n");
 }

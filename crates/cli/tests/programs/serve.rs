@@ -113,3 +113,27 @@ fn a_lost_worker_resets_its_connection_and_is_replaced() {
     assert_eq!(exchange(&address, "again"), "again");
     stop(server);
 }
+
+#[test]
+fn a_stage_that_is_killed_while_its_program_cannot_start_leaves_nothing_behind() {
+    const LEASE: &str = "
+import fcntl, os, signal, sys
+signal.signal(signal.SIGIO, lambda *_: print('someone waits'))
+fcntl.fcntl(os.open('leased', os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print('held'); sys.stdin.read()
+";
+    let rig = Rig::new();
+    std::fs::copy("/bin/cat", rig.path().join("leased")).unwrap();
+    let mut holder =
+        Job::start(Command::new("python3").args(["-uc", LEASE]).current_dir(rig.path()));
+    assert_eq!(holder.read_line(), "held");
+    let (server, address) = serve(&rig, "--workers 1", &["./leased"]);
+    let _caller = TcpStream::connect(address).unwrap();
+    assert_eq!(holder.read_line(), "someone waits");
+    server.signal(Signal::KILL);
+    // The kernel itself breaks the lease after 45 s.
+    let began = std::time::Instant::now();
+    eventually("no warden", || !rig.processes().iter().any(|it| it.command.contains("warden")));
+    assert!(began.elapsed().as_secs() < 30);
+    holder.finish().expect(0, &[]);
+}

@@ -1,6 +1,7 @@
 //! What a shell's user expects of `run`: its surroundings, signals, and errors.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -15,7 +16,10 @@ fn stages_have_the_callers_directory_environment_and_stderr() {
     command.arg("echo $COLOUR ${TMPDIR-unset} | { cat; pwd; echo oh >&2; }");
     command.env("COLOUR", "sea green").env_remove("TMPDIR").current_dir(rig.path().join("here"));
     let ended = Job::start(&mut command).finish();
-    assert_eq!(ended.expect(0, &[]), format!("sea green unset\n{}/here\n", rig.path().display()));
+    assert_eq!(
+        ended.expect(0, &[]),
+        format!("sea green /run/driftline-stage/tmp\n{}/here\n", rig.path().display())
+    );
     assert_eq!(ended.stderr, "oh");
 }
 
@@ -29,35 +33,31 @@ fn each_stage_has_a_node_of_its_own() {
     job.finish().expect(0, &[]);
 }
 
-#[test]
-fn the_stages_of_a_user_who_is_not_trusted_stay_where_they_are() {
-    let rig = open_to_all(&format!("1,{NOBODY}0"));
-    let job = Job::start(as_nobody(&rig, "run --churn 20").arg("cat"));
-    job.await_said(&["stays on", &format!("user {NOBODY}"), "DRIFTLINE_TRUSTED_USERS"], 1);
-    job.finish().expect(0, &[]);
-}
-
-fn open_to_all(trusted: &str) -> Rig {
-    Rig::with(|sandbox| {
-        let mut up = sandbox.command("up --detach --nodes 3 --users everyone");
-        up.env("DRIFTLINE_TRUSTED_USERS", trusted);
-        up
-    })
+fn open_to_all() -> Rig {
+    Rig::with(|sandbox| sandbox.command("up --detach --nodes 3 --users everyone"))
 }
 
 #[test]
-fn stages_run_as_the_caller() {
-    let rig = open_to_all(&format!("1,{NOBODY}"));
+fn stages_run_as_the_caller_and_gain_nothing_by_moving() {
+    let rig = open_to_all();
     let mut command = as_nobody(&rig, "run --verbose --churn 20");
-    let job = Job::start(command.arg("id -u; cat /dev/stdin; id -G >/dev/stdout; cat /etc/shadow"));
-    // CRIU reads the program's limits, which takes a capability that some containers withhold.
-    let ours = rustix::thread::capabilities(None).unwrap().effective;
-    if ours.contains(rustix::thread::CapabilitySet::SYS_RESOURCE) {
-        job.await_moves(2);
-    } else {
-        job.await_said(&["stays on", "rlimit", "Operation not permitted"], 1);
-    }
-    assert_eq!(job.finish().expect(1, &["Permission denied"]), format!("{NOBODY}\n{NOBODY}\n"));
+    let stage = "id -u; cat /dev/stdin; id -G >/dev/stdout; \
+                 grep -cE '^Cap(Inh|Prm|Eff|Amb):.0+$' /proc/$$/status; cat /etc/shadow";
+    let job = Job::start(command.arg(stage));
+    job.await_moves(2);
+    assert_eq!(job.finish().expect(1, &["Permission denied"]), format!("{NOBODY}\n{NOBODY}\n4\n"));
+}
+
+#[test]
+fn a_move_reopens_files_with_the_users_rights() {
+    let rig = open_to_all();
+    rig.write("secret", "");
+    let job = Job::start(as_nobody(&rig, "run").arg("cat 3<secret"));
+    rig.await_blocked("cat", libc::SYS_read);
+    // The mode stays as it was, since CRIU would notice that.
+    assert!(Command::new("chmod").arg("700").arg(rig.path()).status().unwrap().success());
+    std::os::unix::fs::chown(rig.path(), Some(0), Some(0)).unwrap();
+    super::moves::stays(&rig, job, "cat", &["CRIU failed"]);
 }
 
 #[test]

@@ -25,8 +25,16 @@ pub(crate) use server::{Asker, Departing, Notice, Server};
 
 use crate::Identity;
 use crate::load::{Histogram, Load};
-use crate::program::{Anchor, Launch};
+use crate::program::{Anchor, Launch, Ticket};
 use crate::users::Who;
+
+/// The words of an encoded reply that refuses a request.
+pub fn refusal_in(reply: &[u8]) -> String {
+    match postcard::from_bytes(reply) {
+        Ok(Incoming::Reply(_, Err(refusal))) => refusal.to_string(),
+        _ => "the node's answer makes no sense".to_owned(),
+    }
+}
 
 /// A client numbers its requests 0, 1, 2...
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -89,6 +97,8 @@ pub enum Request {
     /// Does all of a move that can be undone: the process is frozen, saved and restored on `target`,
     /// and then goes on here. Replies `Moved`, with the outcome that a real move would have had.
     TryMove { process: ProcessId, target: NodeId },
+    /// Gives this connection to a process that is moving. The only reply is a refusal.
+    Fetch { process: ProcessId, ticket: Ticket },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,6 +82,11 @@ impl Pipe {
         (self.socket, self.received.rest().to_vec())
     }
 
+    /// With what has been queued for it and not yet written.
+    pub fn into_unsent(self) -> (UnixStream, Vec<u8>) {
+        (self.socket, self.unsent.rest().to_vec())
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.unsent.rest().len()
     }

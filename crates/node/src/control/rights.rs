@@ -30,6 +30,7 @@ impl Request {
             },
             Self::Move { process, .. } | Self::Kill(process) => Right::Manager(process),
             Self::Tie(process) | Self::Share { process, .. } => Right::Owner(process),
+            Self::Fetch { process, .. } => Right::Owner(process),
             // These run inside the node, or reach the network in its name.
             Self::Launch(_) | Self::Message { .. } | Self::OpenOutboundDoor { .. } => Right::Admin,
             Self::Cordon | Self::Drain { .. } | Self::Uncordon | Self::DrainReport => Right::Admin,

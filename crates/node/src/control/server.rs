@@ -57,6 +57,14 @@ pub(crate) struct Departing {
 }
 
 impl Departing {
+    /// One that the node makes up, and that has this to ask of the other node.
+    pub fn asking(socket: UnixStream, request: Request) -> Self {
+        let mut pipe = Pipe::new(socket, 0);
+        pipe.queue(&(RequestId(0), request));
+        let (socket, said) = pipe.into_unsent();
+        Self { socket, said }
+    }
+
     pub fn turn_back(self, why: impl ToString) {
         self.turn_back_with(Refusal::Failed(why.to_string()));
     }

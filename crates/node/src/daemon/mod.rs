@@ -303,6 +303,7 @@ impl Daemon {
             daemon.give_from_links();
             true
         });
+        self.open_fetches();
         self.host.flush();
         self.post_notices();
         self.control.flush();

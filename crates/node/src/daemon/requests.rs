@@ -134,6 +134,12 @@ impl Daemon {
             Request::Drain { close_doors } => self.take_duty(Duty::Draining, close_doors)?,
             Request::Uncordon => self.take_duty(Duty::Open, false)?,
             Request::DrainReport => Response::Drain(self.drain_report()),
+            Request::Fetch { process, ticket } => {
+                if let Some(client) = self.control.release(asker) {
+                    self.host.on_fetch(process, ticket, client.socket.into());
+                }
+                return Ok(None);
+            }
             Request::Stop => {
                 self.stopping = true;
                 Response::Done
@@ -162,6 +168,16 @@ impl Daemon {
                 self.links.open_tunnel(entry, client, caller, self.host.users().is_admin(caller))
             }
             None => client.turn_back("the cluster has no node of that name"),
+        }
+    }
+
+    /// Moves are bounded already, so these count against no user's tunnels.
+    pub(super) fn open_fetches(&mut self) {
+        for (source, owner, client) in self.host.fetches.drain(..) {
+            match self.peers.find(source) {
+                Some(entry) => self.links.open_tunnel(entry, client, &owner, true),
+                None => client.turn_back("its node has left the cluster"),
+            }
         }
     }
 

@@ -28,7 +28,7 @@ use self::process::{Body, Process, Wake};
 use crate::Identity;
 use crate::cgroup::Cgroups;
 use crate::config::Bounds;
-use crate::control::{Asker, Event, Notice, Refusal, Response};
+use crate::control::{self, Asker, Departing, Event, Notice, Refusal, Response};
 use crate::program::{Anchor, Context, Launch, Order, Program, Programs, Step};
 use crate::users::{Owner, Tenants, Users, Work};
 
@@ -57,6 +57,8 @@ pub(crate) struct Host {
     pub inputs: VecDeque<Input>,
     /// For control clients.
     pub notices: Vec<Notice>,
+    /// For the links: tunnels to be made to these nodes, for these users.
+    pub fetches: Vec<(NodeId, Rc<Owner>, Departing)>,
     /// For the drain.
     pub evacuated: Vec<(ProcessId, MoveOutcome)>,
 }
@@ -113,6 +115,7 @@ impl Host {
             parked_bytes_max: bounds.parked_bytes,
             inputs: VecDeque::new(),
             notices: Vec::new(),
+            fetches: Vec::new(),
             evacuated: Vec::new(),
         };
         host.warn_of_weak_quota();
@@ -360,6 +363,11 @@ impl Host {
             Order::Emit(data) => return self.announce(Event::Emitted { process: id, data }),
             Order::Abort => return self.abort(id),
             Order::Move(target) => return self.ask_own_move(id, target),
+            Order::Fetch { source, ticket, socket } => {
+                let client =
+                    Departing::asking(socket, control::Request::Fetch { process: id, ticket });
+                return self.fetches.push((source, process.passport.owner.clone(), client));
+            }
             Order::Flush => return self.flushes.push(id),
             Order::Rename(command) => return process.passport.command = command,
             Order::Saved(result) => return self.on_saved(id, result),

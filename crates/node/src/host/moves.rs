@@ -4,6 +4,7 @@
 //! answers later, and the core waits.
 
 use std::collections::{HashMap, HashSet};
+use std::os::fd::OwnedFd;
 
 use bytes::Bytes;
 use driftline_core::{
@@ -17,7 +18,7 @@ use super::process::{Body, Process};
 use crate::Identity;
 use crate::control::{Asker, EARLIER_MOVE_UNENDED, Event, Refusal, Response};
 use crate::peers::Peers;
-use crate::program::{Pace, Step};
+use crate::program::{Pace, Step, Ticket};
 use crate::users::{Owner, REASON_CHARS_MAX, visible};
 
 /// How the target of a trial calls it off.
@@ -150,6 +151,10 @@ impl Host {
         let state = result.and_then(|()| process.save()).map_err(fit_to_show);
         self.report(id, Step::Frozen(attempt, state.as_deref().map_or(0, xxh3_64)));
         self.inputs.push_back(Input::Frozen { id: attempt, state });
+    }
+
+    pub fn on_fetch(&mut self, id: ProcessId, ticket: Ticket, tunnel: OwnedFd) {
+        self.run(id, |program, _| program.fetched(ticket, tunnel));
     }
 
     pub fn on_thaw(&mut self, attempt: MoveId, id: ProcessId) {

@@ -131,7 +131,9 @@ impl Process {
     }
 
     pub fn can_take(&self, wake: &Wake) -> bool {
-        self.can_run() || (self.owes.is_some() && wake.asker().is_none())
+        let is_fetched =
+            || self.bound_for.is_some() && matches!(&self.body, Body::Alive(it) if it.is_fetched());
+        self.can_run() || ((self.owes.is_some() || is_fetched()) && wake.asker().is_none())
     }
 
     pub fn pid(&self) -> Option<u32> {

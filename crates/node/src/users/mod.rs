@@ -48,8 +48,6 @@ pub struct Users {
     pub admins: Vec<Who>,
     /// Whether programs may run as root.
     pub allow_root: bool,
-    /// Whose unmodified programs may move, besides root's.
-    pub trusted: Vec<Who>,
     pub quota: Quota,
 }
 
@@ -116,13 +114,7 @@ impl Users {
     }
 
     pub(crate) fn warrant_for(&self, user: &Owner, cgroup: Cgroup) -> Warrant {
-        let is_trusted = user.uid == 0 || user.is_among(&self.trusted);
-        Warrant {
-            owner: user.clone(),
-            is_trusted,
-            quota: self.quota_of(user),
-            cgroup: cgroup.into(),
-        }
+        Warrant { owner: user.clone(), quota: self.quota_of(user), cgroup: cgroup.into() }
     }
 
     pub(crate) fn account_of(&self, user: &Owner) -> Account {

@@ -13,8 +13,6 @@ use crate::cgroup::Cgroup;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Warrant {
     pub owner: Owner,
-    /// With root's files, that is.
-    pub is_trusted: bool,
     pub(super) quota: Option<Quota>,
     pub(super) cgroup: Box<Cgroup>,
 }
@@ -36,6 +34,11 @@ impl Warrant {
     /// whatever is to become or to restore the program, while that still has the node's rights.
     pub fn join_cgroup(&self) -> io::Result<()> {
         self.cgroup.join()
+    }
+
+    /// The most memory that the program may have.
+    pub fn memory_bytes_max(&self) -> Option<u64> {
+        self.quota?.program_bytes
     }
 
     /// The process must have one thread.

@@ -3,10 +3,11 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
+use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
-use driftline_core::{CallError, CallId, Descriptor, Reply};
-use driftline_node::program::Context;
+use driftline_core::{CallError, CallId, Descriptor, NodeId, Reply};
+use driftline_node::program::{Context, Ticket};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +18,9 @@ use super::output::Output;
 use super::pipe::Pipe;
 use super::turn::{End, Turn};
 use crate::Plan;
-use crate::leash::{Cause, Failure, FromWarden, Leash, Mend, ToWarden, file_of};
+use crate::leash::{Begin, Cause, Failure, FromWarden, Leash, Mend, ToWarden, file_of};
 use crate::plan::Port;
+use crate::site::Site;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Job {
@@ -28,9 +30,13 @@ pub(super) struct Job {
     /// Standard output and error, and then the inherited outputs.
     outputs: Vec<Output>,
     status: Option<u8>,
-    /// While a move has the program.
+    /// While a move has the program: the node that it leaves, and the secret with which the target
+    /// fetches its memory from there.
+    ticket: Option<(NodeId, Ticket)>,
     #[serde(skip)]
     image: Option<File>,
+    #[serde(skip)]
+    site: Rc<Site>,
     #[serde(skip)]
     leash: Option<Leash>,
     /// The pid of the warden, once that has started.
@@ -67,7 +73,9 @@ impl Job {
             inputs,
             outputs,
             status: None,
+            ticket: None,
             image: None,
+            site: Rc::default(),
             leash: None,
             warden: Arc::default(),
             dumps: 0,
@@ -76,14 +84,18 @@ impl Job {
     }
 
     /// Starts the program, or restores it if the job has come with an image.
-    pub fn begin(&mut self, cx: &mut Context, plan: &Plan) -> io::Result<()> {
+    pub fn begin(&mut self, cx: &mut Context, plan: &Plan, site: &Rc<Site>) -> io::Result<()> {
+        self.site = site.clone();
         let leash = self.leash.insert(Leash::start_warden(self.warden.clone())?);
         cx.watch(leash)?;
-        let begin = ToWarden::Begin { plan: plan.clone(), warrant: cx.warrant() };
-        leash.send(&begin, self.image.take().as_ref().map(AsFd::as_fd).as_slice())
+        let warrant = cx.warrant();
+        let findings = site.findings.borrow().get(&warrant.owner.uid).cloned().unwrap_or_default();
+        let begin = Begin { plan: plan.clone(), warrant, paths: site.paths.clone(), findings };
+        let Some(image) = self.image.take() else { return leash.send(&begin, &[]) };
+        let (source, ticket) = self.ticket.take().ok_or(Errno::INVAL)?;
+        leash.send(&begin, &[image.as_fd(), cx.fetch(source, ticket)?.as_fd()])
     }
 
-    /// An image can be large and the node stands still meanwhile, so each side copies it only once.
     pub fn append_image(&self, state: &mut Vec<u8>) -> io::Result<()> {
         self.image.iter().try_for_each(|mut image| image.read_to_end(state).map(drop))
     }
@@ -109,7 +121,8 @@ impl Job {
         self.leash.iter().for_each(|leash| drop(leash.send(&ToWarden::Signal(signal), &[])));
     }
 
-    pub fn dump(&mut self) {
+    pub fn dump(&mut self, here: NodeId) {
+        self.ticket = Ticket::draw().map(|ticket| (here, ticket));
         self.dumps += 1;
         let dump = ToWarden::Dump { attempt: self.dumps };
         self.leash.iter().for_each(|leash| drop(leash.send(&dump, &[])));
@@ -117,8 +130,18 @@ impl Job {
         self.owes_still = true;
     }
 
+    /// Whoever shows another ticket, or comes second, sees the tunnel close.
+    pub fn send_dump(&mut self, ticket: Ticket, tunnel: OwnedFd) {
+        if let (Some(_), Some(leash)) = (self.ticket.take_if(|it| it.1 == ticket), &self.leash) {
+            leash.send(&ToWarden::Send { attempt: self.dumps }, &[tunnel.as_fd()]).ok();
+        }
+    }
+
     pub fn forget_dump(&mut self) {
         self.say_still();
+        let call_off = ToWarden::CallOff { attempt: self.dumps };
+        self.leash.iter().for_each(|leash| drop(leash.send(&call_off, &[])));
+        self.ticket = None;
         self.dumps += 1;
         self.image = None;
     }
@@ -197,6 +220,9 @@ impl Job {
                     progress = Some(Progress::Dumped(result));
                 }
                 FromWarden::Dumped { .. } => {}
+                FromWarden::Findings(findings) => {
+                    self.site.findings.borrow_mut().insert(cx.warrant().owner.uid, findings);
+                }
                 FromWarden::Exited(status) => self.status = Some(status),
             }
         }

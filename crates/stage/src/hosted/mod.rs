@@ -13,16 +13,19 @@ mod turn;
 mod watch;
 
 use std::io;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Interest, MoveRefusal, Reply, Request};
-use driftline_node::program::{Context, Pace, Program};
+use driftline_node::program::{Context, Pace, Program, Ticket};
 use serde::{Deserialize, Serialize};
 
 use self::job::{Job, Progress};
 use self::line::{HungUp, Line};
 use self::turn::AGAIN;
+use crate::site::Site;
 use crate::{Input, Order, Plan, Report};
 
 const ERRORS: Descriptor = Descriptor(1);
@@ -43,7 +46,14 @@ pub(crate) struct Stage {
     paused: bool,
     frozen_at: Option<SystemTime>,
     #[serde(skip)]
+    site: Rc<Site>,
+    #[serde(skip)]
     restoring: bool,
+    /// Its state has left. No call may follow that, so a failure waits until the move is off.
+    #[serde(skip)]
+    is_saved: bool,
+    #[serde(skip)]
+    failure: Option<io::Error>,
     /// The node said that it is overloaded.
     #[serde(skip)]
     resting: bool,
@@ -59,7 +69,7 @@ enum Work {
 }
 
 impl Stage {
-    pub fn launch(plan: Bytes) -> Result<Box<dyn Program>, String> {
+    pub fn launch(plan: Bytes, site: Rc<Site>) -> Result<Box<dyn Program>, String> {
         let mut plan: Plan =
             postcard::from_bytes(&plan).map_err(|it| format!("its plan is malformed: {it}"))?;
         plan.complete()?;
@@ -70,14 +80,18 @@ impl Stage {
             watching: None,
             paused: false,
             frozen_at: None,
+            site,
             restoring: false,
+            is_saved: false,
+            failure: None,
             resting: false,
         }))
     }
 
-    pub fn restore(state: Bytes) -> Result<Box<dyn Program>, String> {
+    pub fn restore(state: Bytes, site: Rc<Site>) -> Result<Box<dyn Program>, String> {
         let (mut stage, image): (Self, _) = postcard::take_from_bytes(&state)
             .map_err(|it| format!("its state is malformed: {it}"))?;
+        stage.site = site;
         stage.job().map_or(Ok(()), |job| job.set_image(image)).map_err(|it| it.to_string())?;
         Ok(Box::new(stage))
     }
@@ -96,7 +110,7 @@ impl Stage {
 
     fn begin(&mut self, cx: &mut Context) -> io::Result<()> {
         let Work::Running(job) = &mut self.work else { return Ok(()) };
-        job.begin(cx, &self.plan)
+        job.begin(cx, &self.plan, &self.site)
     }
 
     fn pump(&mut self, cx: &mut Context) {
@@ -106,7 +120,11 @@ impl Stage {
         let job = if let Work::Running(job) = work { Some(job) } else { None };
         match job.map(|job| job.pump(cx, line, frozen, may_call)) {
             Some(Ok(Some(Progress::Restored))) if self.restoring => cx.restored(Ok(())),
-            Some(Ok(Some(Progress::Dumped(result)))) => cx.saved(result),
+            Some(Ok(Some(Progress::Dumped(result)))) => {
+                self.is_saved = true;
+                cx.saved(result);
+            }
+            Some(Err(error)) if self.is_saved => self.failure = Some(error),
             Some(Err(error)) => self.on_failure(cx, &error),
             _ => {}
         }
@@ -166,6 +184,10 @@ impl Stage {
 
     fn go_on(&mut self, cx: &mut Context) {
         (self.frozen_at, self.restoring, self.resting) = (None, false, false);
+        self.is_saved = false;
+        if let Some(error) = self.failure.take() {
+            self.on_failure(cx, &error);
+        }
         if let Work::Running(job) = &mut self.work {
             job.forget_dump();
             if !self.paused {
@@ -247,7 +269,7 @@ impl Program for Stage {
             self.line.pump(cx);
         }
         let Some(job) = self.job() else { return Pace::Now };
-        job.dump();
+        job.dump(cx.node().id);
         // A write that is being cancelled would otherwise keep its thread from stopping.
         self.pump(cx);
         Pace::Later
@@ -260,6 +282,16 @@ impl Program for Stage {
         postcard::to_io(self, &mut *into).map_err(|error| error.to_string())?;
         let Work::Running(job) = &self.work else { return Ok(()) };
         job.append_image(into).map_err(|error| error.to_string())
+    }
+
+    fn is_fetched(&self) -> bool {
+        self.frozen_at.is_some()
+    }
+
+    fn fetched(&mut self, ticket: Ticket, tunnel: OwnedFd) {
+        if let Some(job) = self.job() {
+            job.send_dump(ticket, tunnel);
+        }
     }
 
     fn thawed(&mut self, cx: &mut Context) {

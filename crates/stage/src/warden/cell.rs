@@ -1,55 +1,75 @@
-//! What keeps a program's processes together.
+//! The namespaces that keep a program's processes together, and the view of those processes.
 //!
-//! With the privilege, the warden is the first process of a pid namespace. The program's pids are
-//! then free on every node, and the kernel kills it whenever the warden ends. Without, the warden
-//! adopts its orphans and kills them itself, and the program cannot move.
+//! Three processes of ours stand behind a stage. The one that the node starts stays outside and
+//! waits. The *init* is the first process of the stage's user, pid, mount and IPC namespaces. It
+//! only watches the node's socket, and its exit makes the kernel kill everything inside, so nothing
+//! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
+//! not the user namespace if it can do without: it then keeps the rights of the node.
+//!
+//! Where no namespaces can be made, the warden kills its descendants itself, and nothing moves.
 
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::{fs, io};
 
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
-use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, waitpid};
-use rustix::thread::UnshareFlags;
+use rustix::pipe::{PipeFlags, pipe_with};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitOptions, getegid, geteuid, getpid, kill_process, pidfd_open,
+    set_child_subreaper, set_parent_process_death_signal, waitpid,
+};
+use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
 
 const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
+const KINDS: Kinds =
+    Kinds::PROCESS_ID.union(Kinds::MOUNT).union(Kinds::INTER_PROCESS_COMMUNICATION);
 
 pub(super) struct Cell {
-    namespace: rustix::io::Result<()>,
+    namespaces: Result<(), Errno>,
+    /// What a child must join to have capabilities over this stage and over nothing else.
+    pub user_namespace: Option<OwnedFd>,
 }
 
 impl Cell {
-    /// With the privilege this returns in a child, and the caller only waits for that.
-    pub fn enter() -> io::Result<Self> {
-        // SAFETY: neither call touches memory, and the process has one thread. Descriptors that the
-        // node inherited must not reach the program.
-        let namespace = unsafe {
-            libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
-            rustix::thread::unshare_unsafe(UnshareFlags::NEWPID | UnshareFlags::NEWNS)
-        };
-        if namespace.is_err() {
-            rustix::process::set_child_subreaper(Some(getpid()))?;
-            return Ok(Self { namespace });
-        }
-        // SAFETY: the process has one thread.
-        match unsafe { libc::fork() } {
-            -1 => return Err(io::Error::last_os_error()),
-            0 => rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?,
-            child => {
-                rustix::io::retry_on_intr(|| waitpid(Pid::from_raw(child), WaitOptions::empty()))?;
-                std::process::exit(0);
+    /// If the namespaces can be made, this returns in a child, and the caller only waits for that.
+    pub fn enter(leash: BorrowedFd) -> io::Result<Self> {
+        // SAFETY: the call takes three numbers. Descriptors that the node inherited must not reach
+        // the program.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+        let made = Init::start(KINDS | Kinds::USER, leash).or_else(|_| Init::start(KINDS, leash));
+        let cell = match made {
+            Err(error) => Self { namespaces: Err(error), user_namespace: None },
+            Ok(mut init) => {
+                // SAFETY: the process has one thread.
+                match unsafe { libc::fork() } {
+                    -1 => return Err(io::Error::last_os_error()),
+                    0 => Self { namespaces: Ok(()), user_namespace: init.user_namespace.take() },
+                    warden => {
+                        retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
+                        end(init.pid);
+                        std::process::exit(0);
+                    }
+                }
             }
-        }
-        mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-        let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
-        mount("proc", "/proc", "proc", flags, None)?;
-        Ok(Self { namespace })
+        };
+        set_child_subreaper(Some(getpid()))?;
+        Ok(cell)
+    }
+
+    pub fn has_namespaces(&self) -> bool {
+        self.namespaces.is_ok()
     }
 
     pub fn check_movable(&self) -> io::Result<()> {
         if !cfg!(target_arch = "x86_64") {
             return Err(io::Error::other("unmodified programs move only on x86-64"));
         }
-        self.namespace.map_err(|error| {
-            io::Error::other(format!("CRIU needs a node that runs as root, and this one may not make a pid namespace: {error}"))
+        self.namespaces.map_err(|error| {
+            io::Error::other(format!(
+                "moves need namespaces, and this node may not make them ({error}); run it as root, \
+                 or allow its user to make user namespaces"
+            ))
         })
     }
 
@@ -66,15 +86,15 @@ impl Cell {
     }
 
     pub fn set_last_pid(&self, pid: i32) {
-        if self.namespace.is_ok() {
+        if self.has_namespaces() {
             fs::write(LAST_PID, pid.to_string()).ok();
         }
     }
 
     /// To the program's process group, as a terminal would. What a move stopped is all continued.
-    pub fn signal(&self, root: Pid, signal: i32) {
-        let all = signal == libc::SIGCONT && self.namespace.is_ok();
-        send(if all { -1 } else { -root.as_raw_pid() }, signal);
+    pub fn signal(&self, leader: Pid, signal: i32) {
+        let all = signal == libc::SIGCONT && self.has_namespaces();
+        send(if all { -1 } else { -leader.as_raw_pid() }, signal);
     }
 
     pub fn children(&self) -> io::Result<Vec<Pid>> {
@@ -82,12 +102,15 @@ impl Cell {
         Ok(list.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect())
     }
 
-    /// Each thread of the namespace but ours, after its process.
+    /// Each process of the namespace but the init and the warden.
+    pub fn processes(&self) -> io::Result<impl Iterator<Item = i32> + use<>> {
+        let ours = [1, getpid().as_raw_pid()];
+        Ok(numbers(fs::read_dir("/proc")?).filter(move |pid| !ours.contains(pid)))
+    }
+
+    /// Each thread of those, after its process.
     pub fn threads(&self) -> io::Result<impl Iterator<Item = (i32, i32)> + use<>> {
-        let numbers = |entries: fs::ReadDir| {
-            entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
-        };
-        Ok(numbers(fs::read_dir("/proc")?).filter(|&pid| pid != 1).flat_map(move |pid| {
+        Ok(self.processes()?.flat_map(move |pid| {
             let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flat_map(numbers);
             threads.map(move |thread| (pid, thread))
         }))
@@ -105,7 +128,7 @@ impl Cell {
     }
 
     pub fn kill_all(&self) {
-        if self.namespace.is_ok() {
+        if self.has_namespaces() {
             return send(-1, libc::SIGKILL);
         }
         // The children of each one that dies become ours.
@@ -117,6 +140,92 @@ impl Cell {
             children.into_iter().for_each(|it| _ = waitpid(Some(it), WaitOptions::empty()));
         }
     }
+}
+
+struct Init {
+    pid: Pid,
+    user_namespace: Option<OwnedFd>,
+}
+
+impl Init {
+    /// On success, the caller's next child is born in the new namespaces. A failure changes nothing.
+    fn start(kinds: Kinds, leash: BorrowedFd) -> Result<Self, Errno> {
+        let (report, reporter) = pipe_with(PipeFlags::CLOEXEC)?;
+        let flags = u64::from(kinds.bits()) | libc::SIGCHLD as u64;
+        // SAFETY: without a stack this is `fork`, and the process has one thread.
+        let pid = match unsafe { libc::syscall(libc::SYS_clone, flags, 0, 0, 0, 0) } {
+            -1 => return Err(errno(&io::Error::last_os_error())),
+            0 => be_init(&reporter, leash),
+            pid => Pid::from_raw(pid as i32).expect("it is positive"),
+        };
+        drop(reporter);
+        let join = || {
+            if kinds.contains(Kinds::USER) {
+                map_ids(pid).map_err(|error| errno(&error))?;
+            }
+            let mut code = [Errno::CHILD.raw_os_error() as u8];
+            retry_on_intr(|| rustix::io::read(&report, &mut code))?;
+            if code != [0] {
+                return Err(Errno::from_raw_os_error(code[0].into()));
+            }
+            let init = pidfd_open(pid, PidfdFlags::empty())?;
+            let user = fs::File::open(format!("/proc/{pid}/ns/user")).ok();
+            let user = user.filter(|_| kinds.contains(Kinds::USER)).map(OwnedFd::from);
+            match move_into_thread_name_spaces(init.as_fd(), KINDS) {
+                Err(Errno::PERM) => {
+                    move_into_thread_name_spaces(init.as_fd(), kinds).map(|()| None)
+                }
+                joined => joined.map(|()| user),
+            }
+        };
+        join().map(|user_namespace| Self { pid, user_namespace }).inspect_err(|_| end(pid))
+    }
+}
+
+fn be_init(reporter: &OwnedFd, leash: BorrowedFd) -> ! {
+    let furnish = || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+        let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+        mount("proc", "/proc", "proc", flags, None)
+    };
+    let code = furnish().map_or_else(|error| error.raw_os_error() as u8, |()| 0);
+    rustix::io::write(reporter, &[code]).ok();
+    retry_on_intr(|| poll(&mut [PollFd::new(&leash, PollFlags::empty())], None)).ok();
+    // The kernel would kill the warden first, and the program could take that for the end of its input.
+    send(-1, libc::SIGSTOP);
+    // SAFETY: the call takes a number.
+    unsafe { libc::_exit(0) }
+}
+
+/// Every id means what it means outside. A node that is not root may map only its own.
+fn map_ids(init: Pid) -> io::Result<()> {
+    for (map, own) in [("uid_map", geteuid().as_raw()), ("gid_map", getegid().as_raw())] {
+        let ours = fs::read_to_string(format!("/proc/self/{map}"))?;
+        let range = |line: &str| {
+            let words: Vec<_> = line.split_whitespace().collect();
+            format!("{0} {0} {1}\n", words[0], words[2])
+        };
+        let file = format!("/proc/{init}/{map}");
+        if fs::write(&file, ours.lines().map(range).collect::<String>()).is_err() {
+            fs::write(format!("/proc/{init}/setgroups"), "deny")?;
+            fs::write(&file, format!("{own} {own} 1"))?;
+        }
+    }
+    Ok(())
+}
+
+fn end(init: Pid) {
+    kill_process(init, Signal::KILL).ok();
+    retry_on_intr(|| waitpid(Some(init), WaitOptions::empty())).ok();
+}
+
+fn errno(error: &io::Error) -> Errno {
+    Errno::from_io_error(error).unwrap_or(Errno::IO)
+}
+
+fn numbers(entries: fs::ReadDir) -> impl Iterator<Item = i32> {
+    entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
 }
 
 pub(super) fn stop(pid: i32) {

@@ -1,50 +1,41 @@
-//! One run of CRIU, with its images in memory where no other user can reach them.
+//! One run of CRIU, as the program's user.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Seek};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::Command;
 
 use bytes::{Buf, BufMut, Bytes};
-use driftline_node::users::Warrant;
 use prost::Message;
-use rustix::fs::{MemfdFlags, fstatvfs, memfd_create};
+use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::Pid;
+use rustix::thread::CapabilitySet;
 
-use super::plumbing::mount_detached;
-use crate::leash::Tree;
+use super::images::Images;
+use super::user::{Role, User};
 
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
 const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
-/// A node serves nothing else while it copies an image, and must not be taken for dead.
-const IMAGE_MIB_MAX: u32 = 192;
 const MAGIC_BYTES: usize = 8;
-
-/// CRIU reopens a program's files by their paths, as root, and the program's user can change where
-/// a path leads. So to move a user's programs is to trust that user with root's files.
-fn check_trusted(warrant: &Warrant) -> io::Result<()> {
-    if warrant.is_trusted {
-        return Ok(());
-    }
-    Err(io::Error::other(format!(
-        "CRIU would reopen its files as root, and user {} is not in the node's --trusted-users \
-         (DRIFTLINE_TRUSTED_USERS)",
-        warrant.owner.uid
-    )))
-}
+/// Where CRIU keeps what it has found out about the kernel, which takes longer than a whole move.
+const FINDINGS: &str = "criu.kdat";
+const FINDINGS_BYTES_MAX: u64 = 64 << 10;
 
 pub(super) struct Criu {
     program: PathBuf,
-    images: OwnedFd,
+    user: User,
+    pub images: Images,
     log: File,
 }
 
 impl Criu {
-    pub fn new(warrant: &Warrant) -> io::Result<Self> {
-        check_trusted(warrant)?;
+    /// `findings` are those of an earlier run on this node, or empty.
+    pub fn new(user: &User, findings: &[u8], image_bytes_max: u64) -> io::Result<Self> {
+        user.check_confined()?;
         let places: Vec<PathBuf> = match std::env::var_os(VARIABLE) {
             Some(path) => vec![path.into()],
             None => PLACES.map(PathBuf::from).into(),
@@ -55,78 +46,81 @@ impl Criu {
                 "there is no CRIU at {place}; scripts/install-criu builds one"
             )));
         };
-        let images =
-            mount_detached("tmpfs", &[("mode", "700"), ("size", &format!("{IMAGE_MIB_MAX}m"))])?;
-        Ok(Self { program, images, log: memfd_create("log", MemfdFlags::CLOEXEC)?.into() })
+        let images = Images::new(user.ids(), image_bytes_max)?;
+        let log = memfd_create("log", MemfdFlags::CLOEXEC)?.into();
+        let criu = Self { program, user: user.clone(), images, log };
+        if !findings.is_empty() {
+            File::from(criu.images.append(FINDINGS)?).write_all(findings)?;
+        }
+        Ok(criu)
     }
 
-    /// The processes are stopped, and stay so whatever happens.
+    /// The processes are stopped, and stay so whatever happens, unless CRIU is killed.
     pub fn dump(&self, root: Pid, stream_names: &[String]) -> io::Result<Command> {
-        let mut command = self.command("dump")?;
-        command.args(["--leave-running", "--tree", &root.to_string()]);
+        let mut command = self.command(Role::Reads, &[])?;
+        command.args(["--leave-running", "--ghost-limit", "1024G", "--tree", &root.to_string()]);
         for name in stream_names.iter().filter(|name| name.starts_with("file")) {
             command.args(["--external", name]);
         }
         Ok(command)
     }
 
-    /// The processes come back stopped, as they were dumped.
-    pub fn restore(&self, tree: &Tree, streams: &[OwnedFd]) -> io::Result<Command> {
-        for (name, bytes) in &tree.files {
-            let bytes =
-                if name == "files.img" { forget_positions(bytes)?.into() } else { bytes.clone() };
-            fs::write(self.directory().join(name), bytes)?;
-        }
-        let mut command = self.command("restore")?;
-        command.args(["--restore-detached", "--leave-stopped"]);
-        for (stream, name) in streams.iter().zip(&tree.stream_names) {
-            fcntl_setfd(stream, FdFlags::empty())?;
+    /// The processes come back stopped, as they were dumped. Each page is freed once it is restored.
+    pub fn restore(&self, stream_names: &[String], streams: &[OwnedFd]) -> io::Result<Command> {
+        let mut table = Vec::new();
+        File::from(self.images.open("files.img", OFlags::RDONLY)?).read_to_end(&mut table)?;
+        let mut file = File::from(self.images.open("files.img", OFlags::WRONLY)?);
+        file.write_all(&forget_positions(&table)?)?;
+        let mut command = self.command(Role::Restores, streams)?;
+        command.args(["--restore-detached", "--leave-stopped", "--auto-dedup"]);
+        for (stream, name) in streams.iter().zip(stream_names) {
             command.args(["--inherit-fd", &format!("fd[{}]:{name}", stream.as_raw_fd())]);
         }
         Ok(command)
     }
 
-    /// Fails with CRIU's own words.
-    pub fn check(&self, status: ExitStatus) -> io::Result<()> {
-        if status.success() {
-            return Ok(());
-        }
-        if fstatvfs(&self.images)?.f_bfree == 0 {
-            return Err(io::Error::other(format!(
-                "it uses more than {IMAGE_MIB_MAX} MiB of memory"
-            )));
-        }
+    pub fn findings(&self) -> Option<Bytes> {
+        let mut findings = Vec::new();
+        let file = File::from(self.images.open(FINDINGS, OFlags::RDONLY).ok()?);
+        file.take(FINDINGS_BYTES_MAX).read_to_end(&mut findings).ok()?;
+        Some(findings.into())
+    }
+
+    /// Why it failed, in its own words, but for advice on flags that its user cannot give it.
+    pub fn complaint(&self) -> io::Error {
         let mut log = Vec::new();
-        (&self.log).rewind()?;
-        (&self.log).read_to_end(&mut log)?;
+        (&self.log).rewind().and_then(|()| (&self.log).read_to_end(&mut log)).ok();
         let log = String::from_utf8_lossy(&log);
-        let mut errors =
-            log.lines().filter_map(|line| line.split_once("Error (")?.1.split_once("): "));
+        let errors = log.lines().filter_map(|line| line.split_once("Error (")?.1.split_once("): "));
         // It says this of its own limit wherever that cannot be raised, and carries on.
-        let first = errors.find(|(_, why)| !why.contains("RLIMIT_NOFILE for self"));
-        let why = first.map_or_else(|| status.to_string(), |(_, why)| why.trim().to_owned());
-        Err(io::Error::other(format!("CRIU failed: {why}")))
+        let first = errors.map(|(_, why)| why).find(|why| !why.contains("RLIMIT_NOFILE for self"));
+        let clauses = first.unwrap_or("it gave no reason").split_inclusive([',', '.', '(']);
+        let why: String = clauses.take_while(|clause| !clause.contains(" --")).collect();
+        let why = why.trim().trim_end_matches([',', '.', '(', ' ']);
+        io::Error::other(format!("CRIU failed: {why}"))
     }
 
-    pub fn files(&self) -> io::Result<Vec<(String, Bytes)>> {
-        let read = |entry: io::Result<fs::DirEntry>| {
-            let entry = entry?;
-            Ok((entry.file_name().to_string_lossy().into_owned(), fs::read(entry.path())?.into()))
+    fn command(&self, role: Role, given: &[OwnedFd]) -> io::Result<Command> {
+        let (action, more) = match role {
+            // Some systems let only this capability trace what is not a descendant.
+            Role::Reads => ("dump", CapabilitySet::SYS_PTRACE),
+            Role::Restores => ("restore", CapabilitySet::empty()),
         };
-        fs::read_dir(self.directory())?.map(read).collect()
-    }
-
-    fn command(&self, action: &str) -> io::Result<Command> {
-        let mut command = Command::new(&self.program);
-        command.args([action, "--no-default-config", "--manage-cgroups=ignore", "--images-dir"]);
-        // The default would read from every open file, a stream too.
-        command.arg(self.directory()).args(["--file-validation", "filesize"]);
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(self.log.try_clone()?);
+        let mut command =
+            self.user.tool(&self.program, CapabilitySet::CHECKPOINT_RESTORE | more, role);
+        let images = self.images.as_fd().as_raw_fd();
+        let directory = format!("/proc/self/fd/{images}");
+        command.args([action, "--unprivileged", "--no-default-config", "--manage-cgroups=ignore"]);
+        // The default validation would read from every open file, a stream too.
+        command.args(["--file-validation", "filesize", "--file-locks", "--images-dir", &directory]);
+        command.env("XDG_RUNTIME_DIR", directory).stderr(self.log.try_clone()?);
+        let inherited: Vec<_> = given.iter().map(AsRawFd::as_raw_fd).chain([images]).collect();
+        // SAFETY: the descriptors are open until the command has been spawned.
+        let keep =
+            |number| fcntl_setfd(unsafe { BorrowedFd::borrow_raw(number) }, FdFlags::empty());
+        // SAFETY: the closure only makes system calls.
+        unsafe { command.pre_exec(move || Ok(inherited.iter().copied().try_for_each(keep)?)) };
         Ok(command)
-    }
-
-    fn directory(&self) -> PathBuf {
-        format!("/proc/{}/fd/{}", std::process::id(), self.images.as_raw_fd()).into()
     }
 }
 

@@ -2,62 +2,54 @@
 //!
 //! It has one thread, and ends only when the node lets go of the leash. It takes the program along.
 
+mod arrival;
 mod cell;
+mod clocks;
 mod criu;
+mod departure;
+mod holdings;
+mod images;
 mod plumbing;
+mod scratch;
 mod start;
 mod threads;
+mod transfer;
+mod user;
+mod writes;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::process::{Command, ExitStatus};
+use std::path::PathBuf;
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use driftline_node::users::{Owner, Warrant};
+use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use rustix::process::{Pid, WaitOptions};
+use rustix::process::{Pid, WaitOptions, WaitStatus};
 
 use self::cell::Cell;
+use self::clocks::Clocks;
 use self::criu::Criu;
 use self::plumbing::Plumbing;
+use self::scratch::Scratch;
 use self::threads::Threads;
-use crate::Plan;
-use crate::leash::{FromWarden, Image, Leash, ToWarden, Tree, file_of};
+use self::user::User;
+use self::writes::Writes;
+use crate::leash::{Begin, FromWarden, Image, Leash, ToWarden};
+use crate::{Paths, Plan};
 
-const LOOK_EVERY: Duration = Duration::from_micros(200);
-/// The parent of a `vfork` cannot stop while its child is stopped, so after this long everything is
-/// continued, and the next try has twice the time.
-const STOP_PATIENCE: Duration = Duration::from_millis(25);
-const STOP_TRIES: u32 = 8;
+/// Every process of the machine adds to the queue of writes, so it is read by the clock.
+const WRITES_READ_EVERY: Duration = Duration::from_millis(250);
 
 /// Serves the node at the other end of standard input. The process must have no other thread.
 pub fn attend() -> io::Result<()> {
     let leash = Leash(io::stdin().as_fd().try_clone_to_owned()?);
-    let cell = Cell::enter()?;
-    let (alarm, bell) = UnixStream::pair()?;
-    alarm.set_nonblocking(true)?;
-    signal_hook::low_level::pipe::register(libc::SIGCHLD, bell)?;
-    let (threads, orders, plumbing) = Default::default();
-    let mut warden = Warden {
-        leash,
-        cell,
-        alarm,
-        threads,
-        orders,
-        plumbing,
-        warrant: None,
-        still_for: 0,
-        root: None,
-    };
-    let ended = warden.serve();
-    // Before the plumbing closes, which the program would take for the end of its input.
-    warden.cell.kill_all();
-    match ended {
+    let cell = Cell::enter(leash.as_fd())?;
+    match serve(leash, cell) {
         Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe) => {
             Ok(())
         }
@@ -65,17 +57,79 @@ pub fn attend() -> io::Result<()> {
     }
 }
 
+fn serve(leash: Leash, mut cell: Cell) -> io::Result<()> {
+    let (Begin { plan, warrant, paths, findings }, files) = loop {
+        poll(&mut [PollFd::new(&leash, PollFlags::IN)], None)?;
+        if let Some(first) = leash.receive()? {
+            break first;
+        }
+    };
+    let settle = || {
+        let user = User::new(warrant, cell.user_namespace.take())?;
+        let scratch = cell.has_namespaces().then(|| Scratch::mount(&user)).transpose()?;
+        io::Result::Ok((user, scratch))
+    };
+    let (user, scratch) = match settle() {
+        Ok(settled) => settled,
+        Err(error) => return leash.send(&FromWarden::Begun(Err(error.to_string())), &[]),
+    };
+    let (alarm, bell) = UnixStream::pair()?;
+    alarm.set_nonblocking(true)?;
+    signal_hook::low_level::pipe::register(libc::SIGCHLD, bell)?;
+    let mut warden = Warden {
+        writes: Writes::watch(&paths, scratch.as_ref().map(Scratch::path))?,
+        writes_read_at: Instant::now(),
+        directory: plan.directory.clone().into(),
+        leash,
+        cell,
+        alarm,
+        user,
+        paths,
+        scratch,
+        findings,
+        clocks: Clocks::default(),
+        threads: Threads::default(),
+        plumbing: Plumbing::default(),
+        orders: VecDeque::new(),
+        tools: HashMap::new(),
+        still_for: 0,
+        called_off: 0,
+        fetcher: None,
+        root: None,
+    };
+    let begun = warden.begin(&plan, files).map_err(|error| error.to_string());
+    let ended = warden.tell(&FromWarden::Begun(begun)).and_then(|()| warden.obey());
+    // Before the plumbing closes, which the program would take for the end of its input.
+    warden.cell.kill_all();
+    ended
+}
+
 struct Warden {
     leash: Leash,
     cell: Cell,
     /// Readable when a child has changed state.
     alarm: UnixStream,
+    user: User,
+    paths: Paths,
+    /// Where the program was started.
+    directory: PathBuf,
+    scratch: Option<Scratch>,
+    writes: Option<Writes>,
+    writes_read_at: Instant,
+    /// What CRIU has found out about this machine, if it has run here.
+    findings: Bytes,
+    clocks: Clocks,
     threads: Threads,
-    orders: VecDeque<(ToWarden, Option<File>)>,
     plumbing: Plumbing,
-    warrant: Option<Warrant>,
+    orders: VecDeque<ToWarden>,
+    /// The children that work on a move, and how each has ended.
+    tools: HashMap<Pid, Option<WaitStatus>>,
     /// The latest dump for which the node leaves the pipes alone.
     still_for: u64,
+    /// The latest dump that is no longer wanted.
+    called_off: u64,
+    /// The target's tunnel, and the dump that it has come for.
+    fetcher: Option<(u64, OwnedFd)>,
     root: Option<Root>,
 }
 
@@ -87,36 +141,80 @@ struct Root {
 }
 
 impl Warden {
-    fn serve(&mut self) -> io::Result<()> {
+    /// Starts the program or, given an image and a tunnel, restores it.
+    fn begin(&mut self, plan: &Plan, files: Vec<OwnedFd>) -> io::Result<()> {
+        if files.is_empty() {
+            let streams = self.plumb(plan, &[])?;
+            self.cell.scatter_pids();
+            // A directory that the caller chose and that all nodes share is as good, and may be larger.
+            let theirs = plan.environment.iter().find(|(name, _)| name == "TMPDIR");
+            let is_kept = theirs.is_some_and(|(_, path)| self.paths.is_shared(path.as_ref()));
+            let tmpdir = self.scratch.as_ref().filter(|_| !is_kept).map(Scratch::tmpdir);
+            let pid = start::start(plan, &self.user, tmpdir, streams)?;
+            self.root = Some(Root { pid, exited: false });
+            return Ok(());
+        }
+        let [image, tunnel]: [OwnedFd; 2] = files.try_into().map_err(|_| Errno::MFILE)?;
+        let mut encoded = Vec::new();
+        File::from(image).read_to_end(&mut encoded)?;
+        let Image { tree, piped } = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
+        let streams = self.plumb(plan, &piped)?;
+        tree.map_or(Ok(()), |tree| self.arrive(&tree, &streams, tunnel))
+    }
+
+    /// Returns the program's ends.
+    fn plumb(&mut self, plan: &Plan, piped: &[Bytes]) -> io::Result<Vec<OwnedFd>> {
+        let hand_over = |ends: &[BorrowedFd]| self.leash.send(&FromWarden::Plumbed, ends);
+        self.plumbing.lay(plan, &self.user.warrant.owner, piped, hand_over)
+    }
+
+    fn obey(&mut self) -> io::Result<()> {
         loop {
             match self.orders.pop_front() {
-                Some((ToWarden::Begin { plan, warrant }, image)) => {
-                    let begun = self.begin(&plan, &warrant, image);
-                    self.tell(&FromWarden::Begun(begun.map_err(|error| error.to_string())))?;
-                }
-                Some((ToWarden::Signal(signal), _)) => {
+                Some(ToWarden::Signal(signal)) => {
                     self.root.into_iter().for_each(|root| self.cell.signal(root.pid, signal));
                 }
-                Some((ToWarden::EndInput, _)) => self.plumbing.end_input(),
-                Some((ToWarden::Dump { attempt }, _)) => {
-                    let image = self.dump(attempt).map_err(|error| error.to_string());
-                    let result = image.as_ref().map(drop).map_err(String::clone);
-                    let files: Vec<_> = image.iter().map(AsFd::as_fd).collect();
-                    self.leash.send(&FromWarden::Dumped { attempt, result }, &files)?;
-                }
-                Some((ToWarden::Prepare(_) | ToWarden::Mended(_) | ToWarden::Still { .. }, _))
-                | None => {
-                    // Waiting for CRIU may have used up the alarm.
-                    self.reap()?;
-                    self.watch(None)?;
+                Some(ToWarden::EndInput) => self.plumbing.end_input(),
+                Some(ToWarden::Dump { attempt }) => self.depart(attempt)?,
+                _ => {
+                    self.fetcher = None;
+                    self.watch(&[], None)?;
                 }
             }
         }
     }
 
-    /// Waits for news, does what cannot be put off, and queues the other orders.
-    fn watch(&mut self, timeout: Option<Duration>) -> io::Result<()> {
-        self.sleep(PollFlags::IN, timeout)?;
+    /// Waits for news or for one of the files, does what cannot be put off, and queues the other
+    /// orders. Returns the places of the files that are ready. Fails if the leash is let go.
+    fn watch(
+        &mut self,
+        files: &[(BorrowedFd, PollFlags)],
+        timeout: Option<Duration>,
+    ) -> io::Result<Vec<usize>> {
+        let ours = [self.leash.as_fd(), self.alarm.as_fd()].map(|it| (it, PollFlags::IN));
+        let all = ours.iter().chain(files);
+        let mut watched: Vec<_> = all.map(|(file, ready)| PollFd::new(file, *ready)).collect();
+        let timeout = timeout.or(self.writes.as_ref().map(|_| WRITES_READ_EVERY));
+        let timeout = timeout.and_then(|it| Timespec::try_from(it).ok());
+        rustix::io::retry_on_intr(|| poll(&mut watched, timeout.as_ref()))?;
+        let is_ready: Vec<_> = watched.iter().map(|it| !it.revents().is_empty()).collect();
+        if is_ready[0] {
+            self.hear_node()?;
+        }
+        if is_ready[1] {
+            rustix::io::read(&self.alarm, &mut [0; 256]).ok();
+            self.reap()?;
+        }
+        if let Some(writes) = &mut self.writes
+            && self.writes_read_at.elapsed() >= WRITES_READ_EVERY
+        {
+            self.writes_read_at = Instant::now();
+            writes.catch_up()?;
+        }
+        Ok((0..files.len()).filter(|index| is_ready[index + 2]).collect())
+    }
+
+    fn hear_node(&mut self) -> io::Result<()> {
         while let Some((order, mut files)) = self.leash.receive()? {
             match order {
                 ToWarden::Prepare(failure) => {
@@ -125,10 +223,12 @@ impl Warden {
                 }
                 ToWarden::Mended(thread) => self.threads.release(thread),
                 ToWarden::Still { attempt } => self.still_for = attempt,
-                order => self.orders.push_back((order, files.pop().map(File::from))),
+                ToWarden::Send { attempt } => self.fetcher = files.pop().map(|it| (attempt, it)),
+                ToWarden::CallOff { attempt } => self.called_off = attempt,
+                order => self.orders.push_back(order),
             }
         }
-        self.reap()
+        Ok(())
     }
 
     fn reap(&mut self) -> io::Result<()> {
@@ -136,6 +236,7 @@ impl Warden {
             if let Some(mend) = self.threads.on_change(pid, status) {
                 self.tell(&FromWarden::Mend(mend))?;
             }
+            self.tools.entry(pid).and_modify(|ended| *ended = Some(status));
             let code = status.exit_status().or(status.terminating_signal().map(|it| 128 + it));
             if let (Some(code), Some(root)) =
                 (code, self.root.as_mut().filter(|it| it.pid == pid && !it.exited))
@@ -147,131 +248,26 @@ impl Warden {
         Ok(())
     }
 
-    /// Until a child changes state, or the leash has one of these events. Fails if it is let go.
-    fn sleep(&mut self, leash: PollFlags, timeout: Option<Duration>) -> io::Result<()> {
-        let mut watched =
-            [PollFd::new(&self.leash, leash), PollFd::new(&self.alarm, PollFlags::IN)];
-        match poll(&mut watched, timeout.and_then(|it| Timespec::try_from(it).ok()).as_ref()) {
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        if watched[0].revents().contains(PollFlags::HUP) {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
-        rustix::io::read(&self.alarm, &mut [0; 256]).ok();
-        Ok(())
+    /// Starts a tool. It is `reap` that waits for it.
+    fn spawn(&mut self, command: &mut Command) -> io::Result<Child> {
+        let child = command.spawn().map_err(|error| {
+            io::Error::other(format!("cannot run {}: {error}", command.get_program().display()))
+        })?;
+        self.tools.insert(Pid::from_child(&child), None);
+        Ok(child)
     }
 
-    fn begin(&mut self, plan: &Plan, warrant: &Warrant, image: Option<File>) -> io::Result<()> {
-        let owner = &warrant.owner;
-        self.warrant = Some(warrant.clone());
-        let Image { tree, piped } = match image {
-            Some(mut file) => {
-                let mut bytes = Vec::new();
-                file.read_to_end(&mut bytes)?;
-                postcard::from_bytes(&bytes).map_err(io::Error::other)?
-            }
-            None => {
-                let streams = self.plumb(plan, owner, Default::default())?;
-                self.cell.scatter_pids();
-                self.root =
-                    Some(Root { pid: start::start(plan, warrant, streams)?, exited: false });
-                return Ok(());
-            }
+    /// `None` while the tool runs.
+    fn has_succeeded(&self, tool: Pid) -> Option<bool> {
+        Some((*self.tools.get(&tool)?)?.exit_status() == Some(0))
+    }
+
+    fn learn_from(&mut self, criu: &Criu) -> io::Result<()> {
+        let Some(findings) = criu.findings().filter(|it| *it != self.findings) else {
+            return Ok(());
         };
-        let streams = self.plumb(plan, owner, piped)?;
-        let Some(tree) = tree else { return Ok(()) };
-        self.cell.check_movable()?;
-        let criu = Criu::new(warrant)?;
-        let (mut restore, warrant) = (criu.restore(&tree, &streams)?, warrant.clone());
-        // SAFETY: the warden has one thread, so its child may do anything.
-        unsafe { restore.pre_exec(move || warrant.join_cgroup()) };
-        let status = self.run(restore)?;
-        criu.check(status)?;
-        self.cell.set_last_pid(tree.last_pid);
-        self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });
-        Ok(())
-    }
-
-    /// Returns the program's ends.
-    fn plumb(
-        &mut self,
-        plan: &Plan,
-        owner: &Owner,
-        piped: Vec<bytes::Bytes>,
-    ) -> io::Result<Vec<OwnedFd>> {
-        let hand_over = |ends: &[BorrowedFd]| self.leash.send(&FromWarden::Plumbed, ends);
-        self.plumbing.lay(plan, owner, &piped, hand_over)
-    }
-
-    fn dump(&mut self, attempt: u64) -> io::Result<File> {
-        self.cell.check_movable()?;
-        let criu =
-            Criu::new(self.warrant.as_ref().ok_or_else(|| io::Error::other("it has not begun"))?)?;
-        self.threads.stopping = true;
-        let stopped = self.stop_all();
-        self.threads.stopping = false;
-        stopped?;
-        while self.still_for < attempt {
-            self.watch(None)?;
-        }
-        let root = self.root.filter(|root| !root.exited).map(|root| root.pid);
-        if self.cell.children()?.into_iter().any(|child| Some(child) != root) {
-            return Err(io::Error::other(
-                "it has a process whose parent has ended, which would be left behind",
-            ));
-        }
-        let mut tree = None;
-        if let Some(root) = root {
-            let (last_pid, stream_names) = (self.cell.last_pid()?, self.plumbing.names());
-            let status = self.run(criu.dump(root, &stream_names)?)?;
-            criu.check(status)?;
-            tree = Some(Tree {
-                root: root.as_raw_pid(),
-                last_pid,
-                stream_names,
-                files: criu.files()?,
-            });
-        }
-        let image = Image { tree, piped: self.plumbing.contents()? };
-        file_of(&postcard::to_stdvec(&image).map_err(io::Error::other)?)
-    }
-
-    fn stop_all(&mut self) -> io::Result<()> {
-        for patience in (0..STOP_TRIES).map(|tries| STOP_PATIENCE * (1 << tries)) {
-            let stopped = self.stop_within(patience)?;
-            let names = self.plumbing.names();
-            self.cell.threads()?.for_each(|(_, thread)| self.threads.finish_write(thread, &names));
-            if self.stop_within(patience)? && stopped {
-                return self.reap();
-            }
-            self.root.into_iter().for_each(|root| self.cell.signal(root.pid, libc::SIGCONT));
-            self.watch(Some(LOOK_EVERY))?;
-        }
-        Err(io::Error::other("it would not stop; it may be waiting for a disk"))
-    }
-
-    fn stop_within(&mut self, patience: Duration) -> io::Result<bool> {
-        let (began, mut told) = (Instant::now(), BTreeSet::new());
-        while began.elapsed() < patience {
-            let running = self.cell.running()?;
-            if running.is_empty() && self.threads.is_idle() {
-                return Ok(true);
-            }
-            running.into_iter().filter(|&pid| told.insert(pid)).for_each(cell::stop);
-            self.watch(Some(LOOK_EVERY))?;
-        }
-        Ok(false)
-    }
-
-    fn run(&mut self, mut command: Command) -> io::Result<ExitStatus> {
-        let mut child = command.spawn()?;
-        loop {
-            if let Some(status) = child.try_wait()? {
-                return Ok(status);
-            }
-            self.sleep(PollFlags::empty(), None)?;
-        }
+        self.findings = findings.clone();
+        self.tell(&FromWarden::Findings(findings))
     }
 
     fn tell(&self, message: &FromWarden) -> io::Result<()> {

@@ -3,18 +3,23 @@
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 
-use driftline_node::users::Warrant;
 use rustix::fs::Mode;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::Pid;
+use rustix::thread::CapabilitySet;
 
+use super::user::User;
 use crate::Plan;
 
-pub(super) fn start(plan: &Plan, warrant: &Warrant, mut streams: Vec<OwnedFd>) -> io::Result<Pid> {
-    // An error from between the fork and the exec would lose its words.
-    warrant.check()?;
+pub(super) fn start(
+    plan: &Plan,
+    user: &User,
+    tmpdir: Option<PathBuf>,
+    mut streams: Vec<OwnedFd>,
+) -> io::Result<Pid> {
     let numbers = plan.inherited.iter().map(|it| it.number);
     let inherited: Vec<_> = numbers.zip(streams.split_off(3)).collect();
     let [input, output, errors] = streams.try_into().expect("three are left");
@@ -23,10 +28,11 @@ pub(super) fn start(plan: &Plan, warrant: &Warrant, mut streams: Vec<OwnedFd>) -
     let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
     let mut command = Command::new(&plan.program);
     command.args(&plan.arguments).env_clear().envs(plan.environment.iter().cloned());
+    command.envs(tmpdir.map(|path| ("TMPDIR", path)));
     command.stdin(input).stdout(output).stderr(errors);
-    let (warrant, directory, umask) = (warrant.clone(), plan.directory.clone(), plan.umask);
+    let (user, directory, umask) = (user.clone(), plan.directory.clone(), plan.umask);
     let settle = move || {
-        warrant.join_cgroup()?;
+        user.warrant.join_cgroup()?;
         rustix::process::setsid()?;
         rustix::process::umask(Mode::from_bits_truncate(umask));
         // A node that a script put in the background ignores SIGINT, and its children would too.
@@ -34,7 +40,7 @@ pub(super) fn start(plan: &Plan, warrant: &Warrant, mut streams: Vec<OwnedFd>) -
             // SAFETY: the default action is no code of ours.
             unsafe { libc::signal(signal, libc::SIG_DFL) };
         }
-        warrant.assume()?;
+        user.assume(CapabilitySet::empty())?;
         // After that, so that it takes the owner's rights to get there.
         std::env::set_current_dir(&directory)?;
         renumber(&inherited)

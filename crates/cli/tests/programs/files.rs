@@ -1,0 +1,161 @@
+//! Moves between nodes that each have a file system of their own.
+
+use std::fs;
+use std::ops::Deref;
+use std::process::{Child, Command, Stdio};
+
+use super::moves::stays;
+use super::{Job, Rig, as_nobody};
+use crate::sandbox::{eventually, text};
+
+/// Nodes `a`, `b` and `c` share the directory `shared`. Each has a `local` of its own, in which
+/// `data` has the same size everywhere and other contents.
+struct Apart {
+    nodes: Vec<Child>,
+    rig: Rig,
+}
+
+impl Apart {
+    fn new() -> Self {
+        let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 1 --users everyone"));
+        // Its one node shares everything, so it only lends its arbiter and hosts the commands.
+        rig.ok("cordon n0");
+        rig.ok("certs --out cluster/pki a b c d");
+        for name in ["shared", "local"] {
+            fs::create_dir(rig.path().join(name)).unwrap();
+        }
+        let mut apart = Self { nodes: Vec::new(), rig };
+        assert!(Command::new("chmod").arg("777").arg(apart.shared()).status().unwrap().success());
+        ["a", "b", "c"].into_iter().for_each(|name| apart.add(name, &apart.shared()));
+        apart
+    }
+
+    fn shared(&self) -> String {
+        self.path().join("shared").display().to_string()
+    }
+
+    fn add(&mut self, name: &str, shared: &str) {
+        let arbiter = self.json("status")["arbiter"][0]["address"].as_str().unwrap().to_owned();
+        let node = self.command(&format!(
+            "node --name {name} --listen 127.0.0.1:0 --arbiter {arbiter} --users everyone \
+             --shared-paths {shared} --cacert cluster/pki/ca.pem --cert cluster/pki/{name}.pem \
+             --key cluster/pki/{name}.key"
+        ));
+        let script = "mount -t tmpfs none local && yes $0 | head -c 9000 >local/data && \
+                      touch local/spare && chmod 666 local/* && chmod 777 local && exec \"$@\"";
+        let mut apart = Command::new("unshare");
+        apart
+            .args(["--mount", "sh", "-c", script, name])
+            .arg(node.get_program())
+            .args(node.get_args());
+        apart.envs(node.get_envs().map(|(name, value)| (name, value.unwrap())));
+        self.nodes.push(apart.current_dir(self.path()).stderr(Stdio::null()).spawn().unwrap());
+        eventually("the node to join", || {
+            let nodes = self.list("nodes");
+            nodes.iter().any(|node| node["name"] == name && node["state"] == "up")
+        });
+    }
+
+    /// As an ordinary user, whose `TMPDIR` is each node's own.
+    fn start(&self, flags: &str, pipeline: &str) -> Job {
+        let mut run = as_nobody(self, &format!("run --verbose {flags}"));
+        Job::start(run.arg(pipeline).env("TMPDIR", self.path().join("local")))
+    }
+
+    #[track_caller]
+    fn stays(&self, stage: &str, phrases: &[&str]) {
+        stays(self, self.start("", stage), &stage[..stage.len().min(12)], phrases);
+    }
+}
+
+impl Deref for Apart {
+    type Target = Rig;
+
+    fn deref(&self) -> &Rig {
+        &self.rig
+    }
+}
+
+impl Drop for Apart {
+    fn drop(&mut self) {
+        for node in &mut self.nodes {
+            node.kill().and_then(|()| node.wait()).ok();
+        }
+    }
+}
+
+#[test]
+fn sort_takes_its_temporary_files_along() {
+    let apart = Apart::new();
+    // Its input stays open, so that it moves after it has spilled and before it merges.
+    let pipeline = "{ seq 600000; cat; } | sort -r -S 1M | md5sum";
+    let job = apart.start("--churn 20", pipeline);
+    job.await_said(&["`sort", "moved from"], 8);
+    let expected = Command::new("bash").args(["-c", pipeline]).output().unwrap().stdout;
+    assert_eq!(job.finish().expect(0, &[]), text(&expected));
+}
+
+#[test]
+fn a_stage_keeps_all_that_is_in_its_tmpdir_and_in_shared_paths() {
+    let apart = Apart::new();
+    let script = "cd $TMPDIR; mkdir -m 750 d; echo one >d/f; ln d/f g; ln -s d/f l; mkfifo p
+        truncate -s 1G hole; exec 3<>p 4>gone 5<gone 6>>$OLDPWD/shared/log 7>lock; rm gone; flock 7
+        echo token >&3; echo nameless >&4; echo before >&6
+        touch $OLDPWD/local/brief; rm $OLDPWD/local/brief
+        look() { stat -c '%n %A %h %s %y' d/f g p hole; stat -c %A d; readlink l; }
+        was=$(look); echo ready; cat; [ \"$was\" = \"$(look)\" ] || exit 3
+        echo after >&6; echo two >>g; cat l - <&5; head -1 <&3; flock -n lock true || echo held";
+    apart.write("shared/script", script);
+    let mut job = apart.start("--churn 20", "bash shared/script");
+    assert_eq!(job.read_line(), "ready");
+    job.await_moves(job.said(&["moved from"]).len() + 4);
+    assert_eq!(job.finish().expect(0, &[]), "one\ntwo\nnameless\ntoken\nheld\n");
+    assert_eq!(fs::read_to_string(apart.path().join("shared/log")).unwrap(), "before\nafter\n");
+}
+
+#[test]
+fn a_loop_that_appends_to_a_local_file_loses_no_line() {
+    let apart = Apart::new();
+    let appends =
+        "for i in $(seq 300); do echo $i >>local/log; sleep 0.005; done; wc -l <local/log";
+    let ended = apart.start("--churn 20", appends).finish();
+    assert_eq!(ended.expect(0, &["stays on", "/local/log"]), "300\n");
+}
+
+#[test]
+fn a_stage_that_has_changed_a_local_file_in_any_way_stays() {
+    let apart = Apart::new();
+    for (change, said) in [
+        ("echo >local/new", "local/new,"),
+        ("mkdir local/dir", "local/dir,"),
+        ("ln -s x local/link", "local/link,"),
+        ("touch -c local/data", "local/data,"),
+        ("echo >shared/x; mv shared/x local/moved", "local/moved,"),
+        ("rm local/spare", "removed"),
+    ] {
+        apart.stays(&format!("{change}; cat"), &["could not be saved", said, "--shared-paths"]);
+    }
+}
+
+#[test]
+fn a_stage_that_holds_a_local_file_stays() {
+    let apart = Apart::new();
+    apart.stays("cat 3<local/data", &["`cat` has open", "/local/data,", "--same-paths"]);
+    apart.stays("cat 3>>local/data", &["`cat` is writing", "/local/data,"]);
+    apart.stays("cd local; cat", &["works in", "/local,"]);
+    let maps = "import ctypes, os; f = os.open(\"local/data\", 0); \
+                ctypes.CDLL(None).mmap(None, 9000, 1, 2, f, None); os.close(f); \
+                print(input()); print(input())";
+    apart.stays(&format!("/usr/bin/python3 -uc '{maps}'"), &["has mapped", "/local/data,"]);
+}
+
+#[test]
+fn a_target_that_does_not_share_what_the_source_does_refuses() {
+    let mut apart = Apart::new();
+    let mut job = apart.start("", "cat");
+    let command = apart.move_command("cat");
+    apart.add("d", "/nowhere");
+    apart.fails(&format!("{command} --to d"), 1, &["/shared is in its node's --shared-paths"]);
+    job.feed(b"unharmed\n");
+    assert_eq!(job.finish().expect(0, &[]), "unharmed\n");
+}

@@ -1,0 +1,49 @@
+//! What the operator has declared about this node's files. A program that depends on any other file
+//! would find something else at that path on another node, so it does not move.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paths {
+    shared: Vec<PathBuf>,
+    same: Vec<PathBuf>,
+}
+
+impl Paths {
+    /// What is under `shared` is one file system for all nodes. What is under `same` is a copy on
+    /// each, with equal contents.
+    pub fn new(shared: &[PathBuf], same: &[PathBuf]) -> Self {
+        // The kernel names an open file by a path without symbolic links.
+        let resolve = |paths: &[PathBuf]| {
+            paths.iter().map(|path| path.canonicalize().unwrap_or_else(|_| path.clone())).collect()
+        };
+        Self { shared: resolve(shared), same: resolve(same) }
+    }
+
+    pub(crate) fn shared(&self) -> &[PathBuf] {
+        &self.shared
+    }
+
+    pub(crate) fn is_shared(&self, path: &Path) -> bool {
+        self.shared.iter().any(|top| path.starts_with(top))
+    }
+
+    /// Whether reading it gives the same on every node.
+    pub(crate) fn is_everywhere(&self, path: &Path) -> bool {
+        self.is_shared(path) || self.same.iter().any(|top| path.starts_with(top))
+    }
+
+    /// A program was judged by the declarations of the node that it leaves, so they must hold here.
+    pub(crate) fn check_covers(&self, source: &Self) -> Result<(), String> {
+        let unshared = source.shared.iter().find(|path| !self.is_shared(path));
+        let differing = source.same.iter().find(|path| !self.is_everywhere(path));
+        let (path, flag) = match (unshared, differing) {
+            (Some(path), _) => (path, "--shared-paths"),
+            (None, Some(path)) => (path, "--same-paths"),
+            (None, None) => return Ok(()),
+        };
+        Err(format!("{} is in its node's {flag}, and not in the target's", path.display()))
+    }
+}

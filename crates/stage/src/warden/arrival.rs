@@ -1,0 +1,134 @@
+//! The target's side of a move: fetching the image through the tunnel, and restoring it.
+//!
+//! Nothing is restored until the source has said that all of it was sent, and the node reports the
+//! move as restored only after that. From then on the program needs nothing of the source.
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::process::{Child, Stdio};
+use std::{fs, io};
+
+use rustix::event::PollFlags;
+use rustix::pipe::fcntl_setpipe_size;
+use rustix::process::Pid;
+
+use super::clocks::Clocks;
+use super::criu::Criu;
+use super::holdings::field;
+use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
+use super::{Root, Warden};
+use crate::leash::Tree;
+
+impl Warden {
+    /// The program is left stopped.
+    pub(super) fn arrive(
+        &mut self,
+        tree: &Tree,
+        streams: &[OwnedFd],
+        tunnel: OwnedFd,
+    ) -> io::Result<()> {
+        self.cell.check_movable()?;
+        self.paths.check_covers(&tree.paths).map_err(io::Error::other)?;
+        if let Some(scratch) = &tree.scratch
+            && self.scratch.as_ref().is_none_or(|ours| ours.path() != scratch)
+        {
+            let scratch = scratch.display();
+            return Err(io::Error::other(format!(
+                "the target cannot put its $TMPDIR in {scratch}"
+            )));
+        }
+        let criu = Criu::new(&self.user, &self.findings, self.room_for(tree.memory_bytes)?)?;
+        self.clocks = Clocks::resume(tree.clocks)?;
+        self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull => {
+                io::Error::other("the target has too little memory for it")
+            }
+            _ => error,
+        })?;
+        let restorer = self.spawn(&mut criu.restore(&tree.stream_names, streams)?)?;
+        let is_restored = self.await_tool(&restorer)?;
+        self.learn_from(&criu)?;
+        if !is_restored {
+            return Err(criu.complaint());
+        }
+        self.cell.set_last_pid(tree.last_pid);
+        self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });
+        Ok(())
+    }
+
+    /// The most that an image may take here, if that is enough.
+    fn room_for(&self, needed: u64) -> io::Result<u64> {
+        let (free, quota) = (memory_available()?, self.user.warrant.memory_bytes_max());
+        let (room, limit) = match quota {
+            Some(quota) if quota < free => (quota, "the target's --quota-program-memory allows"),
+            _ => (free, "the target has room for"),
+        };
+        if needed > room {
+            let (needed, room) = (needed >> 20, room >> 20);
+            let why =
+                format!("it has {needed} MiB in memory and in $TMPDIR, and {limit} {room} MiB");
+            return Err(io::Error::other(why));
+        }
+        Ok(room)
+    }
+
+    fn fetch(&mut self, criu: &Criu, mut tunnel: Tunnel) -> io::Result<()> {
+        let mut unpacker: Option<Child> = None;
+        let not_unpacked = || io::Error::other("its $TMPDIR does not fit on the target");
+        loop {
+            match tunnel.receive(self)? {
+                Part::Bytes(Destination::Image(name), count) => {
+                    tunnel.receive_into(criu.images.append(&name)?.as_fd(), count, self)?;
+                }
+                Part::Bytes(Destination::Scratch, count) => {
+                    let tar = match &unpacker {
+                        Some(tar) => tar,
+                        None => unpacker.insert(self.spawn_unpacker()?),
+                    };
+                    let input = tar.stdin.as_ref().expect("it is piped").as_fd();
+                    tunnel.receive_into(input, count, self).map_err(|error| {
+                        if error.kind() == io::ErrorKind::BrokenPipe {
+                            not_unpacked()
+                        } else {
+                            error
+                        }
+                    })?;
+                }
+                Part::End(result) => break result.map_err(io::Error::other)?,
+            }
+        }
+        let Some(mut tar) = unpacker else { return Ok(()) };
+        tar.stdin = None;
+        self.await_tool(&tar)?.then_some(()).ok_or_else(not_unpacked)
+    }
+
+    fn spawn_unpacker(&mut self) -> io::Result<Child> {
+        let scratch = self.scratch.as_ref().ok_or_else(|| io::Error::other("it has no $TMPDIR"))?;
+        let tar = self.spawn(scratch.unpack(&self.user).stdin(Stdio::piped()))?;
+        tar.stdin.iter().for_each(|input| _ = fcntl_setpipe_size(input, PIPE_BYTES));
+        Ok(tar)
+    }
+
+    /// Says whether it succeeded.
+    fn await_tool(&mut self, tool: &Child) -> io::Result<bool> {
+        loop {
+            match self.has_succeeded(Pid::from_child(tool)) {
+                Some(verdict) => return Ok(verdict),
+                None => self.watch(&[], None)?,
+            };
+        }
+    }
+}
+
+/// The target's warden ends when a move is called off, so it may wait for as long as it lives.
+impl Wait for Warden {
+    fn until(&mut self, socket: BorrowedFd, ready: PollFlags) -> io::Result<()> {
+        self.watch(&[(socket, ready)], None).map(drop)
+    }
+}
+
+/// A tenth is left for what runs here already.
+pub(super) fn memory_available() -> io::Result<u64> {
+    let table = fs::read_to_string("/proc/meminfo")?;
+    let kib = field(&table, "MemAvailable:").and_then(|it| it.parse::<u64>().ok());
+    kib.map(|kib| (kib << 10) / 10 * 9).ok_or_else(|| io::Error::other("no MemAvailable in /proc"))
+}

@@ -1,0 +1,261 @@
+//! The source's side of a move: checking the program, stopping it, and dumping it into the tunnel.
+//!
+//! The state that the core carries is small, and leaves as soon as the program has stopped. CRIU dumps
+//! while the target gets ready, and waits whenever the target does not take its pages. The program
+//! stays whole and stopped throughout, so the move can be called off at any point.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use rustix::event::PollFlags;
+use rustix::fs::{OFlags, statfs, syncfs};
+use rustix::process::Pid;
+
+use super::criu::Criu;
+use super::holdings::Rules;
+use super::transfer::{Copier, Destination, Part, Tunnel, Wait};
+use super::{Warden, cell};
+use crate::leash::{FromWarden, Image, Tree, file_of};
+
+const LOOK_EVERY: Duration = Duration::from_micros(200);
+/// The parent of a `vfork` cannot stop while its child is stopped, so after this long everything is
+/// continued, and the next try has twice the time.
+const STOP_PATIENCE: Duration = Duration::from_millis(25);
+const STOP_TRIES: u32 = 8;
+/// File systems that only one kernel can have mounted, so that its cache is every node's.
+const ONE_KERNELS: [i64; 5] = [
+    libc::EXT4_SUPER_MAGIC,
+    libc::XFS_SUPER_MAGIC,
+    libc::BTRFS_SUPER_MAGIC,
+    libc::TMPFS_MAGIC,
+    libc::OVERLAYFS_SUPER_MAGIC,
+];
+
+/// A dump in progress.
+struct Dump {
+    criu: Criu,
+    dumper: Pid,
+    packer: Option<Pid>,
+    /// The pipes into which those two write.
+    pipes: Vec<(Destination, OwnedFd)>,
+}
+
+/// Waits for as long as this attempt is wanted.
+struct Attempt<'a>(&'a mut Warden, u64);
+
+impl Warden {
+    /// Fails only if the program cannot go on. Any other failure refuses the move.
+    pub(super) fn depart(&mut self, attempt: u64) -> io::Result<()> {
+        let (image, dump) = match self.begin_dump(attempt) {
+            Ok(begun) => begun,
+            Err(error) => {
+                return self.tell(&FromWarden::Dumped { attempt, result: Err(error.to_string()) });
+            }
+        };
+        let image = file_of(&postcard::to_stdvec(&image).map_err(io::Error::other)?)?;
+        self.leash.send(&FromWarden::Dumped { attempt, result: Ok(()) }, &[image.as_fd()])?;
+        let Some(mut dump) = dump else { return Ok(()) };
+        // The target learns of a failure here from the tunnel's end, and refuses the move.
+        Attempt(self, attempt).send(&mut dump).ok();
+        self.wind_up(dump)
+    }
+
+    fn begin_dump(&mut self, attempt: u64) -> io::Result<(Image, Option<Dump>)> {
+        self.cell.check_movable()?;
+        let criu = Criu::new(&self.user, &self.findings, super::arrival::memory_available()?)?;
+        // Most refusals need not stop the program, but only what is found once it has stopped is sure.
+        self.check()?;
+        self.threads.stopping = true;
+        let stopped = self.stop_all();
+        self.threads.stopping = false;
+        stopped?;
+        while self.still_for < attempt {
+            self.watch(&[], None)?;
+        }
+        let memory_bytes = self.check()?;
+        let root = self.root.filter(|root| !root.exited).map(|root| root.pid);
+        if self.cell.children()?.into_iter().any(|child| Some(child) != root) {
+            return Err(io::Error::other(
+                "it has a process whose parent has ended, which would be left behind",
+            ));
+        }
+        let piped = self.plumbing.contents()?;
+        let Some(root) = root else { return Ok((Image { tree: None, piped }, None)) };
+        let tree = Tree {
+            root: root.as_raw_pid(),
+            last_pid: self.cell.last_pid()?,
+            stream_names: self.plumbing.names(),
+            clocks: self.clocks.read(),
+            paths: self.paths.clone(),
+            scratch: self.scratch.as_ref().map(|it| it.path().into()),
+            memory_bytes,
+        };
+        self.flush_shared_files()?;
+        let dump = self.spawn_dump(criu, root, &tree)?;
+        Ok((Image { tree: Some(tree), piped }, Some(dump)))
+    }
+
+    /// Fails if a move would harm the program. Returns about how much memory it needs on the target.
+    fn check(&mut self) -> io::Result<u64> {
+        let rules = Rules {
+            paths: &self.paths,
+            scratch: self.scratch.as_ref().map(|it| it.path()),
+            directory: &self.directory,
+            streams: &self.plumbing.names(),
+            user: &self.user,
+        };
+        let bytes = rules.check(self.cell.processes()?)?;
+        self.writes.iter_mut().try_for_each(|writes| writes.check(&self.user, &self.paths))?;
+        Ok(bytes + self.scratch.as_ref().map_or(Ok(0), |it| it.used_bytes())?)
+    }
+
+    /// What the program wrote to a network file system may still be only in this machine's cache.
+    fn flush_shared_files(&self) -> io::Result<()> {
+        let is_remote = |path| statfs(path).is_ok_and(|it| !ONE_KERNELS.contains(&it.f_type));
+        for path in self.paths.shared().iter().filter(|&path| is_remote(path)) {
+            std::fs::File::open(path).and_then(|it| Ok(syncfs(it)?)).map_err(|error| {
+                io::Error::other(format!("{} could not be flushed: {error}", path.display()))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn spawn_dump(&mut self, criu: Criu, root: Pid, tree: &Tree) -> io::Result<Dump> {
+        let mut pipes = Vec::new();
+        for number in 1..=self.cell.processes()?.count() {
+            let (name, fifo) = criu.images.divert_pages(number)?;
+            pipes.push((Destination::Image(name), fifo));
+        }
+        let mut packer = None;
+        if let Some(mut tar) = self.scratch.as_ref().map_or(Ok(None), |it| it.pack(&self.user))? {
+            let mut child = self.spawn(tar.stdout(Stdio::piped()))?;
+            pipes.extend(child.stdout.take().map(|pipe| (Destination::Scratch, pipe.into())));
+            packer = Some(Pid::from_child(&child));
+        }
+        let dumper = Pid::from_child(&self.spawn(&mut criu.dump(root, &tree.stream_names)?)?);
+        Ok(Dump { criu, dumper, packer, pipes })
+    }
+
+    /// CRIU has code of its own inside the program while it dumps, so it is never killed. It is made
+    /// to fail, by closing each FIFO once it has opened that, and then takes its code out again.
+    fn wind_up(&mut self, mut dump: Dump) -> io::Result<()> {
+        while dump.is_running(self) {
+            let ready = self.watch(&dump.watched(), None)?;
+            ready.into_iter().rev().for_each(|index| _ = dump.pipes.remove(index));
+        }
+        self.learn_from(&dump.criu)?;
+        let status = self.tools.get(&dump.dumper).copied().flatten();
+        self.tools.clear();
+        match status.and_then(|it| it.terminating_signal()) {
+            Some(signal) => {
+                Err(io::Error::other(format!("CRIU died of signal {signal} in a dump")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn stop_all(&mut self) -> io::Result<()> {
+        for patience in (0..STOP_TRIES).map(|tries| STOP_PATIENCE * (1 << tries)) {
+            let stopped = self.stop_within(patience)?;
+            let names = self.plumbing.names();
+            self.cell.threads()?.for_each(|(_, thread)| self.threads.finish_write(thread, &names));
+            if self.stop_within(patience)? && stopped {
+                return self.reap();
+            }
+            self.root.into_iter().for_each(|root| self.cell.signal(root.pid, libc::SIGCONT));
+            self.watch(&[], Some(LOOK_EVERY))?;
+        }
+        Err(io::Error::other("it would not stop; it may be waiting for a disk"))
+    }
+
+    fn stop_within(&mut self, patience: Duration) -> io::Result<bool> {
+        let (began, mut told) = (Instant::now(), BTreeSet::new());
+        while began.elapsed() < patience {
+            let running = self.cell.running()?;
+            if running.is_empty() && self.threads.is_idle() {
+                return Ok(true);
+            }
+            running.into_iter().filter(|&pid| told.insert(pid)).for_each(cell::stop);
+            self.watch(&[], Some(LOOK_EVERY))?;
+        }
+        Ok(false)
+    }
+}
+
+impl Dump {
+    fn is_running(&self, warden: &Warden) -> bool {
+        self.packer
+            .into_iter()
+            .chain([self.dumper])
+            .any(|tool| warden.has_succeeded(tool).is_none())
+    }
+
+    fn watched(&self) -> Vec<(BorrowedFd<'_>, PollFlags)> {
+        self.pipes.iter().map(|(_, pipe)| (pipe.as_fd(), PollFlags::IN)).collect()
+    }
+}
+
+impl Attempt<'_> {
+    fn send(&mut self, dump: &mut Dump) -> io::Result<()> {
+        let mut tunnel = loop {
+            match self.0.fetcher.take() {
+                Some((attempt, socket)) if attempt == self.1 => break Tunnel::new(socket)?,
+                _ => self.watch(&[], None)?,
+            };
+        };
+        self.send_pipes(dump, &mut tunnel)?;
+        let result = if self.0.has_succeeded(dump.dumper) != Some(true) {
+            Err(dump.criu.complaint().to_string())
+        } else if dump.packer.is_some_and(|tar| self.0.has_succeeded(tar) != Some(true)) {
+            Err("a file in its $TMPDIR could not be read".to_owned())
+        } else {
+            for name in dump.criu.images.names()? {
+                let file = dump.criu.images.open(&name, OFlags::RDONLY)?;
+                tunnel.send_file(&Destination::Image(name), &file, self)?;
+            }
+            Ok(())
+        };
+        tunnel.send(&Part::End(result), self)
+    }
+
+    /// Until the tools have ended, and the pipes are empty.
+    ///
+    /// What CRIU puts in a FIFO is no copy, but the program's own pages. Once it has closed the FIFO it
+    /// patches the program's code for a moment, to take its own out. So a copy counts only if the FIFO
+    /// was still open after it was made, and what is left at the close waits until CRIU has ended.
+    fn send_pipes(&mut self, dump: &mut Dump, tunnel: &mut Tunnel) -> io::Result<()> {
+        let (mut closed, mut copier) = (Vec::new(), Copier::new()?);
+        while dump.is_running(self.0) {
+            for index in self.watch(&dump.watched(), None)?.into_iter().rev() {
+                let (to, pipe) = &dump.pipes[index];
+                match copier.take_while_open(pipe)? {
+                    Some(bytes) => tunnel.send_bytes(to, bytes, self)?,
+                    None => closed.push(dump.pipes.remove(index)),
+                }
+            }
+        }
+        closed.iter().chain(&dump.pipes).try_for_each(|(to, pipe)| {
+            tunnel.send_piped(to, pipe, rustix::io::ioctl_fionread(pipe)? as usize, self)
+        })
+    }
+
+    fn watch(
+        &mut self,
+        files: &[(BorrowedFd, PollFlags)],
+        timeout: Option<Duration>,
+    ) -> io::Result<Vec<usize>> {
+        if self.0.called_off >= self.1 {
+            return Err(io::Error::other("the move is off"));
+        }
+        self.0.watch(files, timeout)
+    }
+}
+
+impl Wait for Attempt<'_> {
+    fn until(&mut self, socket: BorrowedFd, ready: PollFlags) -> io::Result<()> {
+        self.watch(&[(socket, ready)], None).map(drop)
+    }
+}

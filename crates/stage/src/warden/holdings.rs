@@ -1,0 +1,233 @@
+//! What a stage's processes hold, and whether all of it would be the same after a move.
+//!
+//! CRIU restores many things that it cannot keep whole: a listening socket without its callers, a
+//! FIFO with its contents doubled, a file by its path alone. So only what is known to be safe passes,
+//! and each refusal tells the user what to change.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, statx};
+use rustix::net::sockopt::socket_domain;
+use rustix::net::{AddressFamily, SocketAddrAny, SocketAddrUnix, getpeername, getsockname};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use super::user::User;
+use crate::Paths;
+
+const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+/// Descriptors that refer to nothing outside their processes.
+const SELF_CONTAINED: [&str; 5] =
+    ["[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[pidfd]"];
+const DELETED: &[u8] = b" (deleted)";
+
+pub(super) struct Rules<'a> {
+    pub paths: &'a Paths,
+    pub scratch: Option<&'a Path>,
+    /// Where the stage was started, which might as well have been on any node.
+    pub directory: &'a Path,
+    /// What CRIU calls the descriptors that the node serves.
+    pub streams: &'a [String],
+    pub user: &'a User,
+}
+
+/// Completes "it ..." with what a process does that keeps the stage here.
+type Objection = Option<String>;
+
+impl Rules<'_> {
+    /// Returns about how much memory the processes would need on the target. If they are running,
+    /// the answer may be out of date at once.
+    pub fn check(&self, processes: impl Iterator<Item = i32>) -> io::Result<u64> {
+        let mut bytes = 0;
+        for pid in processes {
+            let process = PathBuf::from(format!("/proc/{pid}"));
+            let objection = match self.inspect(pid, &process, &mut bytes) {
+                Err(error) if is_gone(&error) => None,
+                Err(error) => Some(format!("cannot be inspected ({error})")),
+                Ok(objection) => objection,
+            };
+            if let Some(objection) = objection {
+                let name = fs::read_to_string(process.join("comm")).unwrap_or_default();
+                return Err(io::Error::other(format!("`{}` {objection}", name.trim_end())));
+            }
+        }
+        for kind in ["shm", "sem", "msg"] {
+            let table = fs::read_to_string(format!("/proc/sysvipc/{kind}")).unwrap_or_default();
+            if table.lines().count() > 1 {
+                return Err(io::Error::other("it uses System V IPC, which cannot move"));
+            }
+        }
+        Ok(bytes)
+    }
+
+    fn inspect(&self, pid: i32, process: &Path, bytes: &mut u64) -> io::Result<Objection> {
+        let status = String::from_utf8_lossy(&fs::read(process.join("status"))?).into_owned();
+        let number = |name| field(&status, name).and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+        *bytes += (number("RssAnon:") + number("RssShmem:") + number("VmSwap:")) << 10;
+        if let Some(objection) = self.judge_status(&status) {
+            return Ok(Some(objection));
+        }
+        for entry in fs::read_dir(process.join("fd"))? {
+            match self.judge_descriptor(pid, process, &entry?.file_name()) {
+                Err(error) if is_gone(&error) => {}
+                Ok(None) => {}
+                objection => return objection,
+            }
+        }
+        let directory = fs::read_link(process.join("cwd"))?;
+        if !self.is_readable_everywhere(&directory) && !self.directory.starts_with(&directory) {
+            return Ok(Some(only_here("works in", &directory)));
+        }
+        let maps = fs::read(process.join("maps"))?;
+        Ok(maps.split(|&byte| byte == b'\n').find_map(|line| self.judge_mapping(line)))
+    }
+
+    fn judge_status(&self, status: &str) -> Objection {
+        let owner = self.user.warrant.owner.uid.to_string();
+        let uids = status.lines().find_map(|line| line.strip_prefix("Uid:")).unwrap_or_default();
+        if field(status, "TracerPid:").is_some_and(|it| it != "0" && it != own_pid()) {
+            Some("is being traced by a debugger".to_owned())
+        } else if self.user.is_root() {
+            None
+        } else if uids.split_whitespace().any(|uid| uid != owner) {
+            Some("runs as another user, as a set-user-ID program does".to_owned())
+        } else {
+            let is_filtered = field(status, "Seccomp:").is_some_and(|mode| mode != "0");
+            is_filtered
+                .then(|| "has a seccomp sandbox, with which only root's programs move".into())
+        }
+    }
+
+    fn judge_descriptor(&self, pid: i32, process: &Path, number: &OsStr) -> io::Result<Objection> {
+        let link = process.join("fd").join(number);
+        let path = fs::read_link(&link)?;
+        let name = path.to_string_lossy();
+        if name.starts_with("pipe:") {
+            return Ok(None);
+        } else if name.starts_with("socket:") {
+            return judge_socket(pid, number);
+        } else if let Some(kind) = name.strip_prefix("anon_inode:") {
+            let objection = || format!("uses {}, which cannot move", kind.trim_matches(['[', ']']));
+            return Ok((!SELF_CONTAINED.contains(&kind)).then(objection));
+        }
+        // From the cache, since asking a FUSE file would wait for its server.
+        let file = statx(CWD, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?;
+        let info =
+            String::from_utf8_lossy(&fs::read(process.join("fdinfo").join(number))?).into_owned();
+        let mount = field(&info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+        if self.streams.contains(&format!("file[{mount:x}:{:x}]", file.stx_ino)) {
+            return Ok(None);
+        }
+        let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
+        let writes = OFlags::from_bits_retain(flags.unwrap_or(0)).intersects(OFlags::ACCMODE);
+        let (is_own, shown) = (self.is_own(&path), path.display());
+        Ok(match FileType::from_raw_mode(file.stx_mode.into()) {
+            FileType::CharacterDevice if DEVICES.contains(&&*name) => None,
+            FileType::CharacterDevice | FileType::BlockDevice => {
+                Some(format!("has the device {shown} open"))
+            }
+            // A file without a name is carried in the image.
+            FileType::RegularFile if file.stx_nlink == 0 => None,
+            _ if is_own => None,
+            FileType::Fifo => Some(format!(
+                "has the FIFO {shown} open, which others may use too; one in $TMPDIR would move"
+            )),
+            _ if info.contains("\nlock:") => Some(format!(
+                "holds a lock on {shown}, which another program could take during a move; it can \
+                 move once it lets go, or if the file is in $TMPDIR"
+            )),
+            _ if path.starts_with("/proc") => None,
+            _ => self.judge_path("has open", &path, writes),
+        })
+    }
+
+    fn judge_mapping(&self, line: &[u8]) -> Objection {
+        let path = &line[line.iter().position(|&byte| byte == b'/')?..];
+        let is_written = line.split(|&byte| byte == b' ').nth(1)?.ends_with(b"w-s");
+        match path.strip_suffix(DELETED) {
+            // Shared memory that has no file.
+            Some(b"/dev/zero") => None,
+            Some(name) if name.starts_with(b"/memfd:") || self.user.is_root() => None,
+            Some(name) => Some(format!(
+                "has {} in memory, which was deleted or replaced since",
+                String::from_utf8_lossy(name)
+            )),
+            None if path == b"/dev/zero" => None,
+            None => self.judge_path("has mapped", Path::new(OsStr::from_bytes(path)), is_written),
+        }
+    }
+
+    fn judge_path(&self, verb: &str, path: &Path, writes: bool) -> Objection {
+        if writes && !self.is_own(path) && !self.paths.is_shared(path) {
+            return Some(format!(
+                "is writing {}, which only this node has; work in $TMPDIR, or under one of the \
+                 node's --shared-paths",
+                path.display()
+            ));
+        }
+        (!self.is_readable_everywhere(path)).then(|| only_here(verb, path))
+    }
+
+    fn is_own(&self, path: &Path) -> bool {
+        self.scratch.is_some_and(|scratch| path.starts_with(scratch))
+    }
+
+    fn is_readable_everywhere(&self, path: &Path) -> bool {
+        self.is_own(path) || self.paths.is_everywhere(path)
+    }
+}
+
+fn only_here(verb: &str, path: &Path) -> String {
+    format!(
+        "{verb} {}, which other nodes may not have; it is under none of the node's --shared-paths \
+         and --same-paths",
+        path.display()
+    )
+}
+
+/// Only a pair of Unix sockets without names can move. CRIU checks that both are in the stage.
+fn judge_socket(pid: i32, number: &OsStr) -> io::Result<Objection> {
+    let number = number.to_string_lossy().parse().map_err(io::Error::other)?;
+    let process = pidfd_open(Pid::from_raw(pid).expect("it is positive"), PidfdFlags::empty())?;
+    let socket = pidfd_getfd(process, number, PidfdGetfdFlags::empty())?;
+    let ours = getsockname(&socket).ok().and_then(describe);
+    let theirs = getpeername(&socket).ok().flatten().and_then(describe);
+    let tie = match (socket_domain(&socket)?, ours, theirs) {
+        (AddressFamily::UNIX, None, None) => return Ok(None),
+        (AddressFamily::UNIX, Some(name), _) => format!("listens on the Unix socket {name}"),
+        (AddressFamily::UNIX, _, Some(name)) => format!("is connected to the Unix socket {name}"),
+        (_, _, Some(address)) => format!("has a network connection to {address}"),
+        (_, Some(address), _) => format!("has a network socket at {address}"),
+        (_, None, None) => "has a socket to this machine's kernel".to_owned(),
+    };
+    Ok(Some(format!("{tie}, and a program's own sockets cannot move")))
+}
+
+/// `None` for an address that names nothing.
+fn describe(address: SocketAddrAny) -> Option<String> {
+    if let Ok(address) = std::net::SocketAddr::try_from(address.clone()) {
+        return Some(address.to_string());
+    }
+    let address = SocketAddrUnix::try_from(address).ok()?;
+    let hidden =
+        address.abstract_name().filter(|it| !it.is_empty()).map(|name| [b"@", name].concat());
+    let name = hidden.or(address.path_bytes().map(<[u8]>::to_vec)).filter(|it| !it.is_empty())?;
+    Some(String::from_utf8_lossy(&name).into_owned())
+}
+
+/// The first word after `name`, in a file of `/proc` that has a line for each field.
+pub(super) fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next())
+}
+
+fn own_pid() -> String {
+    std::process::id().to_string()
+}
+
+fn is_gone(error: &io::Error) -> bool {
+    let code = error.raw_os_error();
+    error.kind() == ErrorKind::NotFound || matches!(code, Some(libc::ESRCH | libc::EBADF))
+}

@@ -1,0 +1,100 @@
+//! Running something as the stage's owner: the program, and every tool that touches its files.
+//!
+//! A user can change where a path leads, so whatever follows one of the program's paths must have the
+//! user's rights and no more. CRIU gets capabilities besides, but only in the stage's user namespace.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use driftline_node::users::Warrant;
+use rustix::fs::{Gid, Uid};
+use rustix::process::geteuid;
+use rustix::thread::{
+    CapabilitySet, CapabilitySets, configure_capability_in_ambient_set, move_into_link_name_space,
+    set_capabilities, set_keep_capabilities,
+};
+
+const TOOLS: &str = "/usr/local/bin:/usr/bin:/bin";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    /// It only reads, and a program that is at its quota must not make it fail.
+    Reads,
+    /// What it makes is the program's, and counts against that quota.
+    Restores,
+}
+
+#[derive(Clone)]
+pub(super) struct User {
+    pub warrant: Warrant,
+    /// Root does not join it, and so keeps its rights over the machine.
+    namespace: Option<Arc<OwnedFd>>,
+}
+
+impl User {
+    pub fn new(warrant: Warrant, namespace: Option<OwnedFd>) -> io::Result<Self> {
+        // An error from between a fork and its exec would lose its words.
+        warrant.check()?;
+        let namespace = namespace.filter(|_| warrant.owner.uid != 0).map(Arc::new);
+        Ok(Self { warrant, namespace })
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.warrant.owner.uid == 0
+    }
+
+    /// What to give `chown`. A node that is not root has only its own ids to give.
+    pub fn ids(&self) -> (Option<Uid>, Option<Gid>) {
+        let (owner, may) = (&self.warrant.owner, geteuid().is_root());
+        (may.then(|| Uid::from_raw(owner.uid)), may.then(|| Gid::from_raw(owner.gid)))
+    }
+
+    /// Whether capabilities given to this user would end at the stage.
+    pub fn check_confined(&self) -> io::Result<()> {
+        if self.is_root() || self.namespace.is_some() || !geteuid().is_root() {
+            return Ok(());
+        }
+        Err(io::Error::other(
+            "this machine allows no user namespaces, without which only root's programs move",
+        ))
+    }
+
+    /// The calling process must have one thread.
+    pub fn assume(&self, capabilities: CapabilitySet) -> io::Result<()> {
+        if let Some(namespace) = &self.namespace {
+            move_into_link_name_space(namespace.as_fd(), None)?;
+        }
+        if self.is_root() || capabilities.is_empty() {
+            return self.warrant.assume();
+        }
+        set_keep_capabilities(true)?;
+        self.warrant.assume()?;
+        let (effective, permitted, inheritable) = (capabilities, capabilities, capabilities);
+        set_capabilities(None, CapabilitySets { effective, permitted, inheritable })?;
+        Ok(capabilities.iter().try_for_each(|it| configure_capability_in_ambient_set(it, true))?)
+    }
+
+    /// It gets nothing of the node's environment, nor of the user's.
+    pub fn tool(
+        &self,
+        program: impl AsRef<OsStr>,
+        capabilities: CapabilitySet,
+        role: Role,
+    ) -> Command {
+        let (mut command, user) = (Command::new(program), self.clone());
+        if role == Role::Restores {
+            let warrant = self.warrant.clone();
+            // SAFETY: the warden has one thread, so its child may do anything.
+            unsafe { command.pre_exec(move || warrant.join_cgroup()) };
+        }
+        command.env_clear().env("PATH", TOOLS).current_dir("/");
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+        // SAFETY: the warden has one thread, so its child may do anything.
+        unsafe { command.pre_exec(move || user.assume(capabilities)) };
+        command
+    }
+}
