@@ -40,6 +40,12 @@ pub(crate) fn set_reset_on_close(socket: &impl AsFd, reset: bool) -> io::Result<
     SockRef::from(socket).set_linger(reset.then_some(Duration::ZERO))
 }
 
+/// Writes so that the next write does not join this one's buffer. The kernel looks at
+/// `TCP_NOTSENT_LOWAT` only when it starts a buffer, and would let each grow to 64 KiB.
+pub(crate) fn write_apart(socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    SockRef::from(socket).send_with_flags(bytes, libc::MSG_EOR | libc::MSG_NOSIGNAL)
+}
+
 /// `None` if the operation would have had to wait.
 pub(crate) fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {

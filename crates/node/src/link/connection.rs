@@ -87,6 +87,7 @@ impl Connection {
         let bytes = 1 << (window_bytes / 2).clamp(BURST_BYTES_MIN, TURN_BYTES).ilog2();
         if std::mem::replace(&mut self.burst_bytes, bytes) != bytes {
             SockRef::from(&self.session.socket).set_tcp_notsent_lowat(bytes as u32)?;
+            self.session.is_narrow = bytes < TURN_BYTES;
         }
         Ok(bytes)
     }

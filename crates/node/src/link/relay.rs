@@ -6,7 +6,7 @@
 //! first link, so that other nodes' bytes never wait for this node's work or hold it up.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread;
@@ -202,7 +202,7 @@ impl Direction {
     fn copy(
         &mut self,
         mut from: &TcpStream,
-        mut to: &TcpStream,
+        to: &TcpStream,
         buffer: &mut [u8],
     ) -> Result<bool, Fault> {
         let held = std::mem::take(&mut self.held);
@@ -215,7 +215,7 @@ impl Direction {
         } else {
             &held[..]
         };
-        let written = unless_blocked(to.write(bytes))?;
+        let written = unless_blocked(tcp::write_apart(to, bytes))?;
         self.held = bytes[written.unwrap_or(0)..].to_vec();
         Ok(written.is_some())
     }

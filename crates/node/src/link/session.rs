@@ -10,7 +10,7 @@ use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus, WriteTraffic};
 
 use super::fault::Fault;
-use crate::tcp::unless_blocked;
+use crate::tcp::{self, unless_blocked};
 
 /// The most that one link reads or writes in one turn of the loop.
 pub(super) const TURN_BYTES: usize = 128 << 10;
@@ -35,6 +35,8 @@ pub(super) enum Tls {
 
 pub(super) struct Session {
     pub socket: TcpStream,
+    /// Whether the kernel must hold to a low `TCP_NOTSENT_LOWAT`.
+    pub is_narrow: bool,
     tls: Tls,
     /// The start of a record whose rest has not come.
     partial: Vec<u8>,
@@ -52,7 +54,7 @@ struct Work<'a> {
 
 impl Session {
     pub fn new(socket: TcpStream, tls: Tls) -> Self {
-        Self { socket, tls, partial: Vec::new(), unsent: Vec::new() }
+        Self { socket, is_narrow: false, tls, partial: Vec::new(), unsent: Vec::new() }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -127,7 +129,11 @@ impl Session {
 
     fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() && !self.is_blocked() {
-            match unless_blocked(self.socket.write(bytes))? {
+            let sent = match self.is_narrow {
+                true => tcp::write_apart(&self.socket, bytes),
+                false => self.socket.write(bytes),
+            };
+            match unless_blocked(sent)? {
                 Some(count) => bytes = &bytes[count..],
                 None => break,
             }
