@@ -31,6 +31,9 @@ pub(crate) struct Context {
     pub budget: Budget,
     pub era: Era,
     pub roster: Roster,
+    /// The roster as it was before the arbiter forgot it, and when that was. The new one takes some
+    /// seconds to fill.
+    pub former_roster: Option<(Roster, Time)>,
     /// This node's own, which the roster shows only later.
     pub duty: Duty,
     pub mint: Mint,
@@ -135,6 +138,7 @@ impl Context {
             budget: Budget::new(&limits),
             era,
             roster: Roster::default(),
+            former_roster: None,
             duty: Duty::Open,
             mint: Mint::new(id),
             peers: Peers::default(),
@@ -150,7 +154,7 @@ impl Context {
 
     pub fn advance_to(&mut self, now: Time) {
         // Inputs come at least once a tick, so a longer gap was a pause.
-        self.peers.on_pause(now.since(self.now + TICK));
+        self.peers.on_pause(now, now.since(self.now + TICK));
         self.now = self.now.max(now);
     }
 

@@ -17,7 +17,7 @@ use crate::questions::{Question, Questions};
 use crate::reference::Reference;
 use crate::roster::{Duty, Roster};
 use crate::time::Time;
-use crate::timing::{CACHE_LIFE, SWEEP, TICK};
+use crate::timing::{CACHE_LIFE, NAME_DOUBT, SWEEP, TICK};
 use crate::view::{CopyView, InboxView, Place, ProcessView, ReferenceView, Usage};
 use crate::wire::{Message, ToReference};
 
@@ -210,7 +210,13 @@ impl Node {
             Input::Tick => self.tick(),
             Input::Roster(roster) => self.on_roster(roster),
             Input::Superseded(node) => moves.on_superseded(cx.now, node),
-            Input::Era(era) => moves.on_era(cx, era),
+            Input::Era(era) => {
+                if era.generation != cx.era.generation {
+                    let fullest = cx.former_roster.take().map(|(roster, _)| roster);
+                    cx.former_roster = Some((fullest.unwrap_or_else(|| cx.roster.clone()), cx.now));
+                }
+                moves.on_era(cx, era)
+            }
             Input::Reregistered => processes.on_reregistered(cx.now),
             Input::Duty(duty) => drain::set_duty(cx, duty),
             Input::Answer { query, answer } => self.on_answer(query, answer),
@@ -430,6 +436,9 @@ impl Node {
         let endpoints = &mut processes.endpoints;
         endpoints.references.sweep(cx);
         endpoints.inboxes.sweep(cx, |reference| endpoints.references.address(reference));
+        if cx.former_roster.take_if(|(_, since)| cx.now.since(*since) >= NAME_DOUBT).is_some() {
+            endpoints.listeners.on_roster(cx);
+        }
         endpoints.listeners.sweep(cx);
         endpoints.names.sweep(cx.now);
         processes.sweep(cx.now);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::driver::Effect;
 use crate::id::{NodeId, Table};
 use crate::time::Time;
-use crate::timing::{CACHE_LIFE, TICK};
+use crate::timing::{CACHE_LIFE, SWEEP, TICK};
 use crate::wire::{Frame, Message};
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub(crate) struct Peers {
     peers: Table<NodeId, Peer>,
     /// How long this node has been paused in all. A peer is not silent while nobody listens.
     paused: Duration,
+    /// When it last woke from a pause.
+    woke: Option<Time>,
     /// When any frame last came.
     heard_any: Option<Time>,
 }
@@ -47,9 +49,11 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.suspected)
     }
 
-    /// A link to it is up, as far as is known.
-    pub fn is_linked(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.heard.is_some() && !peer.suspected)
+    /// A link to it is up. Just after a pause of this node, neither the frames that waited nor the
+    /// mesh's silence say so.
+    pub fn is_linked(&self, now: Time, node: NodeId) -> bool {
+        self.woke.is_none_or(|woke| now.since(woke) >= SWEEP)
+            && self.peers.get(&node).is_some_and(|peer| peer.heard.is_some() && !peer.suspected)
     }
 
     pub fn has_heard_any_since(&self, time: Time) -> bool {
@@ -62,8 +66,12 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.echoed > serial)
     }
 
-    pub fn on_pause(&mut self, length: Duration) {
+    /// `length` is how much longer than a tick this node has had no input.
+    pub fn on_pause(&mut self, now: Time, length: Duration) {
         self.paused += length;
+        if length >= TICK {
+            self.woke = Some(now);
+        }
     }
 
     pub fn on_send(&mut self, now: Time, to: NodeId) {

@@ -62,6 +62,8 @@ pub(crate) const DOUBT_MAX: Duration = ms(600_000);
 pub(crate) const OPENING_PATIENCE: Duration = ms(3_000);
 /// A try that began later than this would go unanswered past the five seconds that are promised.
 pub(crate) const LAST_TRY: Duration = ms(3_800);
+/// The one deadline of an opening by name. It gives up here if the name leads to a suspected node.
+pub(crate) const OPENING_DEADLINE: Duration = ms(4_400);
 /// How long the arbiter's word on a name stays in doubt after a query that went unanswered, or after
 /// the arbiter has forgotten its names. It holds those back for 4 s.
 pub(crate) const NAME_DOUBT: Duration = ms(6_000);
@@ -80,7 +82,8 @@ const _: () = {
     assert!(less(STANDBY_ELECTION, HOLDER_ELECTION.saturating_add(ISOLATED_HANDICAP)));
     // What is repeated must be repeated before it is forgotten.
     assert!(less(RETRY, LEAD_LIFE) && less(SWEEP, DIRECTORY_LIFE));
-    assert!(less(OPENING_PATIENCE, LAST_TRY) && less(QUIETING_MAX, BUSY_MAX));
+    assert!(less(OPENING_PATIENCE, LAST_TRY) && less(LAST_TRY, OPENING_DEADLINE));
+    assert!(less(QUIETING_MAX, BUSY_MAX));
 };
 
 const fn less(shorter: Duration, longer: Duration) -> bool {

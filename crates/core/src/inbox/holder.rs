@@ -234,6 +234,8 @@ impl Holder {
         if party.epoch.keeper != seat.epoch.keeper
             && seat.writing().is_some_and(|writing| writing.closed)
         {
+            // If the two met on one node, the earlier is gone without a word.
+            self.detach(id);
             return self.replication.answer(cx, self.id, node, party, ToReference::Gone);
         }
         self.turned_down.remove(id);

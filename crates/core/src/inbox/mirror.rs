@@ -140,7 +140,11 @@ impl Mirror {
     /// A handover or a dismissal may have been lost.
     pub fn on_reset(&mut self, cx: &mut Context, inbox: InboxId) {
         self.repeat_handover(cx, inbox);
-        self.ask_at = cx.now;
+        self.ask_soon();
+    }
+
+    pub fn ask_soon(&mut self) {
+        self.ask_at = Time::LONG_AGO;
     }
 
     pub fn is_due_to_ask(&mut self, cx: &Context) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
+use std::ops::RangeInclusive;
 
 use super::absent::Tombstone;
 use super::footprint::Footprint;
@@ -54,9 +55,11 @@ impl Mirrors {
         self.mirrors.values().map(|mirror| mirror.holder()).chain(self.tickets.values().copied())
     }
 
-    /// See `Mirror::may_succeed_at`.
-    pub fn may_succeed_at(&self, inbox: InboxId, rank: u64) -> bool {
-        self.of(inbox).any(|(_, mirror)| mirror.may_succeed_at(rank))
+    /// See `Mirror::may_succeed_at`. Whoever asks will wait for that, so the mirror makes sure that
+    /// it has not been dismissed by a holder of which it never heard.
+    pub fn may_succeed_at(&mut self, inbox: InboxId, rank: u64) -> bool {
+        let mirrors = self.mirrors.range_mut(all_of(inbox)).map(|(_, mirror)| mirror);
+        mirrors.filter(|mirror| mirror.may_succeed_at(rank)).map(|it| it.ask_soon()).count() > 0
     }
 
     /// Whether this node may be about to carry the reference, in an inbox at an address of this rank.
@@ -223,8 +226,7 @@ impl Mirrors {
     }
 
     fn of(&self, inbox: InboxId) -> impl Iterator<Item = (Key, &Mirror)> {
-        let all = (inbox, Ticket(0))..=(inbox, Ticket(u64::MAX));
-        self.mirrors.range(all).map(|(&key, mirror)| (key, mirror.as_ref()))
+        self.mirrors.range(all_of(inbox)).map(|(&key, mirror)| (key, mirror.as_ref()))
     }
 
     fn keys(&self, chosen: impl Fn(&Mirror) -> bool) -> Vec<Key> {
@@ -255,6 +257,10 @@ impl Mirrors {
         before.change_to(cx, footprint(key.0, mirror));
         Some(result)
     }
+}
+
+fn all_of(inbox: InboxId) -> RangeInclusive<Key> {
+    (inbox, Ticket(0))..=(inbox, Ticket(u64::MAX))
 }
 
 /// A holder whose standby's node answers its heartbeats would count on this mirror for ever.

@@ -112,7 +112,7 @@ impl Inboxes {
     }
 
     /// Tells a node with tombstones that lead here which addresses may still be named.
-    pub fn on_ask_floors(&self, cx: &mut Context, from: NodeId, batch: Vec<(InboxId, u64)>) {
+    pub fn on_ask_floors(&mut self, cx: &mut Context, from: NodeId, batch: Vec<(InboxId, u64)>) {
         let answer = |(inbox, asked): (InboxId, u64)| {
             if self.absent.is_expected(inbox) || self.mirrors.may_succeed_at(inbox, asked) {
                 return None;

@@ -74,7 +74,11 @@ impl Backlog {
 
     pub fn choose_desks(&mut self, cx: &Context) {
         let mut known = std::mem::take(&mut self.desks);
-        for node in cx.roster.top_and_draining(self.listener.id.0, DESKS) {
+        let mut nodes = cx.roster.top_and_draining(self.listener.id.0, DESKS);
+        // Stations may not have heard of the new roster, or have heard of a fuller one.
+        let former = cx.former_roster.iter().flat_map(|(it, _)| it.top(self.listener.id.0, DESKS));
+        nodes.extend(former.filter(|&node| !cx.roster.contains(node)));
+        for node in nodes {
             let at = known.iter().position(|desk| desk.node == node);
             let fresh = DeskView { node, unanswered: None, word: None };
             self.desks.push(at.map_or(fresh, |at| known.swap_remove(at)));

@@ -55,8 +55,7 @@ impl Arrival {
         (account, reserved): (Account, Held),
         mut peers: Vec<NodeId>,
     ) -> Self {
-        peers.retain(|&peer| peer != cx.id && !cx.peers.is_linked(peer));
-        peers.iter().for_each(|&peer| cx.ping(peer));
+        peers.retain(|&peer| peer != cx.id && !cx.peers.is_linked(cx.now, peer));
         let (ticket, phase) = (Ticket(cx.mint.serial()), Phase::Linking(peers));
         Self {
             id,
@@ -228,7 +227,8 @@ impl Arrival {
     pub fn advance(&mut self, cx: &mut Context, processes: &Processes) {
         match &mut self.phase {
             Phase::Linking(peers) => {
-                peers.retain(|&peer| !cx.peers.is_linked(peer));
+                peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));
+                peers.iter().for_each(|&peer| cx.ping(peer));
                 if peers.is_empty() {
                     self.phase = Phase::Reserved;
                     self.send(cx, ToSource::Ticket(self.ticket));
@@ -250,8 +250,6 @@ impl Arrival {
         let waited = cx.now.since(self.since);
         match &mut self.phase {
             Phase::Linking(peers) => {
-                // One that was suspected may have been cleared with no frame.
-                peers.iter().for_each(|&peer| cx.ping(peer));
                 if let Some(&peer) = peers.iter().find(|&&peer| seems_dead(cx, peer)) {
                     self.refuse(cx, processes, MoveRefusal::PeerUnreachable(peer));
                 }

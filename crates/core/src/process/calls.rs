@@ -160,6 +160,9 @@ impl Calls<'_> {
 
     pub fn complete(&mut self, call: CallId, result: Result<Reply, CallError>) {
         let Some(pending) = self.process.calls.remove(call) else { return };
+        if let Task::Opening(_) = pending.task {
+            self.shared.retries.remove(&self.caller(call));
+        }
         if let Some((deadline, _)) = pending.deadline {
             self.shared.deadlines.remove(&(deadline, self.caller(call)));
         }

@@ -4,7 +4,7 @@ mod calls;
 mod opening;
 mod record;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use bytes::Bytes;
@@ -35,8 +35,8 @@ pub(crate) struct Processes {
 #[derive(Default)]
 struct Shared {
     deadlines: BTreeSet<(Time, Caller)>,
-    /// Openings that are to start again.
-    retries: Vec<(Time, Caller)>,
+    /// Openings that are to be looked at again, and when.
+    retries: BTreeMap<Caller, Time>,
     resolved: opening::Resolved,
     newborn: Vec<(ProcessId, Process)>,
 }
@@ -158,7 +158,7 @@ impl Processes {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        let retries = self.shared.retries.iter().map(|&(time, _)| time);
+        let retries = self.shared.retries.values().copied();
         self.shared.deadlines.first().map(|&(time, _)| time).into_iter().chain(retries).min()
     }
 
@@ -182,9 +182,8 @@ impl Processes {
                 }
             });
         }
-        let due: BTreeSet<_> =
-            self.shared.retries.extract_if(.., |(time, _)| *time <= cx.now).collect();
-        for (_, caller) in due {
+        let due: Vec<_> = self.shared.retries.extract_if(.., |_, time| *time <= cx.now).collect();
+        for (caller, _) in due {
             self.with(cx, caller.process, |calls| opening::pursue(calls, caller.call));
         }
     }
@@ -331,6 +330,10 @@ impl Processes {
             && let Some(exit) = process.exit.take()
         {
             self.processes.swap_remove(&id);
+            // Those of an opening that was given up close with no call waiting for them.
+            for left in self.endpoints.references.ids_owned_by(id) {
+                self.endpoints.references.update(cx, left, |reference, _| reference.owner = None);
+            }
             let result = exit.error.map_or(Ok(Reply::Done), Err);
             cx.effects.push(Effect::Complete { process: id, call: exit.call, result });
         }

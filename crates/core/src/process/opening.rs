@@ -64,7 +64,7 @@ pub(super) fn pursue(calls: &mut Calls, call: CallId) {
     let Some(Opening { request, stage, .. }) = opening(calls, call).cloned() else { return };
     match stage {
         Stage::Due(time) if time > calls.cx.now => {
-            calls.shared.retries.push((time, calls.caller(call)))
+            _ = calls.shared.retries.insert(calls.caller(call), time)
         }
         Stage::Due(_) if calls.process.hold == Hold::Free => ask(calls, call, &request),
         Stage::Joining(descriptor)
@@ -75,6 +75,7 @@ pub(super) fn pursue(calls: &mut Calls, call: CallId) {
         Stage::Joining(descriptor) if calls.is_seated(descriptor) => {
             on_joined(calls, call, &request, descriptor)
         }
+        Stage::Joining(descriptor) => watch_join(calls, call, descriptor),
         _ => {}
     }
 }
@@ -299,6 +300,21 @@ fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Di
     calls.endpoints.references.insert(calls.cx, reference);
     let descriptor = calls.process.add(Description::of([(end, id)]));
     advance(calls, call, Stage::Joining(descriptor));
+}
+
+/// The arbiter may go on naming a dead keeper, and each try would wait for that node's loss anew.
+fn watch_join(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
+    let Some(due) = opening(calls, call).map(|it| it.started + OPENING_DEADLINE) else { return };
+    let halves =
+        calls.process.descriptors.get(descriptor).into_iter().flat_map(Description::halves);
+    for half in halves.filter(|_| calls.cx.now >= due).collect::<Vec<_>>() {
+        calls.endpoints.references.update(calls.cx, half, |reference, cx| {
+            if reference.tether.may_be_astray(cx) {
+                reference.abandon(cx);
+            }
+        });
+    }
+    calls.shared.retries.insert(calls.caller(call), due.max(calls.cx.now + FAST_TICK));
 }
 
 fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Descriptor) {

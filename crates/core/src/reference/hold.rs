@@ -214,8 +214,15 @@ impl Reference {
     /// Its process has died, or its message is lost.
     pub fn disown(&mut self, cx: &mut Context) {
         self.owner = None;
+        self.abandon(cx);
+    }
+
+    /// Gives the reference up as lost, and tells its inbox.
+    pub fn abandon(&mut self, cx: &mut Context) {
         let unused = self.tether.is_joining() && self.direction() == Direction::Write;
-        self.tether.send(cx, if unused { ToInbox::Withdraw } else { ToInbox::Gone });
+        if self.tether.ending().is_none() {
+            self.tether.send_anyway(cx, if unused { ToInbox::Withdraw } else { ToInbox::Gone });
+        }
         self.end(cx, Ending::Lost);
     }
 

@@ -89,7 +89,12 @@ impl Intake {
 
     pub fn expire(&mut self, line: &mut Line, call: CallId, error: CallError) {
         match self.reads.iter().position(|read| read.call == call) {
-            Some(0) if self.claiming => self.reads[0].expiry = Some(Box::new(error)),
+            // One that has only waited behind a recovery gets its own claim too.
+            Some(at)
+                if self.claiming && self.reads[..at].iter().all(|it| it.want == Want::SetAside) =>
+            {
+                self.reads[at].expiry = Some(Box::new(error))
+            }
             Some(at) => line.finish(Some(self.reads.remove(at).call), Err(error)),
             None => {}
         }
@@ -235,14 +240,14 @@ impl Intake {
     /// After the end of the stream, reads need the inbox no more.
     fn answer_at_end(&mut self, line: &mut Line) {
         while self.stream != Stream::Open
-            && self.reads.first().is_some_and(|read| read.want != Want::SetAside)
+            && let Some(at) = self.reads.iter().position(|read| read.want != Want::SetAside)
         {
             let result = match self.stream {
                 Stream::CutShort => Err(CallError::WriterLost),
                 _ => Ok(Reply::End),
             };
             self.stream = Stream::Finished;
-            line.finish(Some(self.reads.remove(0).call), result);
+            line.finish(Some(self.reads.remove(at).call), result);
         }
     }
 }
