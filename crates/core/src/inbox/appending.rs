@@ -37,8 +37,10 @@ impl Holder {
         }
         let is_close = matches!(item, Item::Close);
         let called = self.declined.has_come(writer);
-        let invited = called && self.can_take_any(cx);
         let size = if tight { BEYOND_ANY_BUDGET } else { item.cost() };
+        // An invitation keeps a writer's turn, but no memory: other inboxes may have used that up,
+        // and this write may be larger than the one that was declined.
+        let invited = called && self.can_hold(cx, size, self.ledger.queued_bytes());
         let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
         if !(is_close || invited || fits()) {
             cx.mark(Mark::WriteDeclined);
@@ -133,11 +135,16 @@ impl Holder {
 
     pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
         let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
+        taken < cx.limits.inbox_bytes && self.can_hold(cx, size, taken)
+    }
+
+    /// Whether the nodes have the memory for a write, on top of the bytes that are `taken` here.
+    fn can_hold(&self, cx: &Context, size: u64, taken: u64) -> bool {
         let within_budget =
             size <= cx.budget.free_bytes(self.ledger.account) && !self.replication.is_tight();
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
-        taken < cx.limits.inbox_bytes && (within_budget || from_reserve) && self.can_take_any(cx)
+        (within_budget || from_reserve) && self.can_take_any(cx)
     }
 
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {

@@ -7,6 +7,7 @@ mod bad_input;
 mod draining;
 mod every_step;
 mod failover;
+mod flooding;
 mod found;
 mod known;
 mod late;
