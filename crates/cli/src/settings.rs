@@ -45,6 +45,10 @@ struct Setting {
 /// This process's arguments, and what its file adds to them. The file is read afresh each time.
 pub fn arguments() -> Result<Vec<OsString>> {
     let mut arguments: Vec<_> = env::args_os().collect();
+    // That is how make runs its SHELL.
+    if arguments.get(1).is_some_and(|first| crate::commands::is_for_a_shell(first)) {
+        arguments.splice(1..1, ["sh".into(), "--".into()]);
+    }
     // What is wrong with the arguments themselves is left for the real parse to say.
     let matches = Cli::command().ignore_errors(true).try_get_matches_from(&arguments).ok();
     if let Some((command, given)) = matches.as_ref().and_then(ArgMatches::subcommand)

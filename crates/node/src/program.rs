@@ -102,7 +102,7 @@ pub enum Anchor {
     Door,
     /// A TCP connection at a door.
     Connection,
-    /// A program that has not said how to start it again, such as `driftline run` itself.
+    /// A program that has not said how to start it again, such as `driftline serve` itself.
     Client,
 }
 

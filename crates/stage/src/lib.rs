@@ -11,6 +11,7 @@ mod paths;
 mod plan;
 mod preload;
 mod site;
+pub mod stand_in;
 mod warden;
 
 use std::rc::Rc;
@@ -33,4 +34,5 @@ pub fn register(programs: &mut Programs, paths: Paths) {
         move |plan| hosted::Stage::launch(plan, site.clone()),
         move |state| hosted::Stage::restore(state, same_site.clone()),
     );
+    programs.offer(stand_in::KIND, stand_in::StandIn::launch, stand_in::StandIn::restore);
 }

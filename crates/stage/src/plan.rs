@@ -51,7 +51,10 @@ impl Plan {
     pub(crate) fn ports(&self) -> Vec<Port> {
         let output = |number| Port { number, is_input: false, is_fused: !self.buffered };
         let input = |number, is_fused| Port { number, is_input: true, is_fused };
-        let stdin = input(0, self.input == Input::Shared && !self.buffered);
+        let stdin = input(
+            0,
+            self.input == Input::OnDemand || (self.input == Input::Shared && !self.buffered),
+        );
         let inherited = self.inherited.iter().map(|it| match it.direction {
             Direction::Read => input(it.number, true),
             Direction::Write => output(it.number),
@@ -85,6 +88,8 @@ pub enum Input {
     /// Nobody else reads it, so the stage may read ahead.
     Own,
     Shared,
+    /// The client writes to it only in answer to [`Report::Wants`], as to an inherited input.
+    OnDemand,
     /// The program runs once for each connection, which is its input and its output.
     Listener,
 }
@@ -107,10 +112,10 @@ pub enum Report {
     Leaving,
     /// The move is off; with the reason, if the client had ordered it.
     Stayed(Option<String>),
-    /// The program waits for this input, by its place in [`Plan::inherited`]. The answer is one write
-    /// of at most so many bytes, or the stream's end.
+    /// The program waits for the input with this number. The answer is one write of at most so many
+    /// bytes, or the stream's end.
     Wants {
-        inherited: usize,
+        number: i32,
         bytes: u32,
     },
     /// Bytes may be missing, in the way that this says.

@@ -33,6 +33,7 @@ mod up;
 use anyhow::Result;
 use clap::Subcommand;
 
+pub use self::run::sh::is_for_a_shell;
 use crate::options::WhichCluster;
 
 #[derive(Subcommand)]
@@ -48,6 +49,7 @@ pub enum Command {
     Page(page::Args),
     Events(events::Args),
     Run(run::Args),
+    Sh(run::sh::Args),
     Serve(serve::Args),
     Spawn(spawn::Args),
     Move(r#move::Args),
@@ -95,6 +97,7 @@ impl Command {
             Self::Page(args) => args.run(&dir()?),
             Self::Events(args) => args.run(&dir()?),
             Self::Run(args) => args.run(&dir()?),
+            Self::Sh(args) => args.run(cluster),
             Self::Serve(args) => args.run(&dir()?),
             Self::Spawn(args) => args.run(&dir()?),
             Self::Move(args) => args.run(&dir()?),

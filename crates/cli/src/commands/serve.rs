@@ -53,12 +53,12 @@ impl Args {
         let mut crew = Crew::join(dir, &homes, "worker", options)?;
         crew.catch(&[SIGHUP, SIGINT, SIGTERM])?;
 
-        let name = format!("serve {}", crew.node.process());
-        let listener = crew.node.listen(&name, Framing::Bytes, BACKLOG)?;
+        let name = format!("serve {}", crew.node().process());
+        let listener = crew.node().listen(&name, Framing::Bytes, BACKLOG)?;
         let open = |(&address, home): (_, &String)| open_door(dir, home, address, &name);
         let doors =
             listen.iter().zip(homes.iter().cycle()).map(open).collect::<Result<Vec<_>>>()?;
-        let (complaints, errors) = crew.node.pipe()?;
+        let (complaints, errors) = crew.pipe_from_members()?;
         crew.task(|| stdio::drain(complaints, io::stderr()));
         let plan = crew.plan(program.into(), command, Input::Listener)?;
         let hire = |crew: &mut Crew, count| {
@@ -79,8 +79,8 @@ impl Args {
                     }
                 }
                 News::Ended(..) => hire(&mut crew, 1).context("cannot replace the worker")?,
-                News::Signal(_) => return Ok(crew.node.exit()?),
-                News::Loss | News::TaskDone => {}
+                News::Signal(_) => return Ok(crew.node().exit()?),
+                News::Wants { .. } | News::Loss | News::TaskDone => {}
             }
         }
     }

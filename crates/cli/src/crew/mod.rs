@@ -3,29 +3,43 @@
 //! This command is one Driftline process, and its stages die with it.
 
 mod churn;
+mod home;
+mod portable;
+mod sockets;
 pub mod stdio;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ffi::OsString;
 use std::num::NonZeroU32;
-use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result};
 use driftline_client::{Endpoint, Framing, Node, Stream};
-use driftline_cluster::{ClusterDir, ClusterError};
+use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::{Input, Order, Plan, Report};
 use rand::seq::SliceRandom;
 use rustix::fs::Mode;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use self::churn::Churn;
+use self::home::Home;
+pub use self::portable::Portable;
+use self::sockets::Sockets;
 use crate::output;
+
+/// The signals by which a user ends a command.
+pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+
+/// One of those came while this command had no node, so the members were killed and not told.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by signal {0}")]
+pub struct Interrupted(pub i32);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -34,14 +48,14 @@ pub struct Options {
     churn: Option<NonZeroU32>,
     /// Use plain kernel pipes: faster and needing no root, but a write returns before it is saved
     #[arg(long)]
-    buffered_writes: bool,
+    pub buffered_writes: bool,
     /// Say on stderr where each program starts, and each move
     #[arg(short, long)]
     verbose: bool,
 }
 
 pub struct Crew {
-    pub node: Node,
+    home: Home,
     options: Options,
     /// What a member is called.
     noun: &'static str,
@@ -51,12 +65,14 @@ pub struct Crew {
     refusals: BTreeSet<String>,
     post: Sender<Event>,
     events: Receiver<Event>,
+    /// Events that came while this command had no node.
+    backlog: VecDeque<Event>,
 }
 
 struct Member {
     title: String,
     /// None once it has ended.
-    line: Option<Arc<Stream>>,
+    line: Option<Arc<Portable>>,
     node: NodeId,
     /// Of its node, once it has started.
     name: Option<String>,
@@ -78,6 +94,12 @@ pub enum News {
     Ended(usize, Option<u8>),
     /// Bytes may be missing, and the user has been told.
     Loss,
+    /// See [`Report::Wants`].
+    Wants {
+        member: usize,
+        number: i32,
+        bytes: u32,
+    },
     Signal(i32),
     /// A thread of [`Crew::task`] has ended.
     TaskDone,
@@ -91,19 +113,31 @@ impl Crew {
         noun: &'static str,
         options: Options,
     ) -> Result<Self> {
-        let node = match env::var_os(driftline_local::SOCKET_VARIABLE) {
-            Some(socket) => Node::connect_at(socket)?,
-            None => connect_to_any(dir, names)?,
-        };
+        let home = Home::join(Sockets::new(dir, names))?;
         let (post, events) = mpsc::channel();
         let (members, refusals, churn) = (Vec::new(), BTreeSet::new(), Churn::new(options.churn));
-        Ok(Self { node, options, noun, members, churn, refusals, post, events })
+        let backlog = VecDeque::new();
+        Ok(Self { home, options, noun, members, churn, refusals, post, events, backlog })
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.home.node
+    }
+
+    pub fn pipe_from_members(&self) -> Result<(Portable, Stream)> {
+        let (reader, writer) = self.home.node.pipe()?;
+        Ok((self.home.streams.add(reader), writer))
+    }
+
+    pub fn pipe_to_member(&self) -> Result<(Stream, Portable)> {
+        let (reader, writer) = self.home.node.pipe()?;
+        Ok((reader, self.home.streams.add(writer)))
     }
 
     /// A node for each of `count` members. This command's own is used last, and for the last
     /// member, since all is lost with it.
     pub fn places(&self, count: usize) -> Result<Vec<NodeId>> {
-        let mut nodes: Vec<_> = self.node.nodes()?.into_iter().map(NodeId).collect();
+        let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
         let spare = usize::from(nodes.len() > count);
         nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
         let mut places: Vec<_> = nodes.into_iter().skip(spare).cycle().take(count).collect();
@@ -137,16 +171,17 @@ impl Crew {
         streams: Vec<Endpoint>,
         node: NodeId,
     ) -> Result<()> {
-        let (ours, theirs) = self.node.socket_pair(Framing::Messages)?;
+        let (ours, theirs) = self.home.node.socket_pair(Framing::Messages)?;
         let give = [theirs.into()].into_iter().chain(streams).collect();
-        self.node.launch(
+        self.home.node.launch(
             driftline_stage::KIND,
             title,
             &postcard::to_stdvec(plan)?,
             give,
             node.0,
         )?;
-        let (line, index, post) = (Arc::new(ours), self.members.len(), self.post.clone());
+        let (line, index, post) =
+            (Arc::new(self.home.streams.add(ours)), self.members.len(), self.post.clone());
         let member = Member {
             title: title.into(),
             line: Some(line.clone()),
@@ -201,16 +236,39 @@ impl Crew {
     /// Makes the moves that fall due meanwhile.
     pub fn next(&mut self) -> News {
         loop {
-            self.churn.stir(&self.node, &mut self.members);
-            match self.events.recv_timeout(self.churn.time_left()) {
-                Ok(Event::News(news)) => return news,
-                Ok(Event::Report(index, report)) if self.members[index].line.is_some() => {
-                    if let Some(news) = self.on_report(index, report) {
-                        return news;
-                    }
-                }
-                _ => {}
+            if let Some(news) = self.next_within(Duration::MAX) {
+                return news;
             }
+        }
+    }
+
+    /// As `next`, for a command that holds nothing but [`Portable`]s, and so can leave a drained node.
+    pub fn next_through_drains(&mut self) -> Result<News> {
+        loop {
+            let Self { home, events, backlog, .. } = self;
+            home.leave_if_drained(|| {
+                backlog.extend(events.try_iter());
+                backlog.iter().try_for_each(|event| match *event {
+                    Event::News(News::Signal(signal)) if ENDING.contains(&signal) => {
+                        Err(Interrupted(signal).into())
+                    }
+                    _ => Ok(()),
+                })
+            })?;
+            if let Some(news) = self.next_within(self.home.time_left()) {
+                return Ok(news);
+            }
+        }
+    }
+
+    /// May return sooner, with nothing.
+    fn next_within(&mut self, timeout: Duration) -> Option<News> {
+        self.churn.stir(&self.home.node, &mut self.members);
+        let timeout = timeout.min(self.churn.time_left());
+        match self.backlog.pop_front().or_else(|| self.events.recv_timeout(timeout).ok())? {
+            Event::News(news) => Some(news),
+            Event::Report(index, _) if self.members[index].line.is_none() => None,
+            Event::Report(index, report) => self.on_report(index, report),
         }
     }
 
@@ -248,7 +306,9 @@ impl Crew {
                 }
                 return None;
             }
-            Ok(Some(Report::Wants { .. })) => return None,
+            Ok(Some(Report::Wants { number, bytes })) => {
+                return Some(News::Wants { member: index, number, bytes });
+            }
             Ok(Some(Report::Loss(how))) => {
                 complain(format!("{who} on {at}: {how}"));
                 return Some(News::Loss);
@@ -258,7 +318,7 @@ impl Crew {
             Err(error) if error.cause() == driftline_client::Cause::Disconnected => {
                 complain(format!(
                     "{who} on {at} was lost with this command's own node, {}",
-                    self.node.name()
+                    self.home.node.name()
                 ));
             }
             _ if member.moving.is_some() => {
@@ -269,19 +329,6 @@ impl Crew {
         member.line = None;
         Some(News::Ended(index, status))
     }
-}
-
-/// If a node is there and turns us away, its reason is the error.
-fn connect_to_any(dir: &ClusterDir, names: &[String]) -> Result<Node> {
-    let mut failure = ClusterError::NotRunning(dir.path().into()).into();
-    for socket in names.iter().map(|name| driftline_local::socket_beside(&dir.socket(name))) {
-        match Node::connect_at(&socket) {
-            Ok(node) => return Ok(node),
-            Err(error) if UnixStream::connect(&socket).is_ok() => failure = error.into(),
-            Err(_) => {}
-        }
-    }
-    Err(failure)
 }
 
 impl Member {

@@ -6,66 +6,80 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result};
-use driftline_client::{Cause, Direction, Stream};
+use driftline_client::Cause;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-const CHUNK_BYTES: usize = 256 << 10;
+use super::Portable;
 
-/// Until standard input ends, or nobody reads `to`. A failure loses `to`, so its reader hears of it.
-pub fn feed(to: Stream) -> io::Result<()> {
-    let (stdin, mut buffer) = (io::stdin(), vec![0; CHUNK_BYTES]);
-    loop {
-        match patiently(stdin.as_fd(), PollFlags::IN, || rustix::io::read(&stdin, &mut buffer[..]))
-        {
-            Ok(0) => return Ok(()),
-            Ok(count) if to.send(&buffer[..count]).is_ok() => {}
-            Ok(_) => return Ok(()),
-            // As `nohup` leaves it, when it was a terminal.
-            Err(error) if error.raw_os_error() == Some(Errno::BADF.raw_os_error()) => return Ok(()),
+pub const CHUNK_BYTES: usize = 256 << 10;
+
+/// Makes one read of each size, until the file ends or nobody reads `to`. A failure loses `to`, so its
+/// reader hears of it.
+pub fn feed(
+    mut read: impl FnMut(&mut [u8]) -> io::Result<usize>,
+    sizes: impl Iterator<Item = usize>,
+    to: Portable,
+) -> io::Result<()> {
+    let mut buffer = vec![0; CHUNK_BYTES];
+    for size in sizes {
+        match read(&mut buffer[..size.min(CHUNK_BYTES)]) {
+            Ok(count) if count > 0 && to.send(&buffer[..count]).is_ok() => {}
+            Ok(_) => break,
+            // As `nohup` leaves standard input, when it was a terminal.
+            Err(error) if error.raw_os_error() == Some(Errno::BADF.raw_os_error()) => break,
             Err(error) => {
                 to.abort();
                 return Err(error);
             }
         }
     }
+    Ok(())
+}
+
+pub fn read(file: impl AsFd, buffer: &mut [u8]) -> io::Result<usize> {
+    patiently(file.as_fd(), PollFlags::IN, || rustix::io::read(&file, &mut *buffer))
+}
+
+pub fn write_all(file: impl AsFd, mut data: &[u8]) -> io::Result<()> {
+    while !data.is_empty() {
+        data = &data[patiently(file.as_fd(), PollFlags::OUT, || rustix::io::write(&file, data))?..];
+    }
+    Ok(())
 }
 
 /// Until `from` ends, or nobody reads `to`; then its writer gets the broken pipe. The loss of a
 /// writer is not reported here, as that is a stage, and is missed anyway.
-pub fn drain(from: Stream, to: impl AsFd) -> Result<()> {
-    let (done, _running) = io::pipe()?;
-    let (from, watched) = (Arc::new(from), to.as_fd().try_clone_to_owned()?);
-    let stream = from.clone();
-    // A stage that writes nothing is still to learn from `poll` that nobody reads.
-    thread::spawn(move || {
-        let mut both = [watched.as_fd(), done.as_fd()]
-            .map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
-        if rustix::io::retry_on_intr(|| poll(&mut both, None)).is_ok()
-            && both[1].revents().is_empty()
-        {
-            stream.half_close(Direction::Read).ok();
-        }
-    });
+pub fn drain(from: Portable, to: impl AsFd) -> Result<()> {
+    let from = Arc::new(from);
+    let _watching = close_when_unread(from.clone(), to.as_fd())?;
     loop {
         let data = match from.receive(CHUNK_BYTES) {
-            Err(error) if matches!(error.cause(), Cause::Cancelled | Cause::BadDescriptor) => {
-                return Ok(());
-            }
             Ok(Some(message)) => message.data,
             Ok(None) => return Ok(()),
             Err(error) if error.cause() == Cause::WriterLost => continue,
             Err(error) => return Err(error).context("the output is cut short"),
         };
-        let mut rest = &data[..];
-        while !rest.is_empty() {
-            match patiently(to.as_fd(), PollFlags::OUT, || rustix::io::write(&to, rest)) {
-                Ok(count) => rest = &rest[count..],
-                Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
-                Err(error) => return Err(error).context("cannot write the output"),
-            }
+        match write_all(&to, &data) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+            written => written.context("cannot write the output")?,
         }
     }
+}
+
+/// So that a stage which writes nothing still learns from `poll` that nobody reads `file`. It is
+/// watched until the result is dropped.
+fn close_when_unread(stream: Arc<Portable>, file: BorrowedFd) -> io::Result<impl Sized + use<>> {
+    let ((dropped, watching), file) = (io::pipe()?, file.try_clone_to_owned()?);
+    thread::spawn(move || {
+        let hang_up = PollFlags::empty();
+        let mut both = [PollFd::new(&file, hang_up), PollFd::new(&dropped, hang_up)];
+        let polled = rustix::io::retry_on_intr(|| poll(&mut both, None));
+        if polled.is_ok() && !both[0].revents().is_empty() {
+            stream.close();
+        }
+    });
+    Ok(watching)
 }
 
 /// A descriptor that we share with the caller may have been made non-blocking.

@@ -35,7 +35,7 @@ struct Hands {
     placed: usize,
 }
 
-/// Unmodified programs under `driftline run`, which cannot itself move.
+/// Unmodified programs under `driftline run`, which waits while its own node is restarted.
 struct Shell {
     run: Running,
     stop: Sender<()>,
@@ -48,15 +48,16 @@ fn every_node_is_drained_killed_and_restarted_in_turn() {
     let rig = Rig(Cluster::start(Plan { arbiter: ArbiterKind::Etcd, ..plan }).unwrap());
     let hands = Hands::start(&rig);
     let sinks = [0, 1, 2].map(|_| simulated_pipeline(&rig));
-    // Between them, the two shells live through the loss of every node.
-    let (mut early, mut late) = (Some(Shell::start(&rig, LAST)), None);
+    // Each shell has one node, as on a machine of its own, and lives through its restart too.
+    let (early, mut late) = (Shell::start(&rig, LAST), None);
     for node in 0..NODES {
         hands.await_progress();
-        if let Some(shell) = early.take_if(|_| node == LAST) {
+        if node == LAST {
+            let pinned = rig.node(node);
             let refused = driftline(&rig, &format!("drain n{node} --timeout 2s"));
             let said = String::from_utf8_lossy(&refused.stdout);
             assert!(!refused.status.success() && said.contains("is not movable"), "{refused:?}");
-            shell.finish();
+            pinned.exit().unwrap();
         }
         let drained = driftline(&rig, &format!("drain n{node} --timeout 90s"));
         assert!(drained.status.success(), "{drained:?}");
@@ -68,6 +69,7 @@ fn every_node_is_drained_killed_and_restarted_in_turn() {
         late.get_or_insert_with(|| Shell::start(&rig, 0));
     }
     hands.await_progress();
+    early.finish();
     late.unwrap().finish();
     hands.finish();
     sinks.into_iter().for_each(|sink| assert_still_verifies(&rig, sink));

@@ -6,7 +6,9 @@
 #[allow(dead_code, reason = "the sandbox needs it, and nothing here runs a benchmark")]
 #[path = "../end_to_end/benched.rs"]
 mod benched;
+mod builds;
 mod descriptors;
+mod drains;
 mod fifos;
 mod files;
 mod loss;

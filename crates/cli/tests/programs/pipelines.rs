@@ -52,6 +52,11 @@ const SHORT: &[&str] = &[
     "tar -cf - tree | xz | xz -d | tar -xOf - | sort | sha256sum",
     "echo 'kill -TERM $$' | sh",
     "{ sleep 0.2; echo late; } & echo early",
+    "cd tree && sort one | tac; wc -l one",
+    "cd tree && sort one | cat - one",
+    "x=1; f() { echo $x \"$@\"; }; f a | tr a b && false || echo $? ${PIPESTATUS[0]}; exit 3",
+    "! echo a | grep b",
+    "cat <<END | rev\nabc\nEND",
     "cat appended | wc -l # a comment | false",
 ];
 

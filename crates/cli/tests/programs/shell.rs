@@ -115,7 +115,8 @@ fn bad_input_gets_a_shells_message_and_status() {
         ("./plain | cat", 126, "Permission denied"),
         ("touch ran | | cat", 2, "syntax error"),
         ("touch ran | grep 'x", 2, "unexpected EOF"),
-        ("touch ran; true | cat", 2, "give one pipeline"),
+        ("touch ran; true | | cat", 2, "syntax error"),
+        ("cd nowhere && touch ran | touch ran", 1, "No such file or directory"),
         ("true | cat >nowhere/file", 1, "No such file or directory"),
     ] {
         assert_eq!(rig.start("", pipeline).finish().expect(status, &[phrase]), "");

@@ -46,6 +46,7 @@ enum Source {
     /// Its writers need no asking. It is watched only for a program that polls.
     Stream { watch: Watch, is_readable: bool },
     Client {
+        number: i32,
         /// The size of the program's last read, which is what a `poll` asks for.
         read_bytes: u32,
         /// The program has found nothing to read, and may be waiting in `poll`.
@@ -62,10 +63,11 @@ struct Reading {
 }
 
 impl Input {
-    pub fn new(from: Descriptor, stream: usize) -> Self {
-        let source = match stream {
-            0 => Source::Stream { watch: Watch::default(), is_readable: false },
-            _ => Source::Client { read_bytes: 1, is_hungry: false, asked: None },
+    /// `on_demand` is the program's number for it, if the client must be asked for each read.
+    pub fn new(from: Descriptor, stream: usize, on_demand: Option<i32>) -> Self {
+        let source = match on_demand {
+            None => Source::Stream { watch: Watch::default(), is_readable: false },
+            Some(number) => Source::Client { number, read_bytes: 1, is_hungry: false, asked: None },
         };
         let (reading, unfed, ended, end, readers, found_empty) = Default::default();
         Self { from, stream, source, reading, unfed, ended, end, readers, found_empty }
@@ -214,11 +216,11 @@ impl Input {
             Source::Stream { .. } => {
                 first.into_iter().for_each(|(it, max)| self.read(turn, max, !it.is_nonblocking));
             }
-            Source::Client { read_bytes, is_hungry, asked } => {
+            Source::Client { number, read_bytes, is_hungry, asked } => {
                 let wanted = first.map(|(_, max)| max).or(is_hungry.then_some(*read_bytes));
                 let Some(wanted) = wanted else { return };
                 let max = *asked.get_or_insert_with(|| {
-                    turn.line.tell(Report::Wants { inherited: self.stream - 3, bytes: wanted });
+                    turn.line.tell(Report::Wants { number: *number, bytes: wanted });
                     wanted
                 });
                 self.read(turn, max, true);

@@ -62,7 +62,8 @@ impl Job {
         let (ports, mut inputs, mut outputs) = (plan.ports(), Vec::new(), Vec::new());
         for (stream, (port, descriptor)) in ports.iter().zip(streams).enumerate() {
             if port.is_input {
-                inputs.push(Input::new(descriptor, stream));
+                let is_on_demand = stream > 0 || plan.input == crate::Input::OnDemand;
+                inputs.push(Input::new(descriptor, stream, is_on_demand.then_some(port.number)));
             } else {
                 let is_socket = stream == 1 && plan.input == crate::Input::Listener;
                 outputs.push(Output::new(descriptor, stream, is_socket));
@@ -110,10 +111,7 @@ impl Job {
 
     /// The program's exit status, once all that it wrote is saved.
     pub fn outcome(&self) -> Option<u8> {
-        // What it left in the background may hold an inherited pipe without knowing of it.
-        let (standard, inherited) = self.outputs.split_at(2);
-        let is_over = standard.iter().all(Output::is_done) && inherited.iter().all(Output::is_idle);
-        self.status.filter(|_| is_over)
+        self.status.filter(|_| self.outputs.iter().all(Output::is_done))
     }
 
     /// If the warden has gone, the next `pump` finds out.
@@ -179,7 +177,13 @@ impl Job {
         let Some(leash) = &self.leash else { return Ok(progress) };
         let mut turn = Turn { cx, leash, line, frozen, may_call };
         self.inputs.iter_mut().try_for_each(|input| input.pump(&mut turn))?;
-        self.outputs.iter_mut().try_for_each(|output| output.pump(&mut turn))?;
+        let (standard, inherited) = self.outputs.split_at_mut(2);
+        standard.iter_mut().try_for_each(|output| output.pump(&mut turn))?;
+        // What the program left in the background may hold an inherited pipe without knowing of it.
+        if self.status.is_some() && !frozen && standard.iter().all(Output::is_done) {
+            inherited.iter_mut().for_each(Output::cut_off);
+        }
+        inherited.iter_mut().try_for_each(|output| output.pump(&mut turn))?;
         if !self.pipes().any(Pipe::is_busy) {
             self.say_still();
         }

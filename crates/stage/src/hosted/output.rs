@@ -51,6 +51,7 @@ pub(super) struct Output {
     pub end: Option<End>,
     /// The program has closed it, or it is a broken kernel pipe.
     closed: bool,
+    is_cut_off: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,18 +96,23 @@ impl Output {
             room: Watch::default(),
             end: None,
             closed: false,
+            is_cut_off: false,
         }
     }
 
     /// Nothing more will come, and all that came is saved, or never will be.
     pub fn is_done(&self) -> bool {
-        self.closed && self.is_idle()
+        self.closed && self.writes.iter().all(|write| write.progress == Progress::Saved)
     }
 
-    /// All that has come so far is saved, or never will be. A kernel pipe cannot say so until it ends.
-    pub fn is_idle(&self) -> bool {
-        !matches!(self.end, Some(End::Pipe(_)))
-            && self.writes.iter().all(|write| write.progress == Progress::Saved)
+    /// Takes what has been written so far, and does not wait for the file to be closed.
+    pub fn cut_off(&mut self) {
+        match &self.end {
+            Some(End::Pipe(pipe)) if !self.is_cut_off => pipe.call_off(),
+            Some(End::Fuse(_)) => self.closed = true,
+            _ => {}
+        }
+        self.is_cut_off = true;
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
@@ -278,7 +284,7 @@ impl Output {
         if self.broken {
             self.unpiped.clear();
         } else if self.unpiped.is_empty() && !has_ended {
-            pipe.begin(Errand::Read);
+            pipe.begin(if self.is_cut_off { Errand::ReadRest } else { Errand::Read });
             return Ok(());
         }
         let data = self.unpiped.split_to(self.unpiped.len().min(CHUNK_BYTES));

@@ -30,6 +30,8 @@ pub(super) enum Errand {
     Read,
     /// The same, without waiting.
     ReadNow,
+    /// The same, but an empty pipe counts as ended, whoever still holds it.
+    ReadRest,
     /// All of it, unless it is called off.
     Write(Bytes),
 }
@@ -90,6 +92,9 @@ impl AsFd for Pipe {
 fn carry_out(errand: &Errand, pipe: &OwnedFd, bell: &UnixStream) -> Outcome {
     match errand {
         Errand::ReadNow => read(pipe),
+        Errand::ReadRest => {
+            read(pipe).or_else(|it| if it == Errno::AGAIN { Ok(Bytes::new()) } else { Err(it) })
+        }
         Errand::Read => loop {
             match read(pipe) {
                 Err(Errno::AGAIN) if is_to_go_on(pipe, PollFlags::IN, bell)? => {}

@@ -3,6 +3,9 @@
 //! An operator is at the top level exactly if the text before it is a whole command, and stops being
 //! one when a `|` is added. Inside quotes or brackets the first fails; after a backslash or in a
 //! comment, the second.
+//!
+//! A list is not split. Its commands share variables, a directory, their input and temporary files,
+//! which only one shell on one node can give them.
 
 use std::ffi::{OsStr, OsString};
 use std::io;
@@ -17,7 +20,7 @@ pub struct Shell {
 
 pub enum Parsed {
     Stages(Vec<OsString>),
-    /// With the shell's own message, or ours.
+    /// With the shell's own message.
     Refused(String),
 }
 
@@ -42,7 +45,24 @@ impl Shell {
         if !checked.status.success() {
             return Ok(Parsed::Refused(String::from_utf8_lossy(&checked.stderr).trim_end().into()));
         }
-        let (mut stages, mut start, mut is_list) = (Vec::new(), 0, false);
+        let (prefix, rest) = leading_cd(line);
+        let Some(mut stages) = self.split_pipeline(rest)? else {
+            return Ok(Parsed::Stages(vec![OsString::from_vec(line.to_vec())]));
+        };
+        // Each stage changes its own directory, and the first alone says if that fails.
+        for (index, stage) in stages.iter_mut().enumerate().filter(|_| !prefix.is_empty()) {
+            let and: &[u8] = if index == 0 { b"&&" } else { b" 2>/dev/null &&" };
+            *stage = [prefix, and, stage].concat();
+        }
+        Ok(Parsed::Stages(stages.into_iter().map(OsString::from_vec).collect()))
+    }
+
+    /// None if it is no plain pipeline.
+    fn split_pipeline(&self, line: &[u8]) -> io::Result<Option<Vec<Vec<u8>>>> {
+        if !line.contains(&b'|') || line.trim_ascii().starts_with(b"! ") {
+            return Ok(None);
+        }
+        let (mut stages, mut start) = (Vec::new(), 0);
         for (at, &byte) in line.iter().enumerate() {
             let (before, after) = (&line[start.min(at)..at], &line[at + 1..]);
             let is_operator = b"|&;\n".contains(&byte) && self.ends_command(before, byte)?;
@@ -57,18 +77,12 @@ impl Shell {
                     stages.push(before.to_vec());
                     start = at + 1;
                 }
-                _ => is_list |= byte == b'&' || !after.trim_ascii().is_empty(),
+                _ if byte == b'&' || !after.trim_ascii().is_empty() => return Ok(None),
+                _ => {}
             }
         }
-        if !stages.is_empty() && (is_list || line.trim_ascii().starts_with(b"! ")) {
-            return Ok(Parsed::Refused(
-                "driftline: give one pipeline; put `;`, `&&`, `||`, `&`, `!` and here-documents \
-                 inside a stage, in ( ) or { }"
-                    .into(),
-            ));
-        }
         stages.push(line[start..].to_vec());
-        Ok(Parsed::Stages(stages.into_iter().map(OsString::from_vec).collect()))
+        Ok(Some(stages))
     }
 
     fn ends_command(&self, text: &[u8], next: u8) -> io::Result<bool> {
@@ -90,6 +104,16 @@ impl Shell {
             .env_remove("BASH_ENV")
             .stdin(Stdio::null())
             .output()
+    }
+}
+
+/// Splits `cd WORD && REST` at the `&&`, if the word means the same each time that it is expanded.
+fn leading_cd(line: &[u8]) -> (&[u8], &[u8]) {
+    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._+~-".contains(byte);
+    let at = line.windows(2).position(|it| it == b"&&").unwrap_or(0);
+    match line[..at].trim_ascii().strip_prefix(b"cd ") {
+        Some(word) if word.iter().all(is_plain) && word != b"-" => (&line[..at], &line[at + 2..]),
+        _ => (&[], line),
     }
 }
 
@@ -120,11 +144,29 @@ mod tests {
     }
 
     #[test]
-    fn what_is_not_one_pipeline_is_refused() {
-        for line in
-            ["a |", "| a", "a | 'b", "a; b | c", "a | b && c", "a | b &", "! a | b", "a # x\nb | c"]
-        {
+    fn a_syntax_error_is_refused() {
+        for line in ["a |", "| a", "a | 'b"] {
             assert_eq!(stages(line), None, "{line}");
         }
+    }
+
+    #[test]
+    fn a_list_is_one_stage() {
+        for line in [
+            "a; b | c",
+            "a | b && c",
+            "a | b &",
+            "! a | b",
+            "a # x\nb | c",
+            "cd d && a | b; c",
+            "cd $(a) && b | c",
+        ] {
+            assert_eq!(stages(line).unwrap(), [line]);
+        }
+    }
+
+    #[test]
+    fn each_stage_repeats_a_leading_cd() {
+        assert_eq!(stages("cd d&& a | b").unwrap(), ["cd d&& a", "cd d 2>/dev/null && b"]);
     }
 }

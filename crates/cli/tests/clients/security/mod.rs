@@ -76,8 +76,14 @@ impl User {
     fn command(self, rig: &Rig, arguments: &[&str]) -> Command {
         let mut command = Command::new(within_reach(rig, DRIFTLINE.as_ref()));
         command.args(arguments).current_dir("/").env("DRIFTLINE_DIR", rig.0.dir());
-        // SAFETY: the child only makes system calls.
-        unsafe { command.pre_exec(move || self.assume()) };
+        // SAFETY: the child only makes system calls. It is to inherit no pipe of whatever started the
+        // tests, which `run` would hand to its stages.
+        unsafe {
+            command.pre_exec(move || {
+                libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
+                self.assume()
+            })
+        };
         command
     }
 

@@ -1,0 +1,127 @@
+//! Make's jobserver, whose tokens this command borrows for its stages.
+//!
+//! The jobserver is a pipe with a byte in it for each job that may start. A token is taken from it only
+//! when a stage asks for one. Whatever becomes of the stages, exactly those that were taken go back.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::OFlags;
+
+use crate::crew::stdio;
+
+pub const VARIABLE: &str = "MAKEFLAGS";
+const OPTIONS: [&str; 2] = ["--jobserver-auth=", "--jobserver-fds="];
+/// A stage that waits for the pipe looks this often for a spare token of another stage's.
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+
+/// Where make's flags say that it is.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Address<'a> {
+    Pipe {
+        read: i32,
+        write: i32,
+    },
+    /// Since make 4.4.
+    Fifo(&'a str),
+}
+
+pub struct Jobserver {
+    reader: File,
+    writer: OwnedFd,
+    tokens: Mutex<Tokens>,
+}
+
+#[derive(Default)]
+struct Tokens {
+    borrowed: Vec<u8>,
+    /// Written by a stage beyond what it had read: a job lending out its own slot. They are kept here,
+    /// since a stage that is lost would never take them back.
+    spare: Vec<u8>,
+    is_settled: bool,
+}
+
+impl<'a> Address<'a> {
+    /// The last such flag counts.
+    pub fn in_flags(flags: &'a str) -> Option<Self> {
+        let value = flags.rsplit(' ').find_map(value_of)?;
+        if let Some(path) = value.strip_prefix("fifo:") {
+            return Some(Self::Fifo(path));
+        }
+        let (read, write) = value.split_once(',')?;
+        Some(Self::Pipe { read: read.parse().ok()?, write: write.parse().ok()? })
+    }
+}
+
+/// The flags, with the jobserver at these two descriptors.
+pub fn with_pipe(flags: &str, read: i32, write: i32) -> String {
+    let pipe = format!("{}{read},{write}", OPTIONS[0]);
+    let words = flags.split(' ').map(|word| value_of(word).map_or(word, |_| &pipe));
+    words.collect::<Vec<_>>().join(" ")
+}
+
+fn value_of(word: &str) -> Option<&str> {
+    OPTIONS.iter().find_map(|option| word.strip_prefix(option))
+}
+
+impl Jobserver {
+    pub fn new(reader: OwnedFd, writer: OwnedFd) -> Self {
+        // Opened anew, it can be non-blocking without being so for make's other jobs. If that is not
+        // allowed, a read that loses the race for a token waits for the next, and so does `settle`.
+        let mut options = File::options();
+        options.read(true).custom_flags(OFlags::NONBLOCK.bits().cast_signed());
+        let reopened = options.open(format!("/proc/self/fd/{}", reader.as_raw_fd()));
+        Self {
+            reader: reopened.unwrap_or_else(|_| reader.into()),
+            writer,
+            tokens: Mutex::default(),
+        }
+    }
+
+    /// Waits for one token. There is none once all is settled.
+    pub fn take(&self) -> io::Result<Option<u8>> {
+        let mut is_readable = false;
+        loop {
+            let (mut tokens, mut token) = (self.lock(), [0]);
+            if tokens.is_settled || !tokens.spare.is_empty() {
+                return Ok(tokens.spare.pop());
+            }
+            match is_readable.then(|| io::Read::read(&mut &self.reader, &mut token)) {
+                Some(Ok(0)) => return Ok(None),
+                Some(Ok(_)) => {
+                    tokens.borrowed.extend(token);
+                    return Ok(Some(token[0]));
+                }
+                Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+                Some(Err(_)) | None => drop(tokens),
+            }
+            let mut pipe = [PollFd::new(&self.reader, PollFlags::IN)];
+            is_readable = poll(&mut pipe, Some(&LOOK_EVERY)).is_ok_and(|ready| ready > 0);
+        }
+    }
+
+    pub fn give_back(&self, token: u8) -> io::Result<()> {
+        let mut tokens = self.lock();
+        if tokens.borrowed.is_empty() {
+            tokens.spare.push(token);
+            return Ok(());
+        }
+        let at = tokens.borrowed.iter().position(|&it| it == token).unwrap_or(0);
+        stdio::write_all(&self.writer, &[tokens.borrowed.swap_remove(at)])
+    }
+
+    /// Gives back what the stages have not, and takes no more.
+    pub fn settle(&self) -> io::Result<()> {
+        let mut tokens = self.lock();
+        tokens.is_settled = true;
+        stdio::write_all(&self.writer, &std::mem::take(&mut tokens.borrowed))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Tokens> {
+        self.tokens.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

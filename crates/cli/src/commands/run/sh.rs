@@ -1,0 +1,92 @@
+//! `driftline sh`.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::{env, process};
+
+use anyhow::{Error, Result};
+
+use super::pipeline::{self, Pipeline, Stage, Stdin};
+use super::shell::Shell;
+use crate::crew;
+use crate::options::WhichCluster;
+
+/// Set for a command that `sh` has sent to a node, and so for all that it starts.
+const INSIDE_VARIABLE: &str = "DRIFTLINE_IN_RECIPE";
+
+/// Be make's SHELL: run each recipe on some node, where it can move
+///
+/// It takes a shell's arguments, and runs the command after -c as one stage, under bash. A command
+/// that names `make` is run here, so that its own recipes are spread in turn. So is a script in a
+/// file. `driftline -c COMMAND` is short for `driftline sh -c COMMAND`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  make -j32 SHELL=driftline
+  make -j32 SHELL='driftline sh --churn 1 --verbose'")]
+pub struct Args {
+    #[command(flatten)]
+    options: crew::Options,
+    /// As for bash
+    #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
+}
+
+impl Args {
+    pub fn run(self, cluster: &WhichCluster) -> ! {
+        pipeline::exit(self.run_command(cluster))
+    }
+
+    fn run_command(self, cluster: &WhichCluster) -> Result<u8> {
+        let Self { options, arguments } = self;
+        let program = Shell::find().program;
+        // A connection to a node would keep the stage that holds it from moving.
+        let is_inside = env::var_os(INSIDE_VARIABLE).is_some();
+        let Some(command) = command_in(&arguments).filter(|it| !is_inside && !names_make(it))
+        else {
+            let error = process::Command::new(program).args(arguments).exec();
+            return Err(Error::new(error).context(format!("cannot run {program}")));
+        };
+        let title = command.to_string_lossy().trim().to_owned();
+        let pipeline = Pipeline {
+            stages: vec![Stage { title, program: program.into(), arguments }],
+            environment: vec![(INSIDE_VARIABLE.into(), "1".into())],
+            stdin: Stdin::OnDemand,
+            stdout_fifo: None,
+            options,
+        };
+        pipeline.run(&cluster.running()?)
+    }
+}
+
+/// Whether this first argument is a shell's, and not a command of ours: an option, or a script's path.
+pub fn is_for_a_shell(first: &OsStr) -> bool {
+    match first.as_bytes() {
+        [b'-', letters @ ..] => {
+            !letters.is_empty() && letters.iter().all(|it| b"ceoux".contains(it))
+        }
+        word => word.contains(&b'/') && Path::new(first).is_file(),
+    }
+}
+
+/// The first word after the options, if `-c` is among those.
+fn command_in(arguments: &[OsString]) -> Option<&OsString> {
+    let (mut words, mut has_c) = (arguments.iter(), false);
+    loop {
+        let word = words.next()?;
+        match word.as_bytes() {
+            [b'-', b'-', ..] => {}
+            [b'-' | b'+', letters @ ..] => {
+                has_c |= letters.contains(&b'c');
+                letters.iter().filter(|it| b"oO".contains(it)).for_each(|_| _ = words.next());
+            }
+            _ => return has_c.then_some(word),
+        }
+    }
+}
+
+fn names_make(command: &OsStr) -> bool {
+    let mut words = command.as_bytes().split(|it| b" \t\n;&|()`'\"=".contains(it));
+    words.any(|word| matches!(word.rsplit(|&it| it == b'/').next(), Some(b"make" | b"gmake")))
+}

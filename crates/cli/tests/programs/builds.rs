@@ -1,0 +1,149 @@
+//! Inherited pipes, and builds by `make -j` with Driftline as its shell.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use super::{Job, MODES, Rig, numbers};
+use crate::sandbox::eventually;
+
+/// Each job notes in `log` when it starts and ends. It ends only once `width` jobs have started, so a
+/// token that is missing hangs the build. Make itself complains if it ends with too few or too many.
+const JOB: &str = "
+echo + >>log
+until [ $(grep -c + log) -ge $1 ]; do sleep 0.05; done
+sleep $2
+echo - >>log
+";
+
+/// A local shell, which finds the binary as `driftline`.
+pub fn bash(rig: &Rig, script: &str) -> Job {
+    let (model, mut bash) = (rig.command(""), Command::new("bash"));
+    let directory = Path::new(model.get_program()).parent().unwrap().display().to_string();
+    bash.envs(model.get_envs().map(|(name, value)| (name, value.unwrap())));
+    bash.env("PATH", format!("{directory}:{}", std::env::var("PATH").unwrap()));
+    Job::start(bash.env_remove("MAKEFLAGS").args(["-c", script]).current_dir(rig.path()))
+}
+
+/// How many jobs ran, and the most that ran at once.
+fn jobs(rig: &Rig) -> (usize, i32) {
+    let log = fs::read_to_string(rig.path().join("log")).unwrap();
+    let running = log.lines().scan(0, |running, line| {
+        *running += if line == "+" { 1 } else { -1 };
+        Some(*running)
+    });
+    (log.matches('-').count(), running.max().unwrap())
+}
+
+#[test]
+fn every_stage_has_the_inherited_pipes_and_takes_only_what_it_reads() {
+    let rig = Rig::new();
+    let script = "exec 7< <(seq 5) 9> >(sort >sorted); sorter=$!
+        driftline run 'read a <&7; echo $a; echo one >&9' </dev/null
+        driftline run 'head -c 2 /dev/fd/7 | { cat; read b <&7; echo $b two >&9; }' </dev/null
+        exec 9>&-; wait $sorter; cat sorted - <&7";
+    assert_eq!(bash(&rig, script).finish().expect(0, &[]), "1\n2\n3 two\none\n4\n5\n");
+
+    let script = "driftline run --buffered-writes 'seq 3 >&5; cat <&6' 5>&1 6< <(seq 9) | cat";
+    assert_eq!(bash(&rig, script).finish().expect(0, &["Bad file descriptor"]), numbers(3));
+}
+
+#[test]
+fn a_daemon_that_holds_an_inherited_pipe_does_not_keep_its_stage_from_ending() {
+    let rig = Rig::new();
+    for flags in MODES {
+        let script = format!("driftline run {flags} 'sleep 600 &>/dev/null & seq 99999 >&5' 5>&1");
+        assert!(bash(&rig, &script).finish().expect(0, &[]) == numbers(99_999));
+    }
+}
+
+#[test]
+fn inherited_pipes_carry_every_byte_while_the_stage_moves() {
+    let rig = Rig::new();
+    let mut job = bash(&rig, "driftline run -v --churn 50 'cat <&3 >&4' 3<&0 4>&1 </dev/null >&2");
+    job.collect();
+    let input = numbers(300_000);
+    for (index, slice) in input.as_bytes().chunks(200_000).enumerate() {
+        job.feed(slice);
+        job.await_moves(index + 1);
+    }
+    assert!(job.finish().expect(0, &[]) == input);
+}
+
+#[test]
+fn stdout_and_stderr_keep_their_order_in_one_file() {
+    let rig = Rig::new();
+    let script = "driftline run 'for n in {1..500}; do echo $n >&$((1 + n % 2)); done' 2>&1";
+    assert!(bash(&rig, script).finish().expect(0, &[]) == numbers(500));
+}
+
+#[test]
+fn as_a_shell_it_acts_as_bash_does_and_leaves_unread_input() {
+    let rig = Rig::new();
+    rig.write("script", "echo script $1");
+    let script = "driftline -c 'read a; echo $a $0 $1' zero one; cat
+        driftline -c 'yes | head -1'; echo $?
+        driftline -e -o pipefail -c 'false | true; echo no'; echo $?
+        driftline sh -ec 'driftline ./script two; driftline -c \"exit 3\"'; echo $?";
+    let mut job = bash(&rig, script);
+    job.feed(b"first\nsecond\n");
+    assert_eq!(job.finish().expect(0, &[]), "first zero one\nsecond\ny\n0\n1\nscript two\n3\n");
+}
+
+#[test]
+fn make_spreads_the_recipes_of_a_recursive_build_and_they_move() {
+    let rig = Rig::new();
+    rig.write("job", JOB);
+    rig.write("Makefile", "all: a b\na b:\n\t@$(MAKE) -s -f leaves");
+    rig.write("leaves", "all: 1 2 3 4\n1 2 3 4:\n\t@$(SHELL) ./job 4 1");
+    let job = bash(&rig, "make -j4 SHELL='driftline sh --verbose --churn 5'");
+    job.await_said(&["./job 4 1`) started on"], 8);
+    let log = job.log.lock().unwrap().clone();
+    let starts = log.iter().filter_map(|(_, line)| Some(line.split_once("started on")?.1));
+    assert!(starts.collect::<BTreeSet<_>>().len() > 1);
+    let ended = job.finish();
+    assert_eq!((ended.expect(0, &[]).as_str(), ended.stderr.as_str()), ("", ""));
+    assert!(ended.moves >= 8, "{}", ended.moves);
+    assert_eq!(jobs(&rig), (8, 4));
+}
+
+#[test]
+fn makes_in_moving_stages_share_the_jobserver() {
+    let rig = Rig::new();
+    rig.write("job", JOB);
+    rig.write("inner", "exec make -s -f leaves");
+    rig.write("Makefile", "all: a b\na b:\n\t+@sh inner");
+    rig.write("leaves", "all: 1 2 3 4 5 6 7 8\n1 2 3 4 5 6 7 8:\n\t@sh job 5 0.5");
+    let ended = bash(&rig, "make -j5 SHELL='driftline sh --verbose --churn 5'").finish();
+    assert_eq!((ended.expect(0, &[]).as_str(), ended.stderr.as_str()), ("", ""));
+    assert!(ended.moves >= 2, "{}", ended.moves);
+    assert_eq!(jobs(&rig), (16, 5));
+}
+
+#[test]
+fn the_tokens_of_a_lost_stage_go_back_to_a_jobserver_that_is_a_fifo() {
+    let rig = Rig::new();
+    rig.write("job", JOB);
+    rig.write("leaves", "all: 1 2 3 4 5\n1 2 3 4 5:\n\t@sh job 4 600");
+    let script = "mkfifo tokens; exec 8<>tokens; printf abc >&8
+        MAKEFLAGS=\"-j4 --jobserver-auth=fifo:$PWD/tokens\" driftline run 'make -s -f leaves'
+        echo $?; dd iflag=nonblock status=none <&8 2>/dev/null | fold -w1 | sort";
+    let job = bash(&rig, script);
+    eventually("four jobs run", || rig.calls("sleep 600").len() == 4);
+    rig.signal_node(rig.stage("make")["node"].as_str().unwrap(), Signal::KILL);
+    assert_eq!(job.finish().expect(0, &["was lost"]), "125\na\nb\nc\n");
+}
+
+#[test]
+fn a_stage_cannot_add_tokens_to_the_jobserver() {
+    let rig = Rig::new();
+    let script = "mkfifo tokens; exec 8<>tokens; printf a >&8
+        export MAKEFLAGS=--jobserver-auth=fifo:$PWD/tokens
+        driftline run 'IFS==, read _ r w <<<$MAKEFLAGS
+            printf xy >&$w; head -c 3 <&$r | wc -c; printf xyaa >&$w'
+        dd iflag=nonblock status=none <&8 2>/dev/null; true";
+    assert_eq!(bash(&rig, script).finish().expect(0, &[]), "3\na");
+}
