@@ -18,7 +18,7 @@ use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::limits::Limits;
 use crate::marks::{Mark, Marks};
-use crate::peers::Peers;
+use crate::peers::{Peers, Silence};
 use crate::roster::{Duty, Roster};
 use crate::time::Time;
 use crate::timing::{FAST_TICK, TICK};
@@ -228,8 +228,8 @@ impl Context {
 
     /// Asks `node` for a word whenever it has said none for `period`, and returns for how long it
     /// has been silent. It is to be called on every tick for as long as that matters.
-    pub fn heartbeat(&mut self, node: NodeId, period: Duration) -> Duration {
-        let silence = self.peers.silence(self.now, node, period);
+    pub fn heartbeat(&mut self, node: NodeId, period: Duration) -> Silence {
+        let silence = self.peers.silence(self.now, node, period, &mut self.effects);
         silence.inspect(|_| self.ping(node)).unwrap_or_default()
     }
 

@@ -104,6 +104,8 @@ pub enum Effect {
     },
     /// Watch this node, as sending it a frame would.
     Watch(NodeId),
+    /// This node's core is slow to answer. Have it suspected soon, unless it is alive.
+    Probe(NodeId),
     /// Nothing here depends on this node any more: stop watching it, and close the link.
     Release(NodeId),
     Query {

@@ -3,13 +3,14 @@
 //!
 //! The mesh's suspicion comes too late to start an election or to end a move's doubt in time. So
 //! those send heartbeats of their own, one for each pair of nodes however many streams they share.
+//! If one goes unanswered the mesh is asked to probe the node, which tells a slow one from a dead one.
 
 use std::time::Duration;
 
 use crate::driver::Effect;
 use crate::id::{NodeId, Table};
 use crate::time::Time;
-use crate::timing::{CACHE_LIFE, SWEEP, TICK};
+use crate::timing::{CACHE_LIFE, RETRY, SLOW_HANDICAP, SWEEP, TICK};
 use crate::wire::{Frame, Message};
 
 #[derive(Default)]
@@ -34,6 +35,33 @@ struct Peer {
     echoed: u64,
     /// Since when a heartbeat has been waited for, on a clock that stops in this node's pauses.
     silent_since: Option<Time>,
+    probed: Time,
+    /// Its link broke and has brought nothing since, as when its daemon has been killed.
+    hung_up: bool,
+}
+
+/// How long a node has been silent to heartbeats, and what else is known against it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Silence {
+    pub length: Duration,
+    suspected: bool,
+    hung_up: bool,
+}
+
+impl Silence {
+    /// How long it has to last before it is acted on, if a suspected node is given `patience`.
+    pub fn limit(self, patience: Duration) -> Duration {
+        if self.suspected { patience } else { patience + SLOW_HANDICAP }
+    }
+
+    pub fn exceeds(self, patience: Duration) -> bool {
+        self.length >= self.limit(patience)
+    }
+
+    /// The node has hung up, and does not answer the mesh either.
+    pub fn is_a_crash(self) -> bool {
+        self.suspected && self.hung_up
+    }
 }
 
 impl Peers {
@@ -81,7 +109,7 @@ impl Peers {
     pub fn on_frame(&mut self, now: Time, from: NodeId) {
         self.heard_any = Some(now);
         let peer = self.entry(now, from);
-        (peer.heard, peer.used, peer.silent_since) = (Some(now), now, None);
+        (peer.heard, peer.used, peer.silent_since, peer.hung_up) = (Some(now), now, None, false);
     }
 
     pub fn on_pong(&mut self, from: NodeId, number: u64) {
@@ -99,7 +127,7 @@ impl Peers {
     /// Returns whether a ping was waiting for its answer, and so has to be sent again.
     pub fn on_reset(&mut self, node: NodeId) -> bool {
         self.peers.get_mut(&node).is_some_and(|peer| {
-            peer.heard = None;
+            (peer.heard, peer.hung_up) = (None, true);
             peer.ping.take().is_some()
         })
     }
@@ -124,9 +152,15 @@ impl Peers {
         }
     }
 
-    /// For how long `node` has been silent, or `None` if it was heard within `period`. The caller
+    /// `None` if `node` was heard within `period`. The caller
     /// must ping a node that is silent.
-    pub fn silence(&mut self, now: Time, node: NodeId, period: Duration) -> Option<Duration> {
+    pub fn silence(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        period: Duration,
+        out: &mut Vec<Effect>,
+    ) -> Option<Silence> {
         let awake = now - self.paused;
         let peer = self.entry(now, node);
         let idle = peer.heard.map(|heard| now.since(heard));
@@ -135,7 +169,12 @@ impl Peers {
         }
         // A node is not to blame for a long time in which nothing was asked of it.
         let unasked = idle.unwrap_or_default().min(TICK).min(2 * period);
-        Some(awake.since(*peer.silent_since.get_or_insert(awake - unasked)))
+        let length = awake.since(*peer.silent_since.get_or_insert(awake - unasked));
+        if length > TICK && !peer.suspected && now.since(peer.probed) >= RETRY {
+            peer.probed = now;
+            out.push(Effect::Probe(node));
+        }
+        Some(Silence { length, suspected: peer.suspected, hung_up: peer.hung_up })
     }
 
     /// Those with which no frame has been exchanged for long.
@@ -152,6 +191,8 @@ impl Peers {
             ping: None,
             echoed: 0,
             silent_since: None,
+            probed: Time::LONG_AGO,
+            hung_up: false,
         })
     }
 }

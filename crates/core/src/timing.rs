@@ -32,12 +32,15 @@ pub(crate) const ISOLATION_PATIENCE: Duration = ms(4_000);
 /// How long an inbox that follows only readers in messages may wait before it swaps.
 pub(crate) const SWAP_DELAY: Duration = ms(100);
 
+/// How much longer than each of the following a node is given while the mesh does not suspect it.
+/// It is alive then, but may be unable to carry frames, and its loss would come too late to act on.
+pub(crate) const SLOW_HANDICAP: Duration = ms(2_000);
 /// A holder starts an election when a standby's node has been silent for this long.
 pub(crate) const HOLDER_ELECTION: Duration = ms(700);
 /// A standby starts one when its holder's node has been silent for this long.
 pub(crate) const STANDBY_ELECTION: Duration = ms(1_200);
-/// Either does after this long if the mesh suspects the other as well.
-pub(crate) const SUSPECT_ELECTION: Duration = ms(400);
+/// Either does after this long if the other seems to have crashed.
+pub(crate) const CRASH_ELECTION: Duration = ms(400);
 /// How much longer a node waits that hears from no other node at all.
 pub(crate) const ISOLATED_HANDICAP: Duration = ms(2_000);
 
@@ -45,7 +48,7 @@ pub(crate) const ISOLATED_HANDICAP: Duration = ms(2_000);
 pub(crate) const SOURCE_DOUBT: Duration = ms(1_000);
 /// How much longer than its source a target waits, and for how long it then stands by its question.
 pub(crate) const TARGET_HANDICAP: Duration = ms(250);
-/// A move gives a silent node only this long if it is suspected, or news of a loss is waiting.
+/// A move gives a silent node only this long if it seems to have crashed, or news of a loss is waiting.
 pub(crate) const URGENT_SILENCE: Duration = ms(200);
 /// A source says where a reference has gone if its move has not settled this long after the commit.
 pub(crate) const FORWARD_AFTER: Duration = ms(300);
@@ -75,9 +78,9 @@ pub(crate) const LEAD_LIFE: Duration = ms(600);
 const _: () = {
     // Across a cut between the two, the inbox is to stay with its reader and the process where it was.
     assert!(less(HOLDER_ELECTION, STANDBY_ELECTION));
-    assert!(less(SUSPECT_ELECTION, HOLDER_ELECTION) && less(URGENT_SILENCE, SOURCE_DOUBT));
+    assert!(less(CRASH_ELECTION, HOLDER_ELECTION) && less(URGENT_SILENCE, SOURCE_DOUBT));
     // A heartbeat goes out on a tick, and needs time to be answered.
-    assert!(less(TICK, SUSPECT_ELECTION) && less(FAST_TICK, URGENT_SILENCE));
+    assert!(less(TICK, CRASH_ELECTION) && less(FAST_TICK, URGENT_SILENCE));
     // A node that hears nobody lets both kinds of rival go first.
     assert!(less(STANDBY_ELECTION, HOLDER_ELECTION.saturating_add(ISOLATED_HANDICAP)));
     // What is repeated must be repeated before it is forgotten.

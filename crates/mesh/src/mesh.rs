@@ -132,6 +132,15 @@ impl Mesh {
         self.update(now, peer, |peer, evidence, out| peer.watch(now, evidence, out));
     }
 
+    /// The core misses an answer from the peer. Unless that is alive, it is suspected sooner than
+    /// its evidence would grow old. It is lost no sooner.
+    pub fn probe(&mut self, now: Time, peer: NodeId) {
+        self.update(now, peer, |peer, evidence, out| {
+            peer.watch(now, evidence, out);
+            peer.question(now);
+        });
+    }
+
     /// The first frame to or from the peer since the last `Order::Close` or `release`. It watches
     /// the peer, and dials if there is no link. Repeats are harmless.
     pub fn use_link(&mut self, now: Time, peer: NodeId) {

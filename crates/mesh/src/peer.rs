@@ -40,6 +40,8 @@ pub(crate) struct Peer {
 #[derive(Clone, Copy)]
 struct Watch {
     suspected: bool,
+    /// The core has asked for an answer to a probe that is sent at this time or later.
+    questioned: Time,
     /// There is no verdict before this.
     reprieve: Time,
     /// The proof on which a pause has already won the peer a reprieve.
@@ -85,10 +87,21 @@ impl Peer {
             self.proof = self.proof.max(evidence.blind_until(now, self.id));
         }
         self.probes.start_over();
-        self.watch =
-            Some(Watch { suspected: false, reprieve: now + LAST_CALL, reprieved_on: None });
+        self.watch = Some(Watch {
+            suspected: false,
+            questioned: Time::LONG_AGO,
+            reprieve: now + LAST_CALL,
+            reprieved_on: None,
+        });
         if self.is_dead || now.since(self.proof) >= FRESH {
             self.suspect(out);
+        }
+    }
+
+    pub fn question(&mut self, now: Time) {
+        if let Some(watch) = self.watch.as_mut().filter(|it| self.probes.answered >= it.questioned)
+        {
+            watch.questioned = now;
         }
     }
 
@@ -265,7 +278,11 @@ impl Peer {
 
     /// Only the peer's own answer ends a suspicion. Witnesses cannot know that it has given up.
     fn is_overdue(&self, now: Time) -> bool {
-        self.watch.is_some_and(|watch| watch.suspected || now.since(self.proof) >= FRESH)
+        self.watch.is_some_and(|watch| {
+            watch.suspected
+                || self.probes.answered < watch.questioned
+                || now.since(self.proof) >= FRESH
+        })
     }
 
     /// The peer has not named the present epoch, and may be alive to hear of it.

@@ -13,7 +13,8 @@ use crate::arbiter::{Answer, Query, Question};
 use crate::context::{Asker, Context};
 use crate::id::{InboxId, NodeId};
 use crate::marks::Mark;
-use crate::timing::{FAST_TICK, ISOLATED_HANDICAP, SUSPECT_ELECTION, TICK};
+use crate::peers::Silence;
+use crate::timing::{CRASH_ELECTION, FAST_TICK, ISOLATED_HANDICAP, TICK};
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -95,29 +96,25 @@ impl Election {
 }
 
 /// Keeps heartbeats going with a rival's node, and returns for how long it has been silent.
-pub(super) fn silence(cx: &mut Context, rival: NodeId) -> Duration {
+pub(super) fn silence(cx: &mut Context, rival: NodeId) -> Silence {
     cx.heartbeat(rival, TICK / 2)
 }
 
-/// Whether to bid against a rival that has been silent for this long, and is given `patience`
-/// unless it is `suspected`.
+/// Whether to bid against a rival that has been silent so, and is given `patience`.
 ///
 /// A node that reaches only the arbiter would win the inbox for nobody. So it bids on time only if
 /// some node has been heard since the rival stopped.
-pub(super) fn is_overdue(
-    cx: &mut Context,
-    silence: Duration,
-    patience: Duration,
-    suspected: bool,
-) -> bool {
-    let due = if suspected { SUSPECT_ELECTION } else { patience };
+pub(super) fn is_overdue(cx: &mut Context, silence: Silence, patience: Duration) -> bool {
+    let (due, silence) = (silence.limit(patience), silence.length);
     // It makes ready a tick early, or the rivals' ticks would decide which of them bids first.
+    if silence > TICK {
+        cx.tick_soon();
+    }
     if silence + TICK < due || silence <= TICK {
         return false;
     }
-    cx.tick_soon();
-    let lately = cx.now - silence + SUSPECT_ELECTION;
-    if silence >= patience + ISOLATED_HANDICAP || cx.peers.has_heard_any_since(lately) {
+    let lately = cx.now - silence + CRASH_ELECTION;
+    if silence >= due + ISOLATED_HANDICAP || cx.peers.has_heard_any_since(lately) {
         return silence >= due;
     }
     let turn = (silence.as_millis() / FAST_TICK.as_millis()) as usize;

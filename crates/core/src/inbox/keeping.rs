@@ -16,7 +16,7 @@ use crate::driver::{Effect, Placement};
 use crate::id::NodeId;
 use crate::marks::Mark;
 use crate::time::Time;
-use crate::timing::{HOLDER_ELECTION, OFFER_PATIENCE, TICK};
+use crate::timing::{CRASH_ELECTION, HOLDER_ELECTION, OFFER_PATIENCE, TICK};
 use crate::wire::*;
 
 /// What has become of a holder.
@@ -136,17 +136,19 @@ impl Holder {
 
     /// Looks at the standbys, and at the bid to go on without them.
     pub(super) fn tick_standbys(&mut self, cx: &mut Context) -> Fate {
-        let standbys = || self.replication.standbys();
-        let Some(silence) = standbys().map(|member| election::silence(cx, member.node)).max()
-        else {
+        if self.replication.standbys().next().is_none() {
             return Fate::Stays;
-        };
-        let suspected = standbys().any(|member| cx.suspects(member.node));
-        let gone = standbys().any(|member| member.gone);
-        let overdue = gone || election::is_overdue(cx, silence, HOLDER_ELECTION, suspected);
+        }
+        let (mut overdue, mut all_answer) = (false, true);
+        for member in self.replication.standbys() {
+            let silence = election::silence(cx, member.node);
+            let patience = if silence.is_a_crash() { CRASH_ELECTION } else { HOLDER_ELECTION };
+            overdue |= member.gone || election::is_overdue(cx, silence, patience);
+            all_answer &= !member.gone && silence.length <= TICK;
+        }
         let fate = self.pursue_election(cx, overdue);
         if matches!(fate, Fate::Stays) && self.replication.standbys().next().is_some() {
-            self.renew_question(cx, !gone && silence <= TICK);
+            self.renew_question(cx, all_answer);
         }
         fate
     }
@@ -167,7 +169,7 @@ impl Holder {
     fn go_on_alone(&mut self, cx: &mut Context) {
         cx.mark(Mark::HolderWon);
         for member in self.replication.standbys() {
-            if election::silence(cx, member.node) > TICK {
+            if election::silence(cx, member.node).length > TICK {
                 cx.buddies.shun(cx.now, member.node);
             }
         }

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::marks::Mark;
 use crate::time::Time;
-use crate::timing::{CACHE_LIFE, STANDBY_ELECTION, SWEEP};
+use crate::timing::{CACHE_LIFE, CRASH_ELECTION, STANDBY_ELECTION, SWEEP};
 use crate::wire::*;
 
 pub(super) struct Mirror {
@@ -162,8 +162,9 @@ impl Mirror {
         let Part::Standby { election, forsaken } = &mut self.part else { return Fate::Stays };
         let silence = election::silence(cx, holder);
         // If every reader is with the holder, a quick win helps nobody, and across a cut it loses them all.
-        let urgent = cx.suspects(holder) && self.ledger.readers().any(|seat| seat.node != holder);
-        let overdue = *forsaken || election::is_overdue(cx, silence, STANDBY_ELECTION, urgent);
+        let urgent = silence.is_a_crash() && self.ledger.readers().any(|seat| seat.node != holder);
+        let patience = if urgent { CRASH_ELECTION } else { STANDBY_ELECTION };
+        let overdue = *forsaken || election::is_overdue(cx, silence, patience);
         match election.pursue(cx, inbox, self.ledger.questions(), overdue) {
             Outcome::Won => Fate::TakesOver,
             Outcome::Lost(winner) => {

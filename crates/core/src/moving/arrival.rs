@@ -13,7 +13,7 @@ use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
-use crate::timing::{SOURCE_DOUBT, TARGET_HANDICAP};
+use crate::timing::TARGET_HANDICAP;
 use crate::wire::*;
 
 pub(super) struct Arrival {
@@ -261,8 +261,9 @@ impl Arrival {
             }
             Phase::Prepared { seal, doubt, yielded } => {
                 // Later than the source, so that a cut between the two leaves the process where it was.
-                let patience = (SOURCE_DOUBT, TARGET_HANDICAP);
-                if is_silent(cx, self.source, patience, is_urgent(cx, seal)) && doubt.is_none() {
+                if is_silent(cx, self.source, TARGET_HANDICAP, is_urgent(cx, seal))
+                    && doubt.is_none()
+                {
                     *doubt = Some(Doubt::new(cx, self.id, self.process));
                 }
                 if doubt.as_mut().is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question)) {

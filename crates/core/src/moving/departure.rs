@@ -291,8 +291,8 @@ impl Departure {
             self.commit(cx, processes);
             return self.settle(cx, processes, None);
         }
-        let (id, question, patience) = (self.id, seal.question, (SOURCE_DOUBT, Duration::ZERO));
-        if (is_silent(cx, self.target, patience, is_urgent(cx, seal)) || doubt.is_some())
+        let (id, question) = (self.id, seal.question);
+        if (is_silent(cx, self.target, Duration::ZERO, is_urgent(cx, seal)) || doubt.is_some())
             && self.doubt(cx).is_some_and(|doubt| doubt.pursue(cx, id, question))
         {
             self.repeat(cx, processes);
@@ -318,7 +318,7 @@ impl Departure {
             cx.tick_soon();
         }
         if seems_dead(cx, self.target)
-            || has_news && is_silent(cx, self.target, Default::default(), true)
+            || has_news && is_silent(cx, self.target, Duration::ZERO, true)
         {
             return Some(MoveRefusal::TargetSilent);
         }
@@ -342,7 +342,8 @@ impl Departure {
 
     /// A move that had to wait freezes nothing for a target that may have died meanwhile.
     fn is_stale(&self, cx: &mut Context) -> bool {
-        cx.now.since(self.since) >= QUIETING_MAX && !cx.heartbeat(self.target, TICK).is_zero()
+        cx.now.since(self.since) >= QUIETING_MAX
+            && !cx.heartbeat(self.target, TICK).length.is_zero()
     }
 
     /// The inboxes whose frames are parked for this move.

@@ -24,7 +24,7 @@ use crate::marks::Mark;
 use crate::process::Processes;
 use crate::roster::Duty;
 use crate::time::Time;
-use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, URGENT_SILENCE};
+use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, SOURCE_DOUBT, URGENT_SILENCE};
 use crate::wire::{Message, Seal, ToSource, ToTarget};
 
 const MOVES_MAX: usize = 10_000;
@@ -69,21 +69,19 @@ fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: bool) -> boo
 }
 
 /// Keeps heartbeats going with the other node of a move, and says whether it has been silent for
-/// `patience`. It gets less if it is suspected or the move is `urgent`, though `handicap` more.
-fn is_silent(
-    cx: &mut Context,
-    node: NodeId,
-    (patience, handicap): (Duration, Duration),
-    urgent: bool,
-) -> bool {
+/// too long. That is soon if it seems to have crashed or the move is `urgent`, but for the `handicap`.
+fn is_silent(cx: &mut Context, node: NodeId, handicap: Duration, urgent: bool) -> bool {
     cx.tick_soon();
-    let patience = if urgent || cx.suspects(node) { URGENT_SILENCE } else { patience };
-    cx.heartbeat(node, FAST_TICK) >= patience + handicap
+    let silence = cx.heartbeat(node, FAST_TICK);
+    match urgent || silence.is_a_crash() {
+        true => silence.length >= URGENT_SILENCE + handicap,
+        false => silence.exceeds(SOURCE_DOUBT + handicap),
+    }
 }
 
 /// Whether the node is suspected, and does not answer either.
 fn seems_dead(cx: &mut Context, node: NodeId) -> bool {
-    cx.suspects(node) && is_silent(cx, node, Default::default(), true)
+    cx.suspects(node) && is_silent(cx, node, Duration::ZERO, false)
 }
 
 /// Whether news of a loss is waiting for the sealed process, or may soon be.

@@ -353,6 +353,7 @@ impl Daemon {
     fn carry_out(&mut self, effect: Effect) {
         match effect {
             Effect::Send { to, frame } => self.links.send(to, frame),
+            Effect::Probe(peer) => self.links.probe(peer),
             Effect::Watch(peer) => self.links.watch(peer),
             Effect::Release(peer) => self.links.release(peer),
             Effect::Query { id, query } => self.arbiter.query(id, query),

@@ -144,6 +144,10 @@ impl Links {
         self.liveness.with(|mesh, now| mesh.watch(now, to_mesh(peer)));
     }
 
+    pub fn probe(&mut self, peer: NodeId) {
+        self.liveness.with(|mesh, now| mesh.probe(now, to_mesh(peer)));
+    }
+
     pub fn release(&mut self, peer: NodeId) {
         self.hang_up(peer);
         self.close(peer);

@@ -187,6 +187,10 @@ impl World {
     fn carry_out(&mut self, host: HostId, effect: Effect) -> Checked {
         match effect {
             Effect::Send { to, frame } => self.send(host, to, frame)?,
+            Effect::Probe(peer) => {
+                let peer = self.host_of(peer)?;
+                self.network.probe(&mut self.env, host, peer);
+            }
             Effect::Watch(peer) => {
                 let peer = self.host_of(peer)?;
                 self.network.watch(&mut self.env, host, peer);

@@ -117,6 +117,10 @@ impl<F: Payload> Network<F> {
         self.tell(env, host, peer, Mesh::watch);
     }
 
+    pub fn probe(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        self.tell(env, host, peer, Mesh::probe);
+    }
+
     pub fn release(&mut self, env: &mut Env, host: HostId, peer: HostId) {
         self.drop_link(env, host, peer);
         self.tell(env, host, peer, Mesh::release);
