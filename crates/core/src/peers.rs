@@ -33,8 +33,9 @@ struct Peer {
     ping: Option<u64>,
     /// The number of the last that was.
     echoed: u64,
-    /// Since when a heartbeat has been waited for, on a clock that stops in this node's pauses.
-    silent_since: Option<Time>,
+    /// Since when a heartbeat has been waited for, on a clock that stops in this node's pauses,
+    /// and for how long nothing had come before.
+    silent_since: Option<(Time, Duration)>,
     probed: Time,
     /// Its link broke and has brought nothing since, as when its daemon has been killed.
     hung_up: bool,
@@ -167,9 +168,9 @@ impl Peers {
         if idle.is_some_and(|idle| idle < period) {
             return None;
         }
+        let (asked, idle) = *peer.silent_since.get_or_insert((awake, idle.unwrap_or_default()));
         // A node is not to blame for a long time in which nothing was asked of it.
-        let unasked = idle.unwrap_or_default().min(TICK).min(2 * period);
-        let length = awake.since(*peer.silent_since.get_or_insert(awake - unasked));
+        let length = awake.since(asked) + idle.min(TICK).min(2 * period);
         if length > TICK && !peer.suspected && now.since(peer.probed) >= RETRY {
             peer.probed = now;
             out.push(Effect::Probe(node));

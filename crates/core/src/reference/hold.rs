@@ -307,6 +307,7 @@ impl Reference {
                 self.tether.redirect(address);
                 self.attach(cx);
             }
+            ToReference::Gone if self.tether.fall_back() => self.attach(cx),
             ToReference::Gone => self.end(cx, Ending::Lost),
             ToReference::Registered { number } => self.tether.on_registered(cx, number),
             body => self.on_answer(cx, body),

@@ -22,6 +22,9 @@ pub(crate) struct Tether {
     bond: Bond,
     /// Set until a named inbox has given the reference a seat.
     joining: Option<Direction>,
+    /// The node that a joiner left for a hint before it had answered. It may yet give a seat.
+    #[serde(skip)]
+    unanswered: Option<Box<Address>>,
     /// Its inbox is to be made by a node that may not have heard so yet, and only this one can tell it.
     pub premature: bool,
     /// An attach from this node was answered, so whoever has the inbox will ask here.
@@ -51,6 +54,7 @@ impl Tether {
             epoch: Epoch::first(keeper),
             bond: Bond::Asking,
             joining: None,
+            unanswered: None,
             premature: false,
             findable: false,
             registered: 0,
@@ -139,9 +143,17 @@ impl Tether {
         // An address of equal rank corrects a guess, such as a name's keeper or an election's winner.
         let better = address.rank() >= self.hint.rank() && address != self.hint;
         if better {
+            if self.is_joining() {
+                self.unanswered.get_or_insert(Box::new(self.hint));
+            }
             self.hint = address;
         }
         better
+    }
+
+    /// For a joiner whose hint has led nowhere. Returns whether it has another node to ask.
+    pub fn fall_back(&mut self) -> bool {
+        self.unanswered.take().map(|address| self.hint = *address).is_some()
     }
 
     /// The named node's own word counts whatever its rank.
@@ -150,7 +162,7 @@ impl Tether {
     }
 
     pub fn on_attached(&mut self, address: Address) {
-        (self.hint, self.bond) = (address, Bond::Attached);
+        (self.hint, self.bond, self.unanswered) = (address, Bond::Attached, None);
         (self.joining, self.premature, self.findable) = (None, false, true);
     }
 
