@@ -208,6 +208,15 @@ impl Inboxes {
         }
     }
 
+    /// Evicts the inbox's seats on `node`, unless one has attached from there.
+    pub fn give_up(&mut self, cx: &mut Context, inbox: InboxId, node: NodeId) {
+        self.update(cx, inbox, |holder, cx| {
+            if !holder.ledger.seats.values().any(|seat| seat.is_attached_at(node)) {
+                holder.evict_all_on(cx, node);
+            }
+        });
+    }
+
     /// The nodes from which an answer or a loss is awaited.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let held = self.holders.values().flat_map(|holder| holder.nodes());

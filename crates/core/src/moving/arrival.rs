@@ -135,6 +135,9 @@ impl Arrival {
             (Phase::Prepared { .. }, ToTarget::Seal(_)) => self.send(cx, ToSource::Prepared),
             (Phase::Prepared { .. }, ToTarget::Commit) => self.run(cx, processes, false),
             (Phase::Settling(_), ToTarget::Doubt) => self.send(cx, ToSource::Taken),
+            (Phase::Settling(unsettled), ToTarget::PeerLost(node)) if node != cx.id => {
+                unsettled.give_up(cx, &mut processes.endpoints, node)
+            }
             (Phase::Settling(_) | Phase::Over, _) => {}
             // It may have won, and the source may have heard so. It gives way, but holds on until
             // the source says which it is.

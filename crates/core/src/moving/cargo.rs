@@ -188,6 +188,20 @@ impl Cargo {
 }
 
 impl Unsettled {
+    /// Loses what is still waiting for `node`'s answer. What has had one, the move has got out of a cut.
+    pub fn give_up(&self, cx: &mut Context, endpoints: &mut Endpoints, node: NodeId) {
+        for &id in &self.references {
+            endpoints.references.update(cx, id, |reference, cx| {
+                if reference.tether.holder() == Some(node) && !reference.tether.is_attached() {
+                    // This node's session with it goes on, so it may yet get the attach.
+                    reference.tether.send(cx, ToInbox::Gone);
+                    reference.on_lost(cx);
+                }
+            });
+        }
+        self.travelled.iter().for_each(|&inbox| endpoints.inboxes.give_up(cx, inbox, node));
+    }
+
     /// Returns whether every reference is attached and every unread byte is on two nodes again.
     ///
     /// This follows every input, so it looks no further than the first that is not.

@@ -36,6 +36,8 @@ pub(super) struct Departure {
     quieting: Quieting,
     /// How many losses the process knew of when it was frozen.
     losses: u64,
+    /// The nodes of its peers that have been lost since the seal.
+    lost_peers: Vec<NodeId>,
 }
 
 /// Whether new calls are being parked, so that those in progress can drain.
@@ -85,6 +87,7 @@ impl Departure {
             killed: false,
             quieting: Quieting::NotYet,
             losses: 0,
+            lost_peers: Vec::new(),
         };
         departure.step(cx, MoveStep::Begun { target });
         departure.repeat(cx, processes);
@@ -142,7 +145,7 @@ impl Departure {
             Phase::Copying(_, state) => ToTarget::State(state.clone()),
             Phase::Sealed(seal, None) => ToTarget::Seal(seal.clone()),
             Phase::Sealed(_, Some(_)) => ToTarget::Doubt,
-            Phase::Committed(..) => ToTarget::Commit,
+            Phase::Committed(..) => return self.send_commit(cx),
             Phase::Quieting(_) | Phase::Freezing(_) | Phase::Sealing(_) | Phase::Over => return,
         };
         self.send(cx, body);
@@ -215,6 +218,18 @@ impl Departure {
         self.killed = true;
         if self.cargo().is_none() {
             self.call_off(cx, processes, MoveRefusal::NoSuchProcess);
+        }
+    }
+
+    /// The target may have missed the peer for less time: it may have started since, or have been cut
+    /// off later. So it is told, or the move would put the process's error off.
+    pub fn on_peer_lost(&mut self, cx: &mut Context, node: NodeId) {
+        let is_peer = self.cargo().is_some_and(|cargo| cargo.nodes().any(|it| it == node));
+        if is_peer && !self.lost_peers.contains(&node) {
+            self.lost_peers.push(node);
+            if let Phase::Committed(_) = self.phase {
+                self.send(cx, ToTarget::PeerLost(node));
+            }
         }
     }
 
@@ -396,7 +411,7 @@ impl Departure {
         let expected = self.expected();
         let Phase::Sealed(seal, _) = replace(&mut self.phase, Phase::Over) else { return };
         self.step(cx, MoveStep::Committed);
-        self.send(cx, ToTarget::Commit);
+        self.send_commit(cx);
         seal.cargo.hand_on(cx, &mut processes.endpoints, self.target);
         stop_expecting(cx, processes, expected);
         cx.effects.push(Effect::Departed { id: self.id, process: self.process });
@@ -436,6 +451,11 @@ impl Departure {
 
     fn enter(&mut self, cx: &Context, phase: Phase) {
         (self.phase, self.since) = (phase, cx.now);
+    }
+
+    fn send_commit(&self, cx: &mut Context) {
+        self.send(cx, ToTarget::Commit);
+        self.lost_peers.iter().for_each(|&node| self.send(cx, ToTarget::PeerLost(node)));
     }
 
     fn send(&self, cx: &mut Context, body: ToTarget) {

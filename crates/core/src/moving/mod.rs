@@ -307,9 +307,11 @@ impl Moves {
     }
 
     pub fn on_lost(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
-        let departures = self.departures.iter().filter(|(_, departure)| departure.target == node);
-        for id in departures.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.depart(cx, id, |departure, cx| departure.on_target_lost(cx, processes));
+        for id in self.departures.keys().copied().collect::<Vec<_>>() {
+            self.depart(cx, id, |departure, cx| match departure.target == node {
+                true => departure.on_target_lost(cx, processes),
+                false => departure.on_peer_lost(cx, node),
+            });
         }
         for id in self.arrivals.keys().copied().collect::<Vec<_>>() {
             self.arrive(cx, id, |arrival, cx| arrival.on_lost(cx, processes, node));

@@ -352,10 +352,13 @@ impl Calls<'_> {
     fn spawn(&mut self, give: &[Descriptor]) -> Result<Started, CallError> {
         for (at, &descriptor) in give.iter().enumerate() {
             let description = self.process.description(descriptor)?;
-            let in_use = self
-                .endpoints
-                .halves(description)
-                .any(|half| half.has_calls() || !half.tether.is_seated());
+            // A copy that has no seat yet matters only while a call is waiting for it.
+            let copying = !self.process.calls.is_empty();
+            let in_use = self.endpoints.halves(description).any(|half| {
+                half.has_calls()
+                    || !half.tether.is_seated()
+                    || copying && half.tether.has_children()
+            });
             let accepting =
                 |pending: &Pending| matches!(pending.task, Task::Accept(on, _) if on == descriptor);
             if in_use

@@ -85,11 +85,10 @@ impl Reference {
     }
 
     pub fn has_calls(&self) -> bool {
-        self.tether.has_children()
-            || match &self.side {
-                Side::Writer(outbox) => outbox.has_calls(),
-                Side::Reader(intake) => intake.has_calls(),
-            }
+        match &self.side {
+            Side::Writer(outbox) => outbox.has_calls(),
+            Side::Reader(intake) => intake.has_calls(),
+        }
     }
 
     /// Nothing is left for it to do.

@@ -27,6 +27,8 @@ pub(crate) enum ToTarget {
     Abort,
     /// The source has asked the arbiter, and would as gladly settle it by agreement.
     Doubt,
+    /// Follows the commit: the source has lost this node, which shares a stream with the process.
+    PeerLost(NodeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +65,7 @@ impl ToTarget {
             Self::Commit => "commit",
             Self::Abort => "abort",
             Self::Doubt => "doubt",
+            Self::PeerLost(_) => "peer-lost",
         }
     }
 }

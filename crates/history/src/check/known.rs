@@ -19,39 +19,13 @@ pub struct KnownFailure {
     fits: fn(&Finding) -> bool,
 }
 
-pub const KNOWN_FAILURES: &[KnownFailure] = &[
-    KnownFailure {
-        name: "no_way_round_is_taken",
-        defect: "Frames take only the direct path, so a cut between two nodes loses their streams or \
-                 holds them up, though a third node reaches both.",
-        breaks: &[ErrorWithoutCause, RefusalWithoutCause, NeverAccepted, LateError, Hang],
-        fits: |it| it.model.faults.first_partial_cut.is_some_and(|cut| cut < it.breach.at),
-    },
-    KnownFailure {
-        name: "a_disturbed_move_ends_late",
-        defect: "After a fault, a source waits 5.5 s for its move to settle before it answers.",
-        breaks: &[Hang],
-        fits: |it| {
-            matches!(it.subject, Subject::Move(_))
-                && it.says("had nothing in its way")
-                && !it.model.faults.is_empty()
-        },
-    },
-    KnownFailure {
-        name: "a_refused_write_keeps_its_descriptors_busy",
-        defect: "A write that was to pass a descriptor has timed out, but the descriptor cannot be \
-                 given to a child until its stream has answered for the copy that was never sent.",
-        breaks: &[RefusalWithoutCause],
-        fits: |it| it.says("got Busy for Spawn") && it.has_passed_descriptors(),
-    },
-    KnownFailure {
-        name: "a_standbys_failure_delays_another_loss",
-        defect: "A holder tells nothing that its standby lacks. If that fails while a loss is due, \
+pub const KNOWN_FAILURES: &[KnownFailure] = &[KnownFailure {
+    name: "a_standbys_failure_delays_another_loss",
+    defect: "A holder tells nothing that its standby lacks. If that fails while a loss is due, \
                  the loss is reported only once the holder has a verdict, or has given up.",
-        breaks: &[LateError],
-        fits: |it| it.has_lost_standby(),
-    },
-];
+    breaks: &[LateError],
+    fits: |it| it.has_lost_standby(),
+}];
 
 /// What a rule was applied to.
 #[derive(Clone, Copy)]
@@ -74,14 +48,6 @@ impl Finding<'_> {
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
     }
 
-    fn has_passed_descriptors(&self) -> bool {
-        let Subject::Call(call) = self.subject else { return false };
-        let mut holds = self.model.holds_of(&self.model.processes.all[call.process].holds);
-        holds.any(|hold| {
-            self.model.ends(&self.model.streams[hold.stream]).any(|end| end.carrier.is_some())
-        })
-    }
-
     fn has_lost_standby(&self) -> bool {
         let Subject::Stream(stream) = self.subject else { return false };
         let due = Span::at(self.breach.at).widened(PROMISED, 0);
@@ -89,9 +55,5 @@ impl Finding<'_> {
             let mut strikes = self.model.faults.of(standby.node, due.within(standby.during));
             standby.during.meets(due) && strikes.any(|strike| strike.strikes(standby.node))
         })
-    }
-
-    fn says(&self, words: &str) -> bool {
-        self.breach.evidence.contains(words)
     }
 }

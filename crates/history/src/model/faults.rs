@@ -31,8 +31,6 @@ pub struct Faults {
     unlisted: Vec<usize>,
     arbiter: Vec<Node>,
     has_data_cuts: bool,
-    /// When the first cut struck that lists both its sides, and so may leave a way round.
-    pub first_partial_cut: Option<Nanos>,
 }
 
 #[derive(Default)]
@@ -74,9 +72,6 @@ impl Faults {
             self.unlisted.push(row);
         }
         self.has_data_cuts |= matches!(strike.fault, Fault::DataCut { .. });
-        if let Some((Nodes::Only(_), Nodes::Only(_))) = strike.sides() {
-            self.first_partial_cut.get_or_insert(strike.maybe.from);
-        }
         self.unhealed.insert(id, row);
         self.all.push(strike);
     }

@@ -9,12 +9,8 @@ use crate::support::*;
 
 type Story = fn() -> Scenario;
 
-const SCENARIOS: &[(&str, Story)] = &[
-    ("no_way_round_is_taken", no_way_round_is_taken),
-    ("a_disturbed_move_ends_late", a_disturbed_move_ends_late),
-    ("a_refused_write_keeps_its_descriptors_busy", a_refused_write_keeps_its_descriptors_busy),
-    ("a_standbys_failure_delays_another_loss", a_standbys_failure_delays_another_loss),
-];
+const SCENARIOS: &[(&str, Story)] =
+    &[("a_standbys_failure_delays_another_loss", a_standbys_failure_delays_another_loss)];
 
 #[test]
 fn each_known_failure_still_fails() {
@@ -33,35 +29,6 @@ fn no_known_failure_harms_a_byte() {
     for known in KNOWN_FAILURES {
         assert!(known.breaks.iter().all(|broken| tolerable.contains(broken)), "{}", known.name);
     }
-}
-
-fn no_way_round_is_taken() -> Scenario {
-    let mut s = Scenario::new(3);
-    let (writer, _) = s.pipe(0, 1);
-    s.strike(Fault::cut(0, 1));
-    _ = s.write(writer, 24);
-    s
-}
-
-fn a_disturbed_move_ends_late() -> Scenario {
-    let mut s = Scenario::new(3);
-    let process = s.spawn(0);
-    let tag = s.start_move(process, 1);
-    s.stop_at(MoveStep::Committed);
-    s.strike(Fault::Crash(1));
-    s.outcome(tag);
-    s
-}
-
-fn a_refused_write_keeps_its_descriptors_busy() -> Scenario {
-    let mut s = Scenario::new(3);
-    let (near, _) = s.socket_pair(Framing::Messages, 0, 0);
-    let (to, data) = (near.descriptor, s.payload(24));
-    let passing = Request::Write { to, data, pass: vec![to], chained: false };
-    let write = s.start_timed(near.process, passing, Some(10));
-    assert_eq!(s.result(write), Err(CallError::TimedOut));
-    _ = s.call(near.process, Request::Spawn { give: vec![to] });
-    s
 }
 
 fn a_standbys_failure_delays_another_loss() -> Scenario {

@@ -167,3 +167,16 @@ fn a_write_that_was_sent_before_memory_ran_out_can_still_time_out() {
     assert_eq!(s.within(2 * SECOND, write), Err(CallError::TimedOut));
     s.finish();
 }
+
+/// The copy that the write was to pass still waits for its seat, but is no call of the process.
+#[test]
+fn a_descriptor_can_be_given_away_after_a_write_that_was_to_pass_it_has_timed_out() {
+    let mut s = Scenario::new(3);
+    let (near, _) = s.socket_pair(Framing::Messages, 0, 0);
+    let (to, data) = (near.descriptor, s.payload(24));
+    let passing = Request::Write { to, data, pass: vec![to], chained: false };
+    let write = s.start_timed(near.process, passing, Some(10));
+    assert_eq!(s.result(write), Err(CallError::TimedOut));
+    s.hand_over(near, 1);
+    s.finish();
+}

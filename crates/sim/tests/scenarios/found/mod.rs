@@ -2,6 +2,7 @@
 
 mod calls;
 mod copies;
+mod deadlines;
 mod holders;
 mod moves;
 mod openings;
