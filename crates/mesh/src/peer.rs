@@ -44,7 +44,7 @@ struct Watch {
     questioned: Time,
     /// There is no verdict before this.
     reprieve: Time,
-    /// The proof on which a pause has already won the peer a reprieve.
+    /// The proof on which the peer has already had a reprieve.
     reprieved_on: Option<Time>,
 }
 
@@ -165,7 +165,11 @@ impl Peer {
         self.on_epoch(now, epoch, out);
         let is_current = epoch == self.epoch;
         match is_current.then(|| self.link.admit(now, self.me, greeting, out)) {
-            Some(Admission::Open) => return out.order(Order::Open { peer, connection, epoch }),
+            Some(Admission::Open) => {
+                // A greeting may have waited in a socket, so it is no proof. But one is likely to follow.
+                self.reprieve(now);
+                return out.order(Order::Open { peer, connection, epoch });
+            }
             Some(Admission::Refuse) => {}
             Some(Admission::EndLink) => self.end_link(now, epoch.next_link(), out),
             // The peer is behind, and must be told even if it has left the roster.
@@ -199,12 +203,7 @@ impl Peer {
     /// This node has stood still, so the peer has had no chance to prove itself.
     pub fn on_waking(&mut self, now: Time, evidence: &Evidence) {
         self.refresh(evidence);
-        if let Some(watch) = &mut self.watch
-            && watch.reprieved_on.replace(self.proof) != Some(self.proof)
-        {
-            watch.reprieve = watch.reprieve.max(now + WAKING);
-            self.probes.start_over();
-        }
+        self.reprieve(now);
     }
 
     pub fn refresh(&mut self, evidence: &Evidence) {
@@ -325,6 +324,16 @@ impl Peer {
     fn prove(&mut self, proof: Time) {
         if proof >= self.lost {
             self.proof = self.proof.max(proof);
+        }
+    }
+
+    /// Gives the peer time to answer a fresh probe, but only once for each proof.
+    fn reprieve(&mut self, now: Time) {
+        if let Some(watch) = &mut self.watch
+            && watch.reprieved_on.replace(self.proof) != Some(self.proof)
+        {
+            watch.reprieve = watch.reprieve.max(now + WAKING);
+            self.probes.start_over();
         }
     }
 
