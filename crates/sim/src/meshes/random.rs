@@ -134,13 +134,23 @@ impl Run {
             let [machine, peer] = pair;
             if self.meshes.is_up(machine) && self.rng.f32() < self.chatter {
                 match self.rng.u8(..32) {
-                    0 => self.meshes.release(machine, peer)?,
-                    1..8 => self.meshes.watch(machine, peer)?,
+                    0 if self.may_release(machine, peer) => self.meshes.release(machine, peer)?,
+                    0..8 => self.meshes.watch(machine, peer)?,
                     _ => self.meshes.send(machine, peer, SIZES[self.rng.usize(..SIZES.len())])?,
                 }
             }
         }
         Ok(())
+    }
+
+    /// A core releases only a peer that it watches and has nothing on its way to. One that kept
+    /// calling off handshakes could starve any link, so the runs that time links keep to that. The
+    /// others release at any moment, which tries the rules of order harder.
+    fn may_release(&self, machine: Machine, peer: Machine) -> bool {
+        let talker = self.meshes.contract.talkers.get(&(machine, peer));
+        let is_idle = talker.is_some_and(|it| it.watched_since.is_some())
+            && self.meshes.waited(machine, peer).is_none();
+        is_idle || matches!(self.weather, Weather::Brief | Weather::Harsh)
     }
 
     fn disturb(&mut self) {
