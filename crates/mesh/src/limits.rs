@@ -59,6 +59,8 @@ pub(crate) const MEMORY: Duration = ms(15 * 60_000);
 pub(crate) const STALL_PATIENCE: Duration = ms(1_000);
 /// A first dial has this long to itself, which is enough for a round trip of 200 ms.
 pub(crate) const DIAL_PATIENCE: Duration = ms(700);
+/// Either has only this long if probes come back through a third node and not directly.
+pub(crate) const CUT_PATIENCE: Duration = ms(500);
 /// While frames are stuck, another route is tried this often.
 pub(crate) const NEXT_ROUTE: Duration = ms(200);
 pub(crate) const ROUTES_MAX: usize = 8;
@@ -89,6 +91,8 @@ const _: () = {
     // An error comes in time even if the watch began just before the deadline.
     assert!(DEADLINE.as_millis() + LAST_CALL.as_millis() + sweep + 200 <= ERROR_DELAY_MAX);
     assert!(WAKING.as_millis() + sweep <= 300);
+    // A direct probe and the first round have had their chance before a path counts as cut.
+    assert!(STALL.as_millis() + ROUND.as_millis() + sweep < CUT_PATIENCE.as_millis());
     // A stall is known before it is acted on, and four relays are tried within the time for a detour.
     assert!(2 * STALL.as_millis() < STALL_PATIENCE.as_millis());
     assert!(STALL_PATIENCE.as_millis() + 4 * NEXT_ROUTE.as_millis() + sweep < DETOUR_MAX);

@@ -51,9 +51,11 @@ struct Stuck {
 #[derive(Clone, Copy)]
 pub(crate) struct Circumstances {
     pub epoch: Epoch,
-    /// The latest proof that the peer was in touch, by any path and by the direct one.
+    /// The latest proof that the peer was in touch.
     pub proof: Time,
-    pub direct_proof: Time,
+    /// When the latest probe that it answered had been sent, by any path and by the direct one.
+    pub answered: Time,
+    pub answered_directly: Time,
     pub own_lag: Duration,
     pub peer_lags: bool,
 }
@@ -213,15 +215,19 @@ impl Link {
             State::Open { .. } | State::None => return Duration::ZERO,
         };
         let clock = stuck.read(now, open == Some(Route::Direct), known);
-        // No main loop is to blame if the peer's heartbeat thread can be reached only indirectly.
-        let is_cut = open.is_none()
-            && stuck.tried == [Route::Direct]
-            && known.direct_proof < stuck.since
-            && now.since(stuck.since) >= stuck.next_route + STALL;
+        // If the peer's heartbeat thread answers only indirectly, there is nothing to wait for, and
+        // no main loop is to blame.
+        let is_cut = open.is_none_or(|route| route == Route::Direct)
+            && stuck.tried.iter().all(|&route| route == Route::Direct)
+            && (known.answered_directly < stuck.since && known.answered >= stuck.since)
+            && now.since(stuck.since) >= CUT_PATIENCE;
+        if is_cut {
+            stuck.tried = vec![Route::Direct];
+        }
         // A peer that may be dead is not worth a handshake at each of its relays.
         if (clock >= stuck.next_route || is_cut) && known.proof >= stuck.since {
             // Half a sweep less, so that waiting for the sweeps does not stretch every gap.
-            stuck.next_route = clock.max(stuck.next_route) + NEXT_ROUTE - SWEEP / 2;
+            stuck.next_route = clock + NEXT_ROUTE - SWEEP / 2;
             let routes = [Route::Direct].into_iter().chain(relays.map(Route::Via));
             let route = routes.take(2 * ROUTES_MAX).find(|route| !stuck.tried.contains(route));
             match (route.filter(|_| stuck.tried.len() < ROUTES_MAX), open) {

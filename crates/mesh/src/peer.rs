@@ -306,11 +306,12 @@ impl Peer {
         if self.link.due(self.me) > now {
             return Duration::ZERO;
         }
-        let Probes { answered_directly, peer_lags, helper, .. } = self.probes;
+        let Probes { answered, answered_directly, peer_lags, helper, .. } = self.probes;
         let known = Circumstances {
             epoch: self.epoch,
             proof: self.proof,
-            direct_proof: answered_directly,
+            answered,
+            answered_directly,
             own_lag,
             peer_lags,
         };
