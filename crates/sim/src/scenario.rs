@@ -322,6 +322,11 @@ impl Scenario {
         self.world.unfilter(|_| true);
     }
 
+    /// As `release_all`, and resets the links that have lost frames. Only that has them sent again.
+    pub fn release_and_reset(&mut self) {
+        self.world.end_tampering();
+    }
+
     /// Keeps every frame from now on, for `replay`.
     pub fn start_taping(&mut self) {
         self.world.start_taping();

@@ -127,9 +127,15 @@ impl World {
         self.recording.healed(self.env.now, id);
     }
 
+    /// Ends every treatment of frames, and resets the links that have lost any.
+    pub(crate) fn end_tampering(&mut self) {
+        self.unfilter(|_| true);
+        self.network.reset_tampered(&mut self.env);
+    }
+
     /// Ends every fault, and every treatment of frames.
     pub fn heal_all(&mut self) {
-        self.unfilter(|_| true);
+        self.end_tampering();
         (0..self.faults.len()).for_each(|id| self.heal(FaultId(id)));
     }
 

@@ -210,7 +210,11 @@ fn a_source_is_not_drained_while_its_target_may_wait_for_the_commit() {
     let process = s.spawn(0);
     let cut = s.strike(Fault::ArbiterCut(1));
     s.lose(frames("commit"));
-    assert_eq!(s.move_to(process, 1), MoveOutcome::Unconfirmed);
+    let tag = s.start_move(process, 1);
+    s.stop_at(MoveStep::Committed);
+    let isolated = s.strike(isolation(1, 3));
+    assert_eq!(s.outcome(tag), MoveOutcome::Unconfirmed);
+    s.heal(isolated);
     s.heal(cut);
     s.release_all();
     s.lose(frames("settled"));

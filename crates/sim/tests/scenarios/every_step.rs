@@ -37,12 +37,23 @@ fn of_the_move_of_a_relay_with_bytes_on_both_sides() {
 #[test]
 fn of_a_move_that_is_in_doubt() {
     fn script(s: &mut Scenario) -> Done {
+        let (_, ended) = relay(s);
+        s.stop_at(MoveStep::Prepared);
+        s.strike(division(&[3, 4], MACHINES));
+        Box::new(move |s| ended(s) && s.marks().count(Mark::SourceWon) > 0)
+    }
+    enumerate("doubt", &Play { script, features: &["attach"], calm: false });
+}
+
+#[test]
+fn of_a_move_that_takes_a_detour() {
+    fn script(s: &mut Scenario) -> Done {
         let (process, ended) = relay(s);
         s.stop_at(MoveStep::Prepared);
         s.strike(Fault::cut(s.machine_of(process), 3));
-        ended
+        Box::new(move |s| ended(s) && s.relay(3, 1).is_some())
     }
-    enumerate("doubt", &Play { script, features: &["unsettled"], calm: false });
+    enumerate("detour", &Play { script, features: &["prepared"], calm: false });
 }
 
 /// Both ends move at once, and the nodes that could tell either of the other's address die.
@@ -125,7 +136,7 @@ fn of_a_failover() {
         s.strike(Fault::PowerLoss(0));
         Box::new(has_come_to_rest)
     }
-    enumerate("failover", &Play { script, features: &["moved", "seed", "granted"], calm: false });
+    enumerate("failover", &Play { script, features: &["ask", "seed", "granted"], calm: false });
 }
 
 #[test]
@@ -222,7 +233,7 @@ fn enumerate(name: &str, play: &Play) {
 }
 
 /// Returns the instants just before and after each thing that happens, as counts of the world's
-/// steps. What is left out lies between two ticks or signs of life that led to nothing.
+/// steps. What is left out lies between two ticks or heartbeats that led to nothing.
 fn rehearse(play: &Play) -> Vec<u64> {
     let mut s = Scenario::new(MACHINES);
     let done = (play.script)(&mut s);

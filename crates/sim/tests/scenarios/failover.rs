@@ -49,7 +49,7 @@ fn a_standby_that_has_asked_keeps_acknowledging() {
     let mut s = lossless(5);
     let pipe = s.shared_pipe();
     s.strike(Fault::ArbiterDown);
-    s.hold(frames("feed"));
+    s.hold(all_frames(0, pipe.standby));
     s.stop_when_asked_by(pipe.standby);
     s.release_all();
     let write = s.start_write(pipe.writer, 24);
@@ -101,12 +101,13 @@ fn a_deposed_holder_cannot_make_its_successor_a_standby_again() {
     let pipe = s.shared_pipe();
     s.write(pipe.writer, 24).unwrap();
     s.strike(Fault::ArbiterCut(0));
-    s.lose(frames("moved").to(0));
-    s.lose(frames("found").to(0));
-    s.lose(frames("feed").from(0));
+    for kind in ["ask", "moved", "found"] {
+        s.lose(frames(kind).to(0));
+    }
+    s.lose(all_frames(0, pipe.standby));
     s.stop_on(Mark::StandbyWon);
     assert_eq!(s.read(pipe.at_standby, 64), Ok(24));
-    s.release(frames("feed").from(0));
+    s.release(all_frames(0, pipe.standby));
     s.strike(Fault::BreakLink(0, pipe.standby));
     s.stop_after(frames("seed").from(0));
     let read = s.start_read(pipe.at_holder, 64);
@@ -121,7 +122,7 @@ fn a_holder_with_an_open_question_does_not_hand_the_inbox_over() {
     let pipe = s.shared_pipe();
     s.write(pipe.writer, 24).unwrap();
     let mute = s.strike(Fault::ArbiterMute);
-    s.hold(frames("fed"));
+    s.hold(all_frames(pipe.standby, 0));
     s.stop_when_asked_by(0);
     s.release_all();
     s.close(pipe.at_holder).unwrap();

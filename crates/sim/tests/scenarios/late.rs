@@ -2,7 +2,7 @@
 
 use crate::support::*;
 
-/// Times for a second mishap, up to the deadline. Where that falls depends on the last sign of life.
+/// Times for a second mishap, up to the deadline. Where that falls depends on the last heartbeat.
 fn moments() -> impl Iterator<Item = Micros> {
     (2_000..4_500).step_by(100).map(|millis| millis * MS)
 }
@@ -15,7 +15,7 @@ fn fresh_pipe() -> (Scenario, [End; 2]) {
 }
 
 #[test]
-fn waking_to_a_queue_restarts_no_countdown() {
+fn waking_to_a_queue_puts_off_no_loss() {
     let (mut s, [writer, reader]) = fresh_pipe();
     let read = s.start_read(reader, 64);
     s.start_move(writer.process, 2);
@@ -51,7 +51,15 @@ fn a_move_that_stalls_does_not_keep_a_loss_from_its_process() {
             let limit = s.now() + PROMISED;
             s.run(moment);
             s.start_move(ends[mover].process, 2);
-            s.stop_before(frames(frame));
+            s.hold(frames(frame));
+            s.run(PROMPT / 2);
+            // Until the dead peer is suspected, the target waits for it and the move is refused.
+            let is_stalled = !s.can_act(ends[mover].process);
+            assert!(is_stalled || !(2_100 * MS..3_300 * MS).contains(&moment), "{frame} {moment}");
+            if !is_stalled {
+                s.within(limit - s.now(), loss).unwrap();
+                continue;
+            }
             s.strike(Fault::PowerLoss(victim.unwrap_or(mover)));
             s.within(limit - s.now(), loss).unwrap();
         }
@@ -77,23 +85,23 @@ fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
         let pipe = s.shared_pipe();
         let losses = [pipe.at_standby, pipe.elsewhere].map(|end| s.watch_for_loss(end));
         s.strike(Fault::PowerLoss(1));
-        let limit = s.now() + PROMISED;
         s.run(moment);
         s.strike(Fault::PowerLoss(0));
+        // This is limit D of the guarantees: the five seconds count from the holder's fault.
+        let limit = s.now() + PROMISED;
         losses.into_iter().for_each(|loss| _ = s.within(limit - s.now(), loss).unwrap());
         s.finish();
     }
 }
 
 #[test]
-fn a_sharer_that_has_just_moved_is_forewarned_too() {
+fn a_sharer_that_has_just_moved_hears_of_a_lost_writer_in_time() {
     let mut s = Scenario::new(6);
     let pipe = s.shared_pipe();
     let loss = s.watch_for_loss(pipe.elsewhere);
     s.strike(Fault::PowerLoss(1));
     let limit = s.now() + PROMISED;
-    s.stop_after(frames("forewarning"));
-    s.run(PROMPT / 10);
+    s.run(3 * SECOND);
     let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
     assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
     s.strike(Fault::cut(0, target));
@@ -106,7 +114,7 @@ fn a_writer_that_is_back_in_time_is_not_reported_lost() {
     let pipe = s.shared_pipe();
     let loss = s.watch_for_loss(pipe.elsewhere);
     let pause = s.strike(Fault::Pause(1));
-    s.stop_after(frames("forewarning"));
+    s.run(3 * SECOND);
     s.heal(pause);
     s.assert_waits(LONG, loss);
     s.write(pipe.writer, 24).unwrap();
@@ -117,13 +125,10 @@ fn a_writer_that_is_back_in_time_is_not_reported_lost() {
 fn a_writer_that_a_sharer_has_reported_lost_is_lost() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
-    let (loss, sharer) = (s.watch_for_loss(pipe.elsewhere), s.machine_of(pipe.elsewhere.process));
+    let loss = s.watch_for_loss(pipe.elsewhere);
     let pause = s.strike(Fault::Pause(1));
-    s.stop_after(frames("forewarning").to(sharer));
-    s.hold(frames("forewarning").to(sharer));
-    s.heal(pause);
     s.within(PROMISED, loss).unwrap();
-    s.release_all();
+    s.heal(pause);
     s.run(PROMPT);
     assert_eq!(s.write(pipe.writer, 24), Err(CallError::Lost));
     s.finish();
@@ -143,17 +148,33 @@ fn a_descriptor_whose_message_may_have_arrived_is_lost_with_the_receiver() {
 }
 
 #[test]
-fn a_caller_that_its_worker_cannot_reach_keeps_no_other_waiting() {
+fn a_caller_that_its_worker_cannot_reach_keeps_another_waiting_only_until_it_is_lost() {
     let mut s = Scenario::new(4);
     let worker = s.listen(0, 8);
     let accept = s.start_accept(worker);
     s.run(PROMPT);
-    s.strike(Fault::cut(0, 1));
     s.start_connect(1);
-    s.run(PROMPT);
+    s.stop_before(frames("connection-claim"));
+    s.strike(isolation(1, 4));
+    s.release_all();
     let (_, connect) = s.start_connect(2);
-    s.within(3 * SECOND, connect).unwrap();
+    s.within(PROMISED, connect).unwrap();
     s.result(accept).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_caller_that_its_worker_reaches_only_by_a_detour_keeps_no_other_waiting() {
+    let mut s = lossless(4);
+    let worker = s.listen(0, 8);
+    let accepts = [(); 2].map(|()| s.start_accept(worker));
+    s.run(PROMPT);
+    s.strike(Fault::cut(0, 1));
+    let (_, first) = s.start_connect(1);
+    s.run(PROMPT);
+    let (_, second) = s.start_connect(2);
+    s.run(3 * SECOND);
+    assert!([first, second].iter().chain(&accepts).all(|&it| matches!(s.poll(it), Some(Ok(_)))));
     s.finish();
 }
 

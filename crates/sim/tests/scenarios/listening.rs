@@ -80,7 +80,7 @@ fn a_connection_keeps_trying_after_every_desk_has_failed_it() {
     s.lose(frames("wake-sharer"));
     let (_, connect) = s.start_connect(1);
     s.assert_waits(SECOND, connect);
-    s.release_all();
+    s.release_and_reset();
     s.within(SECOND, connect).unwrap();
     s.finish();
 }

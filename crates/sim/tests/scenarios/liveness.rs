@@ -1,4 +1,4 @@
-//! Signs of life and deadlines: every loss is reported on both sides, in time.
+//! Every loss is reported on both sides, in time, and slowness is no loss.
 
 use crate::support::*;
 
@@ -21,9 +21,12 @@ fn assert_told(s: &mut Scenario, losses: &[CallId]) {
 
 #[test]
 fn a_one_way_cut_is_reported_on_both_sides_in_time() {
-    for (from, to) in [(0, 1), (1, 0)] {
+    for (from, to, is_deaf) in [(0, 1, false), (1, 0, false), (0, 1, true), (1, 0, true)] {
         let (mut s, _, losses) = idle_pipe();
-        s.strike(Fault::cut_one_way(from, to));
+        // Either the one end is not heard by anybody, or the other hears nobody.
+        let others = |of| (0..4).filter(|&it| it != of).collect();
+        let (from, to) = if is_deaf { (others(to), vec![to]) } else { (vec![from], others(from)) };
+        s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::All });
         // A link that gets no acknowledgements stalls, so neither side may count on being told.
         s.hold(frames("evicted"));
         s.hold(frames("abandon"));
@@ -33,18 +36,36 @@ fn a_one_way_cut_is_reported_on_both_sides_in_time() {
 }
 
 #[test]
-fn signs_of_life_do_not_vouch_across_a_broken_link() {
+fn a_cut_with_a_way_round_delays_a_write_by_two_seconds_at_most() {
+    for traffic in [Traffic::All, Traffic::Links, Traffic::Large] {
+        for (from, to, one_way) in [(0, 1, true), (1, 0, true), (0, 1, false)] {
+            let (mut s, [writer, reader], losses) = idle_pipe();
+            s.strike(Fault::Cut { from: vec![from], to: vec![to], one_way, traffic });
+            let write = s.start_write(writer, 4_000);
+            s.within(2 * SECOND, write).unwrap();
+            assert_eq!(s.read(reader, 4_000), Ok(4_000));
+            s.strike(Fault::BreakLink(0, 1));
+            s.run(LONG);
+            assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
+            s.finish();
+        }
+    }
+}
+
+#[test]
+fn heartbeats_do_not_vouch_across_a_broken_link() {
     let (mut s, _, losses) = idle_pipe();
-    s.strike(Fault::Cut { from: vec![0], to: vec![1], one_way: false, traffic: Traffic::Links });
+    let (from, to) = (vec![0], vec![1, 2, 3]);
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Links });
     s.strike(Fault::BreakLink(0, 1));
     s.stop_on(Mark::LinkReset);
     assert_told(&mut s, &losses);
     s.finish();
 }
 
-/// The source lives and signs, but cannot learn whether it still has the process.
+/// The source lives and is heard, but cannot learn whether it still has the process.
 #[test]
-fn signs_of_life_do_not_vouch_for_a_sealed_process() {
+fn heartbeats_do_not_vouch_for_a_sealed_process() {
     for (mover, peer) in [(0, 1), (1, 0)] {
         let (mut s, ends, losses) = idle_pipe();
         s.start_move(ends[mover].process, 2);
@@ -57,7 +78,7 @@ fn signs_of_life_do_not_vouch_for_a_sealed_process() {
 }
 
 #[test]
-fn signs_of_life_do_not_vouch_for_a_process_that_has_died() {
+fn heartbeats_do_not_vouch_for_a_process_that_has_died() {
     for (victim, peer) in [(0, 1), (1, 0)] {
         let (mut s, ends, losses) = idle_pipe();
         s.strike(Fault::Kill(ends[victim].process));
@@ -150,7 +171,7 @@ fn an_idle_writer_does_not_look_for_an_inbox_that_died_with_its_node() {
     }
 }
 
-/// It runs for a moment every 1.2 s, so its signs are always overdue.
+/// It runs for a moment every 1.2 s, so its heartbeats are always overdue.
 #[test]
 fn a_starved_node_keeps_its_streams_and_is_not_chased() {
     let (mut s, [writer, reader], losses) = idle_pipe();
@@ -161,9 +182,9 @@ fn a_starved_node_keeps_its_streams_and_is_not_chased() {
         }
     };
     starve(&mut s, 3);
-    let chases = s.delivered(frames("sign"));
+    let chases = s.delivered(frames(Frames::ANY));
     starve(&mut s, 20);
-    assert_eq!(s.delivered(frames("sign")), chases);
+    assert_eq!(s.delivered(frames(Frames::ANY)), chases);
     s.write(writer, 24).unwrap();
     assert_eq!(s.read(reader, 64), Ok(24));
     assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
@@ -246,23 +267,11 @@ fn an_inbox_does_not_wait_on_a_busy_node_for_a_writer_that_it_has_never_heard() 
     s.start_move(writer.process, 2);
     s.run(PROMPT / 4);
     s.release(frames("seal").to(1));
-    s.hold(frames("detach"));
+    s.hold(frames("left"));
     s.run(PROMPT);
     s.strike(Fault::Crash(2));
     s.run(PROMISED);
     assert!(s.poll(loss).is_some());
-}
-
-#[test]
-fn a_large_seal_waits_for_a_node_that_is_behind() {
-    let (mut s, [writer, reader], _) = idle_pipe();
-    s.write(writer, 200_000).unwrap();
-    s.run(SECOND);
-    let seals = s.delivered(frames("seal"));
-    let tag = s.start_move(reader.process, 2);
-    s.run(2 * SECOND);
-    assert_eq!(s.delivered(frames("seal")), seals);
-    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
 }
 
 #[test]

@@ -20,6 +20,7 @@ fn prepared_unheard(s: &mut Scenario, process: ProcessId) -> u64 {
     let tag = s.start_move(process, TARGET);
     s.lose(frames("prepared"));
     s.stop_at(MoveStep::Prepared);
+    s.silence(SOURCE, TARGET);
     tag
 }
 
@@ -36,13 +37,24 @@ fn won_behind_the_back_of_the_source(s: &mut Scenario) -> (ProcessId, u64) {
 #[test]
 fn a_process_is_not_stopped_until_its_target_has_reached_its_peers() {
     let (mut s, writer, reader) = reader_with_bytes();
-    s.strike(Fault::cut(0, TARGET));
+    s.hold(all_frames(TARGET, 0));
     let tag = s.start_move(reader.process, TARGET);
     s.run(SECOND);
     assert_eq!((s.stage(reader.process), s.machine_of(reader.process)), (Stage::Running, SOURCE));
     s.write(writer, 16).unwrap();
+    s.strike(Fault::PowerLoss(0));
     let refusal = MoveRefusal::PeerUnreachable(s.node(0).id());
     assert_eq!(s.outcome(tag), MoveOutcome::Refused(refusal));
+    s.finish();
+}
+
+#[test]
+fn a_target_reaches_the_peers_of_its_process_by_a_detour() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    s.strike(Fault::cut(0, TARGET));
+    assert_eq!(s.move_to(reader.process, TARGET), MoveOutcome::Completed);
+    s.write(writer, 16).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(40));
     s.finish();
 }
 
@@ -219,7 +231,7 @@ fn a_writer_finds_an_inbox_whose_old_node_died_before_it_could_say() {
     s.stop_after(frames("commit"));
     s.strike(Fault::PowerLoss(SOURCE));
     s.write(writer, 16).unwrap();
-    assert!(s.marks().count(Mark::DirectoryFound) > 0);
+    assert!(s.marks().count(Mark::AskedAfter) > 0);
     assert_eq!(s.read(reader, 64), Ok(40));
     s.finish();
 }

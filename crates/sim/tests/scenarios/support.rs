@@ -2,7 +2,7 @@
 
 pub use driftline_core::*;
 pub use driftline_sim::{
-    End, Fault, MS, Machine, Micros, Notice, SECOND, Scenario, Setup, Traffic, frames,
+    End, Fault, Frames, MS, Machine, Micros, Notice, SECOND, Scenario, Setup, Traffic, frames,
 };
 
 /// No error may come later than this after its fault, nor service after a healing.
@@ -38,6 +38,8 @@ pub trait Script {
     fn write_request(&mut self, end: End, len: usize) -> Request;
     fn watch_for_loss(&mut self, end: End) -> CallId;
     fn stop_when_asked_by(&mut self, machine: Machine);
+    /// Loses the pings between the two, so that each soon doubts the other.
+    fn silence(&mut self, a: Machine, b: Machine);
     fn status(&mut self, end: End) -> Status;
     /// Strikes, lets `span` pass, and heals.
     fn endure(&mut self, fault: Fault, span: Micros);
@@ -102,6 +104,13 @@ impl Script for Scenario {
         self.next("a question", |notice| *notice == Notice::Proposed(machine));
     }
 
+    fn silence(&mut self, a: Machine, b: Machine) {
+        for kind in ["ping", "pong"] {
+            self.lose(frames(kind).from(a).to(b));
+            self.lose(frames(kind).from(b).to(a));
+        }
+    }
+
     fn watch_for_loss(&mut self, end: End) -> CallId {
         self.start(end.process, Request::Wait(vec![(end.descriptor, Interest::Loss)]))
     }
@@ -147,8 +156,19 @@ pub fn limited(machines: usize, limits: Limits) -> Scenario {
 
 /// Cuts a machine off from every other, but not from the arbiter.
 pub fn isolation(machine: Machine, machines: usize) -> Fault {
-    let to = (0..machines).filter(|&other| other != machine).collect();
-    Fault::Cut { from: vec![machine], to, one_way: false, traffic: Traffic::All }
+    division(&[machine], machines)
+}
+
+/// Cuts these machines off from the rest, with no way round, but not from the arbiter.
+pub fn division(side: &[Machine], machines: usize) -> Fault {
+    let to = (0..machines).filter(|other| !side.contains(other)).collect();
+    Fault::Cut { from: side.to_vec(), to, one_way: false, traffic: Traffic::All }
+}
+
+/// Every frame from one machine to another. While they are held, its core seems silent there,
+/// though its node is in touch.
+pub fn all_frames(from: Machine, to: Machine) -> Frames {
+    frames(Frames::ANY).from(from).to(to)
 }
 
 /// How many bytes a read returned.

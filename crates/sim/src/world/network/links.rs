@@ -100,7 +100,10 @@ impl<F: Payload> Network<F> {
                 env.plan(at, Step::Reset { connection: id, side });
                 return None;
             }
-            Item::Frame(_) if treatment.is_some() => return None,
+            Item::Frame(_) if treatment.is_some() => {
+                self.tampered.push(id);
+                return None;
+            }
             Item::Frame(frame) => self.arrived = Some((id, 1 - side, frame)),
             Item::Carried(datagram) => {
                 self.tell(env, to, from, |mesh, now, from| mesh.on_carried(now, from, datagram));

@@ -35,6 +35,8 @@ pub(crate) struct Network<F> {
     links: BTreeMap<(HostId, HostId), Link<F>>,
     connections: Vec<Connection<F>>,
     filters: Vec<(Frames, Treatment)>,
+    /// The connections from which a filter has dropped a frame.
+    tampered: Vec<usize>,
     /// The frame that has just arrived, with its connection and the side that it is for.
     arrived: Option<(usize, usize, F)>,
 }
@@ -88,6 +90,7 @@ impl<F: Payload> Network<F> {
             links: BTreeMap::new(),
             connections: Vec::new(),
             filters: Vec::new(),
+            tampered: Vec::new(),
             arrived: None,
         }
     }
@@ -211,6 +214,13 @@ impl<F: Payload> Network<F> {
     pub fn unfilter(&mut self, env: &mut Env, gone: impl Fn(&Frames) -> bool) {
         self.filters.retain(|(frames, _)| !gone(frames));
         self.stir(env);
+    }
+
+    /// Resets every link from which a filter has dropped a frame, as the mesh's contract requires.
+    pub fn reset_tampered(&mut self, env: &mut Env) {
+        for connection in self.tampered.drain(..) {
+            env.plan(env.now, Step::Reset { connection, side: 0 });
+        }
     }
 
     /// Whether a filter is holding up one of these frames now.

@@ -126,6 +126,8 @@ fn a_target_that_gave_way_and_then_won_does_not_wait_for_a_dead_source() {
     s.lose(frames("doubt"));
     s.lose(frames("yield"));
     s.start_move(process, 1);
+    s.stop_at(MoveStep::Prepared);
+    s.silence(0, 1);
     s.run(2 * SECOND);
     s.release(frames("doubt"));
     s.stop_on(Mark::TargetYielded);
@@ -136,18 +138,22 @@ fn a_target_that_gave_way_and_then_won_does_not_wait_for_a_dead_source() {
 }
 
 #[test]
-fn a_claim_that_comes_again_after_its_grant_is_forgotten_takes_no_second_connection() {
+fn a_claim_that_comes_again_however_late_takes_no_second_connection() {
     let mut s = lossless(2);
     let listener = s.listen(0, 8);
     let accept = s.start_accept(listener);
-    s.start_taping();
+    s.hold(frames("connection-answer"));
     let (client, connect) = s.start_connect(1);
     s.opened(client, connect);
-    s.result(accept).unwrap();
-    s.run(3 * PROMISED);
+    s.run(PROMPT);
+    s.strike(Fault::BreakLink(0, 1));
+    s.release_all();
+    s.stop_before(frames("connection-claim"));
+    s.run(9 * PROMISED);
     let (_, second) = s.start_connect(1);
     s.run(PROMPT);
-    s.replay(frames("connection-claim"));
+    s.release_all();
+    s.within(PROMPT, accept).unwrap();
     s.assert_waits(SECOND, second);
     s.finish();
 }

@@ -213,13 +213,14 @@ fn a_fifo_without_a_reader_follows_its_writer() {
 }
 
 #[test]
-fn word_of_a_successor_does_not_restart_the_countdown_beside_a_deposed_holder() {
+fn word_of_a_successor_does_not_put_off_the_error_beside_a_deposed_holder() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
     let writer = s.share(pipe.writer, 0);
     s.run(PROMPT);
     s.strike(Fault::ArbiterCut(0));
-    ["feed", "attach", "detach"].into_iter().for_each(|kind| s.lose(frames(kind).from(0)));
+    let (from, to) = (vec![0], vec![1, 2, 3, 4]);
+    s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::Links });
     let write = s.start_write(writer, 24);
     s.within(PROMISED, write).unwrap_err();
 }

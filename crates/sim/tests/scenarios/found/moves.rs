@@ -41,7 +41,7 @@ fn a_greeting_that_sat_out_a_pause_does_not_put_off_a_countdown() {
     // Both at once, so that their targets are strangers.
     s.start_move(writer.process, 1);
     s.start_move(reader.process, 2);
-    s.stop_before(frames("sign").from(1).to(2));
+    s.stop_before(all_frames(1, 2));
     let pause = s.strike(Fault::Pause(2));
     s.release_all();
     s.run(PROMPT);
@@ -97,8 +97,6 @@ fn a_sign_that_sat_out_a_pause_does_not_put_off_the_countdown_of_what_arrives() 
     s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Signs });
     s.run(1_200 * MS);
     s.heal(pause);
-    s.stop_after(frames("sign").to(2));
-    s.lose(frames("sign").to(2));
     s.within(due - s.now(), write).unwrap_err();
     s.finish();
 }
@@ -106,7 +104,7 @@ fn a_sign_that_sat_out_a_pause_does_not_put_off_the_countdown_of_what_arrives() 
 #[test]
 fn a_target_is_not_drained_while_only_it_can_end_its_sources_doubt() {
     // The partition takes the source out of the roster.
-    for fault in [Fault::cut(0, 1), Fault::Partition(vec![0])] {
+    for fault in [isolation(0, 4), Fault::Partition(vec![0])] {
         let mut s = Scenario::new(4);
         let process = s.spawn(0);
         let tag = s.start_move(process, 1);

@@ -227,13 +227,13 @@ fn a_connector_does_not_leave_before_its_sharer_has_heard_of_the_grant() {
     s.start_accept(worker);
     let (client, connect) = s.start_connect(1);
     s.stop_after(frames("connection-claim"));
-    let cut = s.strike(Fault::cut(0, 1));
+    s.hold(frames("connection-answer"));
     let socket = s.opened(client, connect);
     let tag = s.start_move(client, 2);
     s.run(3 * SECOND);
-    // On machine 2, which is cut from nobody, it would be lost to a fault that it has left behind.
+    // Were machine 1 to fail now, the connector would be lost to a fault that it had left behind.
     assert_eq!(s.machine_of(client), 1);
-    s.heal(cut);
+    s.release_all();
     assert_eq!(s.outcome(tag), MoveOutcome::Completed);
     s.write(socket, 24).unwrap();
     s.finish();
@@ -250,6 +250,7 @@ fn a_desk_that_missed_a_sharers_leaving_does_not_hide_the_names_next_listener() 
     s.lose(frames("wake-sharer"));
     s.close(old).unwrap();
     s.run(PROMPT);
+    s.release_and_reset();
     let new = s.listen(1, 8);
     s.start_accept(new);
     let (_, connect) = s.start_connect(1);
