@@ -11,6 +11,8 @@ use crate::time::Time;
 
 /// What a table's runs may take up, leaving room for the longest header.
 pub(crate) const RUN_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - 64;
+/// An id takes up to ten bytes, and an age one.
+pub(crate) const OBITUARIES_MAX: usize = RUN_BYTES_MAX / 11;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram(pub(crate) Body);
@@ -31,6 +33,9 @@ pub(crate) enum Body {
     Probe { path: Path, stamp: Time, epoch: Epoch },
     /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop.
     Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool },
+    /// A witness's answer to a first heartbeat, beside the evidence: the ages of nodes that have just
+    /// died and left the roster. A node that has just started may yet inherit their peers.
+    Obituaries { echo: Time, ages: Vec<(NodeId, u8)> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +94,7 @@ impl Datagram {
             return Err(Malformed("it does not parse"));
         };
         match &body {
-            Body::Heartbeat { .. } => {}
+            Body::Heartbeat { .. } | Body::Obituaries { .. } => {}
             Body::Evidence { ages, .. } | Body::Gossip { ages, .. } => ages.validate()?,
             Body::Probe { path, .. } | Body::Answer { path, .. } => path.validate()?,
         }
@@ -104,6 +109,7 @@ impl Datagram {
             Body::Gossip { .. } => "gossip",
             Body::Probe { .. } => "probe",
             Body::Answer { .. } => "answer",
+            Body::Obituaries { .. } => "obituaries",
         }
     }
 }

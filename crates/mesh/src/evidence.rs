@@ -22,11 +22,18 @@ pub(crate) struct Evidence {
     started: Time,
     /// When each of those that are too new to have been missed was listed.
     joined: Table<Time>,
-    /// Those that had fallen silent when they left the roster, and their last proofs.
-    departed: Table<Time>,
+    /// Those that have left the roster.
+    departed: Table<Departure>,
     /// When ages last came in a version of the roster that this node knows, and in one that it does not.
     informed: Time,
     baffled: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Departure {
+    proof: Time,
+    /// It had fallen silent, or is known to be dead. Otherwise it may only have lost its lease.
+    is_suspect: bool,
 }
 
 /// The hop to a witness, as the echoes of this node's stamps have proven it.
@@ -38,6 +45,11 @@ pub(crate) struct Hop {
 
 impl Hop {
     pub const UNPROVEN: Self = Self { since: Time::NEVER, latest: Time::LONG_AGO };
+
+    /// A node that has just started has no past in which a hop could have failed.
+    pub fn at_start(now: Time) -> Self {
+        Self { since: Time::LONG_AGO, latest: now }
+    }
 
     /// One that is taken to have worked lately, as far as all of these have.
     pub fn succeeding(hops: impl Iterator<Item = Self> + Clone) -> Self {
@@ -84,11 +96,13 @@ impl Evidence {
     /// Until when the lack of a proof says nothing against a node, because none could have come.
     pub fn blind_until(&self, now: Time, node: NodeId) -> Time {
         if self.roster.place(node).is_none() {
-            self.departed.get(&node).copied().unwrap_or(now)
+            self.departed.get(&node).filter(|it| it.is_suspect).map_or(now, |it| it.proof)
         } else if self.baffled.since(self.informed) > HEARTBEAT {
             self.baffled
-        } else {
+        } else if self.proof(node) == Time::LONG_AGO {
             self.joined.get(&node).copied().unwrap_or(self.started)
+        } else {
+            Time::LONG_AGO
         }
     }
 
@@ -150,13 +164,35 @@ impl Evidence {
         }
     }
 
+    pub fn on_superseded(&mut self, node: NodeId) {
+        if let Some(departure) = self.departed.get_mut(&node) {
+            departure.is_suspect = true;
+        }
+    }
+
+    /// The ages of the dead that are not yet lost everywhere, though no roster has them any more.
+    pub fn obituaries(&self, now: Time) -> Vec<(NodeId, u8)> {
+        let is_news = |it: &Departure| it.is_suspect && now.since(it.proof) < DEADLINE;
+        let recent = self.departed.iter().filter(|(_, departure)| is_news(departure));
+        recent.map(|(&node, departure)| (node, age(now, departure.proof))).collect()
+    }
+
+    /// They were sent no earlier than `sent`. What this node has seen for itself counts for more.
+    pub fn absorb_obituaries(&mut self, sent: Time, ages: &[(NodeId, u8)]) {
+        for &(node, age) in ages.iter().filter(|(node, _)| self.roster.place(*node).is_none()) {
+            let proof = sent - AGE_UNIT * u32::from(age);
+            self.departed.entry(node).or_insert(Departure { proof, is_suspect: true });
+        }
+    }
+
     /// Returns the roster that this one replaces.
     pub fn set_roster(&mut self, now: Time, roster: Arc<Roster>) -> Arc<Roster> {
-        self.departed.retain(|_, proof| now.since(*proof) < MEMORY);
+        self.departed.retain(|_, departure| now.since(departure.proof) < MEMORY);
         for (&node, &proof) in self.roster.listing().nodes.iter().zip(&self.proofs) {
-            if now.since(proof) >= FRESH && roster.place(node).is_none() {
+            if roster.place(node).is_none() {
                 let proof = proof.max(self.blind_until(now, node)).max(now - DEADLINE);
-                self.departed.extend((now.since(proof) >= FRESH).then_some((node, proof)));
+                self.departed
+                    .insert(node, Departure { proof, is_suspect: now.since(proof) >= FRESH });
             }
         }
         let old = std::mem::replace(&mut self.roster, roster);
@@ -191,6 +227,11 @@ pub(crate) fn rearrange<T: Copy>(values: &[T], old: &Roster, new: &Roster, absen
     new.listing().nodes.iter().map(value).collect()
 }
 
+/// Of a proof that is younger than the deadline.
+fn age(now: Time, proof: Time) -> u8 {
+    now.since(proof).as_micros().div_ceil(AGE_UNIT.as_micros()) as u8
+}
+
 fn encode(now: Time, proofs: &[Time], roster: u64) -> Vec<Ages> {
     let tolerance = if proofs.len() <= EXACT_AGES_MAX { Duration::ZERO } else { AGE_TOLERANCE };
     let (tolerance, useless) = (tolerance.as_micros() as i64, now - DEADLINE);
@@ -208,7 +249,7 @@ fn encode(now: Time, proofs: &[Time], roster: u64) -> Vec<Ages> {
             fits
         });
         end = start + close.count();
-        let age = now.since(oldest).as_micros().div_ceil(AGE_UNIT.as_micros()) as u8;
+        let age = age(now, oldest);
         let mut run = Run { skip: (start - told) as u32, len: (end - start) as u32, age };
         if bytes + run.encoded_bytes() > RUN_BYTES_MAX {
             parts.push(Ages { roster, runs: std::mem::take(&mut runs) });

@@ -37,6 +37,7 @@ impl Heartbeats {
         let phase = HEARTBEAT / WITNESSES_PER_NODE as u32 * u32::from(hash(me) as u8) / 256;
         let mut heartbeats = Self { me, choices: Vec::new(), count: 0, next: now + phase };
         heartbeats.set_roster(roster);
+        heartbeats.choices.iter_mut().for_each(|choice| choice.hop = Hop::at_start(now));
         heartbeats
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Table;
-use crate::datagram::{Body, Datagram, Path};
+use crate::datagram::{Body, Datagram, OBITUARIES_MAX, Path};
 use crate::driver::{Epoch, Greeting, NodeId, Order, PeerStatus, Route};
 use crate::evidence::{Evidence, is_recent};
 use crate::heartbeats::Heartbeats;
@@ -124,6 +124,7 @@ impl Mesh {
 
     /// A later run of that node has joined, so it is dead and not merely silent.
     pub fn on_superseded(&mut self, now: Time, peer: NodeId) {
+        self.evidence.on_superseded(peer);
         self.update(now, peer, |peer, _, out| peer.on_superseded(out));
     }
 
@@ -210,6 +211,10 @@ impl Mesh {
                 for ages in witness.on_heartbeat(now, from, echo, roster, evidence) {
                     self.out.send(from, Body::Evidence { stamp: now, echo: stamp, ages });
                 }
+                let dead = if echo.is_none() { evidence.obituaries(now) } else { Vec::new() };
+                for ages in dead.chunks(OBITUARIES_MAX).map(<[_]>::to_vec) {
+                    self.out.send(from, Body::Obituaries { echo: stamp, ages });
+                }
             }
             Body::Evidence { stamp, echo, ages } if is_recent(now, echo) => {
                 evidence.prove(from, echo);
@@ -217,7 +222,10 @@ impl Mesh {
                     evidence.absorb(now, &ages, hop, echo, |_, _| {});
                 }
             }
-            Body::Evidence { .. } => {}
+            Body::Obituaries { echo, ages } if is_recent(now, echo) => {
+                evidence.absorb_obituaries(echo, &ages);
+            }
+            Body::Evidence { .. } | Body::Obituaries { .. } => {}
             Body::Gossip { stamp, echo, wanted, ages } => {
                 let witness =
                     self.witness.get_or_insert_with(|| Witness::new(now, me, &evidence.roster));

@@ -2,7 +2,7 @@
 //!
 //! The network, the link layers and the faults are those of a [`World`](crate::World). In place of
 //! each core stands a talker, which sends numbered notes and, as a core would, asks again after a
-//! reset. Machines are not restarted, so each has one host, with the same number.
+//! reset. Each machine has one host, with the same number.
 
 mod contract;
 mod random;
@@ -69,6 +69,17 @@ impl Meshes {
     ) -> Arc<Roster> {
         let member = |it| Member { id: self.id(it), zone: self.zones[it], draining: draining(it) };
         Arc::new(Roster::new(self.machines().filter(|&it| listed(it)).map(member)))
+    }
+
+    /// Gives a machine that has been dead since the start its mesh, as if it had just joined.
+    pub fn boot(&mut self, machine: Machine, roster: &Arc<Roster>) {
+        self.env.hosts[machine].life = Life::Up;
+        self.network.reboot(&mut self.env, machine, roster.clone());
+    }
+
+    /// Tells one machine that another has been replaced by a later run.
+    pub fn supersede(&mut self, machine: Machine, dead: Machine) {
+        self.network.supersede(&mut self.env, machine, dead);
     }
 
     /// Tells one machine of a new roster.

@@ -217,6 +217,29 @@ fn a_node_that_died_before_the_watch_began_is_lost_when_it_is_lost_everywhere() 
 }
 
 #[test]
+fn a_node_that_died_before_its_watcher_started_is_lost_when_it_is_lost_everywhere() {
+    let times = [300 * MS, SECOND, 3 * SECOND];
+    for (is_replaced, gap) in times.into_iter().flat_map(|gap| [(false, gap), (true, gap)]) {
+        let mut m = Meshes::new(&Setup::plain(8), Trace::default());
+        let (dead, newcomer, veteran) = (others(&m)[0], others(&m)[1], others(&m)[2]);
+        m.strike(Fault::PowerLoss(newcomer));
+        run(&mut m, 10 * SECOND);
+        m.strike(Fault::Crash(dead));
+        run(&mut m, gap);
+        let roster = m.roster(|it| it != dead || !is_replaced, |_| false);
+        for machine in m.machines().filter(|&it| is_replaced && it != dead && it != newcomer) {
+            m.set_roster(machine, &roster);
+            m.supersede(machine, dead);
+        }
+        m.boot(newcomer, &roster);
+        run(&mut m, 3_500 * MS - gap);
+        [newcomer, veteran].into_iter().for_each(|watcher| m.watch(watcher, dead).unwrap());
+        run(&mut m, SECOND);
+        assert!(has_lost(&m, newcomer, dead) && has_lost(&m, veteran, dead), "{is_replaced} {gap}");
+    }
+}
+
+#[test]
 fn a_killed_daemon_is_suspected_at_once_however_fresh_its_evidence() {
     let mut m = cluster(8);
     link(&mut m, 0, 1);

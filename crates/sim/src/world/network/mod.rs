@@ -100,6 +100,11 @@ impl<F: Payload> Network<F> {
         self.hearts.push(Heart::new(env, self.hearts.len(), roster));
     }
 
+    /// Starts the mesh of a host afresh, which is sound only if no other has had a session with it.
+    pub fn reboot(&mut self, env: &mut Env, host: HostId, roster: Arc<Roster>) {
+        self.hearts[host] = Heart::new(env, host, roster);
+    }
+
     pub fn mesh(&self, host: HostId) -> &Mesh {
         &self.hearts[host].mesh
     }
