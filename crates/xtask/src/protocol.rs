@@ -15,8 +15,15 @@ const LOCK: &str = "xtask/protocol.lock";
 const VERSION_FILE: &str = "core/src/wire/mod.rs";
 const VERSION_IS: &str = "pub const PROTOCOL_VERSION: u32 = ";
 /// All that is serialisable there travels: on a link, to the arbiter, in a tunnel, or in a move.
-const SOURCES: &[&str] =
-    &["arbiter/src", "core/src", "lab/src/process", "local/src", "node/src", "stage/src"];
+const SOURCES: &[&str] = &[
+    "arbiter/src",
+    "core/src",
+    "lab/src/process",
+    "local/src",
+    "mesh/src",
+    "node/src",
+    "stage/src",
+];
 
 #[derive(PartialEq, Eq)]
 struct Formats {

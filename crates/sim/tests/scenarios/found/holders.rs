@@ -103,9 +103,11 @@ fn a_writer_that_closes_beside_a_deposed_holder_is_not_reported_lost() {
     s.start_close(second);
     s.run(PROMPT);
     s.start_close(writer);
+    let healing = s.now() + 1_300 * MS;
+    s.stop_on(Mark::StandbyWon);
     let late = s.spawn(3);
     let opening = s.start(late, fifo(Direction::Read));
-    s.run(1_300 * MS);
+    s.run(healing - s.now());
     s.heal(cut);
     let late = s.opened(late, opening);
     s.run(PROMISED);
@@ -149,7 +151,8 @@ fn a_writer_that_has_left_is_not_reported_lost_by_a_deposed_holder() {
     let mut s = lossless(5);
     let pipe = s.shared_pipe();
     let outage = s.strike(Fault::ArbiterCut(0));
-    let cut = s.strike(Fault::cut(0, pipe.standby));
+    s.hold(all_frames(0, pipe.standby));
+    s.hold(all_frames(pipe.standby, 0));
     s.lose(frames("found").to(0));
     s.stop_on(Mark::StandbyWon);
     s.run(PROMPT);
@@ -158,7 +161,6 @@ fn a_writer_that_has_left_is_not_reported_lost_by_a_deposed_holder() {
     s.strike(Fault::BreakLink(0, 1));
     s.run(SECOND / 2);
     s.release_all();
-    s.heal(cut);
     s.heal(outage);
     let End { process, descriptor } = pipe.at_holder;
     let status = s.call(process, Request::Status(descriptor));
