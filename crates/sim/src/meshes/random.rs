@@ -248,7 +248,7 @@ impl Run {
                 middles.any(|(x, y)| hop(x, y, kinds[0]) && hop(y, b, kinds[0]))
             };
             let (ways, record) = (kinds.map(way), self.records.entry([a, b]).or_default());
-            let is_cut_off = !ways.contains(&true) && !(self.meshes.zones.len() > 9 && far());
+            let is_cut_off = !(ways.contains(&true) || self.meshes.zones.len() > 9 && far());
             // A paused peer has probes in its socket and answers in its kernel. When those get out,
             // it is as if a way had just worked.
             let held = env.stands_still(b).then(|| env.passes(b, a, kinds[1]));
