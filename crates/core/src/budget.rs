@@ -99,7 +99,9 @@ impl Budget {
 
     /// Records that something which held `before` now holds `after`.
     pub fn record(&mut self, account: Account, before: Held, after: Held) {
-        let change = |sum: u64, before, after| sum.saturating_sub(before).saturating_add(after);
+        let change = |sum: u64, before, after| {
+            sum.checked_sub(before).expect("no more is given back than was taken") + after
+        };
         self.bytes = change(self.bytes, before.bytes, after.bytes);
         if account != Account::UNLIMITED && before != after {
             let held = self.accounts.entry(account).or_default();

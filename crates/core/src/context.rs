@@ -13,16 +13,16 @@ use crate::arbiter::{Era, Name, Query, QueryId, Question};
 use crate::buddies::Buddies;
 use crate::budget::Budget;
 use crate::call::{CallError, CallId, Framing, Reply};
-use crate::directory::Reach;
 use crate::driver::Effect;
 use crate::id::{InboxId, Mint, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::limits::Limits;
 use crate::marks::{Mark, Marks};
 use crate::peers::{Peers, Silence};
 use crate::roster::{Duty, Roster};
+use crate::stream::{Address, Custody, Ending, Keeper, Parcel, Party};
 use crate::time::Time;
 use crate::timing::{FAST_TICK, TICK};
-use crate::wire::{Address, Ending, Frame, Keeper, Message, Parcel, Party, Successor, ToReference};
+use crate::wire::{Frame, Message, ToReference};
 
 pub(crate) struct Context {
     pub id: NodeId,
@@ -101,23 +101,19 @@ pub(crate) enum Event {
     Lookup(InboxId),
 }
 
-/// A change in who keeps a parcel's references attached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Custody {
-    Begins,
-    /// Another keeper takes over.
-    Passes(Successor),
-    /// The message was dropped, so they close.
-    Ends,
-    /// The message went, or may have gone, to a node that was lost. So are they, unless it has attached them.
-    Lost,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Parting {
     ForGood,
     /// Another node is taking over, and there must be no moment at which neither has it.
     To(NodeId),
+}
+
+/// On how many shards of the directory a holder publishes. A reference asks them all.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    Usual,
+    /// The usual ones may have failed together with the inbox's old node.
+    Wide,
 }
 
 /// Who is waiting for the arbiter.

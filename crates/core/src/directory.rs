@@ -8,26 +8,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use crate::context::Context;
+use crate::context::{Context, Reach};
 use crate::id::{Id, InboxId, NodeId};
 use crate::marks::Mark;
 use crate::roster::{Roster, Zone, affinity};
+use crate::stream::Address;
 use crate::time::Time;
 use crate::timing::DIRECTORY_LIFE;
-use crate::wire::{Address, Message};
+use crate::wire::Message;
 
 const ENTRIES_MAX: usize = 1 << 20;
 /// Each entry is on this many shards, in different zones if there are that many.
 const COPIES: usize = 3;
 const COPIES_WIDE: usize = 8;
-
-/// On how many shards a holder publishes. A reference asks them all.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Reach {
-    Usual,
-    /// The usual ones may have failed together with the inbox's old node.
-    Wide,
-}
 
 #[derive(Default)]
 pub(crate) struct Directory {

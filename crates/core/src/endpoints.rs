@@ -1,18 +1,18 @@
 //! Everything on this node that a descriptor can lead to, and what can be done with a descriptor
 //! whatever it leads to.
 
-use serde::{Deserialize, Serialize};
-
 use crate::budget::{Account, Held};
 use crate::call::{Direction, Endpoint, Framing, Interest, Status};
-use crate::context::{Context, Custody, Parting};
+use crate::context::{Context, Parting};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
-use crate::inbox::{Inboxes, Ledger};
-use crate::listener::{Listener, Listeners};
+use crate::inbox::Inboxes;
+use crate::ledger::Ledger;
+use crate::listener::Listeners;
 use crate::marks::Mark;
 use crate::names::Names;
+use crate::process_record::Description;
 use crate::reference::{Reference, References, Tether};
-use crate::wire::{Address, Keeper, Parcel, Passed};
+use crate::stream::{Address, Custody, Keeper, Listener, Parcel, Passed};
 
 #[derive(Default)]
 pub(crate) struct Endpoints {
@@ -20,47 +20,6 @@ pub(crate) struct Endpoints {
     pub inboxes: Inboxes,
     pub listeners: Listeners,
     pub names: Names,
-}
-
-/// What a descriptor stands for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Description {
-    Stream { reader: Option<ReferenceId>, writer: Option<ReferenceId> },
-    Listener(Box<Listener>),
-}
-
-impl Description {
-    pub fn of(halves: impl IntoIterator<Item = (Direction, ReferenceId)>) -> Self {
-        let (mut reader, mut writer) = (None, None);
-        for (direction, id) in halves {
-            *(if direction == Direction::Read { &mut reader } else { &mut writer }) = Some(id);
-        }
-        Self::Stream { reader, writer }
-    }
-
-    pub fn half(&self, direction: Direction) -> Option<ReferenceId> {
-        match (self, direction) {
-            (Self::Stream { reader, .. }, Direction::Read) => *reader,
-            (Self::Stream { writer, .. }, Direction::Write) => *writer,
-            (Self::Listener(_), _) => None,
-        }
-    }
-
-    pub fn take_half(&mut self, direction: Direction) -> Option<ReferenceId> {
-        match (self, direction) {
-            (Self::Stream { reader, .. }, Direction::Read) => reader.take(),
-            (Self::Stream { writer, .. }, Direction::Write) => writer.take(),
-            (Self::Listener(_), _) => None,
-        }
-    }
-
-    pub fn halves(&self) -> impl Iterator<Item = ReferenceId> + use<> {
-        [self.half(Direction::Read), self.half(Direction::Write)].into_iter().flatten()
-    }
-
-    pub fn listener(&self) -> Option<&Listener> {
-        if let Self::Listener(listener) = self { Some(listener) } else { None }
-    }
 }
 
 impl Endpoints {

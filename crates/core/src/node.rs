@@ -136,16 +136,15 @@ impl Node {
 
     pub fn copies(&self) -> Vec<CopyView<'_>> {
         let endpoints = &self.processes.endpoints;
-        let cargo = self.moves.cargoes().flat_map(|cargo| &cargo.references);
-        let references = endpoints.references.iter().map(|half| (half, Place::Outbox));
         let mut copies = Vec::new();
-        for (reference, place) in references.chain(cargo.map(|half| (half, Place::Cargo))) {
-            let writes = reference.outbox().into_iter().flat_map(|outbox| outbox.writes());
-            copies.extend(writes.map(|data| CopyView {
-                inbox: reference.tether.inbox,
-                place,
-                data,
-            }));
+        for reference in endpoints.references.iter() {
+            let (inbox, data) = (reference.tether.inbox, reference.outbox().map(|it| it.data()));
+            let place = Place::Outbox;
+            copies.extend(data.into_iter().flatten().map(|data| CopyView { inbox, place, data }));
+        }
+        for reference in self.moves.cargoes().flat_map(|cargo| &cargo.references) {
+            let (inbox, place) = (reference.inbox, Place::Cargo);
+            copies.extend(reference.data().map(|data| CopyView { inbox, place, data }));
         }
         let cargo = self.moves.cargoes().flat_map(|cargo| &cargo.inboxes);
         let cargo = cargo.map(|inbox| (inbox.id, &inbox.ledger, Place::Cargo));

@@ -10,7 +10,8 @@ use crate::endpoints::Endpoints;
 use crate::id::{InboxId, NodeId};
 use crate::marks::Mark;
 use crate::moving::Moves;
-use crate::wire::{Address, Message, Party, ToInbox};
+use crate::stream::{Address, Party};
+use crate::wire::{Message, ToInbox};
 
 /// Those that are held. They are put again on every tick, since no write waits for one.
 #[derive(Default)]

@@ -29,8 +29,6 @@ pub(crate) const OFFER_PATIENCE: Duration = ms(300);
 pub(crate) const BACK_OFF: Duration = ms(2_000);
 /// How long a holder whose last reader has gone looks for a second node, if it reaches none.
 pub(crate) const ISOLATION_PATIENCE: Duration = ms(4_000);
-/// How long an inbox that follows only readers in messages may wait before it swaps.
-pub(crate) const SWAP_DELAY: Duration = ms(100);
 
 /// How much longer than each of the following a node is given while the mesh does not suspect it.
 /// It is alive then, but may be unable to carry frames, and its loss would come too late to act on.

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::wire::{Address, Floor, Message, Party, ToInbox};
+use crate::stream::{Address, Party};
+use crate::wire::{Floor, Message, ToInbox};
 
 #[derive(Default)]
 pub(super) struct Absent {

@@ -3,12 +3,12 @@
 use std::mem::take;
 
 use super::holder::Holder;
-use super::ledger::Command;
 use super::replication::{Owed, Sequel};
-use super::seat::{Seat, Writing};
 use crate::context::Context;
 use crate::id::ReferenceId;
+use crate::ledger::{Command, Seat, Writing};
 use crate::marks::Mark;
+use crate::stream::{Ending, Item, Party};
 use crate::timing::ISOLATION_PATIENCE;
 use crate::view::Blockage;
 use crate::wire::*;

@@ -3,14 +3,14 @@
 //! This file serves the references. Their writes are in `appending`, and how the inbox is kept on two
 //! nodes is in `keeping`.
 
-use super::ledger::{Aftermath, Command, Ledger};
 use super::replication::{Owed, Replication, Sequel};
-use super::seat::{Presence, Seat};
 use super::turns::Turns;
 use crate::call::Direction;
-use crate::context::{Context, Custody, Event};
+use crate::context::{Context, Event};
 use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::ledger::{Aftermath, Command, Ledger, Presence, Seat};
 use crate::marks::Mark;
+use crate::stream::{Address, Custody, Keeper, Parcel, Party, Want};
 use crate::time::Time;
 use crate::timing::{INVITATION_PATIENCE, WAKE_PATIENCE};
 use crate::wire::*;

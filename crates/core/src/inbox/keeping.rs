@@ -6,15 +6,15 @@
 
 use super::election::{self, Outcome};
 use super::holder::Holder;
-use super::ledger::Command;
 use super::placement::{self, Plan};
 use super::replication::Member;
-use super::seat::Seat;
 use crate::arbiter::{Era, Question};
 use crate::context::Context;
 use crate::driver::{Effect, Placement};
 use crate::id::NodeId;
+use crate::ledger::{Command, Seat};
 use crate::marks::Mark;
+use crate::stream::{Address, Ending, Keeper};
 use crate::time::Time;
 use crate::timing::{CRASH_ELECTION, HOLDER_ELECTION, OFFER_PATIENCE, TICK};
 use crate::wire::*;

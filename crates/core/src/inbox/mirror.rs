@@ -1,10 +1,11 @@
 //! A copy of an inbox on another node than its holder.
 
 use super::election::{self, Election, Outcome};
-use super::ledger::{Aftermath, Ledger};
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
+use crate::ledger::{Aftermath, Ledger};
 use crate::marks::Mark;
+use crate::stream::Address;
 use crate::time::Time;
 use crate::timing::{CACHE_LIFE, CRASH_ELECTION, STANDBY_ELECTION, SWEEP};
 use crate::wire::*;

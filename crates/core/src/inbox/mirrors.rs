@@ -7,16 +7,17 @@ use std::ops::RangeInclusive;
 use super::absent::Tombstone;
 use super::footprint::Footprint;
 use super::holder::Holder;
-use super::ledger::Ledger;
 use super::mirror::{Fate, Mirror};
 use super::replication::Replication;
 use super::turns::Turns;
 use crate::arbiter::{Answer, Name, Question};
-use crate::context::{Context, Custody};
+use crate::context::Context;
 use crate::driver::Role;
 use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::ledger::Ledger;
 use crate::marks::Mark;
 use crate::roster::Duty;
+use crate::stream::{Address, Custody};
 use crate::wire::*;
 
 /// An inbox can have a dismissed mirror and a new one on the same node, so the ticket is part of the key.

@@ -7,14 +7,15 @@
 //! count up without end, and at the limit the readers are closed.
 
 use super::holder::Holder;
-use super::ledger::Command;
 use crate::context::{Context, Event};
 use crate::id::{NodeId, ReferenceId};
+use crate::ledger::Command;
 use crate::limits::NESTING_MAX;
 use crate::marks::Mark;
 use crate::roster::affinity;
-use crate::timing::SWAP_DELAY;
-use crate::wire::{Address, Keeper, Parcel, ToReference};
+use crate::stream::{Address, Keeper, Parcel};
+use crate::timing::FAST_TICK;
+use crate::wire::ToReference;
 
 impl Holder {
     /// `address` says where the inbox is of a reference that is attached from this node.
@@ -53,7 +54,7 @@ impl Holder {
         let heads = affinity(self.id.0, cx.id).rotate_right(self.address.epoch) & 1 == 1;
         let mut followed = self.ledger.readers().filter(|seat| seat.is_attached_at(successor));
         heads
-            && cx.now.since(self.arrived) < SWAP_DELAY
+            && cx.now.since(self.arrived) < 2 * FAST_TICK
             && followed.all(|seat| matches!(seat.epoch.keeper, Keeper::Carrier(_)))
     }
 

@@ -1,13 +1,12 @@
 //! Where a shared inbox and its standbys ought to be. Only advice: any placement is safe.
 
-use super::ledger::Ledger;
 use super::replication::Member;
-use super::seat::Seat;
 use crate::call::Direction;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
+use crate::ledger::{Ledger, Seat};
 use crate::roster::affinity;
-use crate::wire::Keeper;
+use crate::stream::Keeper;
 
 /// What a holder should do about its mirrors.
 #[derive(Default)]

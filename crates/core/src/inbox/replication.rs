@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use super::election::Election;
-use super::ledger::{Command, Ledger};
-use crate::context::{Context, Custody};
+use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::ledger::{Command, Ledger};
 use crate::marks::Mark;
+use crate::stream::{Address, Custody, Parcel, Party};
 use crate::time::Time;
 use crate::wire::*;
 

@@ -1,23 +1,8 @@
-//! An inbox that travels with its sole reader, and what it tells those who stay behind.
+//! What an inbox that travels with its sole reader tells those who stay behind.
 
-use serde::{Deserialize, Serialize};
-
-use super::ledger::Ledger;
-use super::turns::Order;
-use crate::context::{Context, Custody, Event};
-use crate::id::{InboxId, NodeId};
-use crate::wire::{Address, Message, Parcel, Party, Ticket, ToMirror, ToReference};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SealedInbox {
-    pub id: InboxId,
-    pub address: Address,
-    pub ledger: Ledger,
-    pub(super) declined: Order,
-    /// The source's mirrors, which stay the second copy until the move is over.
-    #[serde(skip)]
-    pub(super) mirrors: Vec<(NodeId, Ticket)>,
-}
+use crate::context::{Context, Event};
+use crate::stream::{Custody, Parcel, Party};
+use crate::wire::{Message, SealedInbox, ToMirror, ToReference};
 
 impl SealedInbox {
     /// Tells every reference but the reader that it travels with.

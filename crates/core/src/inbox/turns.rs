@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use crate::id::ReferenceId;
 use crate::time::Time;
-
-/// Those that wait, in order, with their sizes.
-pub(crate) type Order = Vec<(ReferenceId, u64)>;
+use crate::wire::Order;
 
 /// References that wait, first come first served, and those that have been called and not yet come.
 #[derive(Default)]

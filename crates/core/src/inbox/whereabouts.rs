@@ -5,13 +5,12 @@
 //! a seat needs no deadline.
 
 use super::holder::Holder;
-use super::ledger::Command;
-use super::seat::{Presence, Seat};
-use crate::context::{Context, Event};
-use crate::directory::Reach;
+use crate::context::{Context, Event, Reach};
 use crate::id::{NodeId, ReferenceId};
+use crate::ledger::{Command, Presence, Seat};
 use crate::marks::Mark;
-use crate::wire::{Epoch, Party, Successor, ToReference};
+use crate::stream::{Epoch, Party, Successor};
+use crate::wire::ToReference;
 
 impl Holder {
     /// Asks after every reference that has not attached, unless that has been done.

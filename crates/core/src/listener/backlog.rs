@@ -5,12 +5,12 @@
 
 use std::collections::VecDeque;
 
-use super::Listener;
 use crate::call::CallError;
 use crate::context::{Caller, Context, Event};
 use crate::id::{InboxId, NodeId};
 use crate::limits::DESKS;
 use crate::marks::Mark;
+use crate::stream::Listener;
 use crate::time::Time;
 use crate::timing::{CACHE_LIFE, FAST_TICK, OFFER_PATIENCE, REMEMBERED_PATIENCE, RETRY};
 use crate::vec_map::VecMap;

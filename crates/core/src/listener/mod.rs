@@ -12,38 +12,15 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use serde::{Deserialize, Serialize};
-
 use self::backlog::Backlog;
 use self::desk::Desk;
 use self::station::Station;
-use crate::arbiter::{Binding, Name};
-use crate::call::{CallError, Framing};
+use crate::call::CallError;
 use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, ListenerId, NodeId, ProcessId};
 use crate::marks::Mark;
+use crate::stream::Listener;
 use crate::wire::{Matching, Message, ToDesk, ToStation};
-
-/// All there is to a reference to a listener.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Listener {
-    pub id: ListenerId,
-    name: String,
-    framing: Framing,
-    backlog: u32,
-}
-
-impl Listener {
-    pub fn named(name: &Name) -> Option<Self> {
-        let Binding::Listener { id, framing, backlog } = name.binding else { return None };
-        Some(Self { id, name: name.text.clone(), framing, backlog })
-    }
-
-    pub fn name(&self) -> Name {
-        let Self { id, framing, backlog, .. } = *self;
-        Name { text: self.name.clone(), binding: Binding::Listener { id, framing, backlog } }
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Listeners {

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use super::Listener;
 use super::sign_ins::SignIns;
 use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, NodeId, ProcessId};
+use crate::stream::Listener;
 use crate::time::Time;
 use crate::timing::LEAD_LIFE;
 use crate::vec_map::VecMap;

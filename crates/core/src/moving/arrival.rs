@@ -2,8 +2,8 @@
 
 use std::mem::replace;
 
-use super::cargo::{Cargo, Unsettled};
-use super::{Doubt, Winner, is_hopeless, is_silent, is_urgent, seems_dead, stop_expecting};
+use super::cargo::Unsettled;
+use super::doubt::{Doubt, Winner, is_hopeless, is_silent, is_urgent, seems_dead, stop_expecting};
 use crate::arbiter::Answer;
 use crate::budget::{Account, Held};
 use crate::call::MoveRefusal;
@@ -118,9 +118,7 @@ impl Arrival {
                 cx.effects.push(Effect::Restore { id: self.id, process: self.process, state });
             }
             (Phase::Ready, ToTarget::State(_)) => self.send(cx, ToSource::Ready),
-            (Phase::Ready, ToTarget::Seal(seal))
-                if seal.ticket == self.ticket && seal.cargo.is_sound() =>
-            {
+            (Phase::Ready, ToTarget::Seal(seal)) if seal.ticket == self.ticket => {
                 // So that the loss of one is known here no later than elsewhere.
                 seal.cargo.nodes().for_each(|node| cx.watch(node));
                 seal.cargo

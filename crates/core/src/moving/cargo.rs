@@ -1,27 +1,16 @@
-//! All of a process that the node itself holds, sealed for a move: one piece, so that no move can
-//! take some of its references and leave others.
+//! Seals all of a process that its node holds, hands it on, and installs it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use crate::call::Direction;
-use crate::context::{Context, Custody, Event, Parting};
-use crate::endpoints::{Description, Endpoints};
+use crate::context::{Context, Event, Parting};
+use crate::endpoints::Endpoints;
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
-use crate::inbox::SealedInbox;
-use crate::listener::Listener;
-use crate::process::{Process, Processes};
-use crate::reference::{Reference, Tether};
-use crate::wire::{Parcel, Successor, ToInbox, ToReference};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Cargo {
-    process: Process,
-    /// In the order of their identifiers.
-    pub references: Vec<Reference>,
-    pub inboxes: Vec<SealedInbox>,
-}
+use crate::process::Processes;
+use crate::process_record::Description;
+use crate::reference::Reference;
+use crate::stream::{Custody, Listener, Parcel, Successor};
+use crate::wire::{Cargo, Message, SealedReference, ToInbox, ToReference};
 
 /// What the target of a move waits for before it reports.
 pub(super) struct Unsettled {
@@ -69,38 +58,38 @@ impl Cargo {
             if reference.direction() == Direction::Read {
                 cargo.inboxes.extend(inboxes.seal(cx, reference.tether.inbox, reference.tether.id));
             }
-            cargo.references.push(reference);
+            cargo.references.push(reference.seal());
         }
         // Inboxes elsewhere are told only if the move is slow, since the attach from the target says it all.
-        cargo.references.iter().for_each(|it| inboxes.detach(cx, it.tether.inbox, it.tether.id));
+        cargo.references.iter().for_each(|it| inboxes.detach(cx, it.inbox, it.party.reference));
         Some(cargo)
     }
 
     /// Whether the reference is part of it, if only in a message.
     pub(super) fn has(&self, id: ReferenceId) -> bool {
-        self.references.binary_search_by_key(&id, |reference| reference.tether.id).is_ok()
+        self.references.binary_search_by_key(&id, |it| it.party.reference).is_ok()
             || self.inboxes.iter().any(|inbox| inbox.ledger.carries(id))
     }
 
     /// The nodes of the other ends.
     pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        let holders = self.references.iter().filter_map(|reference| reference.tether.holder());
+        let holders = self.references.iter().filter_map(SealedReference::holder);
         let seats = self.inboxes.iter().flat_map(|inbox| inbox.ledger.seats.values());
         holders.chain(seats.map(|seat| seat.node))
     }
 
-    /// The references whose inboxes do not travel with them.
-    pub(super) fn tethers_left_behind(&self) -> impl Iterator<Item = &Tether> {
+    /// The references that have not ended, and whose inboxes do not travel with them.
+    pub(super) fn leaving_seats(&self) -> impl Iterator<Item = &SealedReference> {
         let travelling: BTreeSet<_> = self.inboxes.iter().map(|inbox| inbox.id).collect();
-        let tethers = self.references.iter().map(|reference| &reference.tether);
-        tethers.filter(move |tether| !travelling.contains(&tether.inbox))
+        let live = self.references.iter().filter(|reference| reference.ending.is_none());
+        live.filter(move |reference| !travelling.contains(&reference.inbox))
     }
 
     /// On the source, at the commit: leaves word of where each part has gone.
     pub(super) fn hand_on(&self, cx: &mut Context, endpoints: &mut Endpoints, target: NodeId) {
-        for tether in self.tethers_left_behind() {
-            let successor = Successor { node: target, keeper: tether.epoch().keeper };
-            endpoints.references.forward(tether, successor);
+        for &SealedReference { inbox, party, hint, .. } in self.leaving_seats() {
+            let successor = Successor { node: target, keeper: party.epoch.keeper };
+            endpoints.references.forward(inbox, party, hint, successor);
         }
         for inbox in &self.inboxes {
             let address = inbox.address.next_epoch(target);
@@ -122,7 +111,9 @@ impl Cargo {
 
     /// On a source that has lost its target and has no verdict: tells the other ends not to wait.
     pub(super) fn forsake(&self, cx: &mut Context) {
-        self.tethers_left_behind().for_each(|tether| tether.send(cx, ToInbox::Gone));
+        for &SealedReference { inbox, party, hint, .. } in self.leaving_seats() {
+            cx.send(hint.node, Message::ToInbox { inbox, from: party, body: ToInbox::Gone });
+        }
         for inbox in &self.inboxes {
             inbox.tell_writers(cx, ToReference::Gone);
             inbox.tell_custody(cx, |parcel| parcel.listener().is_none(), Custody::Lost);
@@ -140,11 +131,11 @@ impl Cargo {
     ) -> Unsettled {
         let Endpoints { references, inboxes, listeners, .. } = &mut processes.endpoints;
         self.listeners().for_each(|listener| listeners.share(cx, listener.clone()));
-        let live = self.references.iter().filter(|reference| reference.tether.ending().is_none());
+        let live = self.references.iter().filter(|reference| reference.ending.is_none());
         let unsettled = Unsettled {
-            references: live.clone().map(|reference| reference.tether.id).collect(),
+            references: live.clone().map(|reference| reference.party.reference).collect(),
             travelled: self.inboxes.iter().map(|inbox| inbox.id).collect(),
-            touched: live.map(|reference| reference.tether.inbox).collect(),
+            touched: live.map(|reference| reference.inbox).collect(),
             all_attached: true,
         };
         let addresses: BTreeMap<_, _> = self
@@ -153,21 +144,11 @@ impl Cargo {
             .map(|inbox| (inbox.id, inboxes.install(cx, source, inbox, announce)))
             .collect();
         for mut reference in self.references {
-            reference.tether.arrive(addresses.get(&reference.tether.inbox).copied());
-            references.insert(cx, reference);
+            reference.hint = addresses.get(&reference.inbox).copied().unwrap_or(reference.hint);
+            references.insert(cx, Reference::unseal(reference, id));
         }
         processes.install(cx, id, self.process);
         unsettled
-    }
-
-    pub fn bytes(&self) -> u64 {
-        let inboxes = self.inboxes.iter().map(|inbox| inbox.ledger.bytes());
-        self.references.iter().map(Reference::bytes).chain(inboxes).fold(0, u64::saturating_add)
-    }
-
-    pub(super) fn is_sound(&self) -> bool {
-        self.references.iter().all(Reference::is_sound)
-            && self.references.is_sorted_by_key(|reference| reference.tether.id)
     }
 
     pub(super) fn inbox_ids(&self) -> Vec<InboxId> {
@@ -182,7 +163,7 @@ impl Cargo {
 
     fn listeners(&self) -> impl Iterator<Item = &Listener> {
         let passed =
-            self.references.iter().flat_map(Reference::parcels).filter_map(Parcel::listener);
+            self.references.iter().flat_map(SealedReference::parcels).filter_map(Parcel::listener);
         self.process.descriptors.values().filter_map(Description::listener).chain(passed)
     }
 }

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::cargo::Cargo;
-use super::{Doubt, Winner, is_hopeless, is_silent, is_urgent, seems_dead, stop_expecting};
+use super::doubt::{Doubt, Winner, is_hopeless, is_silent, is_urgent, seems_dead, stop_expecting};
 use crate::arbiter::{Answer, Question};
 use crate::budget::Account;
 use crate::call::{MoveOutcome, MoveRefusal};
@@ -372,8 +371,8 @@ impl Departure {
     }
 
     fn forward(&self, cx: &mut Context, processes: &mut Processes) {
-        for tether in self.cargo().into_iter().flat_map(Cargo::tethers_left_behind) {
-            processes.endpoints.references.tell_forward(cx, tether);
+        for reference in self.cargo().into_iter().flat_map(Cargo::leaving_seats) {
+            processes.endpoints.references.tell_forward(cx, reference.party);
         }
     }
 
@@ -421,8 +420,8 @@ impl Departure {
     /// `attached` is what the target reported, if it did.
     fn settle(&mut self, cx: &mut Context, processes: &mut Processes, attached: Option<bool>) {
         if attached == Some(true) {
-            let tethers = self.cargo().into_iter().flat_map(Cargo::tethers_left_behind);
-            tethers.for_each(|tether| processes.endpoints.references.drop_forward(tether));
+            let references = self.cargo().into_iter().flat_map(Cargo::leaving_seats);
+            references.for_each(|it| processes.endpoints.references.drop_forward(it.party));
         } else {
             self.forward(cx, processes);
         }

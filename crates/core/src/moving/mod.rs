@@ -5,27 +5,27 @@
 mod arrival;
 mod cargo;
 mod departure;
+mod doubt;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 
 use self::arrival::Arrival;
-pub(crate) use self::cargo::Cargo;
 use self::departure::Departure;
-use crate::arbiter::{Answer, Era, Query, Question};
+use self::doubt::Winner;
+use crate::arbiter::{Answer, Era};
 use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
-use crate::context::{Asker, Context};
-use crate::driver::{Effect, MoveStep};
-use crate::id::{InboxId, MoveId, NodeId, ProcessId, ReferenceId};
+use crate::context::Context;
+use crate::driver::Effect;
+use crate::id::{MoveId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::roster::Duty;
 use crate::time::Time;
-use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, SOURCE_DOUBT, URGENT_SILENCE};
-use crate::wire::{Message, Seal, ToSource, ToTarget};
+use crate::timing::DOUBT_MAX;
+use crate::wire::{Cargo, Message, ToSource, ToTarget};
 
 const MOVES_MAX: usize = 10_000;
 
@@ -43,87 +43,6 @@ pub(crate) struct Moves {
     superseded: BTreeMap<NodeId, Time>,
     /// Those of them that left here, with their targets. One that gave way waits for our word alone.
     unconfirmed: BTreeMap<MoveId, NodeId>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Winner {
-    Source,
-    Target,
-}
-
-/// One side's question to the arbiter.
-struct Doubt {
-    since: Time,
-    /// The question is in flight, or has had an answer that will not change.
-    asked: bool,
-    /// Only the other side can end the doubt now.
-    futile: bool,
-    said: Time,
-    /// The other side is lost, and the process's peers have been told not to wait.
-    forsaken: bool,
-}
-
-/// Nobody will ever say who has the process, so there is nothing to wait for.
-fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: bool) -> bool {
-    waited >= DOUBT_MAX || (other_dead && doubt.is_some_and(|doubt| doubt.futile))
-}
-
-/// Keeps heartbeats going with the other node of a move, and says whether it has been silent for
-/// too long. That is soon if it seems to have crashed or the move is `urgent`, but for the `handicap`.
-fn is_silent(cx: &mut Context, node: NodeId, handicap: Duration, urgent: bool) -> bool {
-    cx.tick_soon();
-    let silence = cx.heartbeat(node, FAST_TICK);
-    match urgent || silence.is_a_crash() {
-        true => silence.length >= URGENT_SILENCE + handicap,
-        false => silence.exceeds(SOURCE_DOUBT + handicap),
-    }
-}
-
-/// Whether the node is suspected, and does not answer either.
-fn seems_dead(cx: &mut Context, node: NodeId) -> bool {
-    cx.suspects(node) && is_silent(cx, node, Duration::ZERO, false)
-}
-
-/// Whether news of a loss is waiting for the sealed process, or may soon be.
-fn is_urgent(cx: &Context, seal: &Seal) -> bool {
-    seal.urgent || seal.cargo.nodes().any(|node| cx.suspects(node))
-}
-
-fn stop_expecting(cx: &mut Context, processes: &mut Processes, inboxes: Vec<InboxId>) {
-    inboxes.into_iter().for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox));
-}
-
-impl Doubt {
-    fn new(cx: &mut Context, id: MoveId, process: ProcessId) -> Self {
-        cx.mark(if id.0.birth == cx.id { Mark::SourceAsked } else { Mark::TargetAsked });
-        cx.effects.push(Effect::MoveStep { id, process, step: MoveStep::Asked });
-        cx.tick_soon();
-        Self { since: cx.now, asked: false, futile: false, said: Time::LONG_AGO, forsaken: false }
-    }
-
-    /// Asks until there is an answer. Returns whether the other side is due another word.
-    fn pursue(&mut self, cx: &mut Context, id: MoveId, question: Question) -> bool {
-        if !std::mem::replace(&mut self.asked, true) {
-            cx.ask(Asker::Move(id), Query::Propose(question));
-        }
-        let due = cx.now.since(self.said) >= RETRY;
-        if due {
-            self.said = cx.now;
-        }
-        due
-    }
-
-    fn on_answer(&mut self, cx: &mut Context, answer: &Answer) -> Option<NodeId> {
-        match answer {
-            Answer::Verdict(winner) => return Some(*winner),
-            Answer::Refused => {
-                cx.mark(Mark::QuestionRefused);
-                self.futile = true;
-            }
-            _ => self.asked = false,
-        }
-        None
-    }
 }
 
 impl Moves {

@@ -1,19 +1,21 @@
 //! Starts, expires and completes the calls of one process.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 
-use super::record::{Exit, Hold, Parked, Pending, Process, Task, can_expire};
-use super::{Shared, opening};
+use super::resolved::Resolved;
 use crate::budget::{Account, Held};
 use crate::call::*;
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
-use crate::endpoints::{Description, Endpoints};
+use crate::endpoints::Endpoints;
 use crate::id::{ProcessId, ReferenceId};
-use crate::inbox::Ledger;
+use crate::ledger::Ledger;
 use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
+use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, Task, can_expire};
+use crate::stream::{Item, Parcel, Want};
 use crate::time::Time;
-use crate::wire::{Item, Parcel, Want};
 
 /// One process, with all that its calls can touch.
 pub(super) struct Calls<'a> {
@@ -22,6 +24,16 @@ pub(super) struct Calls<'a> {
     pub shared: &'a mut Shared,
     pub endpoints: &'a mut Endpoints,
     pub cx: &'a mut Context,
+}
+
+/// What the calls of all processes have in common.
+#[derive(Default)]
+pub(super) struct Shared {
+    pub deadlines: BTreeSet<(Time, Caller)>,
+    /// Openings that are to be looked at again, and when.
+    pub retries: BTreeMap<Caller, Time>,
+    pub resolved: Resolved,
+    pub newborn: Vec<(ProcessId, Process)>,
 }
 
 /// How a call stands once it has been started.
@@ -95,7 +107,7 @@ impl Calls<'_> {
                 None if self.process.hold != Hold::Free => {}
                 None => self.endpoints.listeners.accept(self.cx, listener, self.caller(call)),
             },
-            Task::Opening(_) => opening::pursue(self, call),
+            Task::Opening(_) => self.pursue_opening(call),
         }
     }
 
@@ -131,7 +143,7 @@ impl Calls<'_> {
                 pending.expiry.get_or_insert(Box::new(error));
             }
             Task::Accept(..) | Task::Wait(_) => self.complete(call, Err(error)),
-            Task::Opening(_) => opening::expire(self, call, error),
+            Task::Opening(_) => self.expire_opening(call, error),
             Task::Closing { .. } | Task::Duplicating(_) => {}
         }
     }
@@ -303,7 +315,7 @@ impl Calls<'_> {
             | Request::BindDatagram { .. }
             | Request::Listen { .. }
             | Request::JoinListener { .. }
-            | Request::Connect { .. } => opening::start(self.cx.now, request),
+            | Request::Connect { .. } => self.start_opening(request),
         }
     }
 
@@ -469,7 +481,7 @@ impl Calls<'_> {
         for other in self.calls_where(|task| {
             matches!(task, Task::Wait(_) | Task::Opening(_) | Task::Duplicating(_))
         }) {
-            opening::abandon(self, other);
+            self.abandon_opening(other);
             self.complete(other, Err(CallError::Cancelled));
         }
         self.close(call, &self.process.descriptors.keys())

@@ -2,26 +2,24 @@
 
 mod calls;
 mod opening;
-mod record;
+mod resolved;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use bytes::Bytes;
 
-use self::calls::Calls;
-pub(crate) use self::record::Process;
-use self::record::{Hold, Parked, Pending, Stage, Task};
+use self::calls::{Calls, Shared};
 use crate::arbiter::{Answer, Name, QueryId};
 use crate::budget::{Account, Held};
 use crate::call::{Call, CallError, CallId, Direction, Framing, Opened, Reply};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
-use crate::endpoints::{Description, Endpoints};
+use crate::endpoints::Endpoints;
 use crate::id::{InboxId, ProcessId, Table};
+use crate::process_record::{Description, Hold, Parked, Pending, Process, Stage, Task};
+use crate::stream::Parcel;
 use crate::time::Time;
 use crate::view::ProcessView;
-use crate::wire::Parcel;
 
 /// The processes of a node, and the endpoints that they hold.
 #[derive(Default)]
@@ -29,16 +27,6 @@ pub(crate) struct Processes {
     pub endpoints: Endpoints,
     processes: Table<ProcessId, Box<Process>>,
     shared: Shared,
-}
-
-/// What the calls of all processes have in common.
-#[derive(Default)]
-struct Shared {
-    deadlines: BTreeSet<(Time, Caller)>,
-    /// Openings that are to be looked at again, and when.
-    retries: BTreeMap<Caller, Time>,
-    resolved: opening::Resolved,
-    newborn: Vec<(ProcessId, Process)>,
 }
 
 impl Processes {
@@ -184,7 +172,7 @@ impl Processes {
         }
         let due: Vec<_> = self.shared.retries.extract_if(.., |_, time| *time <= cx.now).collect();
         for (caller, _) in due {
-            self.with(cx, caller.process, |calls| opening::pursue(calls, caller.call));
+            self.with(cx, caller.process, |calls| calls.pursue_opening(caller.call));
         }
     }
 

@@ -1,82 +1,77 @@
 //! The calls that start from a name: they ask the arbiter, and then make, join or connect.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::calls::{Calls, Started};
-use super::record::{Hold, Opening, Stage, Task};
 use crate::arbiter::{Answer, Binding, Name, Query, QueryId};
 use crate::call::{CallError, CallId, Descriptor, Direction, Framing, Reply, Request};
 use crate::context::Asker;
-use crate::endpoints::{Description, Endpoints};
+use crate::endpoints::Endpoints;
 use crate::id::{InboxId, NodeId};
-use crate::inbox::Ledger;
+use crate::ledger::Ledger;
 use crate::limits::NAME_BYTES_MAX;
-use crate::listener::Listener;
+use crate::process_record::{Description, Hold, Opening, Stage, Task};
 use crate::reference::{Reference, Tether};
-use crate::time::Time;
+use crate::stream::{Address, Keeper, Listener};
 use crate::timing::*;
-use crate::wire::{Address, Keeper};
 
-/// The listeners that names were last found to stand for, so that connecting needs no arbiter.
-#[derive(Default)]
-pub(super) struct Resolved(BTreeMap<String, Remembered>);
-
-struct Remembered {
-    listener: Listener,
-    used: Time,
-    /// From then on, only to be used if the arbiter does not answer.
-    outdated: Option<Time>,
-}
-
-impl Resolved {
-    pub fn sweep(&mut self, now: Time) {
-        self.0.retain(|_, known| now.since(known.used) < CACHE_LIFE);
-    }
-
-    pub fn doubt_all(&mut self, now: Time) {
-        self.0.values_mut().for_each(|known| known.outdated = Some(now + NAME_DOUBT));
-    }
-
-    fn get(&mut self, now: Time, name: &str, even_outdated: bool) -> Option<Listener> {
-        let known = self.0.get_mut(name)?;
-        known.used = now;
-        (even_outdated || known.outdated.is_none_or(|from| now < from))
-            .then(|| known.listener.clone())
-    }
-}
-
-pub(super) fn start(now: Time, request: Request) -> Result<Started, CallError> {
-    if !(1..=NAME_BYTES_MAX).contains(&name_of(&request).len()) {
-        return Err(CallError::Invalid(format!("a name has 1 to {NAME_BYTES_MAX} bytes")));
-    }
-    Ok(Started::Pending(Task::Opening(Box::new(Opening {
-        request,
-        stage: Stage::Due(now),
-        started: now,
-        unanswered: false,
-        known: None,
-        strays: Vec::new(),
-    }))))
-}
-
-pub(super) fn pursue(calls: &mut Calls, call: CallId) {
-    let Some(Opening { request, stage, .. }) = opening(calls, call).cloned() else { return };
-    match stage {
-        Stage::Due(time) if time > calls.cx.now => {
-            _ = calls.shared.retries.insert(calls.caller(call), time)
+impl Calls<'_> {
+    pub(super) fn start_opening(&self, request: Request) -> Result<Started, CallError> {
+        if !(1..=NAME_BYTES_MAX).contains(&name_of(&request).len()) {
+            return Err(CallError::Invalid(format!("a name has 1 to {NAME_BYTES_MAX} bytes")));
         }
-        Stage::Due(_) if calls.process.hold == Hold::Free => ask(calls, call, &request),
-        Stage::Joining(descriptor)
-            if matches!(request, Request::Listen { .. } | Request::JoinListener { .. }) =>
-        {
-            confirm_share(calls, call, descriptor)
+        Ok(Started::Pending(Task::Opening(Box::new(Opening {
+            request,
+            stage: Stage::Due(self.cx.now),
+            started: self.cx.now,
+            unanswered: false,
+            known: None,
+            strays: Vec::new(),
+        }))))
+    }
+
+    pub(super) fn pursue_opening(&mut self, call: CallId) {
+        let Some(Opening { request, stage, .. }) = opening(self, call).cloned() else { return };
+        match stage {
+            Stage::Due(time) if time > self.cx.now => {
+                _ = self.shared.retries.insert(self.caller(call), time)
+            }
+            Stage::Due(_) if self.process.hold == Hold::Free => ask(self, call, &request),
+            Stage::Joining(descriptor)
+                if matches!(request, Request::Listen { .. } | Request::JoinListener { .. }) =>
+            {
+                confirm_share(self, call, descriptor)
+            }
+            Stage::Joining(descriptor) if self.is_seated(descriptor) => {
+                on_joined(self, call, &request, descriptor)
+            }
+            Stage::Joining(descriptor) => watch_join(self, call, descriptor),
+            _ => {}
         }
-        Stage::Joining(descriptor) if calls.is_seated(descriptor) => {
-            on_joined(calls, call, &request, descriptor)
+    }
+
+    pub(super) fn expire_opening(&mut self, call: CallId, error: CallError) {
+        match opening(self, call).map(|opening| (&opening.request, opening.stage)) {
+            // It may have a seat by now. If it turns out to have none, it does not start again.
+            Some((Request::Connect { .. }, Stage::Joining(_))) => {
+                if let Some(pending) = self.process.calls.get_mut(call) {
+                    pending.expiry.get_or_insert(Box::new(error));
+                }
+            }
+            Some((Request::Connect { .. }, _)) => {
+                withdraw(self, call);
+                self.complete(call, Err(error));
+            }
+            _ => {}
         }
-        Stage::Joining(descriptor) => watch_join(calls, call, descriptor),
-        _ => {}
+    }
+
+    /// Gives an opening up for good. The process never got its descriptor, so nobody hears how that ends.
+    pub(super) fn abandon_opening(&mut self, call: CallId) {
+        withdraw(self, call);
+        if let Some(Stage::Joining(descriptor)) = opening(self, call).map(|opening| opening.stage) {
+            discard(self, descriptor);
+        }
     }
 }
 
@@ -98,7 +93,7 @@ pub(super) fn on_answer(
     let (binding, keeper) = match answer {
         Answer::Bound { binding, keeper } => (binding, keeper),
         Answer::Unbound => {
-            calls.shared.resolved.0.remove(&text);
+            calls.shared.resolved.remove(&text);
             return calls.complete(call, Err(CallError::NoSuchName(text)));
         }
         _ => {
@@ -150,9 +145,7 @@ pub(super) fn on_answer(
             join(calls, call, inbox, keeper, Direction::Write)
         }
         (Request::Connect { .. }, _, Some(listener)) => {
-            let known =
-                Remembered { listener: listener.clone(), used: calls.cx.now, outdated: None };
-            calls.shared.resolved.0.insert(name.text, known);
+            calls.shared.resolved.insert(calls.cx.now, name.text, listener.clone());
             connect(calls, call, listener, false);
         }
         _ => calls.complete(call, Err(CallError::WrongKind(name.text))),
@@ -164,7 +157,7 @@ pub(super) fn on_refused(calls: &mut Calls, call: CallId, doubtful: bool) {
     if doubtful {
         return query(calls, call, name, None);
     }
-    calls.shared.resolved.0.remove(&name);
+    calls.shared.resolved.remove(&name);
     calls.complete(call, Err(CallError::ConnectionRefused));
 }
 
@@ -172,22 +165,6 @@ pub(super) fn on_refused(calls: &mut Calls, call: CallId, doubtful: bool) {
 pub(super) fn is_in_doubt(calls: &mut Calls, call: CallId) -> bool {
     matches!(opening(calls, call).map(|opening| opening.stage), Some(Stage::Connecting(listener))
         if calls.endpoints.listeners.is_in_doubt(listener, calls.caller(call)))
-}
-
-pub(super) fn expire(calls: &mut Calls, call: CallId, error: CallError) {
-    match opening(calls, call).map(|opening| (&opening.request, opening.stage)) {
-        // It may have a seat by now. If it turns out to have none, it does not start again.
-        Some((Request::Connect { .. }, Stage::Joining(_))) => {
-            if let Some(pending) = calls.process.calls.get_mut(call) {
-                pending.expiry.get_or_insert(Box::new(error));
-            }
-        }
-        Some((Request::Connect { .. }, _)) => {
-            withdraw(calls, call);
-            calls.complete(call, Err(error));
-        }
-        _ => {}
-    }
 }
 
 /// Takes a connection out of its backlog. It starts over when next pursued.
@@ -198,14 +175,6 @@ pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
     {
         (opening.stage, opening.started) = (Stage::Due(now), now);
         calls.endpoints.listeners.withdraw_connect(listener, caller);
-    }
-}
-
-/// Gives an opening up for good. The process never got its descriptor, so nobody hears how that ends.
-pub(super) fn abandon(calls: &mut Calls, call: CallId) {
-    withdraw(calls, call);
-    if let Some(Stage::Joining(descriptor)) = opening(calls, call).map(|opening| opening.stage) {
-        discard(calls, descriptor);
     }
 }
 
@@ -360,7 +329,7 @@ fn retry(calls: &mut Calls, call: CallId, patience: Duration, error: CallError) 
 fn advance(calls: &mut Calls, call: CallId, stage: Stage) {
     if let Some(opening) = opening(calls, call) {
         opening.stage = stage;
-        pursue(calls, call);
+        calls.pursue_opening(call);
     }
 }
 

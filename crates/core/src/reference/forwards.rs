@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::wire::{Address, Epoch, Message, Party, Successor, ToInbox, ToReference};
+use crate::stream::{Address, Epoch, Party, Successor};
+use crate::wire::{Message, ToInbox, ToReference};
 
 #[derive(Default)]
 pub(super) struct Forwards(BTreeMap<ReferenceId, Forward>);

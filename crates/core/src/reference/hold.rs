@@ -1,7 +1,5 @@
 //! One hold on one end of an inbox: a tether, and an outbox or an intake.
 
-use serde::{Deserialize, Serialize};
-
 use super::intake::Intake;
 use super::outbox::{Line, Outbox};
 use super::tether::Tether;
@@ -10,11 +8,10 @@ use crate::call::{CallError, CallId, Direction, Interest, Reply, Status};
 use crate::context::Context;
 use crate::id::{NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
-use crate::wire::{
-    Address, Ending, Epoch, Item, Keeper, Losses, Parcel, ToInbox, ToReference, Want,
-};
+use crate::stream::{Address, Ending, Epoch, Item, Keeper, Losses, Parcel, Want};
+use crate::wire::{SealedReference, SealedSide, ToInbox, ToReference};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct Reference {
     pub tether: Tether,
     /// None inside a message, and once closed while its last writes wait to be read.
@@ -27,7 +24,7 @@ pub(crate) struct Reference {
     watched: u8,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) enum Side {
     Writer(Outbox),
     Reader(Intake),
@@ -77,11 +74,32 @@ impl Reference {
         self.outbox().into_iter().flat_map(Outbox::parcels)
     }
 
-    pub fn is_sound(&self) -> bool {
-        match &self.side {
-            Side::Writer(outbox) => outbox.is_sound(),
-            Side::Reader(intake) => intake.is_sound(),
+    pub fn seal(self) -> SealedReference {
+        let Self { tether, account, side, watched, .. } = self;
+        let side = match side {
+            Side::Writer(outbox) => SealedSide::Writer(outbox.seal()),
+            Side::Reader(intake) => SealedSide::Reader(intake.seal()),
+        };
+        SealedReference {
+            inbox: tether.inbox,
+            party: tether.party(),
+            hint: tether.hint(),
+            ending: tether.ending(),
+            registered: tether.registered(),
+            account,
+            watched,
+            side,
         }
+    }
+
+    pub fn unseal(sealed: SealedReference, owner: ProcessId) -> Self {
+        let tether = Tether::unseal(&sealed);
+        let SealedReference { account, watched, side, .. } = sealed;
+        let side = match side {
+            SealedSide::Writer(outbox) => Side::Writer(Outbox::unseal(outbox)),
+            SealedSide::Reader(intake) => Side::Reader(Intake::unseal(intake)),
+        };
+        Self { tether, owner: Some(owner), account, escorts: None, side, watched }
     }
 
     pub fn has_calls(&self) -> bool {

@@ -3,14 +3,13 @@
 //! A claim is made only for a read in progress, and a read with an open claim cannot time out. So no
 //! byte is ever here without a caller to take it.
 
-use serde::{Deserialize, Serialize};
-
 use super::outbox::Line;
 use crate::call::{CallError, CallId, Reply};
 use crate::context::Event;
-use crate::wire::{Grant, Losses, ToInbox, Want};
+use crate::stream::{Grant, Losses, Want};
+use crate::wire::{Progress, Read, SealedIntake, ToInbox};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub(crate) struct Intake {
     reads: Vec<Read>,
     /// How many claims have been granted. Only a grant uses up a number, so a claim that is repeated
@@ -26,28 +25,11 @@ pub(crate) struct Intake {
     /// The process is stopped for a move, so bytes are better left in the inbox.
     paused: bool,
     losses: Losses,
-    stream: Stream,
+    progress: Progress,
     closing: Option<Closing>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Read {
-    call: CallId,
-    want: Want,
-    /// The call has run out of time, and fails with this if its claim is turned down.
-    expiry: Option<Box<CallError>>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Stream {
-    #[default]
-    Open,
-    /// Over, with a loss that no read has returned yet.
-    CutShort,
-    Finished,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 struct Closing {
     call: Option<CallId>,
     sent: bool,
@@ -67,7 +49,7 @@ impl Intake {
     }
 
     pub fn is_at_end(&self) -> bool {
-        self.stream != Stream::Open
+        self.progress != Progress::Open
     }
 
     pub fn is_readable(&self) -> bool {
@@ -197,8 +179,9 @@ impl Intake {
     pub fn on_finished(&mut self, losses: Losses) {
         self.on_notice(losses);
         self.claiming = false;
-        if self.stream == Stream::Open {
-            self.stream = if self.losses.writers > 0 { Stream::CutShort } else { Stream::Finished };
+        if self.progress == Progress::Open {
+            self.progress =
+                if self.losses.writers > 0 { Progress::CutShort } else { Progress::Finished };
         }
     }
 
@@ -213,7 +196,7 @@ impl Intake {
         self.answer_at_end(line);
         for read in self.reads.drain(..) {
             // A recovery that fails so is as final as a read that does.
-            self.stream = Stream::Open;
+            self.progress = Progress::Open;
             line.finish(Some(read.call), Err(CallError::Lost));
         }
         if let Some(closing) = &mut self.closing {
@@ -221,9 +204,18 @@ impl Intake {
         }
     }
 
-    /// Whether what a peer sent as an intake can be worked with.
-    pub fn is_sound(&self) -> bool {
-        (self.has_calls() || !self.claiming) && self.granted < u64::MAX / 2
+    pub fn seal(self) -> SealedIntake {
+        let Self { reads, granted, claiming, readable, losses, progress, .. } = self;
+        let closing = self.closing.map(|closing| closing.call);
+        SealedIntake { reads, granted, claiming, readable, losses, progress, closing }
+    }
+
+    /// Its process is frozen, so it starts out paused.
+    pub fn unseal(sealed: SealedIntake) -> Self {
+        let SealedIntake { reads, granted, claiming, readable, losses, progress, closing } = sealed;
+        let closing = closing.map(|call| Closing { call, sent: false });
+        let paused = Self { paused: true, ..Self::default() };
+        Self { reads, granted, claiming, readable, losses, progress, closing, ..paused }
     }
 
     fn claim(&mut self, line: &mut Line) {
@@ -239,14 +231,14 @@ impl Intake {
 
     /// After the end of the stream, reads need the inbox no more.
     fn answer_at_end(&mut self, line: &mut Line) {
-        while self.stream != Stream::Open
+        while self.progress != Progress::Open
             && let Some(at) = self.reads.iter().position(|read| read.want != Want::SetAside)
         {
-            let result = match self.stream {
-                Stream::CutShort => Err(CallError::WriterLost),
+            let result = match self.progress {
+                Progress::CutShort => Err(CallError::WriterLost),
                 _ => Ok(Reply::End),
             };
-            self.stream = Stream::Finished;
+            self.progress = Progress::Finished;
             line.finish(Some(self.reads.remove(at).call), result);
         }
     }

@@ -16,9 +16,10 @@ use std::ops::RangeInclusive;
 use self::forwards::{Forward, Forwards};
 pub(crate) use self::{hold::Reference, tether::Tether};
 use crate::budget::Held;
-use crate::context::{Context, Custody};
+use crate::context::Context;
 use crate::id::{Id, InboxId, NodeId, ProcessId, ReferenceId, Table};
 use crate::marks::Mark;
+use crate::stream::{Address, Custody, Ending, Keeper, Parcel, Party, Passed, Successor};
 use crate::wire::*;
 
 #[derive(Default)]
@@ -169,21 +170,19 @@ impl References {
     }
 
     /// Remembers where a reference has gone, until its inbox knows.
-    pub fn forward(&mut self, tether: &Tether, successor: Successor) {
-        if tether.ending().is_none() {
-            let (inbox, hint, epoch) = (tether.inbox, tether.hint(), tether.epoch());
-            self.forwards.insert(tether.id, Forward { inbox, hint, epoch, successor, told: false });
-        }
+    pub fn forward(&mut self, inbox: InboxId, party: Party, hint: Address, successor: Successor) {
+        let forward = Forward { inbox, hint, epoch: party.epoch, successor, told: false };
+        self.forwards.insert(party.reference, forward);
     }
 
     /// Has the inbox told where the reference has gone.
-    pub fn tell_forward(&mut self, cx: &mut Context, tether: &Tether) {
-        self.forwards.tell(cx, tether.party());
+    pub fn tell_forward(&mut self, cx: &mut Context, party: Party) {
+        self.forwards.tell(cx, party);
     }
 
     /// The reference has attached from where it went.
-    pub fn drop_forward(&mut self, tether: &Tether) {
-        self.forwards.drop_settled(tether.party());
+    pub fn drop_forward(&mut self, party: Party) {
+        self.forwards.drop_settled(party);
     }
 
     /// Takes up a reference that has come in a message.
@@ -211,9 +210,11 @@ impl References {
         match custody {
             Custody::Begins => self.receive(cx, passed, keeper, None),
             Custody::Passes(successor) if kept => {
-                if let Some(Reference { tether, .. }) = self.remove(cx, id) {
-                    self.forward(&tether, successor);
-                    self.tell_forward(cx, &tether);
+                if let Some(Reference { tether, .. }) = self.remove(cx, id)
+                    && tether.ending().is_none()
+                {
+                    self.forward(tether.inbox, tether.party(), tether.hint(), successor);
+                    self.tell_forward(cx, tether.party());
                 }
             }
             Custody::Ends if kept => {

@@ -3,7 +3,7 @@
 use super::hold::{Reference, Side};
 use super::intake::Intake;
 use crate::call::Status;
-use crate::wire::Ending;
+use crate::stream::Ending;
 
 impl Reference {
     /// How many losses it knows of. A broken pipe is as much news as one.

@@ -6,19 +6,19 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::tether::Tether;
 use crate::budget::Account;
 use crate::call::{CallError, CallId, Reply};
-use crate::context::{Caller, Context, Custody, Event};
+use crate::context::{Caller, Context, Event};
 use crate::id::{ProcessId, ReferenceId};
 use crate::limits::OUTBOX_BYTES_MAX;
 use crate::marks::Mark;
+use crate::stream::{Address, Custody, Ending, Item, Keeper, Parcel, Successor};
 use crate::view::Blockage;
-use crate::wire::{Address, Ending, Item, Keeper, Parcel, Successor, ToInbox};
+use crate::wire::{FLIGHT_MAX, SealedOutbox, ToInbox, Write};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub(crate) struct Outbox {
     writes: VecDeque<Write>,
     /// How many writes have been dropped from the front, once read.
@@ -40,17 +40,6 @@ pub(crate) struct Outbox {
     /// The last write was refused, so those chained to it must be.
     refusing: bool,
     closing: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Write {
-    item: Item,
-    call: Option<CallId>,
-    /// The call has run out of time, and fails with this if the write is declined.
-    expiry: Option<Box<CallError>>,
-    /// How many references in its parcels have no seat yet.
-    unborn: u32,
-    redirects: u32,
 }
 
 /// The rest of the reference, for the duration of one step.
@@ -82,12 +71,9 @@ impl Outbox {
         self.bytes
     }
 
-    /// The writes of data that it still has.
-    pub fn writes(&self) -> impl Iterator<Item = &Bytes> {
-        self.writes.iter().filter_map(|write| match &write.item {
-            Item::Data { bytes, .. } => Some(bytes),
-            Item::Close => None,
-        })
+    /// The data of the writes that it still has.
+    pub fn data(&self) -> impl Iterator<Item = &Bytes> {
+        self.writes.iter().filter_map(|write| write.item.bytes())
     }
 
     /// The parcels for which the sender is still the keeper.
@@ -224,7 +210,8 @@ impl Outbox {
                 Item::Close => Reply::Done,
             };
             write.conclude(line, Ok(reply), Custody::Passes(carrier));
-            self.flight = self.flight.map(|flight| flight + 1).filter(|&flight| flight < 64);
+            self.flight =
+                self.flight.map(|flight| flight + 1).filter(|&flight| flight < FLIGHT_MAX);
         }
         self.saved = self.saved.max(saved);
         if self.sent < self.saved {
@@ -288,15 +275,19 @@ impl Outbox {
         *self = Self { closing: self.closing, ..Self::default() };
     }
 
-    /// Whether what a peer sent as an outbox can be worked with.
-    pub fn is_sound(&self) -> bool {
-        self.saved <= self.exposed
-            && self.exposed <= self.writes.len()
-            && self.dropped < u64::MAX / 2
-            && self.flight.is_none_or(|flight| flight < 64)
-            && self.bytes == self.cost_of(self.writes.len())
-            && (self.saved..=self.exposed).contains(&self.sent)
-            && self.sent_bytes == self.cost_of(self.sent)
+    pub fn seal(self) -> SealedOutbox {
+        let Self { writes, dropped, saved, exposed, flight, refusing, closing, .. } = self;
+        SealedOutbox { writes: writes.into(), dropped, saved, exposed, flight, refusing, closing }
+    }
+
+    pub fn unseal(sealed: SealedOutbox) -> Self {
+        let SealedOutbox { writes, dropped, saved, exposed, flight, refusing, closing } = sealed;
+        let (bytes, writes) = (writes.iter().map(|write| write.item.cost()).sum(), writes.into());
+        let unsent = Self::default();
+        let mut outbox =
+            Self { writes, dropped, saved, exposed, flight, refusing, closing, bytes, ..unsent };
+        outbox.rewind();
+        outbox
     }
 
     /// Takes back the first expired write that cannot have been appended, and all data after it.

@@ -6,14 +6,13 @@
 
 use std::mem::take;
 
-use serde::{Deserialize, Serialize};
-
 use crate::call::Direction;
 use crate::context::{Context, Event};
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::wire::{Address, Ending, Epoch, Keeper, Message, Party, ToInbox};
+use crate::stream::{Address, Ending, Epoch, Keeper, Party};
+use crate::wire::{Message, SealedReference, ToInbox};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct Tether {
     pub id: ReferenceId,
     pub inbox: InboxId,
@@ -23,19 +22,17 @@ pub(crate) struct Tether {
     /// Set until a named inbox has given the reference a seat.
     joining: Option<Direction>,
     /// The node that a joiner left for a hint before it had answered. It may yet give a seat.
-    #[serde(skip)]
     unanswered: Option<Box<Address>>,
     /// Its inbox is to be made by a node that may not have heard so yet, and only this one can tell it.
     pub premature: bool,
     /// An attach from this node was answered, so whoever has the inbox will ask here.
-    #[serde(skip)]
     findable: bool,
     registered: u64,
     /// Duplicates that have no seat yet, in the order of their numbers.
     children: Vec<ReferenceId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Bond {
     /// A duplicate that has no seat yet.
     Unborn,
@@ -214,10 +211,15 @@ impl Tether {
         cx.raise(Event::Lookup(self.inbox));
     }
 
-    /// `came_along` is the address of an inbox that moved too.
-    pub fn arrive(&mut self, came_along: Option<Address>) {
-        self.hint = came_along.unwrap_or(self.hint);
-        self.findable = false;
+    pub fn registered(&self) -> u64 {
+        self.registered
+    }
+
+    /// Of a reference that has come in a move. It has yet to attach from here.
+    pub fn unseal(sealed: &SealedReference) -> Self {
+        let Party { reference, epoch } = sealed.party;
+        let fresh = Self::new(reference, sealed.inbox, sealed.hint, epoch.keeper);
+        Self { epoch, registered: sealed.registered, ..fresh }.ended(sealed.ending)
     }
 
     fn register(&self, cx: &mut Context, at: usize, child: ReferenceId) {

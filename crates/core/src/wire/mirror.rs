@@ -2,9 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Address, Ticket};
-use crate::id::NodeId;
-use crate::inbox::{Command, Ledger, Order};
+use crate::id::{NodeId, ReferenceId};
+use crate::ledger::{Command, Ledger};
+use crate::stream::Address;
+
+/// Proves that a seal or a seed answers one particular reservation. Used once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket(pub u64);
+
+/// The writers that wait for room, in order, with the sizes of their writes.
+pub(crate) type Order = Vec<(ReferenceId, u64)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMirror {

@@ -1,20 +1,21 @@
 //! Everything that one node says to another, and its encoding.
 
+mod cargo;
 mod listener;
 mod mirror;
 mod moving;
 mod stream;
 
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{listener::*, mirror::*, moving::*, stream::*};
+pub(crate) use self::{cargo::*, listener::*, mirror::*, moving::*, stream::*};
 use crate::arbiter::Name;
 use crate::id::{Id, InboxId, ListenerId, MoveId};
-use crate::limits::FRAME_BYTES_MAX;
+use crate::stream::{Address, Party};
 
 /// The encoding is positional, so any change to a type in this module, to one that a move carries,
 /// or to the links' framing needs a new version. `cargo xtask protocol` sees to that for the types.
@@ -23,10 +24,6 @@ pub const PROTOCOL_VERSION: u32 = 23;
 /// What travels on a link.
 #[derive(Clone, Debug)]
 pub struct Frame(pub(crate) Message);
-
-/// Proves that a seal or a seed answers one particular reservation. Used once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Ticket(pub u64);
 
 /// No message holds a reading of its sender's clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,12 +85,13 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("{0} bytes follow the end of the message")]
     Trailing(usize),
+    #[error("the parts of a ledger or of a sealed process contradict each other")]
+    Inconsistent,
 }
 
 impl Frame {
     pub fn encode(&self, into: &mut Vec<u8>) {
-        // The size of a ledger may be a peer's word.
-        into.reserve(self.payload_bytes().min(FRAME_BYTES_MAX));
+        into.reserve(self.payload_bytes());
         encode(&self.0, into);
     }
 
@@ -105,8 +103,15 @@ impl Frame {
         window.passed
     }
 
+    /// The one place where a peer's state is validated. The core's assertions rely on it.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        decode(bytes).map(Self)
+        let message = decode(bytes)?;
+        let is_consistent = match &message {
+            Message::ToMirror { body: ToMirror::Seed(seed), .. } => seed.ledger.is_consistent(),
+            Message::ToTarget { body: ToTarget::Seal(seal), .. } => seal.cargo.is_consistent(),
+            _ => true,
+        };
+        is_consistent.then_some(Self(message)).ok_or(DecodeError::Inconsistent)
     }
 
     /// Frames of one lane must arrive in order. Lanes may collide.
@@ -138,7 +143,7 @@ impl Frame {
             Message::ToReference { body, .. } => body.kind(),
             Message::Offer { .. } => "offer",
             Message::ToMirror { body, .. } => body.kind(),
-            Message::ToHolder { body: ToHolder::Ticket { .. }, .. } => "mirror-ticket",
+            Message::ToHolder { body: ToHolder::Ticket, .. } => "mirror-ticket",
             Message::ToHolder { body: ToHolder::Fed(_), .. } => "fed",
             Message::ToHolder { body: ToHolder::Gone, .. } => "mirror-gone",
             Message::ToHolder { body: ToHolder::Idle, .. } => "mirror-idle",
@@ -174,7 +179,7 @@ struct Window<'a> {
     passed: usize,
 }
 
-impl Write for Window<'_> {
+impl io::Write for Window<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let within = |offset: usize| offset.saturating_sub(self.passed).min(bytes.len());
         self.into.extend(&bytes[within(self.part.start)..within(self.part.end)]);
@@ -187,7 +192,7 @@ impl Write for Window<'_> {
     }
 }
 
-fn encode(value: &impl Serialize, into: &mut impl Write) {
+fn encode(value: &impl Serialize, into: &mut impl io::Write) {
     postcard::to_io(value, into).expect("a vector takes any message");
 }
 

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Ticket;
+use super::cargo::Cargo;
+use super::mirror::Ticket;
 use crate::arbiter::Question;
 use crate::budget::Account;
 use crate::call::MoveRefusal;
 use crate::id::{NodeId, ProcessId};
-use crate::moving::Cargo;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToTarget {

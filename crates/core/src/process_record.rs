@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{Account, Held};
-use crate::call::{Call, CallError, CallId, Descriptor, Interest, Reply, Request};
-use crate::endpoints::Description;
+use crate::call::{Call, CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
 use crate::id::{ListenerId, ReferenceId};
+use crate::stream::Listener;
 use crate::time::Time;
 use crate::vec_map::VecMap;
 
@@ -14,24 +14,65 @@ pub(crate) struct Process {
     pub account: Account,
     pub descriptors: VecMap<Descriptor, Description>,
     next_descriptor: u64,
-    pub(super) calls: VecMap<CallId, Pending>,
-    pub(super) hold: Hold,
+    pub calls: VecMap<CallId, Pending>,
+    pub hold: Hold,
     /// Calls that are to be made once the move is over, on whichever node.
-    pub(super) parked: Vec<Parked>,
+    pub parked: Vec<Parked>,
     /// Completions that came after the state was saved.
-    pub(super) mailbox: Vec<(CallId, Result<Reply, CallError>)>,
-    pub(super) exit: Option<Box<Exit>>,
+    pub mailbox: Vec<(CallId, Result<Reply, CallError>)>,
+    pub exit: Option<Box<Exit>>,
+}
+
+/// What a descriptor stands for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Description {
+    Stream { reader: Option<ReferenceId>, writer: Option<ReferenceId> },
+    Listener(Box<Listener>),
+}
+
+impl Description {
+    pub fn of(halves: impl IntoIterator<Item = (Direction, ReferenceId)>) -> Self {
+        let (mut reader, mut writer) = (None, None);
+        for (direction, id) in halves {
+            *(if direction == Direction::Read { &mut reader } else { &mut writer }) = Some(id);
+        }
+        Self::Stream { reader, writer }
+    }
+
+    pub fn half(&self, direction: Direction) -> Option<ReferenceId> {
+        match (self, direction) {
+            (Self::Stream { reader, .. }, Direction::Read) => *reader,
+            (Self::Stream { writer, .. }, Direction::Write) => *writer,
+            (Self::Listener(_), _) => None,
+        }
+    }
+
+    pub fn take_half(&mut self, direction: Direction) -> Option<ReferenceId> {
+        match (self, direction) {
+            (Self::Stream { reader, .. }, Direction::Read) => reader.take(),
+            (Self::Stream { writer, .. }, Direction::Write) => writer.take(),
+            (Self::Listener(_), _) => None,
+        }
+    }
+
+    pub fn halves(&self) -> impl Iterator<Item = ReferenceId> + use<> {
+        [self.half(Direction::Read), self.half(Direction::Write)].into_iter().flatten()
+    }
+
+    pub fn listener(&self) -> Option<&Listener> {
+        if let Self::Listener(listener) = self { Some(listener) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Parked {
+pub(crate) struct Parked {
     pub call: Call,
     pub made: Time,
 }
 
 /// How far a move has got hold of the process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Hold {
+pub(crate) enum Hold {
     #[default]
     Free,
     /// It runs, but starts nothing that could not be sealed halfway.
@@ -40,13 +81,13 @@ pub(super) enum Hold {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Exit {
+pub(crate) struct Exit {
     pub call: CallId,
     pub error: Option<CallError>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Pending {
+pub(crate) struct Pending {
     pub task: Task,
     /// When it runs out of time, and whether it had none to begin with.
     pub deadline: Option<(Time, bool)>,
@@ -55,7 +96,7 @@ pub(super) struct Pending {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Task {
+pub(crate) enum Task {
     /// A read or a write.
     Transfer(ReferenceId),
     /// Waits for this many references.
@@ -72,20 +113,20 @@ pub(super) enum Task {
 
 /// A call that starts from a name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Opening {
+pub(crate) struct Opening {
     pub request: Request,
     pub stage: Stage,
     pub started: Time,
     /// The arbiter has failed to answer it, so the names there may be out of date.
     pub unanswered: bool,
     /// What a connection last found its name to stand for. Its next node may not be able to ask.
-    pub known: Option<crate::listener::Listener>,
+    pub known: Option<Listener>,
     /// What it proposed in the tries that went unanswered, and from where. Each may have taken effect.
     pub strays: Vec<(crate::arbiter::Binding, crate::id::NodeId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     /// It starts, or starts again, at this time.
     Due(Time),
     Asking(crate::arbiter::QueryId),
@@ -96,18 +137,18 @@ pub(super) enum Stage {
 }
 
 impl Process {
-    pub(super) fn of(account: Account) -> Self {
+    pub fn of(account: Account) -> Self {
         Self { account, ..Self::default() }
     }
 
-    pub(super) fn add(&mut self, description: Description) -> Descriptor {
+    pub fn add(&mut self, description: Description) -> Descriptor {
         let descriptor = Descriptor(self.next_descriptor);
         self.next_descriptor = self.next_descriptor.wrapping_add(1);
         self.descriptors.insert(descriptor, description);
         descriptor
     }
 
-    pub(super) fn description(&self, descriptor: Descriptor) -> Result<&Description, CallError> {
+    pub fn description(&self, descriptor: Descriptor) -> Result<&Description, CallError> {
         self.descriptors.get(descriptor).ok_or(CallError::BadDescriptor(descriptor))
     }
 
@@ -126,7 +167,7 @@ impl Process {
 
     /// Puts its calls' times on another clock. In a move they count from the seal, as if no time
     /// passed on the way: a call may run out of time late, but never early.
-    pub(super) fn rebase(&mut self, from: Time, to: Time) {
+    pub fn rebase(&mut self, from: Time, to: Time) {
         self.parked.iter_mut().for_each(|parked| parked.made = parked.made.rebased(from, to));
         for pending in self.calls.values_mut() {
             pending.deadline.iter_mut().for_each(|(time, _)| *time = time.rebased(from, to));
@@ -138,7 +179,7 @@ impl Process {
     }
 
     /// Calls are made in order, so once one is parked all are.
-    pub(super) fn must_park(&self, request: &Request) -> bool {
+    pub fn must_park(&self, request: &Request) -> bool {
         match self.hold {
             Hold::Free => false,
             Hold::Quieting => !self.parked.is_empty() || !is_sealable(request),
@@ -161,7 +202,7 @@ fn is_sealable(request: &Request) -> bool {
     }
 }
 
-pub(super) fn can_expire(request: &Request) -> bool {
+pub fn can_expire(request: &Request) -> bool {
     use Request::*;
     matches!(request, Read { .. } | Write { .. } | Accept(_) | Connect { .. } | Wait(_))
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::Direction;
 use crate::id::NodeId;
-use crate::wire::{Epoch, Grant, Keeper};
+use crate::stream::{Epoch, Grant, Keeper};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Seat {

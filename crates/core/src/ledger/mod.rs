@@ -2,21 +2,25 @@
 //!
 //! A holder and its mirrors apply the same commands in the same order, so they stay the same.
 
+mod seat;
+
 use std::collections::VecDeque;
 use std::mem::take;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::seat::{Reading, Role, Seat, Unconfirmed};
+pub(crate) use self::seat::{Presence, Seat, Writing};
+use self::seat::{Reading, Role, Unconfirmed};
 use crate::arbiter::{Binding, Name, Question};
 use crate::budget::Account;
 use crate::call::{Direction, Framing};
-use crate::context::Custody;
 use crate::id::{NodeId, ReferenceId};
 use crate::limits::{PARCEL_BYTES, SET_ASIDE_MAX, WRITE_OVERHEAD_BYTES};
+use crate::stream::{
+    Address, Custody, Ending, Grant, Item, Keeper, Losses, Parcel, Party, Successor, Want,
+};
 use crate::vec_map::VecMap;
-use crate::wire::{Address, Ending, Grant, Item, Keeper, Losses, Parcel, Party, Successor, Want};
 
 /// A join can be repeated after its sender has moved on and closed. This many are told apart.
 const DEPARTED_MAX: usize = 64;
@@ -156,6 +160,19 @@ impl Ledger {
 
     pub fn queued(&self) -> usize {
         self.queue.len()
+    }
+
+    /// Whether what a peer sent as a ledger adds up.
+    pub fn is_consistent(&self) -> bool {
+        let cost = |entry: &Entry| {
+            entry.bytes.len() as u64
+                + WRITE_OVERHEAD_BYTES
+                + entry.parcels.len() as u64 * PARCEL_BYTES
+        };
+        let queued: u64 = self.queue.iter().map(cost).sum();
+        let grants = self.unconfirmed().chain(self.rare.iter().flat_map(|rare| &rare.set_aside));
+        let granted: u64 = grants.map(|grant| grant.len() as u64).sum();
+        (self.queued_bytes, self.bytes) == (queued, queued + granted) && self.seats.is_sorted()
     }
 
     /// What is left of each write in the queue.
@@ -450,12 +467,16 @@ impl Ledger {
     }
 
     fn hold(&mut self, bytes: u64, queued: bool) {
-        self.bytes = self.bytes.saturating_add(bytes);
-        self.queued_bytes = self.queued_bytes.saturating_add(if queued { bytes } else { 0 });
+        self.bytes += bytes;
+        self.queued_bytes += if queued { bytes } else { 0 };
     }
 
     fn free(&mut self, bytes: u64, queued: bool) {
-        self.bytes = self.bytes.saturating_sub(bytes);
-        self.queued_bytes = self.queued_bytes.saturating_sub(if queued { bytes } else { 0 });
+        let queued = if queued { bytes } else { 0 };
+        assert!(
+            bytes <= self.bytes && queued <= self.queued_bytes,
+            "a ledger frees more than it holds"
+        );
+        (self.bytes, self.queued_bytes) = (self.bytes - bytes, self.queued_bytes - queued);
     }
 }

@@ -1,0 +1,94 @@
+//! What both sides of a move do when the other falls silent.
+
+use std::time::Duration;
+
+use crate::arbiter::{Answer, Query, Question};
+use crate::context::{Asker, Context};
+use crate::driver::{Effect, MoveStep};
+use crate::id::{InboxId, MoveId, NodeId, ProcessId};
+use crate::marks::Mark;
+use crate::process::Processes;
+use crate::time::Time;
+use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, SOURCE_DOUBT, URGENT_SILENCE};
+use crate::wire::Seal;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Winner {
+    Source,
+    Target,
+}
+
+/// One side's question to the arbiter.
+pub(super) struct Doubt {
+    pub since: Time,
+    /// The question is in flight, or has had an answer that will not change.
+    asked: bool,
+    /// Only the other side can end the doubt now.
+    pub futile: bool,
+    said: Time,
+    /// The other side is lost, and the process's peers have been told not to wait.
+    pub forsaken: bool,
+}
+
+impl Doubt {
+    pub fn new(cx: &mut Context, id: MoveId, process: ProcessId) -> Self {
+        cx.mark(if id.0.birth == cx.id { Mark::SourceAsked } else { Mark::TargetAsked });
+        cx.effects.push(Effect::MoveStep { id, process, step: MoveStep::Asked });
+        cx.tick_soon();
+        Self { since: cx.now, asked: false, futile: false, said: Time::LONG_AGO, forsaken: false }
+    }
+
+    /// Asks until there is an answer. Returns whether the other side is due another word.
+    pub fn pursue(&mut self, cx: &mut Context, id: MoveId, question: Question) -> bool {
+        if !std::mem::replace(&mut self.asked, true) {
+            cx.ask(Asker::Move(id), Query::Propose(question));
+        }
+        let due = cx.now.since(self.said) >= RETRY;
+        if due {
+            self.said = cx.now;
+        }
+        due
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, answer: &Answer) -> Option<NodeId> {
+        match answer {
+            Answer::Verdict(winner) => return Some(*winner),
+            Answer::Refused => {
+                cx.mark(Mark::QuestionRefused);
+                self.futile = true;
+            }
+            _ => self.asked = false,
+        }
+        None
+    }
+}
+
+/// Nobody will ever say who has the process, so there is nothing to wait for.
+pub(super) fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: bool) -> bool {
+    waited >= DOUBT_MAX || (other_dead && doubt.is_some_and(|doubt| doubt.futile))
+}
+
+/// Keeps heartbeats going with the other node of a move, and says whether it has been silent for
+/// too long. That is soon if it seems to have crashed or the move is `urgent`, but for the `handicap`.
+pub(super) fn is_silent(cx: &mut Context, node: NodeId, handicap: Duration, urgent: bool) -> bool {
+    cx.tick_soon();
+    let silence = cx.heartbeat(node, FAST_TICK);
+    match urgent || silence.is_a_crash() {
+        true => silence.length >= URGENT_SILENCE + handicap,
+        false => silence.exceeds(SOURCE_DOUBT + handicap),
+    }
+}
+
+/// Whether the node is suspected, and does not answer either.
+pub(super) fn seems_dead(cx: &mut Context, node: NodeId) -> bool {
+    cx.suspects(node) && is_silent(cx, node, Duration::ZERO, false)
+}
+
+/// Whether news of a loss is waiting for the sealed process, or may soon be.
+pub(super) fn is_urgent(cx: &Context, seal: &Seal) -> bool {
+    seal.urgent || seal.cargo.nodes().any(|node| cx.suspects(node))
+}
+
+pub(super) fn stop_expecting(cx: &mut Context, processes: &mut Processes, inboxes: Vec<InboxId>) {
+    inboxes.into_iter().for_each(|inbox| processes.endpoints.inboxes.stop_expecting(cx, inbox));
+}

@@ -1,0 +1,217 @@
+//! The values in which streams are described: where an inbox is, who speaks for a reference, and
+//! what is written and read. Ledgers, messages and every part above them share these.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::arbiter::{Binding, Name};
+use crate::budget::Account;
+use crate::call::{Direction, Framing};
+use crate::id::{Id, InboxId, ListenerId, NodeId, ReferenceId};
+use crate::limits::{PARCEL_BYTES, WRITE_OVERHEAD_BYTES};
+
+impl InboxId {
+    /// The reference that the inbox is made with, so that either end can name the other's.
+    pub(crate) fn first_reference(self, direction: Direction) -> ReferenceId {
+        ReferenceId(Id { serial: self.0.serial.wrapping_add(1 + direction as u64), ..self.0 })
+    }
+}
+
+/// Where an inbox is. A failover uses up a term; a move, a move called off, or a swap an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Address {
+    pub term: u32,
+    pub epoch: u32,
+    pub node: NodeId,
+}
+
+impl Address {
+    /// Where an inbox starts, and the weakest hint: any other supersedes it.
+    pub fn first(node: NodeId) -> Self {
+        Self { term: 0, epoch: 0, node }
+    }
+
+    pub fn rank(self) -> u64 {
+        u64::from(self.term) << 32 | u64::from(self.epoch)
+    }
+
+    pub fn next_epoch(self, node: NodeId) -> Self {
+        Self { epoch: self.epoch.saturating_add(1), node, ..self }
+    }
+
+    pub fn next_term(self, node: NodeId) -> Self {
+        Self { term: self.term.saturating_add(1), epoch: 0, node }
+    }
+
+    /// The keeper of the references that lie in the messages of the inbox at this address.
+    pub fn carrier(self) -> Successor {
+        Successor { node: self.node, keeper: Keeper::Carrier(self.rank()) }
+    }
+}
+
+/// Who speaks for a reference. One that is passed goes through all three, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Keeper {
+    Sender,
+    /// The holder of the inbox that carries it, at the address of this rank.
+    Carrier(u64),
+    Owner,
+}
+
+/// Rises with every attach. An inbox listens only to the greatest that it has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    pub keeper: Keeper,
+    pub attempt: u64,
+}
+
+impl Epoch {
+    pub const fn first(keeper: Keeper) -> Self {
+        Self { keeper, attempt: 0 }
+    }
+}
+
+/// A reference, in one of its attachments.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Party {
+    pub reference: ReferenceId,
+    pub epoch: Epoch,
+}
+
+/// Where a reference has gone, and the least keeper that speaks for it there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Successor {
+    pub node: NodeId,
+    pub keeper: Keeper,
+}
+
+/// A close is a reference's last write, so it can neither overtake data nor be applied twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Data { bytes: Bytes, parcels: Vec<Parcel> },
+    Close,
+}
+
+impl Item {
+    pub fn bytes(&self) -> Option<&Bytes> {
+        if let Self::Data { bytes, .. } = self { Some(bytes) } else { None }
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes().map_or(0, Bytes::len)
+    }
+
+    /// What it counts for against a window or a budget.
+    pub fn cost(&self) -> u64 {
+        self.len() as u64 + WRITE_OVERHEAD_BYTES + self.parcels().len() as u64 * PARCEL_BYTES
+    }
+
+    pub fn parcels(&self) -> &[Parcel] {
+        match self {
+            Self::Data { parcels, .. } => parcels,
+            Self::Close => &[],
+        }
+    }
+}
+
+/// An endpoint inside a message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Parcel {
+    /// One half for a pipe, two for a socket.
+    Stream(Vec<Passed>),
+    Listener(Listener),
+}
+
+impl Parcel {
+    pub fn halves(&self) -> &[Passed] {
+        if let Self::Stream(halves) = self { halves } else { &[] }
+    }
+
+    pub fn halves_mut(&mut self) -> &mut [Passed] {
+        if let Self::Stream(halves) = self { halves } else { &mut [] }
+    }
+
+    pub fn listener(&self) -> Option<&Listener> {
+        if let Self::Listener(listener) = self { Some(listener) } else { None }
+    }
+}
+
+/// A duplicate that has a seat and has never been used, so this is all there is to know of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Passed {
+    pub reference: ReferenceId,
+    pub direction: Direction,
+    pub inbox: InboxId,
+    pub hint: Address,
+    pub ending: Option<Ending>,
+    /// Its sender's, until it is received.
+    pub account: Account,
+}
+
+/// Why a stream is over for a reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ending {
+    /// The last reader closed it.
+    Broken,
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Want {
+    Read { max: u32 },
+    SetAside,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub chunks: Vec<Bytes>,
+    pub parcels: Vec<Parcel>,
+    /// Only ever true of bytes that were set aside.
+    pub maybe_delivered: bool,
+}
+
+impl Grant {
+    pub fn len(&self) -> usize {
+        self.chunks.iter().map(Bytes::len).sum()
+    }
+}
+
+/// What the readers of an inbox are told. Both counts only rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Losses {
+    pub writers: u32,
+    pub set_aside: u32,
+}
+
+/// A change in who keeps a parcel's references attached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Custody {
+    Begins,
+    /// Another keeper takes over.
+    Passes(Successor),
+    /// The message was dropped, so they close.
+    Ends,
+    /// The message went, or may have gone, to a node that was lost. So are they, unless it has attached them.
+    Lost,
+}
+
+/// All there is to a reference to a listener.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Listener {
+    pub id: ListenerId,
+    name: String,
+    pub framing: Framing,
+    pub backlog: u32,
+}
+
+impl Listener {
+    pub fn named(name: &Name) -> Option<Self> {
+        let Binding::Listener { id, framing, backlog } = name.binding else { return None };
+        Some(Self { id, name: name.text.clone(), framing, backlog })
+    }
+
+    pub fn name(&self) -> Name {
+        let Self { id, framing, backlog, .. } = *self;
+        Name { text: self.name.clone(), binding: Binding::Listener { id, framing, backlog } }
+    }
+}
