@@ -2,9 +2,13 @@
 //!
 //! Heartbeats speak for a node whose main loop is busy, and its peers then wait however long that
 //! takes. So they must not speak for one that has hung, and the daemon aborts if it does.
+//! A loop that is only waiting for a core has not hung: with a sixtieth of one, a turn can take
+//! over ten seconds.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
@@ -29,12 +33,16 @@ pub(crate) struct MainLoop {
     /// Its poll set, which is readable while it has events that it has not taken.
     events: OwnedFd,
     waker: Arc<Waker>,
+    /// The scheduler's statistics for its thread, if the kernel keeps them.
+    schedstat: Option<File>,
 }
 
 impl MainLoop {
+    /// Call it on the main loop's thread.
     pub fn new(poll: &Poll, waker: Arc<Waker>) -> io::Result<Self> {
         let events = poll.registry().as_fd().try_clone_to_owned()?;
-        Ok(Self { turns: 0.into(), waiting_since: ASLEEP.into(), events, waker })
+        let schedstat = File::open("/proc/thread-self/schedstat").ok();
+        Ok(Self { turns: 0.into(), waiting_since: ASLEEP.into(), events, waker, schedstat })
     }
 
     pub(super) fn on_turn(&self, waiting_since: Time) {
@@ -48,6 +56,14 @@ impl MainLoop {
 
     pub(super) fn wake(&self) {
         self.waker.wake().ok();
+    }
+
+    /// For how long, in all, it could have run but had no core.
+    fn starved(&self) -> Option<Duration> {
+        let mut buffer = [0; 80];
+        let length = self.schedstat.as_ref()?.read_at(&mut buffer, 0).ok()?;
+        let nanos = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
+        nanos.parse().ok().map(Duration::from_nanos)
     }
 
     /// A starved loop can have been woken long ago, and still be waiting for a core.
@@ -65,6 +81,9 @@ pub(super) struct Watchdog {
     busy_turn: Option<u64>,
     /// For how long it has been seen so, leaving out the time when nothing ran.
     standstill: Duration,
+    /// How long it had been starved in all when the standstill was first seen, and has been since.
+    starved_before: Option<Duration>,
+    starved: Duration,
 }
 
 impl Watchdog {
@@ -72,22 +91,30 @@ impl Watchdog {
     pub fn look(&mut self, now: Time, main_loop: &MainLoop) -> Duration {
         let turn = main_loop.turns.load(Relaxed);
         if self.looked_at.is_none_or(|last| now.since(last) >= LOOK_GAP_MIN) {
-            self.note(now, main_loop.has_work().then_some(turn));
+            self.note(now, main_loop.has_work().then_some(turn), || main_loop.starved());
         }
-        if self.standstill >= STANDSTILL_MAX {
+        if self.has_hung() {
             error!("the main loop has not turned for {STANDSTILL_MAX:?}; aborting");
             std::process::abort();
         }
         now.since(Time(main_loop.waiting_since.load(Relaxed))).max(self.standstill)
     }
 
-    fn note(&mut self, now: Time, busy_turn: Option<u64>) {
+    fn has_hung(&self) -> bool {
+        self.standstill >= STANDSTILL_MAX + self.starved
+    }
+
+    fn note(&mut self, now: Time, busy_turn: Option<u64>, starved: impl Fn() -> Option<Duration>) {
         let gap = now.since(self.looked_at.replace(now).unwrap_or(now));
         let was_busy_turn = std::mem::replace(&mut self.busy_turn, busy_turn);
-        self.standstill = match busy_turn.is_some() && busy_turn == was_busy_turn {
-            true => self.standstill + gap.min(LOOK_GAP_MAX),
-            false => Duration::ZERO,
-        };
+        if busy_turn.is_none() || busy_turn != was_busy_turn {
+            (self.standstill, self.starved_before, self.starved) = Default::default();
+            return;
+        }
+        self.standstill += gap.min(LOOK_GAP_MAX);
+        if let Some(total) = starved() {
+            self.starved = total.saturating_sub(*self.starved_before.get_or_insert(total));
+        }
     }
 }
 
@@ -99,8 +126,8 @@ mod tests {
     fn hung_at(looks: impl IntoIterator<Item = (i64, Option<i64>)>) -> Option<i64> {
         let mut watchdog = Watchdog::default();
         looks.into_iter().find_map(|(ms, turn)| {
-            watchdog.note(Time(ms * 1000), turn.map(i64::unsigned_abs));
-            (watchdog.standstill >= STANDSTILL_MAX).then_some(ms)
+            watchdog.note(Time(ms * 1000), turn.map(i64::unsigned_abs), || None);
+            watchdog.has_hung().then_some(ms)
         })
     }
 
@@ -112,5 +139,16 @@ mod tests {
         assert_eq!(hung_at(every_beat().map(|ms| (ms, Some(ms / 9_000)))), None, "it is slow");
         let paused = [0, 250, 60_000, 60_250].map(|ms| (ms, Some(7)));
         assert_eq!(hung_at(paused), None, "it was paused");
+    }
+
+    #[test]
+    fn time_spent_waiting_for_a_core_is_no_part_of_a_hang() {
+        let mut watchdog = Watchdog::default();
+        let hung_at = (0..600_000).step_by(250).find(|&ms| {
+            let starved = || Some(Duration::from_millis(5_000 + ms * 9 / 10));
+            watchdog.note(Time(ms as i64 * 1000), Some(7), starved);
+            watchdog.has_hung()
+        });
+        assert!(hung_at.is_some_and(|ms| (97_000..=100_000).contains(&ms)), "{hung_at:?}");
     }
 }
