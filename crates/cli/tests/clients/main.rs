@@ -49,13 +49,13 @@ fn main() -> std::io::Result<()> {
     arguments.test_threads.get_or_insert(6);
     let all = [
         rolling::TESTS,
+        networks::TESTS,
         asynchronous::TESTS,
         blocking::TESTS,
         examples::TESTS,
         hostile::TESTS,
         losses::TESTS,
         moves::TESTS,
-        networks::TESTS,
         python::TESTS,
         security::certificates::TESTS,
         security::confinement::TESTS,
@@ -69,7 +69,13 @@ fn main() -> std::io::Result<()> {
     ];
     let trial = |(name, test): (&'static str, fn())| {
         Trial::test(name.trim_start_matches("clients::"), move || {
-            rig::within_patience(if name.contains("rolling") { rolling::NODES } else { 1 }, test);
+            let rounds = match name {
+                _ if name.contains("rolling") => rolling::NODES,
+                // Its write crosses a link of 1 Mbit/s three times, which takes 105 s at the least.
+                _ if name.ends_with("a_move_share_a_narrow_link") => 2,
+                _ => 1,
+            };
+            rig::within_patience(rounds, test);
             Ok(())
         })
     };

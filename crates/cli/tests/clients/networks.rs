@@ -16,6 +16,8 @@ use driftline_node::control::{LinkUsage, Request, Response};
 use crate::rig::{Rig, eventually, pattern, role};
 
 crate::tests! {
+    // The longest goes first.
+    a_large_write_and_a_move_share_a_narrow_link,
     a_cut_between_two_nodes_is_gone_round,
     a_one_way_cut_is_gone_round,
     a_cut_of_tcp_alone_is_gone_round,
@@ -26,7 +28,6 @@ crate::tests! {
     an_idle_stream_fails_on_both_sides_when_there_is_no_way_round,
     a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round,
     two_nodes_go_on_when_all_others_die,
-    a_large_write_and_a_move_share_a_narrow_link,
     a_small_write_passes_a_large_one_on_a_narrow_link,
     loss_and_a_long_round_trip_only_delay,
     starved_nodes_make_links_and_lose_nothing,

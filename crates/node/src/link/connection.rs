@@ -2,12 +2,12 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsFd;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use socket2::SockRef;
 
+use super::congestion::{self, Congestion};
 use super::delivery::{Delivery, Flow, Receipts};
 use super::fault::Fault;
 use super::greeting::Greeting;
@@ -15,8 +15,13 @@ use super::pieces::{self, Deliver, Reassembly};
 use super::session::{Received, Scratch, Session, TURN_BYTES, Tls};
 use crate::{sys, tcp};
 
+/// Long enough that a busy main loop can refill the kernel before it runs dry.
+const BURST: Duration = Duration::from_millis(20);
 /// More than a packet, so that headers stay a small part of what is sent.
 const BURST_BYTES_MIN: usize = 2 << 10;
+
+/// Left to double its wait, TCP may try only three times before the peer is given up.
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
 pub(super) struct Connection {
     pub session: Session,
@@ -26,6 +31,7 @@ pub(super) struct Connection {
     /// Of all pieces but receipts. A receipt is taken off when it is queued, so this can dip.
     sent_bytes: i64,
     gauge: Gauge,
+    congestion: Congestion,
 }
 
 enum Gauge {
@@ -36,13 +42,14 @@ enum Gauge {
 impl Connection {
     pub fn new(socket: TcpStream, tls: Tls) -> io::Result<Self> {
         socket.set_nodelay(true)?;
+        sys::limit_backoff(&socket, BACKOFF_MAX).ok();
         let options = SockRef::from(&socket);
         options.set_tcp_notsent_lowat(TURN_BYTES as u32)?;
         // Left to itself it grows to megabytes, which is seconds' worth to a starved receiver.
         options.set_recv_buffer_size(2 * TURN_BYTES)?;
         let (session, reassembly) = (Session::new(socket, tls), Reassembly::default());
-        let gauge = Gauge::Direct(Delivery::default());
-        Ok(Self { session, reassembly, burst_bytes: TURN_BYTES, sent_bytes: 0, gauge })
+        let (gauge, congestion) = (Gauge::Direct(Delivery::default()), Congestion::default());
+        Ok(Self { session, reassembly, burst_bytes: TURN_BYTES, sent_bytes: 0, gauge, congestion })
     }
 
     pub fn ask_for_receipts(&mut self) {
@@ -80,11 +87,14 @@ impl Connection {
     }
 
     /// How much of large frames to hand to the kernel at once. A small frame cannot overtake what
-    /// the kernel has taken, so that is kept to what the path carries in about a round trip.
+    /// the kernel has taken, so that is kept to what the path carries in a round trip, or in `BURST`.
     pub fn burst_bytes(&mut self) -> io::Result<usize> {
         let info = sys::tcp_info(&self.session.socket);
-        let window_bytes = info.tcpi_snd_cwnd as usize * info.tcpi_snd_mss as usize;
-        let bytes = 1 << (window_bytes / 2).clamp(BURST_BYTES_MIN, TURN_BYTES).ilog2();
+        self.congestion.review(&self.session.socket, &info);
+        let window_bytes = f64::from(info.tcpi_snd_cwnd) * f64::from(info.tcpi_snd_mss);
+        let share = (BURST.as_micros() as f64 / f64::from(info.tcpi_rtt)).min(1.0);
+        let bytes =
+            1 << ((window_bytes * share) as usize).clamp(BURST_BYTES_MIN, TURN_BYTES).ilog2();
         if std::mem::replace(&mut self.burst_bytes, bytes) != bytes {
             SockRef::from(&self.session.socket).set_tcp_notsent_lowat(bytes as u32)?;
             self.session.is_narrow = bytes < TURN_BYTES;
@@ -115,17 +125,11 @@ impl Connection {
 /// Begins a connection to another node, from this node's own address.
 pub(super) fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     let socket = tcp::socket(to)?;
-    prefer_bbr(&socket);
+    congestion::prefer_bbr(&socket);
     sys::defer_port_choice(&socket)?;
     socket.bind(&SocketAddr::new(from, 0).into())?;
     match socket.connect(&to.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),
     }
-}
-
-/// BBR does not take loss for congestion, and keeps the queues on a narrow path short. Where the
-/// kernel lacks it or does not allow it, the default stays. A listener's connections inherit it.
-pub(super) fn prefer_bbr(socket: &impl AsFd) {
-    SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
 }

@@ -20,7 +20,7 @@ pub(super) struct Dial {
     pub relay: Option<NodeId>,
     pub errand: Errand,
     attempts: Vec<Attempt>,
-    began_last: Option<Instant>,
+    pub began_last: Option<Instant>,
     /// The last attempt got an answer that another is unlikely to change.
     was_refused: bool,
 }
@@ -48,11 +48,19 @@ impl Dial {
         self.attempts.iter().map(|it| it.number)
     }
 
+    pub fn is_test(&self) -> bool {
+        matches!(self.errand, Errand::Test)
+    }
+
+    /// A test is made only once.
+    pub fn is_over(&self) -> bool {
+        self.is_test() && self.began_last.is_some() && self.attempts.is_empty()
+    }
+
     pub fn is_due(&self, now: Instant, is_suspected: bool) -> bool {
         let is_cheap = self.relay.is_none() && !self.was_refused && !is_suspected;
         let gap = if is_cheap { REDIAL } else { REDIAL_SLOWLY };
-        let is_once = matches!(self.errand, Errand::Test);
-        self.began_last.is_none_or(|last| last + gap <= now && !is_once)
+        self.began_last.is_none_or(|last| last + gap <= now && !self.is_test())
             && self.attempts.iter().all(|it| it.state != State::Sound)
     }
 

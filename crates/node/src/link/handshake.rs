@@ -5,7 +5,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
@@ -23,6 +23,9 @@ use super::greeting::Greeting;
 use super::session::{Received, Scratch, Tls};
 use crate::tcp;
 use crate::users::Owner;
+
+/// An answer that takes longer is overdue, however slow the last one was.
+const STEP_MAX: Duration = Duration::from_millis(600);
 
 /// What this node shows of itself.
 #[derive(Clone)]
@@ -75,6 +78,8 @@ pub(super) struct Handshake {
     call: Option<Call>,
     stage: Stage,
     delivery: Delivery,
+    /// When it last had an answer, and how long that had taken.
+    last_step: (Instant, Duration),
 }
 
 struct Call {
@@ -171,7 +176,7 @@ impl Handshake {
 
     fn new(address: SocketAddr, call: Option<Call>, stage: Stage) -> Self {
         let (began, delivery) = (Instant::now(), Delivery::default());
-        Self { began, address, call, stage, delivery }
+        Self { began, address, call, stage, delivery, last_step: (began, Duration::ZERO) }
     }
 
     pub fn socket(&mut self) -> &mut TcpStream {
@@ -187,12 +192,18 @@ impl Handshake {
         !matches!(self.stage, Stage::Connecting(_))
     }
 
+    /// Whether its next answer is not yet overdue, to judge by the last.
+    pub fn is_getting_on(&self, now: Instant) -> bool {
+        let (at, took) = self.last_step;
+        now < at + (2 * took).min(STEP_MAX)
+    }
+
     pub fn has_stalled(&mut self, now: Instant) -> bool {
         self.delivery.inspect(self.stage.socket(), now).is_stalled()
     }
 
     pub fn advance(mut self, us: &Introduction, scratch: &mut Scratch) -> Result<Progress, Fault> {
-        let mut received = Received::Nothing;
+        let (mut received, was_connected) = (Received::Nothing, self.is_connected());
         self.stage = match (self.stage, &mut self.call) {
             (Stage::Connecting(socket), Some(call)) if tcp::is_connected(&socket)? => {
                 us.secure(socket, &call.relay.as_ref().unwrap_or(&call.peer).1, scratch)?
@@ -240,6 +251,9 @@ impl Handshake {
             }
             (waiting, _) => waiting,
         };
+        if received != Received::Nothing || self.is_connected() != was_connected {
+            self.last_step = (Instant::now(), self.last_step.0.elapsed());
+        }
         Ok(Progress::Pending { handshake: self, received })
     }
 }

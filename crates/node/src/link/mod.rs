@@ -3,6 +3,7 @@
 //! This moves the bytes. The mesh decides whom to dial and by which route, which connection is the
 //! link, and when a link or a node is given up; `orders.rs` carries that out.
 
+mod congestion;
 mod connection;
 mod delivery;
 mod dial;
@@ -99,7 +100,7 @@ struct Open {
     connection: Box<Connection>,
     epoch: Epoch,
     /// As the mesh was last told.
-    is_stalled: bool,
+    stalled_since: Option<Instant>,
 }
 
 impl Links {

@@ -1,7 +1,8 @@
 //! The links' side of the mesh's contract: what they tell it, and how they carry out its orders.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use driftline_arbiter::complain;
 use driftline_core::{Input, NodeId, PeerEvent};
 use driftline_mesh::{self as mesh, Epoch, Order, Route};
 use tracing::{debug, warn};
@@ -16,9 +17,14 @@ use crate::liveness::{from_mesh, to_mesh};
 use crate::peers::Peers;
 use crate::tcp;
 
+const UNHEARD: Duration = Duration::from_secs(60);
+
 impl Links {
     /// Returns what the core is to be told.
     pub(super) fn obey(&mut self, order: Order, peers: &Peers) -> Option<Input> {
+        if !matches!(order, Order::Carry { .. }) {
+            debug!(?order, "the mesh has an order");
+        }
         match order {
             Order::Dial { peer, route, epoch, tested } => {
                 let errand = Errand::Link { epoch, is_tested: tested };
@@ -32,6 +38,9 @@ impl Links {
             }
             Order::Refuse { connection } => drop(self.offers.remove(&(connection as usize))),
             Order::Close { peer, event } => {
+                if event == Some(mesh::PeerEvent::Lost) {
+                    self.log_loss(from_mesh(peer), peers);
+                }
                 self.close(from_mesh(peer));
                 return event.map(|event| self.report(from_mesh(peer), event));
             }
@@ -93,8 +102,10 @@ impl Links {
                 return false;
             };
             let (flow, epoch) = (open.connection.inspect(now), open.epoch);
-            let was_stalled = std::mem::replace(&mut open.is_stalled, flow.is_stalled());
+            let was_stalled = open.stalled_since.take().is_some();
             if let Flow::Stalled(since) = flow {
+                open.stalled_since = Some(since);
+                debug!(%peer, stalled = ?(now - since), "a link has stalled");
                 let since = self.liveness.time(since);
                 self.liveness.with(|it, now| it.on_link_stalled(now, to_mesh(peer), epoch, since));
             } else if was_stalled {
@@ -121,7 +132,7 @@ impl Links {
             Some(_) => connection.greet(&Greeting::Welcome, &mut self.scratch),
             None => Ok(()),
         };
-        let open = Open { number, connection, epoch, is_stalled: false };
+        let open = Open { number, connection, epoch, stalled_since: None };
         self.links.entry(peer).or_default().open = Some(open);
         self.owners.insert(number, peer);
         self.writable.push(peer);
@@ -159,6 +170,22 @@ impl Links {
         Some(open.epoch)
     }
 
+    /// A node that witnesses have heard lately is alive, and was lost for its link or gave this one up.
+    fn log_loss(&self, peer: NodeId, peers: &Peers) {
+        let node = peers.find(peer).map_or_else(|| peer.to_string(), |entry| entry.name.clone());
+        let age = self.liveness.with(|mesh, now| mesh.evidence_age(now, to_mesh(peer)));
+        let heard = if age < UNHEARD { format!("{age:.1?} ago") } else { "not lately".into() };
+        let link = match self.links.get(&peer).map(|link| link.open.as_ref()) {
+            None => "none".into(),
+            Some(None) => "not open".into(),
+            Some(Some(Open { stalled_since: None, .. })) => "open".into(),
+            Some(Some(Open { stalled_since: Some(since), .. })) => {
+                format!("stalled for {:.1?}", since.elapsed())
+            }
+        };
+        complain!(node, heard, link, "lost a node, and with it the streams that depended on it");
+    }
+
     fn report(&mut self, node: NodeId, event: mesh::PeerEvent) -> Input {
         let event = match event {
             mesh::PeerEvent::Suspected => PeerEvent::Suspected,
@@ -166,7 +193,6 @@ impl Links {
             mesh::PeerEvent::Reset => PeerEvent::Reset,
             mesh::PeerEvent::Lost => PeerEvent::Lost,
         };
-        debug!(%node, ?event, "the mesh has news");
         match event {
             PeerEvent::Suspected => drop(self.suspected.insert(node)),
             PeerEvent::Cleared | PeerEvent::Lost => drop(self.suspected.remove(&node)),

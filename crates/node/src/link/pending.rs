@@ -16,7 +16,7 @@ use mio::{Interest, Registry};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::debug;
 
-use super::connection;
+use super::congestion;
 use super::dial::{Dial, State};
 use super::fault::Fault;
 use super::handshake::{Errand, Greeted, Handshake, Introduction, Progress};
@@ -61,7 +61,7 @@ impl Pending {
         registry: Registry,
     ) -> io::Result<Self> {
         registry.register(&mut listener, Source::LinkListener.into(), Interest::READABLE)?;
-        connection::prefer_bbr(&listener);
+        congestion::prefer_bbr(&listener);
         Ok(Self {
             us,
             listener,
@@ -83,19 +83,27 @@ impl Pending {
     /// Dials by this route from the next `redial` on. The mesh repeats only tests, and those race:
     /// on a long path, each would otherwise be replaced before it could pass.
     pub fn dial(&mut self, peer: NodeId, relay: Option<NodeId>, errand: Errand) {
-        self.dials.entry(peer).or_default().push(Dial::new(relay, errand));
+        let dials = self.dials.entry(peer).or_default();
+        let is_waiting = |it: &Dial| it.relay == relay && it.is_test() && it.began_last.is_none();
+        if !(matches!(errand, Errand::Test) && dials.iter().any(is_waiting)) {
+            dials.push(Dial::new(relay, errand));
+        }
     }
 
-    /// Makes a fresh attempt for each dial of `peer` that is due for one.
+    /// Makes a fresh attempt for the dial of `peer` that has waited longest for one, unless an
+    /// attempt is getting on. On a narrow link, a crowd of handshakes would starve each other.
     pub fn redial(&mut self, peer: NodeId, is_suspected: bool, peers: &Peers) {
         let Some(mut dials) = self.dials.remove(&peer) else { return };
         let now = Instant::now();
-        for dial in dials.iter_mut().filter(|dial| dial.is_due(now, is_suspected)) {
+        let is_getting_on = |number| self.handshakes[&number].is_getting_on(now);
+        let must_wait = dials.iter().flat_map(Dial::attempts).any(is_getting_on);
+        let due = dials.iter_mut().filter(|dial| !must_wait && dial.is_due(now, is_suspected));
+        if let Some(dial) = due.min_by_key(|dial| dial.began_last) {
             let begun = self.attempt(peer, dial, peers);
             let number = begun.inspect_err(|error| debug!("cannot dial node {peer}: {error}")).ok();
             dial.add(number, is_suspected).and_then(|dropped| self.handshakes.remove(&dropped));
         }
-        dials.retain(|it| !matches!(it.errand, Errand::Test) || it.attempts().next().is_some());
+        dials.retain(|it| !it.is_over());
         self.dials.extend((!dials.is_empty()).then_some((peer, dials)));
     }
 

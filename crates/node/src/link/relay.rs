@@ -17,6 +17,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::{SockRef, TcpKeepalive};
 use tracing::{debug, error};
 
+use super::congestion;
 use super::connection::Connection;
 use super::fault::Fault;
 use super::greeting::Greeting;
@@ -101,6 +102,8 @@ impl Drop for Relay {
 
 fn prepare(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    // Other nodes' bytes must not crowd out this node's own links.
+    congestion::give_way_to_loss(socket);
     // The kernel would otherwise go on trying to deliver for a link that has ended.
     tcp::set_reset_on_close(socket, true)?;
     let options = SockRef::from(socket);

@@ -1,0 +1,84 @@
+//! Which congestion control a link uses.
+//!
+//! BBR does not take loss for congestion, so it keeps its speed on a network that loses packets at
+//! random. For the same reason it can overrun a narrow link's queue for good, and then the other
+//! links that share that queue get nothing through for seconds. So a link uses BBR until it loses
+//! more than a network that is merely lossy would, and then gives way to loss for a while.
+
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use socket2::SockRef;
+
+/// One packet in so many may be sent again. That is twice the random loss that must be borne.
+const PACKETS_PER_LOSS: u32 = 10;
+/// So many losses beyond that share are no chance.
+const EXCESS_LOSSES_MAX: u32 = 16;
+const GIVES_WAY_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Congestion {
+    sent: u32,
+    resent: u32,
+    /// How many packets would have to pass unharmed to make up for the recent losses.
+    debt: u32,
+    gives_way_until: Option<Instant>,
+}
+
+impl Congestion {
+    /// Call it while large frames are being sent.
+    pub fn review(&mut self, socket: &impl AsFd, info: &libc::tcp_info) {
+        if self.is_overrun(info.tcpi_data_segs_out, info.tcpi_total_retrans) {
+            if self.gives_way_until.replace(Instant::now() + GIVES_WAY_FOR).is_none() {
+                give_way_to_loss(socket);
+            }
+        } else if self.gives_way_until.take_if(|until| *until <= Instant::now()).is_some() {
+            prefer_bbr(socket);
+        }
+    }
+
+    /// Takes the connection's counts of all packets, and of those that were repeats.
+    fn is_overrun(&mut self, sent: u32, resent: u32) -> bool {
+        let sent = sent.wrapping_sub(std::mem::replace(&mut self.sent, sent));
+        let resent = resent.wrapping_sub(std::mem::replace(&mut self.resent, resent));
+        let debt = self.debt.saturating_add(resent.saturating_mul(PACKETS_PER_LOSS));
+        let debt = debt.saturating_sub(sent);
+        let is_overrun = debt > EXCESS_LOSSES_MAX * PACKETS_PER_LOSS;
+        self.debt = if is_overrun { 0 } else { debt };
+        is_overrun
+    }
+}
+
+/// Where the kernel lacks BBR or does not allow it, the default stays. A listener's connections
+/// inherit the choice.
+pub(super) fn prefer_bbr(socket: &impl AsFd) {
+    SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
+}
+
+/// Every kernel has Reno, and allows it to everyone.
+pub(super) fn give_way_to_loss(socket: &impl AsFd) {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno")).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    /// After how many packets a link with this much random loss is found to be overrun.
+    fn overrun_after(loss_percent: u64) -> Option<u32> {
+        let (mut congestion, mut resent) = (Congestion::default(), 0);
+        (1..1_000_000u32).find(|&sent| {
+            resent += u32::from(xxh3_64(&sent.to_le_bytes()) % 100 < loss_percent);
+            congestion.is_overrun(sent, resent)
+        })
+    }
+
+    #[test]
+    fn only_heavy_loss_is_an_overrun() {
+        assert_eq!(overrun_after(5), None);
+        assert!(overrun_after(30).is_some_and(|packets| packets < 200));
+    }
+}
