@@ -70,6 +70,13 @@ pub(crate) fn limit_backoff(socket: &impl AsRawFd, most: Duration) -> io::Result
     set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, most.as_millis() as libc::c_int)
 }
 
+/// Lets the kernel size a socket's buffers for its path again, after a size was set. Before Linux 5.14
+/// they stay as they are.
+pub(crate) fn let_buffers_grow(socket: &impl AsRawFd) {
+    const SO_BUF_LOCK: i32 = 72;
+    set_option(socket, libc::SOL_SOCKET, SO_BUF_LOCK, 0).ok();
+}
+
 fn set_option(socket: &impl AsRawFd, level: i32, name: i32, value: libc::c_int) -> io::Result<()> {
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the pointer and the length describe `value`, which outlives the call.

@@ -1,5 +1,6 @@
 //! The socket between a stage's two halves, and what goes over it.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Seek, Write};
 use std::mem::MaybeUninit;
@@ -146,6 +147,29 @@ pub(crate) struct Tree {
     pub scratch: Option<PathBuf>,
     /// An estimate, with its `TMPDIR`.
     pub memory_bytes: u64,
+    pub locks: Option<Locks>,
+}
+
+/// Where a target on the same machine gets the program's locks on shared files.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Locks {
+    /// The abstract name of a socket on which the source's warden listens.
+    pub address: String,
+    /// The path of each file that is passed there, by what CRIU calls it.
+    pub files: BTreeMap<String, PathBuf>,
+    /// One of the locked files, for a refusal to name.
+    pub example: PathBuf,
+}
+
+impl Tree {
+    /// What CRIU calls the files that it is not to open itself: the streams, and then the locked ones.
+    pub fn external_names(&self) -> Vec<String> {
+        [self.stream_names.clone(), self.locked_names()].concat()
+    }
+
+    pub fn locked_names(&self) -> Vec<String> {
+        self.locks.iter().flat_map(|locks| locks.files.keys()).cloned().collect()
+    }
 }
 
 /// In memory, and ready to be read.

@@ -11,6 +11,7 @@ mod descriptors;
 mod drains;
 mod fifos;
 mod files;
+mod large;
 mod loss;
 mod moves;
 mod pipelines;

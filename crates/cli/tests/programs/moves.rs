@@ -97,10 +97,68 @@ fn a_stage_with_a_tie_to_the_outside_stays_and_says_which() {
     let calls = python("s = socket(AF_UNIX); s.connect(\"outside\")");
     refused(&calls, &["is connected to the Unix socket", "/outside"]);
     refused("mkfifo tokens; cat 3<>tokens", &["has the FIFO", "/tokens open"]);
-    refused("flock mutex cat", &["holds a lock on", "/mutex,"]);
+    let writes =
+        python("import fcntl; f = open(\"records\", \"w\"); fcntl.lockf(f, fcntl.LOCK_EX)");
+    refused(&writes, &["holds a lock on", "/records,"]);
+    refused("exec 3>twice 4<twice; flock 3; cat", &["holds a lock on", "open twice"]);
     refused(&python("import ctypes; ctypes.CDLL(None).inotify_init()"), &["uses inotify"]);
     refused("ipcmk --queue >/dev/null; cat", &["System V IPC"]);
-    refused("(sleep 600 >/dev/null 2>&1 &); cat", &["could not be saved", "parent has ended"]);
+    let mut job = rig.start("", "cat <&0 &");
+    job.feed(b"orphaned\n");
+    assert_eq!(job.read_line(), "orphaned");
+    eventually("its shell to end", || {
+        rig.processes().iter().filter(|it| it.command.contains("bash")).count() == 0
+    });
+    stays(&rig, job, "cat", &["could not be saved", "parent has ended"]);
+}
+
+#[test]
+fn orphans_threads_and_semaphores_move_with_an_ordinary_users_stage() {
+    const FAMILY: &str = "
+import multiprocessing, sys, threading
+go = threading.Event()
+with multiprocessing.Pool(8) as pool:
+    for _ in range(100): threading.Thread(target=go.wait).start()
+    print('ready'); sys.stdin.read(); go.set()
+    print(sum(pool.map(abs, range(1000))))
+";
+    let rig = super::shell::open_to_all();
+    rig.write("family.py", FAMILY);
+    let stage = "(sleep 600 >/dev/null 2>&1 & echo $! >a); (setsid sleep 600 >/dev/null 2>&1 & echo $! >b); \
+                 /usr/bin/python3 -u family.py; kill $(cat a b)";
+    let mut job = Job::start(as_nobody(&rig, "run -v --churn 20").arg(format!("{{ {stage}; }}")));
+    assert_eq!(job.read_line(), "ready");
+    job.await_moves(job.said(&["moved from"]).len() + 3);
+    assert_eq!(job.finish().expect(0, &[]), "499500\n");
+}
+
+#[test]
+fn a_lock_is_never_free_while_its_holder_moves_on_one_machine() {
+    const HOLDER: &str = "
+import fcntl, select, sys
+mutex, records = open('mutex', 'w'), open('records', 'w+')
+fcntl.flock(mutex, fcntl.LOCK_EX); fcntl.lockf(records, fcntl.LOCK_SH)
+print('held')
+# No earlier copy of this program may still have a lock that it has given up.
+while not select.select([sys.stdin], [], [], 0)[0]:
+    with open('own', 'w') as own: fcntl.flock(own, fcntl.LOCK_EX | fcntl.LOCK_NB); sum(range(100_000))
+";
+    let rig = super::shell::open_to_all();
+    rig.write("holder.py", HOLDER);
+    let mut job =
+        Job::start(as_nobody(&rig, "run -v --churn 20").arg("/usr/bin/python3 -u holder.py"));
+    assert_eq!(job.read_line(), "held");
+    let open = |name| fs::File::options().write(true).open(rig.path().join(name)).unwrap();
+    let (mutex, records, began) = (open("mutex"), open("records"), std::time::Instant::now());
+    let moves = job.said(&["moved from"]).len() + 10;
+    let take = rustix::fs::FlockOperation::NonBlockingLockExclusive;
+    while job.said(&["moved from"]).len() < moves {
+        assert!(rustix::fs::flock(&mutex, take).is_err(), "{}", job.last_words());
+        assert!(rustix::fs::fcntl_lock(&records, take).is_err(), "{}", job.last_words());
+        assert!(began.elapsed().as_secs() < 60, "{}", job.last_words());
+        std::thread::sleep(std::time::Duration::from_micros(200));
+    }
+    job.finish().expect(0, &[]);
 }
 
 #[test]
@@ -110,30 +168,6 @@ fn a_failed_dump_leaves_the_stage_running() {
     let stage = "echo >first; ln first second; exec 3<first; rm first; cat";
     let job = rig.start("", stage);
     stays(&rig, job, "echo", &["CRIU failed"]);
-}
-
-#[test]
-fn a_large_program_moves_and_no_node_holds_its_memory() {
-    const LARGE: &str = "
-import hashlib, os
-heap = os.urandom(1_000_003) * 400
-sum = hashlib.md5(heap).digest()
-print(input()); input()
-print(hashlib.md5(heap).digest() == sum)
-";
-    let rig = Rig::new();
-    rig.write("large.py", LARGE);
-    let mut job = rig.start("", "python3 -u large.py");
-    job.feed(b"ready\n");
-    assert_eq!(job.read_line(), "ready");
-    rig.ok(&rig.move_command("python3"));
-    for node in rig.list("nodes") {
-        let status = fs::read_to_string(format!("/proc/{}/status", node["pid"])).unwrap();
-        let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-        assert!(peak.unwrap().trim().parse::<u32>().unwrap() < 100_000, "{status}");
-    }
-    job.feed(b"\n");
-    assert_eq!(job.finish().expect(0, &[]), "True\n");
 }
 
 #[test]

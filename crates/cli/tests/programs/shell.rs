@@ -33,7 +33,7 @@ fn each_stage_has_a_node_of_its_own() {
     job.finish().expect(0, &[]);
 }
 
-fn open_to_all() -> Rig {
+pub fn open_to_all() -> Rig {
     Rig::with(|sandbox| sandbox.command("up --detach --nodes 3 --users everyone"))
 }
 

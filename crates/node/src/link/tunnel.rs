@@ -5,7 +5,8 @@
 //! own, started for the first, so that a listing of 2,000 nodes costs the daemon's loop no handshakes.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Write};
+use std::mem::{self, MaybeUninit};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use tracing::{debug, error};
 use super::connection::Connection;
 use super::fault::Fault;
 use super::handshake::{Errand, Handshake, Introduction, Progress};
-use super::session::{Received, Scratch};
+use super::session::{Received, Scratch, TURN_BYTES};
 use crate::control::{Departing, Refusal};
 use crate::rota::Rota;
 use crate::sys;
@@ -42,8 +43,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(4);
 const RETRIES_MAX: u8 = 2;
 const WAKE: Token = Token(0);
 /// What one tunnel may carry each way before the others have their turns.
-const READS_PER_TURN: usize = 16;
-const READ_BYTES: usize = 16 << 10;
+const READS_PER_TURN: usize = 4;
+/// The memory of a moving program comes this way too.
+const READ_BYTES: usize = TURN_BYTES;
+const NEAR_BUFFER_BYTES: usize = 1 << 20;
 
 /// The daemon's hold on the thread, which ends with it.
 #[derive(Default)]
@@ -287,6 +290,8 @@ impl Splice {
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
         SockRef::from(&far.session.socket).set_tcp_keepalive(&keepalive)?;
         SockRef::from(&far.session.socket).set_tcp_user_timeout(Some(SILENCE_MAX))?;
+        SockRef::from(&near).set_send_buffer_size(NEAR_BUFFER_BYTES)?;
+        sys::let_buffers_grow(&far.session.socket);
         Ok(Self { near, far, for_near: Vec::new(), for_far, has_more: false })
     }
 
@@ -307,19 +312,16 @@ impl Splice {
         if session.is_blocked() {
             return Ok(false);
         }
-        let mut buffer = [0; READ_BYTES];
-        let count = if self.for_far.is_empty() {
-            match unless_blocked(self.near.read(&mut buffer))? {
-                None => return Ok(false),
-                Some(0) => return Err(Fault::Closed),
-                Some(count) => count,
-            }
-        } else {
-            let count = self.for_far.as_slice().read(&mut buffer)?;
-            self.for_far = self.for_far.split_off(count);
-            count
-        };
-        session.send(&buffer[..count], scratch).map(|()| true)
+        if !self.for_far.is_empty() {
+            let rest = self.for_far.split_off(self.for_far.len().min(READ_BYTES));
+            return session.send(&mem::replace(&mut self.for_far, rest), scratch).map(|()| true);
+        }
+        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
+        match unless_blocked(rustix::io::read(&self.near, &mut buffer).map_err(io::Error::from))? {
+            None => Ok(false),
+            Some(([], _)) => Err(Fault::Closed),
+            Some((read, _)) => session.send(read, scratch).map(|()| true),
+        }
     }
 
     fn carry_back(&mut self, scratch: &mut Scratch) -> Result<bool, Fault> {
@@ -328,10 +330,13 @@ impl Splice {
                 self.for_near.extend_from_slice(plain);
                 Ok(())
             })?;
+            if received == Received::Nothing {
+                self.for_near = Vec::new();
+            }
             return Ok(received != Received::Nothing);
         }
         let written = unless_blocked(self.near.write(&self.for_near))?;
-        self.for_near = self.for_near.split_off(written.unwrap_or(0));
+        self.for_near.drain(..written.unwrap_or(0));
         Ok(written.is_some())
     }
 }

@@ -15,7 +15,7 @@ use super::clocks::Clocks;
 use super::criu::Criu;
 use super::holdings::field;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
-use super::{Root, Warden};
+use super::{Root, Warden, locks};
 use crate::leash::Tree;
 
 impl Warden {
@@ -23,7 +23,7 @@ impl Warden {
     pub(super) fn arrive(
         &mut self,
         tree: &Tree,
-        streams: &[OwnedFd],
+        mut given: Vec<OwnedFd>,
         tunnel: OwnedFd,
     ) -> io::Result<()> {
         self.cell.check_movable()?;
@@ -37,6 +37,12 @@ impl Warden {
             )));
         }
         let criu = Criu::new(&self.user, &self.findings, self.room_for(tree.memory_bytes)?)?;
+        if let Some(locks) = &tree.locks {
+            let (twin, files) = locks::take(locks, self)?;
+            self.twin = Some(twin);
+            self.handed_over = locks.files.clone();
+            given.extend(files);
+        }
         self.clocks = Clocks::resume(tree.clocks)?;
         self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull => {
@@ -44,7 +50,7 @@ impl Warden {
             }
             _ => error,
         })?;
-        let restorer = self.spawn(&mut criu.restore(&tree.stream_names, streams)?)?;
+        let restorer = self.spawn(&mut criu.restore(tree, &given)?)?;
         let is_restored = self.await_tool(&restorer)?;
         self.learn_from(&criu)?;
         if !is_restored {

@@ -1,5 +1,6 @@
 //! One run of CRIU, as the program's user.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -16,6 +17,7 @@ use rustix::thread::CapabilitySet;
 
 use super::images::Images;
 use super::user::{Role, User};
+use crate::leash::Tree;
 
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
@@ -56,25 +58,36 @@ impl Criu {
     }
 
     /// The processes are stopped, and stay so whatever happens, unless CRIU is killed.
-    pub fn dump(&self, root: Pid, stream_names: &[String]) -> io::Result<Command> {
-        let mut command = self.command(Role::Reads, &[])?;
+    ///
+    /// The variables are read by the CRIU that `scripts/install-criu` builds, which says why.
+    pub fn dump(
+        &self,
+        root: Pid,
+        external: &[String],
+        deleted: &BTreeMap<String, OwnedFd>,
+    ) -> io::Result<Command> {
+        let mut command = self.command(Role::Reads, deleted.values())?;
+        command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1");
+        for (identity, file) in deleted {
+            command.env(format!("DRIFTLINE_MAPPED_{identity}"), file.as_raw_fd().to_string());
+        }
         command.args(["--leave-running", "--ghost-limit", "1024G", "--tree", &root.to_string()]);
-        for name in stream_names.iter().filter(|name| name.starts_with("file")) {
+        for name in external.iter().filter(|name| name.starts_with("file")) {
             command.args(["--external", name]);
         }
         Ok(command)
     }
 
     /// The processes come back stopped, as they were dumped. Each page is freed once it is restored.
-    pub fn restore(&self, stream_names: &[String], streams: &[OwnedFd]) -> io::Result<Command> {
+    pub fn restore(&self, tree: &Tree, given: &[OwnedFd]) -> io::Result<Command> {
         let mut table = Vec::new();
         File::from(self.images.open("files.img", OFlags::RDONLY)?).read_to_end(&mut table)?;
         let mut file = File::from(self.images.open("files.img", OFlags::WRONLY)?);
-        file.write_all(&forget_positions(&table)?)?;
-        let mut command = self.command(Role::Restores, streams)?;
+        file.write_all(&mend_externals(&table, &tree.locked_names())?)?;
+        let mut command = self.command(Role::Restores, given.iter())?;
         command.args(["--restore-detached", "--leave-stopped", "--auto-dedup"]);
-        for (stream, name) in streams.iter().zip(stream_names) {
-            command.args(["--inherit-fd", &format!("fd[{}]:{name}", stream.as_raw_fd())]);
+        for (file, name) in given.iter().zip(tree.external_names()) {
+            command.args(["--inherit-fd", &format!("fd[{}]:{name}", file.as_raw_fd())]);
         }
         Ok(command)
     }
@@ -100,7 +113,11 @@ impl Criu {
         io::Error::other(format!("CRIU failed: {why}"))
     }
 
-    fn command(&self, role: Role, given: &[OwnedFd]) -> io::Result<Command> {
+    fn command<'a>(
+        &self,
+        role: Role,
+        given: impl Iterator<Item = &'a OwnedFd>,
+    ) -> io::Result<Command> {
         let (action, more) = match role {
             // Some systems let only this capability trace what is not a descendant.
             Role::Reads => ("dump", CapabilitySet::SYS_PTRACE),
@@ -114,7 +131,7 @@ impl Criu {
         // The default validation would read from every open file, a stream too.
         command.args(["--file-validation", "filesize", "--file-locks", "--images-dir", &directory]);
         command.env("XDG_RUNTIME_DIR", directory).stderr(self.log.try_clone()?);
-        let inherited: Vec<_> = given.iter().map(AsRawFd::as_raw_fd).chain([images]).collect();
+        let inherited: Vec<_> = given.map(AsRawFd::as_raw_fd).chain([images]).collect();
         // SAFETY: the descriptors are open until the command has been spawned.
         let keep =
             |number| fcntl_setfd(unsafe { BorrowedFd::borrow_raw(number) }, FdFlags::empty());
@@ -140,22 +157,28 @@ struct FileEntry {
 struct RegularFile {
     #[prost(uint64, optional, tag = 3)]
     position: Option<u64>,
+    #[prost(bytes = "vec", optional, tag = 6)]
+    name: Option<Vec<u8>>,
     #[prost(bool, optional, tag = 9)]
     external: Option<bool>,
 }
 
-/// CRIU seeks in every regular file that it restores, unless the position is all ones, and our FUSE
-/// files cannot seek. The image is a series of protocol buffers, in which a later value wins.
-fn forget_positions(mut image: &[u8]) -> io::Result<Vec<u8>> {
+/// CRIU opens each external file anew, and seeks in it unless the position is all ones. Our FUSE files
+/// cannot seek. A locked file must not be opened anew, and is not if its name looks like a path.
+/// The image is a series of protocol buffers, in which a later value wins.
+fn mend_externals(mut image: &[u8], locked: &[String]) -> io::Result<Vec<u8>> {
     let truncated = || io::Error::other("CRIU's image of the files is cut short");
     let mut patched = image.split_off(..MAGIC_BYTES).ok_or_else(truncated)?.to_vec();
     while let Ok(size) = image.try_get_u32_ne() {
         let mut bytes = image.split_off(..size as usize).ok_or_else(truncated)?.to_vec();
         let mut entry = FileEntry::decode(&bytes[..])?;
         if let Some(regular) = &mut entry.regular
-            && RegularFile::decode(&regular[..])?.external == Some(true)
+            && let RegularFile { external: Some(true), name: Some(name), .. } =
+                RegularFile::decode(&regular[..])?
         {
-            RegularFile { position: Some(u64::MAX), external: None }.encode(regular)?;
+            let is_locked = locked.iter().any(|it| it.as_bytes() == name);
+            let name = is_locked.then(|| [b"/", &name[..]].concat());
+            RegularFile { position: Some(u64::MAX), name, external: None }.encode(regular)?;
             bytes = entry.encode_to_vec();
         }
         patched.put_u32_ne(bytes.len() as u32);

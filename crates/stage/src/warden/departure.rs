@@ -15,7 +15,8 @@ use rustix::fs::{OFlags, statfs, syncfs};
 use rustix::process::Pid;
 
 use super::criu::Criu;
-use super::holdings::Rules;
+use super::holdings::{Holdings, Rules};
+use super::locks::Offer;
 use super::transfer::{Copier, Destination, Part, Tunnel, Wait};
 use super::{Warden, cell};
 use crate::leash::{FromWarden, Image, Tree, file_of};
@@ -39,6 +40,7 @@ struct Dump {
     criu: Criu,
     dumper: Pid,
     packer: Option<Pid>,
+    offer: Option<Offer>,
     /// The pipes into which those two write.
     pipes: Vec<(Destination, OwnedFd)>,
 }
@@ -75,15 +77,17 @@ impl Warden {
         while self.still_for < attempt {
             self.watch(&[], None)?;
         }
-        let memory_bytes = self.check()?;
+        let holdings = self.check()?;
         let root = self.root.filter(|root| !root.exited).map(|root| root.pid);
         if self.cell.children()?.into_iter().any(|child| Some(child) != root) {
             return Err(io::Error::other(
-                "it has a process whose parent has ended, which would be left behind",
+                "it has a process whose parent has ended, and that its first process could not adopt; \
+                 `wait` for what it starts in the background",
             ));
         }
         let piped = self.plumbing.contents()?;
         let Some(root) = root else { return Ok((Image { tree: None, piped }, None)) };
+        let (offer, locks) = Offer::of(&holdings)?.unzip();
         let tree = Tree {
             root: root.as_raw_pid(),
             last_pid: self.cell.last_pid()?,
@@ -91,25 +95,28 @@ impl Warden {
             clocks: self.clocks.read(),
             paths: self.paths.clone(),
             scratch: self.scratch.as_ref().map(|it| it.path().into()),
-            memory_bytes,
+            memory_bytes: holdings.memory_bytes,
+            locks,
         };
         self.flush_shared_files()?;
-        let dump = self.spawn_dump(criu, root, &tree)?;
+        let dump = Dump { offer, ..self.spawn_dump(criu, root, &tree, &holdings)? };
         Ok((Image { tree: Some(tree), piped }, Some(dump)))
     }
 
-    /// Fails if a move would harm the program. Returns about how much memory it needs on the target.
-    fn check(&mut self) -> io::Result<u64> {
+    /// Fails if a move would harm the program.
+    fn check(&mut self) -> io::Result<Holdings> {
         let rules = Rules {
             paths: &self.paths,
             scratch: self.scratch.as_ref().map(|it| it.path()),
             directory: &self.directory,
             streams: &self.plumbing.names(),
+            handed_over: &self.handed_over,
             user: &self.user,
         };
-        let bytes = rules.check(self.cell.processes()?)?;
+        let mut holdings = rules.check(self.cell.processes()?)?;
         self.writes.iter_mut().try_for_each(|writes| writes.check(&self.user, &self.paths))?;
-        Ok(bytes + self.scratch.as_ref().map_or(Ok(0), |it| it.used_bytes())?)
+        holdings.memory_bytes += self.scratch.as_ref().map_or(Ok(0), |it| it.used_bytes())?;
+        Ok(holdings)
     }
 
     /// What the program wrote to a network file system may still be only in this machine's cache.
@@ -123,7 +130,13 @@ impl Warden {
         Ok(())
     }
 
-    fn spawn_dump(&mut self, criu: Criu, root: Pid, tree: &Tree) -> io::Result<Dump> {
+    fn spawn_dump(
+        &mut self,
+        criu: Criu,
+        root: Pid,
+        tree: &Tree,
+        holdings: &Holdings,
+    ) -> io::Result<Dump> {
         let mut pipes = Vec::new();
         for number in 1..=self.cell.processes()?.count() {
             let (name, fifo) = criu.images.divert_pages(number)?;
@@ -135,8 +148,9 @@ impl Warden {
             pipes.extend(child.stdout.take().map(|pipe| (Destination::Scratch, pipe.into())));
             packer = Some(Pid::from_child(&child));
         }
-        let dumper = Pid::from_child(&self.spawn(&mut criu.dump(root, &tree.stream_names)?)?);
-        Ok(Dump { criu, dumper, packer, pipes })
+        let mut dump = criu.dump(root, &tree.external_names(), &holdings.deleted)?;
+        let dumper = Pid::from_child(&self.spawn(&mut dump)?);
+        Ok(Dump { criu, dumper, packer, offer: None, pipes })
     }
 
     /// CRIU has code of its own inside the program while it dumps, so it is never killed. It is made
@@ -200,6 +214,9 @@ impl Dump {
 
 impl Attempt<'_> {
     fn send(&mut self, dump: &mut Dump) -> io::Result<()> {
+        if let Some(offer) = dump.offer.take() {
+            self.0.twin = Some(offer.give(self)?);
+        }
         let mut tunnel = loop {
             match self.0.fetcher.take() {
                 Some((attempt, socket)) if attempt == self.1 => break Tunnel::new(socket)?,

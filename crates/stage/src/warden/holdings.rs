@@ -4,13 +4,15 @@
 //! FIFO with its contents doubled, a file by its path alone. So only what is known to be safe passes,
 //! and each refusal tells the user what to change.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
 use rustix::net::sockopt::socket_domain;
 use rustix::net::{AddressFamily, SocketAddrAny, SocketAddrUnix, getpeername, getsockname};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
@@ -31,20 +33,67 @@ pub(super) struct Rules<'a> {
     pub directory: &'a Path,
     /// What CRIU calls the descriptors that the node serves.
     pub streams: &'a [String],
+    /// Locked files that came from another node. They were opened in another mount namespace, so
+    /// the kernel no longer knows their paths, and they can only be passed on.
+    pub handed_over: &'a BTreeMap<String, PathBuf>,
     pub user: &'a User,
+}
+
+/// What a move must provide for.
+#[derive(Default)]
+pub(super) struct Holdings {
+    /// An estimate.
+    pub memory_bytes: u64,
+    /// Those that are open in shared paths.
+    pub files: Vec<OpenFile>,
+    /// One of those on which it has a lock.
+    pub locked_path: Option<PathBuf>,
+    /// Files that are mapped and have no name, by device and inode. Only root can get at them.
+    pub deleted: BTreeMap<String, OwnedFd>,
+}
+
+pub(super) struct OpenFile {
+    pid: i32,
+    number: i32,
+    pub path: PathBuf,
+    /// What CRIU calls it.
+    pub name: String,
+    /// It must go to the target as it is, since a lock belongs to this opening of it.
+    pub is_passed: bool,
+}
+
+impl OpenFile {
+    pub fn duplicate(&self) -> io::Result<OwnedFd> {
+        duplicate(self.pid, self.number)
+    }
+
+    /// Whether the two descriptors come from one call of `open`.
+    pub fn is_same(&self, other: &Self) -> bool {
+        const KCMP_FILE: i32 = 0;
+        // SAFETY: the call takes five numbers.
+        unsafe {
+            libc::syscall(
+                libc::SYS_kcmp,
+                self.pid,
+                other.pid,
+                KCMP_FILE,
+                self.number as u64,
+                other.number as u64,
+            ) == 0
+        }
+    }
 }
 
 /// Completes "it ..." with what a process does that keeps the stage here.
 type Objection = Option<String>;
 
 impl Rules<'_> {
-    /// Returns about how much memory the processes would need on the target. If they are running,
-    /// the answer may be out of date at once.
-    pub fn check(&self, processes: impl Iterator<Item = i32>) -> io::Result<u64> {
-        let mut bytes = 0;
+    /// If the processes are running, the answer may be out of date at once.
+    pub fn check(&self, processes: impl Iterator<Item = i32>) -> io::Result<Holdings> {
+        let mut held = Holdings::default();
         for pid in processes {
             let process = PathBuf::from(format!("/proc/{pid}"));
-            let objection = match self.inspect(pid, &process, &mut bytes) {
+            let objection = match self.inspect(pid, &process, &mut held) {
                 Err(error) if is_gone(&error) => None,
                 Err(error) => Some(format!("cannot be inspected ({error})")),
                 Ok(objection) => objection,
@@ -60,18 +109,23 @@ impl Rules<'_> {
                 return Err(io::Error::other("it uses System V IPC, which cannot move"));
             }
         }
-        Ok(bytes)
+        Ok(held)
     }
 
-    fn inspect(&self, pid: i32, process: &Path, bytes: &mut u64) -> io::Result<Objection> {
+    fn inspect(&self, pid: i32, process: &Path, held: &mut Holdings) -> io::Result<Objection> {
         let status = String::from_utf8_lossy(&fs::read(process.join("status"))?).into_owned();
         let number = |name| field(&status, name).and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
-        *bytes += (number("RssAnon:") + number("RssShmem:") + number("VmSwap:")) << 10;
+        held.memory_bytes += (number("RssAnon:") + number("RssShmem:") + number("VmSwap:")) << 10;
         if let Some(objection) = self.judge_status(&status) {
             return Ok(Some(objection));
         }
         for entry in fs::read_dir(process.join("fd"))? {
-            match self.judge_descriptor(pid, process, &entry?.file_name()) {
+            match self.judge_descriptor(
+                pid,
+                process,
+                entry?.file_name().to_string_lossy().parse().map_err(io::Error::other)?,
+                held,
+            ) {
                 Err(error) if is_gone(&error) => {}
                 Ok(None) => {}
                 objection => return objection,
@@ -82,7 +136,9 @@ impl Rules<'_> {
             return Ok(Some(only_here("works in", &directory)));
         }
         let maps = fs::read(process.join("maps"))?;
-        Ok(maps.split(|&byte| byte == b'\n').find_map(|line| self.judge_mapping(line)))
+        Ok(maps
+            .split(|&byte| byte == b'\n')
+            .find_map(|line| self.judge_mapping(process, line, held)))
     }
 
     fn judge_status(&self, status: &str) -> Objection {
@@ -101,8 +157,14 @@ impl Rules<'_> {
         }
     }
 
-    fn judge_descriptor(&self, pid: i32, process: &Path, number: &OsStr) -> io::Result<Objection> {
-        let link = process.join("fd").join(number);
+    fn judge_descriptor(
+        &self,
+        pid: i32,
+        process: &Path,
+        number: i32,
+        held: &mut Holdings,
+    ) -> io::Result<Objection> {
+        let link = process.join(format!("fd/{number}"));
         let path = fs::read_link(&link)?;
         let name = path.to_string_lossy();
         if name.starts_with("pipe:") {
@@ -115,48 +177,94 @@ impl Rules<'_> {
         }
         // From the cache, since asking a FUSE file would wait for its server.
         let file = statx(CWD, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?;
-        let info =
-            String::from_utf8_lossy(&fs::read(process.join("fdinfo").join(number))?).into_owned();
+        let info = String::from_utf8_lossy(&fs::read(process.join(format!("fdinfo/{number}")))?)
+            .into_owned();
         let mount = field(&info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
-        if self.streams.contains(&format!("file[{mount:x}:{:x}]", file.stx_ino)) {
+        let known_as = format!("file[{mount:x}:{:x}]", file.stx_ino);
+        if self.streams.contains(&known_as) {
             return Ok(None);
         }
+        let old_path = self.handed_over.get(&known_as);
+        let path = old_path.unwrap_or(&path).clone();
         let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
         let writes = OFlags::from_bits_retain(flags.unwrap_or(0)).intersects(OFlags::ACCMODE);
         let (is_own, shown) = (self.is_own(&path), path.display());
         Ok(match FileType::from_raw_mode(file.stx_mode.into()) {
-            FileType::CharacterDevice if DEVICES.contains(&&*name) => None,
+            FileType::CharacterDevice if DEVICES.iter().any(|it| path == Path::new(it)) => None,
             FileType::CharacterDevice | FileType::BlockDevice => {
                 Some(format!("has the device {shown} open"))
             }
             // A file without a name is carried in the image.
-            FileType::RegularFile if file.stx_nlink == 0 => None,
+            FileType::RegularFile if file.stx_nlink == 0 => {
+                held.memory_bytes += if is_own { 0 } else { file.stx_blocks * 512 };
+                None
+            }
             _ if is_own => None,
             FileType::Fifo => Some(format!(
                 "has the FIFO {shown} open, which others may use too; one in $TMPDIR would move"
             )),
-            _ if info.contains("\nlock:") => Some(format!(
-                "holds a lock on {shown}, which another program could take during a move; it can \
-                 move once it lets go, or if the file is in $TMPDIR"
-            )),
             _ if path.starts_with("/proc") => None,
-            _ => self.judge_path("has open", &path, writes),
+            _ => self.judge_path("has open", &path, writes).or_else(|| {
+                let file =
+                    OpenFile { pid, number, path, name: known_as, is_passed: old_path.is_some() };
+                self.judge_locks(file, &info, held)
+            }),
         })
     }
 
-    fn judge_mapping(&self, line: &[u8]) -> Objection {
-        let path = &line[line.iter().position(|&byte| byte == b'/')?..];
-        let is_written = line.split(|&byte| byte == b' ').nth(1)?.ends_with(b"w-s");
-        match path.strip_suffix(DELETED) {
-            // Shared memory that has no file.
-            Some(b"/dev/zero") => None,
-            Some(name) if name.starts_with(b"/memfd:") || self.user.is_root() => None,
-            Some(name) => Some(format!(
-                "has {} in memory, which was deleted or replaced since",
-                String::from_utf8_lossy(name)
+    /// See `locks` for those that can be handed over.
+    fn judge_locks(&self, mut file: OpenFile, info: &str, held: &mut Holdings) -> Objection {
+        for line in info.lines().filter(|line| line.starts_with("lock:")) {
+            let words: Vec<_> = line.split_whitespace().collect();
+            match (self.paths.is_shared(&file.path), words.get(2..5)) {
+                (true, Some(["FLOCK" | "OFDLCK", _, _])) => file.is_passed = true,
+                (true, Some(["POSIX", _, "READ"])) => {}
+                _ => {
+                    return Some(format!(
+                        "holds a lock on {}, which another program could take during a move; it \
+                         can move once it lets go, or if the file is in $TMPDIR",
+                        file.path.display()
+                    ));
+                }
+            }
+            held.locked_path = Some(file.path.clone());
+        }
+        if file.is_passed {
+            held.locked_path = Some(file.path.clone());
+        }
+        held.files.push(file);
+        None
+    }
+
+    fn judge_mapping(&self, process: &Path, line: &[u8], held: &mut Holdings) -> Objection {
+        let (head, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
+        let words: Vec<_> = str::from_utf8(head).ok()?.split_whitespace().collect();
+        let [range, access, offset, device, inode] = words[..] else { return None };
+        let Some(name) = path.strip_suffix(DELETED) else {
+            let (path, writes) = (Path::new(OsStr::from_bytes(path)), access == "rw-s");
+            return self.judge_path("has mapped", path, writes).filter(|_| path != "/dev/zero");
+        };
+        let name = String::from_utf8_lossy(name);
+        if self.user.is_root() || name == "/dev/zero" && hexadecimal(offset) == 0 {
+            return None;
+        }
+        // Without root's rights, CRIU takes these for whole pieces of memory that no file has.
+        if name == "/dev/zero" || name.starts_with("/memfd:") || name.starts_with("/SYSV") {
+            return Some(format!("has {name} mapped, with which only root's programs move"));
+        }
+        let ((start, end), (major, minor)) = (range.split_once('-')?, device.split_once(':')?);
+        let link =
+            process.join(format!("map_files/{:x}-{:x}", hexadecimal(start), hexadecimal(end)));
+        match rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+            Ok(file) => {
+                let identity = format!("{}_{}_{inode}", hexadecimal(major), hexadecimal(minor));
+                held.deleted.insert(identity, file);
+                None
+            }
+            Err(error) if is_gone(&error.into()) => None,
+            Err(_) => Some(format!(
+                "has {name} mapped, which has been deleted; that moves only from a node that runs as root"
             )),
-            None if path == b"/dev/zero" => None,
-            None => self.judge_path("has mapped", Path::new(OsStr::from_bytes(path)), is_written),
         }
     }
 
@@ -189,10 +297,8 @@ fn only_here(verb: &str, path: &Path) -> String {
 }
 
 /// Only a pair of Unix sockets without names can move. CRIU checks that both are in the stage.
-fn judge_socket(pid: i32, number: &OsStr) -> io::Result<Objection> {
-    let number = number.to_string_lossy().parse().map_err(io::Error::other)?;
-    let process = pidfd_open(Pid::from_raw(pid).expect("it is positive"), PidfdFlags::empty())?;
-    let socket = pidfd_getfd(process, number, PidfdGetfdFlags::empty())?;
+fn judge_socket(pid: i32, number: i32) -> io::Result<Objection> {
+    let socket = duplicate(pid, number)?;
     let ours = getsockname(&socket).ok().and_then(describe);
     let theirs = getpeername(&socket).ok().flatten().and_then(describe);
     let tie = match (socket_domain(&socket)?, ours, theirs) {
@@ -221,6 +327,15 @@ fn describe(address: SocketAddrAny) -> Option<String> {
 /// The first word after `name`, in a file of `/proc` that has a line for each field.
 pub(super) fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next())
+}
+
+fn duplicate(pid: i32, number: i32) -> io::Result<OwnedFd> {
+    let process = pidfd_open(Pid::from_raw(pid).expect("it is positive"), PidfdFlags::empty())?;
+    Ok(pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
+}
+
+fn hexadecimal(digits: &str) -> u64 {
+    u64::from_str_radix(digits, 16).unwrap_or(0)
 }
 
 fn own_pid() -> String {

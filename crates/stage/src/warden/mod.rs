@@ -9,6 +9,7 @@ mod criu;
 mod departure;
 mod holdings;
 mod images;
+mod locks;
 mod plumbing;
 mod scratch;
 mod start;
@@ -17,7 +18,7 @@ mod transfer;
 mod user;
 mod writes;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -34,6 +35,7 @@ use rustix::process::{Pid, WaitOptions, WaitStatus};
 use self::cell::Cell;
 use self::clocks::Clocks;
 use self::criu::Criu;
+use self::locks::Twin;
 use self::plumbing::Plumbing;
 use self::scratch::Scratch;
 use self::threads::Threads;
@@ -95,6 +97,8 @@ fn serve(leash: Leash, mut cell: Cell) -> io::Result<()> {
         still_for: 0,
         called_off: 0,
         fetcher: None,
+        twin: None,
+        handed_over: BTreeMap::new(),
         root: None,
     };
     let begun = warden.begin(&plan, files).map_err(|error| error.to_string());
@@ -130,6 +134,9 @@ struct Warden {
     called_off: u64,
     /// The target's tunnel, and the dump that it has come for.
     fetcher: Option<(u64, OwnedFd)>,
+    /// The other copy of a program whose locks were handed over.
+    twin: Option<Twin>,
+    handed_over: BTreeMap<String, PathBuf>,
     root: Option<Root>,
 }
 
@@ -159,7 +166,7 @@ impl Warden {
         File::from(image).read_to_end(&mut encoded)?;
         let Image { tree, piped } = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
         let streams = self.plumb(plan, &piped)?;
-        tree.map_or(Ok(()), |tree| self.arrive(&tree, &streams, tunnel))
+        tree.map_or(Ok(()), |tree| self.arrive(&tree, streams, tunnel))
     }
 
     /// Returns the program's ends.
@@ -172,6 +179,7 @@ impl Warden {
         loop {
             match self.orders.pop_front() {
                 Some(ToWarden::Signal(signal)) => {
+                    self.twin.take().into_iter().for_each(Twin::outlive);
                     self.root.into_iter().for_each(|root| self.cell.signal(root.pid, signal));
                 }
                 Some(ToWarden::EndInput) => self.plumbing.end_input(),

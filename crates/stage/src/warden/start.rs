@@ -34,6 +34,8 @@ pub(super) fn start(
     let settle = move || {
         user.warrant.join_cgroup()?;
         rustix::process::setsid()?;
+        // CRIU moves one tree, so orphans must stay in it, as they do under a container's first process.
+        rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
         rustix::process::umask(Mode::from_bits_truncate(umask));
         // A node that a script put in the background ignores SIGINT, and its children would too.
         for signal in 1..libc::SIGRTMIN() {

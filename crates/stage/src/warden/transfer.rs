@@ -195,3 +195,20 @@ impl Copier {
         Ok(Some(&self.copy[..count]))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_left_when_the_writer_closes_is_read_later() {
+        let ((reader, writer), mut copier) =
+            (pipe_with(PipeFlags::CLOEXEC).unwrap(), Copier::new().unwrap());
+        rustix::io::write(&writer, b"early").unwrap();
+        assert_eq!(copier.take_while_open(&reader).unwrap(), Some(&b"early"[..]));
+        rustix::io::write(&writer, b"late").unwrap();
+        drop(writer);
+        assert_eq!(copier.take_while_open(&reader).unwrap(), None);
+        assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(4));
+    }
+}
