@@ -302,13 +302,15 @@ impl Node {
             }
             Message::ToReference { inbox, to, body: ToReference::Ask { address } } => {
                 cx.mark(Mark::AskedAfter);
-                questions.put(cx, endpoints, moves, Question { inbox, party: to, address });
+                let serial = cx.mint.serial();
+                questions.put(cx, endpoints, moves, Question { inbox, party: to, address, serial });
             }
             // A joiner that tried two nodes may have ended at the second, and have a seat at the first.
             Message::ToReference { inbox, to, body: ToReference::Attached { address, .. } }
                 if endpoints.references.get(to.reference).is_none() =>
             {
-                questions.put(cx, endpoints, moves, Question { inbox, party: to, address });
+                let serial = cx.mint.serial();
+                questions.put(cx, endpoints, moves, Question { inbox, party: to, address, serial });
             }
             Message::ToReference { inbox, to, body } => {
                 endpoints.references.on_message(cx, node, inbox, to, body);

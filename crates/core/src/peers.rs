@@ -81,8 +81,12 @@ impl Peers {
     /// A link to it is up. Just after a pause of this node, neither the frames that waited nor the
     /// mesh's silence say so.
     pub fn is_linked(&self, now: Time, node: NodeId) -> bool {
-        self.woke.is_none_or(|woke| now.since(woke) >= SWEEP)
+        !self.has_just_woken(now)
             && self.peers.get(&node).is_some_and(|peer| peer.heard.is_some() && !peer.suspected)
+    }
+
+    pub fn has_just_woken(&self, now: Time) -> bool {
+        self.woke.is_some_and(|woke| now.since(woke) < SWEEP)
     }
 
     pub fn has_heard_any_since(&self, time: Time) -> bool {

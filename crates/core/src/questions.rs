@@ -22,6 +22,8 @@ pub(crate) struct Question {
     pub party: Party,
     /// The asker's.
     pub address: Address,
+    /// A serial number from when it came.
+    pub serial: u64,
 }
 
 impl Questions {
@@ -36,12 +38,13 @@ impl Questions {
         moves: &Moves,
         question: Question,
     ) {
-        let Question { inbox, party, address } = question;
+        let Question { inbox, party, address, serial } = question;
         if endpoints.references.on_question(cx, inbox, party, address) {
             return;
         }
         if moves.may_bring(party.reference)
             || endpoints.inboxes.may_carry(party.reference, party.epoch.keeper)
+            || endpoints.listeners.may_open(party.reference, serial)
         {
             cx.mark(Mark::QuestionHeld);
             cx.tick_soon();

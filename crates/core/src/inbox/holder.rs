@@ -82,11 +82,7 @@ impl Holder {
         };
         match body {
             _ if !seat.heeds(node, from.epoch) => cx.mark(Mark::StaleEpochIgnored),
-            ToInbox::Gone => {
-                if self.unseat(cx, id, true) {
-                    self.replication.defer(Sequel::Vanished);
-                }
-            }
+            ToInbox::Gone => self.remove_unless_deposed(cx, id),
             ToInbox::Withdraw => self.apply(cx, Command::Withdraw { writer: id }),
             // It need not attach again to say so. A deposed holder may lack the close, and stays silent.
             ToInbox::Leave { .. } if seat.writing().is_some_and(|writing| writing.closed) => {
@@ -332,6 +328,14 @@ impl Holder {
     pub(super) fn remove(&mut self, cx: &mut Context, id: ReferenceId, lost: bool) {
         if self.unseat(cx, id, lost) {
             self.announce_losses(cx);
+        }
+    }
+
+    /// A holder that has been deposed misses even a reference that is well, or has closed in good
+    /// order at its successor. So this loss is news only once the standbys have agreed to it.
+    pub(super) fn remove_unless_deposed(&mut self, cx: &mut Context, id: ReferenceId) {
+        if self.unseat(cx, id, true) {
+            self.replication.defer(Sequel::Vanished);
         }
     }
 

@@ -7,7 +7,7 @@
 use super::election::{self, Outcome};
 use super::holder::Holder;
 use super::placement::{self, Plan};
-use super::replication::Member;
+use super::replication::{Health, Member};
 use crate::arbiter::{Era, Question};
 use crate::context::Context;
 use crate::driver::{Effect, Placement};
@@ -116,22 +116,22 @@ impl Holder {
         self.replication.feed(cx, self.id, self.address, false);
         self.replication
             .seed(cx, self.id, self.address, &self.ledger, |member| member.node == node);
+        // A demotion may have been lost too, and no seed carries one.
+        let is_demoting = self.replication.mirrors.iter().any(|member| member.demoting);
+        self.replication.feed(cx, self.id, self.address, is_demoting);
     }
 
     pub(super) fn on_lost(&mut self, cx: &mut Context, node: NodeId) -> Fate {
-        if self.replication.standbys().any(|member| member.node == node) {
-            return match self.pursue_election(cx, false) {
-                Fate::Stays if self.replication.standbys().next().is_none() => {
-                    self.on_lost(cx, node)
-                }
-                Fate::Stays => Fate::GaveUp,
-                fate => fate,
-            };
-        }
         self.replication.offer.take_if(|&mut (offered, _)| offered == node);
-        self.replication.mirrors.retain(|member| member.node != node);
-        self.evict_all_on(cx, node);
-        Fate::Stays
+        self.replication.mirrors.retain(|member| member.node != node || member.may_take_over());
+        for member in self.replication.mirrors.iter_mut().filter(|member| member.node == node) {
+            member.health = Health::Lost;
+        }
+        let fate = self.tick_standbys(cx);
+        if let Fate::Stays = fate {
+            self.evict_all_on(cx, node);
+        }
+        fate
     }
 
     /// Looks at the standbys, and at the bid to go on without them.
@@ -143,8 +143,9 @@ impl Holder {
         for member in self.replication.standbys() {
             let silence = election::silence(cx, member.node);
             let patience = if silence.is_a_crash() { CRASH_ELECTION } else { HOLDER_ELECTION };
-            overdue |= member.gone || election::is_overdue(cx, silence, patience);
-            all_answer &= !member.gone && silence.length <= TICK;
+            let is_present = member.health == Health::Present;
+            overdue |= !is_present || election::is_overdue(cx, silence, patience);
+            all_answer &= is_present && silence.length <= TICK;
         }
         let fate = self.pursue_election(cx, overdue);
         if matches!(fate, Fate::Stays) && self.replication.standbys().next().is_some() {
@@ -154,12 +155,14 @@ impl Holder {
     }
 
     fn pursue_election(&mut self, cx: &mut Context, overdue: bool) -> Fate {
-        match self.replication.election.pursue(cx, self.id, self.ledger.questions(), overdue) {
+        let outcome =
+            self.replication.election.pursue(cx, self.id, self.ledger.questions(), overdue);
+        let any = |health| self.replication.standbys().any(|member| member.health == health);
+        match outcome {
             Outcome::Won => self.go_on_alone(cx),
             Outcome::Lost(winner) => return Fate::Deposed(self.address.next_term(winner)),
-            Outcome::Refused if self.replication.standbys().any(|member| member.gone) => {
-                return Fate::GaveUp;
-            }
+            Outcome::Refused if any(Health::Gone) => return Fate::GaveUp,
+            _ if self.replication.election.is_stuck() && any(Health::Lost) => return Fate::GaveUp,
             Outcome::Refused | Outcome::Open => {}
         }
         Fate::Stays

@@ -1,6 +1,7 @@
 //! A copy of an inbox on another node than its holder.
 
 use super::election::{self, Election, Outcome};
+use super::replication::Health;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::ledger::{Aftermath, Ledger};
@@ -23,10 +24,9 @@ pub(super) struct Mirror {
 
 /// What the mirror is to its inbox.
 enum Part {
-    /// `forsaken` if the holder's node has said that it does not count on this standby.
     Standby {
         election: Election,
-        forsaken: bool,
+        holder: Health,
     },
     Plain,
     /// It is fed no more, and stays only until the holder has another second copy.
@@ -43,7 +43,7 @@ pub(super) enum Fate {
 impl Mirror {
     pub fn new(now: Time, address: Address, ledger: Ledger, index: u64, standby: bool) -> Self {
         let part = match standby {
-            true => Part::Standby { election: Election::default(), forsaken: false },
+            true => Part::Standby { election: Election::default(), holder: Health::Present },
             false => Part::Plain,
         };
         Self { address, ledger, index, part, ask_at: now + CACHE_LIFE, handover: None }
@@ -132,10 +132,17 @@ impl Mirror {
     pub fn on_vacancy(&mut self, from: NodeId) -> Fate {
         match &mut self.part {
             _ if from != self.address.node => {}
-            Part::Standby { forsaken, .. } => *forsaken = true,
+            Part::Standby { holder: holder @ Health::Present, .. } => *holder = Health::Gone,
+            Part::Standby { .. } => {}
             Part::Plain | Part::Dismissed => return Fate::Goes(None),
         }
         Fate::Stays
+    }
+
+    pub fn on_holder_lost(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
+        let Part::Standby { holder, .. } = &mut self.part else { return Fate::Goes(None) };
+        *holder = Health::Lost;
+        self.tick(cx, inbox)
     }
 
     /// A handover or a dismissal may have been lost.
@@ -160,19 +167,20 @@ impl Mirror {
 
     pub fn tick(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
         let holder = self.holder();
-        let Part::Standby { election, forsaken } = &mut self.part else { return Fate::Stays };
+        let Part::Standby { election, holder: health } = &mut self.part else { return Fate::Stays };
         let silence = election::silence(cx, holder);
         // If every reader is with the holder, a quick win helps nobody, and across a cut it loses them all.
         let urgent = silence.is_a_crash() && self.ledger.readers().any(|seat| seat.node != holder);
         let patience = if urgent { CRASH_ELECTION } else { STANDBY_ELECTION };
-        let overdue = *forsaken || election::is_overdue(cx, silence, patience);
+        let overdue = *health != Health::Present || election::is_overdue(cx, silence, patience);
         match election.pursue(cx, inbox, self.ledger.questions(), overdue) {
             Outcome::Won => Fate::TakesOver,
             Outcome::Lost(winner) => {
                 cx.mark(Mark::StandbyLost);
                 Fate::Goes(Some(winner))
             }
-            Outcome::Refused if *forsaken => Fate::Goes(None),
+            Outcome::Refused if *health == Health::Gone => Fate::Goes(None),
+            _ if election.is_stuck() && *health == Health::Lost => Fate::Goes(None),
             Outcome::Refused | Outcome::Open => Fate::Stays,
         }
     }
@@ -190,8 +198,8 @@ impl Mirror {
 
     fn hear(&mut self, holder: Address) {
         (self.address, self.handover) = (holder, None);
-        if let Part::Standby { forsaken, .. } = &mut self.part {
-            *forsaken = false;
+        if let Part::Standby { holder, .. } = &mut self.part {
+            *holder = Health::Present;
         }
     }
 }

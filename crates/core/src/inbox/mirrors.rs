@@ -160,13 +160,12 @@ impl Mirrors {
         }
     }
 
-    /// The references of an inbox whose holder is lost are lost too, so a standby that has no
-    /// verdict by now has nobody to take over for.
-    pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
+    pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) -> Vec<Legacy> {
         self.tickets.retain(|_, holder| *holder != node);
-        for key in self.keys(|mirror| mirror.holder() == node) {
-            self.remove(cx, key);
-        }
+        let orphans = self.keys(|mirror| mirror.holder() == node).into_iter();
+        orphans
+            .filter_map(|key| self.decide(cx, key, |it, cx| it.on_holder_lost(cx, key.0)))
+            .collect()
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
@@ -203,7 +202,7 @@ impl Mirrors {
         say_gone(cx, address.node, key);
         if next.node != cx.id {
             let tombstone = Tombstone { address: next, floor: ledger.floor() };
-            return (next.node != address.node).then_some(Legacy::Tombstone(key.0, tombstone));
+            return Some(Legacy::Tombstone(key.0, tombstone));
         }
         cx.mark(Mark::StandbyWon);
         cx.buddies.shun(cx.now, address.node);

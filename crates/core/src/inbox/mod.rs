@@ -196,7 +196,7 @@ impl Inboxes {
 
     pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
         self.absent.on_lost(node);
-        self.mirrors.on_lost(cx, node);
+        self.mirrors.on_lost(cx, node).into_iter().for_each(|legacy| self.inherit(cx, legacy));
         for id in self.naming(node) {
             let mut fate = Fate::Stays;
             self.update(cx, id, |holder, cx| fate = holder.on_lost(cx, node));
@@ -373,6 +373,8 @@ impl Inboxes {
         if announce {
             holder.ask_seats(cx);
         }
+        // The move cannot settle before a seat whose reference has ended is asked after.
+        cx.tick_soon();
         self.insert(cx, holder);
         address
     }

@@ -47,8 +47,7 @@ pub(super) enum Sequel {
     Custody(Parcel, Custody),
     /// A reader has left. If it was the last, the writers may be told that the pipe is broken.
     Left,
-    /// A node knows nothing of a reference. A holder that has been deposed hears that even of one
-    /// which closed in good order at its successor, so the loss is news only once a standby agrees.
+    /// A reference is lost, and the others may be told.
     Vanished,
 }
 
@@ -57,13 +56,22 @@ pub(super) struct Member {
     pub ticket: Ticket,
     pub standing: Standing,
     pub demoting: bool,
-    /// Its node says that it has no such mirror, so it has taken over or lost an election.
-    pub gone: bool,
+    pub health: Health,
     /// It has acknowledged its seed.
     pub seeded: bool,
     /// The commands that it has, or will have if it ever has any.
     has: u64,
     tight: bool,
+}
+
+/// What has been heard of the other node of a pair that must agree, or else hold an election.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Health {
+    Present,
+    /// It says that it does not have its part, so there is no use in waiting for it.
+    Gone,
+    /// The mesh has lost it. Without a verdict the inbox is given up.
+    Lost,
 }
 
 #[derive(Clone, Copy)]
@@ -93,7 +101,7 @@ impl Replication {
             ticket,
             standing: Standing::Standby,
             demoting: false,
-            gone: false,
+            health: Health::Present,
             seeded: true,
             has: handover.index,
             tight: false,
@@ -246,7 +254,7 @@ impl Replication {
             ticket,
             standing: if standby { Standing::Standby } else { Standing::Plain },
             demoting: false,
-            gone: false,
+            health: Health::Present,
             seeded: false,
             has: self.index,
             tight: false,
@@ -278,7 +286,7 @@ impl Replication {
         let Some(member) = self.mirrors.iter_mut().find(sender) else { return };
         member.seeded = true;
         member.has = member.has.max(fed.index.min(self.index));
-        member.gone = false;
+        member.health = Health::Present;
         member.tight = fed.tight;
         if member.may_take_over() {
             member.standing = fed.standing;
@@ -292,8 +300,10 @@ impl Replication {
     /// A standby may be gone because it took over, so only a verdict can end its membership.
     pub fn on_gone(&mut self, from: NodeId, ticket: Ticket) {
         self.mirrors.retain_mut(|member| {
-            member.gone |= (member.node, member.ticket) == (from, ticket);
-            !member.gone || member.may_take_over()
+            if (member.node, member.ticket) == (from, ticket) && member.health == Health::Present {
+                member.health = Health::Gone;
+            }
+            member.health == Health::Present || member.may_take_over()
         });
     }
 

@@ -5,6 +5,7 @@
 //! a seat needs no deadline.
 
 use super::holder::Holder;
+use super::replication::Health;
 use crate::context::{Context, Event, Reach};
 use crate::id::{NodeId, ReferenceId};
 use crate::ledger::{Command, Presence, Seat};
@@ -35,9 +36,15 @@ impl Holder {
     pub(super) fn evict_all_on(&mut self, cx: &mut Context, node: NodeId) {
         let lost = self.seats_on(node);
         lost.iter().for_each(|&id| self.detach(id));
+        let may_be_deposed = cx.peers.has_just_woken(cx.now)
+            || self.replication.standbys().any(|member| member.health != Health::Present);
         for id in lost {
             cx.mark(Mark::SeatLost);
-            self.remove(cx, id, true);
+            if may_be_deposed {
+                self.remove_unless_deposed(cx, id)
+            } else {
+                self.remove(cx, id, true)
+            }
         }
     }
 

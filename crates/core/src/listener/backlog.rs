@@ -12,7 +12,9 @@ use crate::limits::DESKS;
 use crate::marks::Mark;
 use crate::stream::Listener;
 use crate::time::Time;
-use crate::timing::{CACHE_LIFE, FAST_TICK, OFFER_PATIENCE, REMEMBERED_PATIENCE, RETRY};
+use crate::timing::{
+    CACHE_LIFE, FAST_TICK, OFFER_PATIENCE, OPENING_PATIENCE, REMEMBERED_PATIENCE, RETRY,
+};
 use crate::vec_map::VecMap;
 use crate::wire::{Matching, Message, Report, Sharers, ToDesk};
 
@@ -44,6 +46,8 @@ struct DeskView {
     /// The last seek, and since when there has been no report, unless that seek has been answered.
     unanswered: Option<(u64, Time)>,
     word: Option<Word>,
+    /// The last node on which it knew of a sharer.
+    named: Option<NodeId>,
 }
 
 /// What a desk has kept saying. It was so all the time between `from` and `to`.
@@ -80,7 +84,7 @@ impl Backlog {
         nodes.extend(former.filter(|&node| !cx.roster.contains(node)));
         for node in nodes {
             let at = known.iter().position(|desk| desk.node == node);
-            let fresh = DeskView { node, unanswered: None, word: None };
+            let fresh = DeskView { node, unanswered: None, word: None, named: None };
             self.desks.push(at.map_or(fresh, |at| known.swap_remove(at)));
         }
     }
@@ -149,6 +153,7 @@ impl Backlog {
             desk.unanswered.filter(|&(last, _)| last > number).map(|it| (it.0, cx.now));
         self.lost.remove(from);
         if let Sharers::On(node) = sharers {
+            desk.named = Some(node);
             // The mesh has had no time to suspect a node that it was not watching.
             if node == cx.id || cx.peers.is_watched(node) && !cx.suspects(node) {
                 self.hope = now;
@@ -196,7 +201,7 @@ impl Backlog {
     /// Each desk's latest word alone proves nothing, because a sharer that moves changes desks. There
     /// must have been one instant, since the connection came, at which they all knew of none.
     fn refuse_hopeless(&mut self, cx: &mut Context) {
-        while let Some(&Waiting { caller, serial, doubtful, .. }) = self.waiting.front()
+        while let Some(&Waiting { caller, since, serial, doubtful }) = self.waiting.front()
             && let Some((from, to)) = self.denial(cx, serial)
         {
             let from = from.max(serial);
@@ -205,7 +210,10 @@ impl Backlog {
                 return self.seek_at(cx, 1, is_behind);
             }
             cx.mark(Mark::ConnectionRefused);
-            cx.raise(Event::ConnectionRefused { caller, doubtful: doubtful && self.hope < serial });
+            // The sharer that gave it hope may have been a desk's stale word.
+            let doubtful =
+                doubtful && (self.hope < serial || cx.now.since(since) < OPENING_PATIENCE);
+            cx.raise(Event::ConnectionRefused { caller, doubtful });
             self.waiting.pop_front();
         }
     }
@@ -216,7 +224,7 @@ impl Backlog {
         let is_lost = |node| self.lost.get(node).is_some_and(|&lost| lost > serial);
         let names_lost = |word: Word| matches!(word.sharers, Sharers::On(node) if is_lost(node));
         // A sharer's loss is to be reported on time, even if a desk has failed since.
-        let is_due = self.desks.iter().any(|desk| desk.word.is_some_and(names_lost));
+        let is_due = self.desks.iter().any(|desk| desk.named.is_some_and(is_lost));
         let mut span = (0, u64::MAX);
         for desk in self.desks.iter().filter(|desk| !is_lost(desk.node)) {
             let is_late = desk.unanswered.is_some_and(|(_, at)| cx.now.since(at) >= OFFER_PATIENCE);

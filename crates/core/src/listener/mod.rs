@@ -17,7 +17,7 @@ use self::desk::Desk;
 use self::station::Station;
 use crate::call::CallError;
 use crate::context::{Caller, Context, Event, Parting};
-use crate::id::{InboxId, ListenerId, NodeId, ProcessId};
+use crate::id::{InboxId, ListenerId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::stream::Listener;
 use crate::wire::{Matching, Message, ToDesk, ToStation};
@@ -85,6 +85,11 @@ impl Listeners {
     /// Returns false if a claim is open for it. `Event::Connected` or `Event::Unclaimed` follows.
     pub fn withdraw_accept(&mut self, id: ListenerId, caller: Caller) -> bool {
         self.station(id).is_none_or(|station| station.withdraw(caller))
+    }
+
+    /// Whether a claim from before `serial` may yet be granted a socket with this reference in it.
+    pub fn may_open(&self, reference: ReferenceId, serial: u64) -> bool {
+        self.stations.values().any(|station| station.has_claim_at(reference.0.birth, serial))
     }
 
     pub fn has_claim_for(&self, process: ProcessId) -> bool {

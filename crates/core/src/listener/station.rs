@@ -93,6 +93,10 @@ impl Station {
         self.claims.values().all(|claim| claim.caller != caller)
     }
 
+    pub fn has_claim_at(&self, connector: NodeId, before: u64) -> bool {
+        self.claims.iter().any(|(id, claim)| claim.connector == connector && id.0.serial < before)
+    }
+
     pub fn has_claim_for(&self, process: ProcessId) -> bool {
         self.claims.values().any(|claim| claim.caller.process == process)
     }

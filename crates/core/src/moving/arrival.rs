@@ -3,7 +3,7 @@
 use std::mem::replace;
 
 use super::cargo::Unsettled;
-use super::doubt::{Doubt, Winner, is_hopeless, is_silent, is_urgent, seems_dead, stop_expecting};
+use super::doubt::{Doubt, Other, Winner, is_hopeless, is_silent, seems_dead, stop_expecting};
 use crate::arbiter::Answer;
 use crate::budget::{Account, Held};
 use crate::call::MoveRefusal;
@@ -89,8 +89,10 @@ impl Arrival {
 
     /// The cargo, unless its peers have been told not to wait for it.
     pub fn awaited_cargo(&self) -> Option<&Cargo> {
-        let forsaken =
-            matches!(self.phase, Phase::Prepared { doubt: Some(Doubt { forsaken: true, .. }), .. });
+        let forsaken = matches!(
+            self.phase,
+            Phase::Prepared { doubt: Some(Doubt { other: Other::Forsaken, .. }), .. }
+        );
         self.cargo().filter(|_| !forsaken)
     }
 
@@ -209,16 +211,17 @@ impl Arrival {
             Phase::Linking(peers) if peers.contains(&node) => {
                 self.refuse(cx, processes, MoveRefusal::PeerUnreachable(node))
             }
+            Phase::Prepared { seal, .. } if node != self.source => {
+                seal.urgent |= seal.cargo.nodes().any(|peer| peer == node)
+            }
             _ if node != self.source => {}
             Phase::Linking(_) | Phase::Reserved | Phase::Restoring | Phase::Ready => {
                 self.winner = Some(Winner::Source);
                 self.discard(cx, processes);
             }
-            Phase::Prepared { seal, doubt, .. } => {
-                let doubt = doubt.get_or_insert_with(|| Doubt::new(cx, self.id, self.process));
-                if !replace(&mut doubt.forsaken, true) {
-                    stop_expecting(cx, processes, seal.cargo.inbox_ids());
-                }
+            Phase::Prepared { doubt, .. } => {
+                doubt.get_or_insert_with(|| Doubt::new(cx, self.id, self.process)).on_other_lost();
+                self.tick(cx, processes);
             }
             Phase::Settling(_) | Phase::Over => self.phase = Phase::Over,
         }
@@ -261,10 +264,11 @@ impl Arrival {
                 self.discard(cx, processes)
             }
             Phase::Prepared { seal, doubt, yielded } => {
+                if doubt.as_mut().is_some_and(Doubt::forsakes) {
+                    stop_expecting(cx, processes, seal.cargo.inbox_ids());
+                }
                 // Later than the source, so that a cut between the two leaves the process where it was.
-                if is_silent(cx, self.source, TARGET_HANDICAP, is_urgent(cx, seal))
-                    && doubt.is_none()
-                {
+                if is_silent(cx, self.source, TARGET_HANDICAP, seal.urgent) && doubt.is_none() {
                     *doubt = Some(Doubt::new(cx, self.id, self.process));
                 }
                 if doubt.as_mut().is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question)) {

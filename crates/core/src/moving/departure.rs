@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::doubt::{Doubt, Winner, is_hopeless, is_silent, is_urgent, seems_dead, stop_expecting};
+use super::doubt::{Doubt, Other, Winner, is_hopeless, is_silent, seems_dead, stop_expecting};
 use crate::arbiter::{Answer, Question};
 use crate::budget::Account;
 use crate::call::{MoveOutcome, MoveRefusal};
@@ -117,7 +117,9 @@ impl Departure {
     /// The cargo while it is sealed, unless its peers have been told not to wait for it.
     pub fn awaited_cargo(&self) -> Option<&Cargo> {
         match &self.phase {
-            Phase::Sealed(seal, None | Some(Doubt { forsaken: false, .. })) => Some(&seal.cargo),
+            Phase::Sealed(seal, None | Some(Doubt { other: Other::Silent | Other::Lost, .. })) => {
+                Some(&seal.cargo)
+            }
             _ => None,
         }
     }
@@ -235,9 +237,8 @@ impl Departure {
     pub fn on_target_lost(&mut self, cx: &mut Context, processes: &mut Processes) {
         match &self.phase {
             Phase::Sealed(..) => {
-                self.awaited_cargo().inspect(|cargo| cargo.forsake(cx));
-                stop_expecting(cx, processes, self.expected());
-                self.doubt(cx).into_iter().for_each(|doubt| doubt.forsaken = true);
+                self.doubt(cx).into_iter().for_each(Doubt::on_other_lost);
+                self.tick_sealed(cx, processes);
             }
             Phase::Committed(_) => self.settle(cx, processes, None),
             Phase::Over => {}
@@ -299,14 +300,19 @@ impl Departure {
     }
 
     fn tick_sealed(&mut self, cx: &mut Context, processes: &mut Processes) {
-        let Phase::Sealed(seal, doubt) = &self.phase else { return };
+        let Phase::Sealed(seal, doubt) = &mut self.phase else { return };
+        if doubt.as_mut().is_some_and(Doubt::forsakes) {
+            seal.cargo.forsake(cx);
+            stop_expecting(cx, processes, seal.cargo.inbox_ids());
+        }
         if is_hopeless(doubt.as_ref(), cx.now.since(self.since), self.target_dead) {
             // Nobody can say who has the process. To drop it is safe whoever does.
             self.commit(cx, processes);
             return self.settle(cx, processes, None);
         }
         let (id, question) = (self.id, seal.question);
-        if (is_silent(cx, self.target, Duration::ZERO, is_urgent(cx, seal)) || doubt.is_some())
+        if (is_silent(cx, self.target, Duration::ZERO, seal.urgent || !self.lost_peers.is_empty())
+            || doubt.is_some())
             && self.doubt(cx).is_some_and(|doubt| doubt.pursue(cx, id, question))
         {
             self.repeat(cx, processes);

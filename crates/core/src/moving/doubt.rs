@@ -10,7 +10,6 @@ use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
 use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, SOURCE_DOUBT, URGENT_SILENCE};
-use crate::wire::Seal;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Winner {
@@ -26,8 +25,18 @@ pub(super) struct Doubt {
     /// Only the other side can end the doubt now.
     pub futile: bool,
     said: Time,
-    /// The other side is lost, and the process's peers have been told not to wait.
-    pub forsaken: bool,
+    /// The arbiter has failed to answer.
+    unanswered: bool,
+    pub other: Other,
+}
+
+/// How it stands with the other side of a move in doubt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Other {
+    Silent,
+    Lost,
+    /// There is no verdict either, so the process's peers have been told not to wait.
+    Forsaken,
 }
 
 impl Doubt {
@@ -35,7 +44,14 @@ impl Doubt {
         cx.mark(if id.0.birth == cx.id { Mark::SourceAsked } else { Mark::TargetAsked });
         cx.effects.push(Effect::MoveStep { id, process, step: MoveStep::Asked });
         cx.tick_soon();
-        Self { since: cx.now, asked: false, futile: false, said: Time::LONG_AGO, forsaken: false }
+        Self {
+            since: cx.now,
+            asked: false,
+            futile: false,
+            said: Time::LONG_AGO,
+            unanswered: false,
+            other: Other::Silent,
+        }
     }
 
     /// Asks until there is an answer. Returns whether the other side is due another word.
@@ -50,6 +66,21 @@ impl Doubt {
         due
     }
 
+    pub fn on_other_lost(&mut self) {
+        if self.other == Other::Silent {
+            self.other = Other::Lost;
+        }
+    }
+
+    /// Returns true once, when the process's peers are to be told not to wait.
+    pub fn forsakes(&mut self) -> bool {
+        let forsakes = self.other == Other::Lost && self.unanswered;
+        if forsakes {
+            self.other = Other::Forsaken;
+        }
+        forsakes
+    }
+
     pub fn on_answer(&mut self, cx: &mut Context, answer: &Answer) -> Option<NodeId> {
         match answer {
             Answer::Verdict(winner) => return Some(*winner),
@@ -59,6 +90,7 @@ impl Doubt {
             }
             _ => self.asked = false,
         }
+        self.unanswered = true;
         None
     }
 }
@@ -82,11 +114,6 @@ pub(super) fn is_silent(cx: &mut Context, node: NodeId, handicap: Duration, urge
 /// Whether the node is suspected, and does not answer either.
 pub(super) fn seems_dead(cx: &mut Context, node: NodeId) -> bool {
     cx.suspects(node) && is_silent(cx, node, Duration::ZERO, false)
-}
-
-/// Whether news of a loss is waiting for the sealed process, or may soon be.
-pub(super) fn is_urgent(cx: &Context, seal: &Seal) -> bool {
-    seal.urgent || seal.cargo.nodes().any(|node| cx.suspects(node))
 }
 
 pub(super) fn stop_expecting(cx: &mut Context, processes: &mut Processes, inboxes: Vec<InboxId>) {
