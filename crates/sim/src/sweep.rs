@@ -16,8 +16,8 @@ const FAILURES_SHOWN: usize = 10;
 
 #[derive(Default)]
 pub struct Summary {
-    /// How many seeds were calm, brief and harsh.
-    pub seeds: [u64; 3],
+    /// How many seeds were calm, brief, slow and harsh.
+    pub seeds: [u64; 4],
     pub steps: u64,
     pub marks: Marks,
     pub tally: Tally,
@@ -42,7 +42,7 @@ pub fn replay_command(seed: u64) -> String {
 
 impl Summary {
     pub fn of(seed: u64, outcome: Outcome) -> Self {
-        let mut seeds = [0; 3];
+        let mut seeds = [0; 4];
         seeds[outcome.weather as usize] = 1;
         let failures = outcome.failure.map(|failure| (seed, failure)).into_iter().collect();
         let first_known = outcome.tally.known.keys().map(|&name| (name, seed)).collect();
@@ -80,11 +80,11 @@ impl fmt::Display for Summary {
             writeln!(f, "the known failure `{name}`: {count} violations, first in seed {seed}")?;
         }
         let known: u64 = self.tally.known.values().sum();
-        let ([calm, brief, harsh], failed) = (self.seeds, self.failures.len());
-        let (all, steps) = (calm + brief + harsh, self.steps);
+        let ([calm, brief, slow, harsh], failed) = (self.seeds, self.failures.len());
+        let (all, steps) = (calm + brief + slow + harsh, self.steps);
         write!(
             f,
-            "{all} seeds ({calm} calm, {brief} brief, {harsh} harsh), {steps} steps, \
+            "{all} seeds ({calm} calm, {brief} brief, {slow} slow, {harsh} harsh), {steps} steps, \
              {known} violations that are known failures: {failed} failed"
         )
     }

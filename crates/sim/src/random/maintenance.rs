@@ -35,7 +35,7 @@ impl Operator {
         let mut rng = Rng::with_seed(!seed).fork();
         let drains_left = if rng.u8(..4) == 0 { rng.u32(1..=4) } else { 0 };
         let (limits, ample) = (profile.setup.limits, Limits::default());
-        let unhindered = profile.weather != Weather::Harsh
+        let unhindered = matches!(profile.weather, Weather::Calm | Weather::Brief)
             && (limits.budget_bytes, limits.references_max)
                 == (ample.budget_bytes, ample.references_max);
         Self { rng, drains_left, unhindered, draining: BTreeMap::new() }

@@ -13,7 +13,7 @@ use fastrand::Rng;
 
 use self::maintenance::{Next, Operator};
 use self::profile::Profile;
-pub use self::profile::{FIRST_VIGIL, Weather};
+pub use self::profile::{FIRST_STRAINED, FIRST_VIGIL, Weather};
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
 use crate::finale;
@@ -221,7 +221,7 @@ impl Run<'_> {
             let election = self.rng.u64(..2 * SECOND);
             self.plan(length + election, Action::Heal(outage));
         }
-        if *weather == Weather::Brief {
+        if matches!(weather, Weather::Brief | Weather::Slow) {
             self.left.respite = self.world.now() + length + RESPITE;
         }
         // However brisk the run, things must also happen late in the fault and around its healing.

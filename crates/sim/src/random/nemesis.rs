@@ -4,7 +4,7 @@ use fastrand::Rng;
 
 use super::profile::Weather;
 use crate::time::{MS, Micros, SECOND, spread};
-use crate::world::{Fault, Machine, Traffic, World};
+use crate::world::{Fault, Impairment, Machine, Traffic, World};
 
 /// A pause or a cut that is shorter than this must cause no error.
 const BRIEF_MAX: Micros = 1500 * MS - 1;
@@ -19,7 +19,7 @@ pub(super) enum Hazard {
     Isolation,
     Partition,
     PairCut,
-    /// Only links, or only signs.
+    /// Only links, or only datagrams.
     HalfCut,
     BrokenLink,
     Kill,
@@ -28,6 +28,12 @@ pub(super) enum Hazard {
     ArbiterMute,
     ArbiterForgets,
     ErasPass,
+    SlowLink,
+    Starvation,
+    /// Any kind of cut between two nodes, if there is a third.
+    Detour,
+    /// Heartbeats reach a node, but no frames, or no large ones.
+    DataIsolation,
 }
 
 impl Hazard {
@@ -40,6 +46,8 @@ impl Hazard {
         Self::BrokenLink,
         Self::ArbiterDown,
     ];
+
+    pub const SLOW: &[Self] = &[Self::SlowLink, Self::Starvation, Self::Detour];
 
     /// The commonest come more than once.
     pub const ALL: &[Self] = &[
@@ -103,6 +111,25 @@ impl Hazard {
                 vec![other],
                 if rng.bool() { Traffic::Links } else { Traffic::Signs },
             ),
+            Self::SlowLink => {
+                let (delay, loss_percent) = (100 * MS * rng.u64(..2), 5 * rng.u8(..2));
+                let bytes_per_second = 125_000 * rng.u64(..2);
+                Fault::Slow(victim, Impairment { delay, loss_percent, bytes_per_second })
+            }
+            Self::Starvation => {
+                let (gap, is_alone) = (spread(rng, 50 * MS..=6 * SECOND), rng.bool());
+                let starved = machines.filter(|&machine| machine == victim || !is_alone);
+                return starved.map(|machine| Fault::Starve(machine, gap)).collect();
+            }
+            Self::Detour if machines.len() < 3 => return Vec::new(),
+            Self::Detour => {
+                let traffic = [Traffic::All, Traffic::Links, Traffic::Large][rng.usize(..3)];
+                cut(vec![victim], vec![other], traffic)
+            }
+            Self::DataIsolation => {
+                let rest = machines.filter(|&machine| machine != victim).collect();
+                cut(vec![victim], rest, if rng.bool() { Traffic::Links } else { Traffic::Large })
+            }
             Self::BrokenLink => Fault::BreakLink(victim, other),
             Self::Kill => {
                 let here =

@@ -11,9 +11,11 @@ use super::program::Op;
 use crate::time::{MS, Micros, SECOND, spread};
 use crate::world::{Conditions, Setup};
 
-/// The seeds from here on are *vigils*, which test the five seconds: at each fault every process
+/// The next thousand million seeds are *vigils*, which test the five seconds: at each fault every process
 /// starts to watch for a loss, and just before that is due, moves and further faults get in its way.
 pub const FIRST_VIGIL: u64 = 1_000_000_000;
+/// The seeds from here on add slow links, starved nodes, and cuts that only some packets meet.
+pub const FIRST_STRAINED: u64 = 2_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -21,6 +23,8 @@ pub enum Weather {
     Calm,
     /// Only faults that must cause no error: short ones, far apart.
     Brief,
+    /// Only what must delay and no more: slowness, and one cut at a time that has a way round.
+    Slow,
     Harsh,
 }
 
@@ -49,9 +53,11 @@ pub(super) struct Profile {
 
 impl Profile {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
-        let vigil = seed >= FIRST_VIGIL;
+        let (vigil, strained) =
+            ((FIRST_VIGIL..FIRST_STRAINED).contains(&seed), seed >= FIRST_STRAINED);
         let weather = match rng.u8(..100) {
             _ if vigil => Weather::Harsh,
+            0..60 if strained => Weather::Slow,
             0..12 => Weather::Calm,
             12..32 => Weather::Brief,
             _ => Weather::Harsh,
@@ -74,7 +80,7 @@ impl Profile {
             weather,
             vigil,
             ops,
-            hazards: draw_hazards(rng, weather),
+            hazards: draw_hazards(rng, weather, strained),
             actions: rng.u32(40..=260),
             faults: if weather == Weather::Calm { 0 } else { spread(rng, 1..=8) as u32 },
             lull: spread(rng, 20 * MS..=SECOND),
@@ -122,8 +128,15 @@ fn draw_ops(rng: &mut Rng) -> Vec<Op> {
     ops
 }
 
-fn draw_hazards(rng: &mut Rng, weather: Weather) -> Vec<Hazard> {
-    let all = if weather == Weather::Harsh { Hazard::ALL } else { Hazard::BRIEF };
+fn draw_hazards(rng: &mut Rng, weather: Weather, strained: bool) -> Vec<Hazard> {
+    let all = match weather {
+        Weather::Calm | Weather::Brief => Hazard::BRIEF,
+        Weather::Slow => Hazard::SLOW,
+        Weather::Harsh if strained => {
+            &[Hazard::ALL, Hazard::SLOW, &[Hazard::DataIsolation; 3]].concat()
+        }
+        Weather::Harsh => Hazard::ALL,
+    };
     (0..spread(rng, 1..=8)).map(|_| all[rng.usize(..all.len())]).collect()
 }
 

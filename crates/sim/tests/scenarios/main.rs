@@ -3,6 +3,7 @@
 //! `cargo xtask planted` takes the rules out one at a time, and requires these to notice. Run one
 //! with `DRIFTLINE_TRACE=1` and `--nocapture` to see every frame.
 
+mod asking;
 mod bad_input;
 mod draining;
 mod every_step;
