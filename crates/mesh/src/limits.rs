@@ -34,7 +34,8 @@ pub(crate) const OLD_ROSTERS_MAX: usize = 4;
 
 /// Evidence up to this age is fresh. A watched node whose evidence is older is probed.
 pub(crate) const FRESH: Duration = ms(1_800);
-/// A node that leaves a probe unanswered for this long is suspected.
+/// A node that leaves a probe unanswered for this long is suspected. It gets up to as long again,
+/// if its last answer took that.
 pub(crate) const SUSPICION: Duration = ms(250);
 /// A direct probe is repeated this often, however many nodes are being probed.
 pub(crate) const PROBE: Duration = ms(1_000);

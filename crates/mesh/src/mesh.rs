@@ -245,7 +245,7 @@ impl Mesh {
                 self.update(now, path.target, |peer, _, out| {
                     peer.on_epoch(now, epoch, out);
                     if epoch.session == peer.epoch().session && echo <= now {
-                        peer.on_answer(echo, path.hops, lagging, out);
+                        peer.on_answer(now, echo, path.hops, lagging, out);
                     }
                 });
             }

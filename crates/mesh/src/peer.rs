@@ -146,11 +146,18 @@ impl Peer {
         }
     }
 
-    pub fn on_answer(&mut self, echo: Time, hops: Hops, lagging: bool, out: &mut Output) {
+    pub fn on_answer(
+        &mut self,
+        now: Time,
+        echo: Time,
+        hops: Hops,
+        lagging: bool,
+        out: &mut Output,
+    ) {
         if echo < self.lost {
             return;
         }
-        self.probes.on_answer(echo, hops, lagging);
+        self.probes.on_answer(now, echo, hops, lagging);
         self.prove(echo);
         if let Some(watch) = &mut self.watch
             && self.probes.unanswered_since().is_none()
@@ -227,10 +234,7 @@ impl Peer {
             return self.probes.start_over();
         }
         self.probes.ask(now, self.epoch, out);
-        if self.watch.is_some()
-            && is_in_doubt
-            && self.probes.unanswered_since().is_some_and(|since| now.since(since) >= SUSPICION)
-        {
+        if self.watch.is_some() && is_in_doubt && self.probes.are_ignored(now) {
             self.suspect(out);
         }
     }

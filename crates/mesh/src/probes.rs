@@ -1,5 +1,7 @@
 //! The probes to one peer, and the passing on of other nodes' probes.
 
+use std::time::Duration;
+
 use crate::datagram::{Body, Datagram, Hops, Path};
 use crate::driver::{Epoch, NodeId, Order};
 use crate::limits::*;
@@ -16,6 +18,8 @@ pub(crate) struct Probes {
     pub helper: Option<NodeId>,
     /// What its latest answer said of its main loop.
     pub peer_lags: bool,
+    /// How long that answer took.
+    round_trip: Duration,
     rounds: usize,
 }
 
@@ -36,12 +40,19 @@ impl Probes {
             answered_directly: Time::LONG_AGO,
             helper: None,
             peer_lags: false,
+            round_trip: Duration::ZERO,
             rounds: 0,
         }
     }
 
     pub fn unanswered_since(&self) -> Option<Time> {
         self.inquiry.map(|inquiry| inquiry.since)
+    }
+
+    /// Whether the peer has had time to answer two probes, so that one lost packet explains nothing.
+    pub fn are_ignored(&self, now: Time) -> bool {
+        let patience = SUSPICION + self.round_trip.min(SUSPICION);
+        self.unanswered_since().is_some_and(|since| now.since(since) >= patience)
     }
 
     /// When the last round was, if it is time for another.
@@ -92,13 +103,15 @@ impl Probes {
         }
     }
 
-    pub fn on_answer(&mut self, echo: Time, hops: Hops, lagging: bool) {
+    pub fn on_answer(&mut self, now: Time, echo: Time, hops: Hops, lagging: bool) {
         match hops {
             Hops::None => self.answered_directly = self.answered_directly.max(echo),
             Hops::One(helper) => self.helper = Some(helper),
             Hops::Two(..) => {}
         }
-        if echo >= self.answered {
+        // Of the answers to one round, the first has come by the quickest path.
+        if echo > self.answered {
+            self.round_trip = now.since(echo);
             (self.answered, self.peer_lags) = (echo, lagging);
         }
         self.inquiry.take_if(|inquiry| echo >= inquiry.since);

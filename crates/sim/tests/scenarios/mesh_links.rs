@@ -1,6 +1,6 @@
 //! The mesh without a core: resets, stuck frames and detours.
 
-use driftline_mesh::PeerEvent::{Lost, Reset};
+use driftline_mesh::PeerEvent::{Lost, Reset, Suspected};
 use driftline_sim::{Fault, Impairment, MS, Meshes, SECOND, Setup, Trace, Traffic};
 
 use crate::mesh::{cluster, confine, has_lost, link, run, told};
@@ -146,6 +146,19 @@ fn a_slow_and_lossy_link_loses_nobody() {
     }
     assert!(!has_lost(&m, 0, 1) && !has_lost(&m, 1, 0));
     assert_eq!(m.waited(0, 1), None);
+}
+
+#[test]
+fn one_lost_probe_on_a_long_path_is_no_reason_for_suspicion() {
+    let mut m = cluster(2);
+    m.strike(Fault::Slow(0, Impairment { delay: 100 * MS, loss_percent: 5, bytes_per_second: 0 }));
+    // With no evidence to go by, the watcher sends some 300 probes, and a tenth go unanswered.
+    m.set_roster(0, &m.roster(|it| it == 0, |_| false));
+    m.set_roster(1, &m.roster(|it| it == 1, |_| false));
+    m.watch(0, 1).unwrap();
+    run(&mut m, 600 * SECOND);
+    let suspicions = told(&m, 0, 1).into_iter().filter(|&it| it == Suspected).count();
+    assert!(suspicions < 6, "{suspicions}");
 }
 
 #[test]
