@@ -43,15 +43,18 @@ impl Heartbeats {
 
     /// Those that have answered lately.
     pub fn witnesses(&self) -> impl Iterator<Item = NodeId> + Clone {
-        let answering = self.choices.iter().filter(|choice| choice.unanswered <= 1);
-        answering.map(|choice| choice.witness).filter(|&witness| witness != self.me)
+        self.choices
+            .iter()
+            .filter(|choice| choice.is_answering(self.me))
+            .map(|choice| choice.witness)
     }
 
     /// Keeps every witness that is still in one of this node's columns.
     pub fn set_roster(&mut self, roster: &Roster) {
         let old = std::mem::take(&mut self.choices);
         // All nodes may change their witnesses at once, and their evidence must not lapse then.
-        let hops = old.iter().filter(|choice| choice.witness != self.me).map(|choice| choice.hop);
+        let hops =
+            old.iter().filter(|choice| choice.is_answering(self.me)).map(|choice| choice.hop);
         let hop = Hop::succeeding(hops);
         for turn in 0..WITNESSES_PER_NODE.min(roster.columns()) {
             let column = ((hash(self.me) >> 32) as usize + turn) % roster.columns();
@@ -115,6 +118,10 @@ impl Heartbeats {
 }
 
 impl Choice {
+    fn is_answering(&self, me: NodeId) -> bool {
+        self.witness != me && self.their_stamp.is_some() && self.unanswered <= 1
+    }
+
     fn new(roster: &Roster, column: usize, row: usize) -> Self {
         let witness = roster.column(column).nth(row).expect("the column has that row");
         Self { column, row, witness, their_stamp: None, unanswered: 0, hop: Hop::UNPROVEN }

@@ -14,6 +14,7 @@ mod mesh;
 mod output;
 mod peer;
 mod probes;
+mod rations;
 mod roster;
 mod time;
 mod witness;

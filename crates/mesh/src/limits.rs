@@ -17,6 +17,9 @@ pub(crate) const HEARTBEAT: Duration = ms(500);
 pub(crate) const WITNESSES_PER_NODE: usize = 3;
 /// A witness that leaves so many heartbeats in a row unanswered is replaced.
 pub(crate) const HEARTBEATS_UNANSWERED_MAX: u8 = 3;
+/// Witnesses come from this many rows of the roster. Under overload every node would otherwise
+/// become one in turn, and they would all gossip.
+pub(crate) const WITNESS_ROWS_MAX: usize = 4;
 /// Witnesses tell each other what they have heard this often.
 pub(crate) const GOSSIP: Duration = ms(250);
 /// An older echo proves nothing. It would pass two one-way cuts in a row off as a working path.
@@ -37,14 +40,12 @@ pub(crate) const FRESH: Duration = ms(1_800);
 /// A node that leaves a probe unanswered for this long is suspected. It gets up to as long again,
 /// if its last answer took that.
 pub(crate) const SUSPICION: Duration = ms(250);
-/// A direct probe is repeated this often, however many nodes are being probed.
+/// A direct probe is repeated this often.
 pub(crate) const PROBE: Duration = ms(1_000);
 /// A round probes one node by every path. It is repeated this often, as far as the ration allows.
 pub(crate) const ROUND: Duration = ms(100);
 /// While anything is unsettled, the peers are looked over this often.
 pub(crate) const SWEEP: Duration = ms(50);
-/// The ration. It keeps the cost of losing a whole zone to a constant beside the direct probes.
-pub(crate) const ROUNDS_PER_SWEEP: usize = 2;
 /// A node whose evidence was already old when the watch began has this long to answer.
 pub(crate) const LAST_CALL: Duration = ms(350);
 /// A node that wakes from a pause delays its verdicts by this much. A tick that is this late shows
@@ -52,6 +53,23 @@ pub(crate) const LAST_CALL: Duration = ms(350);
 pub(crate) const WAKING: Duration = ms(250);
 /// What is known of a node that is neither watched nor in the roster is kept this long.
 pub(crate) const MEMORY: Duration = ms(15 * 60_000);
+
+// Rations. `rations.rs` says what each is for.
+
+#[derive(Clone, Copy)]
+pub(crate) struct Ration {
+    pub per_second: u32,
+    pub burst: u32,
+}
+
+/// Enough to ask 600 peers between their becoming overdue and their deadline.
+pub(crate) const VERDICT_PROBES: Ration = Ration { per_second: 200, burst: 200 };
+pub(crate) const ADVICE_PROBES: Ration = Ration { per_second: 40, burst: 100 };
+pub(crate) const NOTICES: Ration = Ration { per_second: 40, burst: 40 };
+pub(crate) const ROUNDS: Ration = Ration { per_second: 10, burst: 40 };
+pub(crate) const FORWARDS: Ration = Ration { per_second: 100, burst: 100 };
+/// While the main loop lags, what can wait costs this many times as much.
+pub(crate) const LAGGING_MARKUP: u32 = 4;
 
 // Links.
 
@@ -82,6 +100,10 @@ const _: () = {
     assert!(calm < FRESH.as_millis());
     // After a harmless fault, there is time for a direct probe even if the ration allows no round.
     assert!(FRESH.as_millis() + HARMLESS_FAULT + PROBE.as_millis() < DEADLINE.as_millis());
+    let asking = DEADLINE.as_millis() - FRESH.as_millis() - WAKING.as_millis();
+    assert!(
+        VERDICT_PROBES.burst as u128 + VERDICT_PROBES.per_second as u128 * asking / 1_000 > 600
+    );
     // One lost datagram does not void an echo.
     assert!(2 * heartbeat < ECHO_AGE_MAX.as_millis());
     // An age that matters fits in a byte.

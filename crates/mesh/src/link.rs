@@ -57,6 +57,7 @@ pub(crate) struct Circumstances {
     pub answered: Time,
     pub answered_directly: Time,
     pub own_lag: Duration,
+    /// It has said so, or could not be asked.
     pub peer_lags: bool,
 }
 

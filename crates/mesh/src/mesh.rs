@@ -11,8 +11,9 @@ use crate::evidence::{Evidence, is_recent};
 use crate::heartbeats::Heartbeats;
 use crate::limits::*;
 use crate::output::Output;
-use crate::peer::Peer;
+use crate::peer::{Outlook, Peer};
 use crate::probes;
+use crate::rations::{Need, Rations};
 use crate::roster::Roster;
 use crate::time::Time;
 use crate::witness::Witness;
@@ -27,8 +28,9 @@ pub struct Mesh {
     lag: Duration,
     last_tick: Time,
     next_sweep: Time,
-    /// When the ration allows more rounds of probes.
-    next_rounds: Time,
+    /// The latest of this node's stamps that any other has echoed.
+    last_echo: Time,
+    rations: Rations,
     out: Output,
 }
 
@@ -50,7 +52,8 @@ impl Mesh {
             lag: Duration::ZERO,
             last_tick: now,
             next_sweep: Time::NEVER,
-            next_rounds: now,
+            last_echo: now,
+            rations: Rations::new(),
             out: Output::default(),
         }
     }
@@ -76,6 +79,7 @@ impl Mesh {
             self.peers.values_mut().for_each(|peer| peer.on_waking(now, &self.evidence));
         }
         self.last_tick = now;
+        self.rations.note_lag(now, self.lag);
         if self.heartbeats.next <= now {
             self.heartbeats.beat(now, &self.evidence, &mut self.out);
             self.witness.take_if(|witness| witness.is_idle(now));
@@ -217,6 +221,7 @@ impl Mesh {
                 }
             }
             Body::Evidence { stamp, echo, ages } if is_recent(now, echo) => {
+                self.last_echo = self.last_echo.max(echo);
                 evidence.prove(from, echo);
                 if let Some(hop) = self.heartbeats.on_answer(from, stamp, echo, &evidence.roster) {
                     evidence.absorb(now, &ages, hop, echo, |_, _| {});
@@ -235,6 +240,7 @@ impl Mesh {
             Body::Probe { path, stamp, epoch } if path.target == me => {
                 self.answer(now, path, stamp, epoch, carrier);
             }
+            Body::Probe { .. } if !self.rations.take(now, Need::Forward) => {}
             Body::Probe { path, stamp, epoch } => {
                 let witness = self.witness.as_ref();
                 let source = witness.and_then(|it| it.source(path.target, &evidence.roster));
@@ -242,6 +248,7 @@ impl Mesh {
                 probes::pass_on(me, path, source, probe, &mut self.out);
             }
             Body::Answer { path, echo, epoch, lagging } if path.origin == me => {
+                self.last_echo = self.last_echo.max(echo.min(now));
                 self.update(now, path.target, |peer, _, out| {
                     peer.on_epoch(now, epoch, out);
                     if epoch.session == peer.epoch().session && echo <= now {
@@ -290,20 +297,27 @@ impl Mesh {
     }
 
     fn sweep(&mut self, now: Time) {
-        let (mut next, mut queue) = (Time::NEVER, Vec::new());
+        let own = Outlook {
+            lag: self.lag,
+            has_witness: self.heartbeats.witnesses().next().is_some(),
+            is_isolated: now.since(self.last_echo) >= FRESH,
+        };
+        let (mut next, mut direct, mut rounds) = (Time::NEVER, Vec::new(), Vec::new());
         for (index, peer) in self.peers.values_mut().enumerate() {
-            peer.sweep(now, self.lag, &self.evidence, &mut self.out);
+            direct
+                .extend(peer.sweep(now, own, &self.evidence, &mut self.out).map(|it| (it, index)));
+            rounds.extend(peer.round_due(now).map(|rank| (rank, index)));
             next = next.min(peer.due(now, &self.evidence));
-            queue.extend(peer.round_due(now).map(|rank| (rank, index)));
         }
         self.next_sweep = next.max(now + SWEEP);
-        if self.next_rounds <= now && !queue.is_empty() {
-            self.next_rounds = now + SWEEP;
-            queue.sort_unstable();
-            for &(_, index) in queue.iter().take(ROUNDS_PER_SWEEP) {
-                let witnesses = self.heartbeats.witnesses();
-                self.peers[index].round(now, witnesses, &self.evidence, &mut self.out);
-            }
+        direct.sort_unstable();
+        for ((need, _), index) in direct {
+            self.peers[index].ask(now, self.rations.take(now, need), &mut self.out);
+        }
+        rounds.sort_unstable();
+        for (_, index) in rounds.into_iter().take_while(|_| self.rations.take(now, Need::Round)) {
+            let witnesses = self.heartbeats.witnesses();
+            self.peers[index].round(now, witnesses, &self.evidence, &mut self.out);
         }
     }
 

@@ -13,6 +13,7 @@ use crate::limits::*;
 use crate::link::{Admission, Circumstances, Link};
 use crate::output::Output;
 use crate::probes::Probes;
+use crate::rations::Need;
 use crate::time::Time;
 
 pub(crate) struct Peer {
@@ -35,6 +36,18 @@ pub(crate) struct Peer {
     loss_untaken: bool,
     link: Link,
     probes: Probes,
+    /// When the ration last put a probe off, and whether that one is still waiting.
+    denied: Time,
+    is_waiting: bool,
+}
+
+/// How this node itself is doing.
+#[derive(Clone, Copy)]
+pub(crate) struct Outlook {
+    pub lag: Duration,
+    pub has_witness: bool,
+    /// No node at all has answered lately.
+    pub is_isolated: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +77,8 @@ impl Peer {
             loss_untaken: false,
             link: Link::new(id),
             probes: Probes::new(me, id),
+            denied: Time::LONG_AGO,
+            is_waiting: false,
         }
     }
 
@@ -217,25 +232,54 @@ impl Peer {
         self.prove(evidence.proof(self.id));
     }
 
-    /// Probes, suspects, tries other routes or gives up, as the time requires.
-    pub fn sweep(&mut self, now: Time, own_lag: Duration, evidence: &Evidence, out: &mut Output) {
-        self.refresh(evidence);
-        let stuck = self.advance_link(now, own_lag, evidence, out);
-        let longest = stuck.max(now.since(self.proof));
+    /// Suspects, tries other routes or gives up, as the time requires. If a direct probe is due, it
+    /// returns why, and when the last was sent.
+    pub fn sweep(
+        &mut self,
+        now: Time,
+        own: Outlook,
+        evidence: &Evidence,
+        out: &mut Output,
+    ) -> Option<(Need, Time)> {
+        // Most peers are fresh and idle, and looking their evidence up is most of a sweep's cost.
+        if now.since(self.proof) + HEARTBEAT >= FRESH || self.link.due(self.me) <= now {
+            self.refresh(evidence);
+        }
+        let is_stuck = self.advance_link(now, own.lag, evidence, out) >= DEADLINE;
+        let is_silent = now.since(self.proof) >= DEADLINE && self.has_been_asked(now, own);
         match self.watch {
-            Some(watch) if longest >= DEADLINE && now >= watch.reprieve => self.give_up(now, out),
-            None if stuck >= DEADLINE => self.end_link(now, self.epoch.next_link(), out),
+            Some(watch) if (is_stuck || is_silent) && now >= watch.reprieve => {
+                self.give_up(now, out)
+            }
+            None if is_stuck => self.end_link(now, self.epoch.next_link(), out),
             _ => {}
         }
+        self.is_waiting = false;
         let is_in_doubt = self.is_overdue(now) || self.has_news(now, evidence);
         // While frames are stuck, answers say whether the peer's main loop is the reason.
-        let is_curious = |since: Time| self.probes.answered < since.max(now - HEARTBEAT);
+        let is_curious = |since: Time| self.probes.answered < since.max(now - PROBE);
         if !is_in_doubt && !self.link.in_trouble_since(now).is_some_and(is_curious) {
-            return self.probes.start_over();
+            self.probes.start_over();
+            return None;
         }
-        self.probes.ask(now, self.epoch, out);
         if self.watch.is_some() && is_in_doubt && self.probes.are_ignored(now) {
             self.suspect(out);
+        }
+        let need = match (self.watch, now.since(self.proof) >= FRESH) {
+            (Some(_), true) => Need::Verdict,
+            (None, true) => Need::Notice,
+            (_, false) if self.has_loss_to_tell() => Need::Verdict,
+            (_, false) => Need::Advice,
+        };
+        self.probes.direct_due(now).map(|last| (need, last))
+    }
+
+    /// Sends the direct probe that `sweep` found due, unless its ration is spent.
+    pub fn ask(&mut self, now: Time, is_allowed: bool, out: &mut Output) {
+        if is_allowed {
+            self.probes.ask(now, self.epoch, out);
+        } else {
+            (self.is_waiting, self.denied) = (true, now);
         }
     }
 
@@ -266,8 +310,10 @@ impl Peer {
         if self.watch.is_some_and(|watch| watch.suspected) && witnesses.clone().next().is_none() {
             self.dial(now, out);
         }
-        // Witnesses are few, and of no use in reaching a node that they have not heard themselves.
-        let witnesses = witnesses.filter(|_| evidence.is_fresh(now, self.id));
+        // Witnesses are few and much depends on them, so they carry only what relays have failed to,
+        // and only to a node that they have heard.
+        let is_needed = self.has_loss_to_tell() || self.watch.is_some_and(|watch| watch.suspected);
+        let witnesses = witnesses.filter(|_| is_needed && evidence.is_fresh(now, self.id));
         let relays = relays(now, self.me, self.id, evidence);
         self.probes.round(now, self.epoch, self.link.route().is_some(), witnesses, relays, out);
     }
@@ -295,6 +341,17 @@ impl Peer {
             && (now.since(self.changed) < DEADLINE || evidence.roster.place(self.id).is_some())
     }
 
+    fn has_loss_to_tell(&self) -> bool {
+        self.their_epoch.session < self.epoch.session
+    }
+
+    /// Silence counts against a peer that the ration has kept waiting only once it has been asked.
+    /// With no witness to agree it is asked twice, since a datagram is easily lost.
+    fn has_been_asked(&self, now: Time, own: Outlook) -> bool {
+        let needed = if own.has_witness { 1 } else { 2 };
+        self.denied < self.proof + FRESH || own.is_isolated || self.probes.unanswered(now) >= needed
+    }
+
     /// A peer that has been given up, and that nobody has heard since, can wait for direct probes.
     fn is_pressing(&self, now: Time) -> bool {
         self.watch.is_some() || now.since(self.proof) < FRESH
@@ -317,7 +374,7 @@ impl Peer {
             answered,
             answered_directly,
             own_lag,
-            peer_lags,
+            peer_lags: peer_lags || self.is_waiting,
         };
         let helper = helper.filter(|_| now.since(answered_directly) > FRESH);
         let relays = helper.into_iter().chain(relays(now, self.me, self.id, evidence));

@@ -11,6 +11,7 @@ use crate::time::Time;
 pub(crate) struct Probes {
     path: Path,
     inquiry: Option<Inquiry>,
+    last_direct: Time,
     /// When the latest probe that was answered had been sent, by any path and by the direct one.
     pub answered: Time,
     pub answered_directly: Time,
@@ -27,8 +28,9 @@ pub(crate) struct Probes {
 #[derive(Clone, Copy)]
 struct Inquiry {
     since: Time,
-    last_direct: Time,
     last_round: Time,
+    /// Direct ones.
+    sent: u32,
 }
 
 impl Probes {
@@ -36,6 +38,7 @@ impl Probes {
         Self {
             path: Path { origin: me, target: peer, hops: Hops::None },
             inquiry: None,
+            last_direct: Time::LONG_AGO,
             answered: Time::LONG_AGO,
             answered_directly: Time::LONG_AGO,
             helper: None,
@@ -60,19 +63,26 @@ impl Probes {
         self.inquiry.map(|inquiry| inquiry.last_round).filter(|&last| now.since(last) >= ROUND)
     }
 
-    /// The next `ask` probes at once, and the peer has the full time to answer it.
+    /// The next direct probe is due at once, and the peer has the full time to answer it.
     pub fn start_over(&mut self) {
         self.inquiry = None;
     }
 
-    /// Probes directly, if it is time.
+    /// When the last direct probe was sent, if it is time for another.
+    pub fn direct_due(&self, now: Time) -> Option<Time> {
+        Some(self.last_direct).filter(|&last| self.inquiry.is_none() || now.since(last) >= PROBE)
+    }
+
+    /// How many probes in a row have had time to be answered, and have not been.
+    pub fn unanswered(&self, now: Time) -> u32 {
+        let is_pending = now.since(self.last_direct) < WAKING;
+        self.inquiry.map_or(0, |inquiry| inquiry.sent - u32::from(is_pending))
+    }
+
     pub fn ask(&mut self, now: Time, epoch: Epoch, out: &mut Output) {
-        let new = Inquiry { since: now, last_direct: Time::LONG_AGO, last_round: now };
-        let inquiry = self.inquiry.get_or_insert(new);
-        if now.since(inquiry.last_direct) >= PROBE {
-            inquiry.last_direct = now;
-            out.send(self.path.target, Body::Probe { path: self.path, stamp: now, epoch });
-        }
+        self.inquiry.get_or_insert(Inquiry { since: now, last_round: now, sent: 0 }).sent += 1;
+        self.last_direct = now;
+        out.send(self.path.target, Body::Probe { path: self.path, stamp: now, epoch });
     }
 
     /// Probes directly, over the link, and through the next of this node's witnesses and of the

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::Table;
 use crate::driver::NodeId;
-use crate::limits::WITNESSES_PER_NODE;
+use crate::limits::{WITNESS_ROWS_MAX, WITNESSES_PER_NODE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Member {
@@ -50,9 +50,13 @@ impl Roster {
         let draining = members.extract_if(.., |member| member.draining && is_any_open);
         let draining = draining.map(|member| member.id).collect();
         let zones = members.chunk_by(|a, b| a.zone == b.zone);
+        let zone_count = zones.clone().count();
         let mut servers: Vec<_> = zones.flat_map(|zone| zone.iter().enumerate()).collect();
         servers.sort_by_key(|&(rank, _)| rank);
         let root = servers.len().saturating_sub(1).isqrt() + 1;
+        // A column that lay in one zone would lose all its rows at once.
+        let is_aligned = root > WITNESSES_PER_NODE && zone_count > 1 && root % zone_count == 0;
+        let root = root + usize::from(is_aligned);
         Self {
             draining,
             places: nodes.iter().copied().zip(0..).collect(),
@@ -80,11 +84,12 @@ impl Roster {
     }
 
     pub(crate) fn column(&self, column: usize) -> impl ExactSizeIterator<Item = NodeId> + Clone {
-        self.servers[column..].iter().copied().step_by(self.columns)
+        self.servers[column..].iter().copied().step_by(self.columns).take(WITNESS_ROWS_MAX)
     }
 
     pub(crate) fn row_of(&self, node: NodeId) -> Option<usize> {
-        self.servers.iter().position(|&server| server == node).map(|index| index / self.columns)
+        let mut rows = self.servers.chunks(self.columns.max(1)).take(WITNESS_ROWS_MAX);
+        rows.position(|row| row.contains(&node))
     }
 
     /// The nodes that could relay between two, in an order that is the same from both sides.

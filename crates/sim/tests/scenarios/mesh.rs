@@ -79,6 +79,52 @@ fn the_loss_of_a_zone_costs_two_packets_a_peer_and_a_constant() {
     run_mesh_scale(1, 300, 200).unwrap();
 }
 
+/// Every node dials a hundred others at once, and no main loop can keep up.
+#[test]
+fn overload_does_not_set_off_a_storm_of_probes() {
+    let mut m = cluster(200);
+    for (machine, step) in m.machines().flat_map(|it| (1..=100).map(move |step| (it, step))) {
+        m.send(machine, (machine + step) % 200, 8).unwrap();
+    }
+    m.machines().for_each(|machine| _ = m.strike(Fault::Starve(machine, 9 * SECOND)));
+    run(&mut m, 2 * SECOND);
+    let sent = |m: &Meshes| m.machines().map(|it| m.packets_sent(it).probing).sum::<u64>();
+    let before = sent(&m);
+    run(&mut m, 10 * SECOND);
+
+    let rate = (sent(&m) - before) / 10 / 200;
+    assert!(rate <= 40, "each node sent {rate} a second");
+    assert_eq!(m.events, []);
+}
+
+/// Only probes are left, and more peers than a second's ration can ask.
+#[test]
+fn a_peer_is_not_lost_for_waiting_its_turn_to_be_asked() {
+    let mut m = cluster(1_100);
+    let alone = m.roster(|it| it == 0, |_| false);
+    m.set_roster(0, &alone);
+    (1..1_100).for_each(|peer| m.watch(0, peer).unwrap());
+    run(&mut m, 12 * SECOND);
+    assert_eq!(m.events, []);
+    assert!(m.packets_sent(0).probing <= 13 * 200);
+}
+
+#[test]
+fn when_witnesses_fall_silent_one_after_another_only_a_few_rows_are_tried() {
+    let mut m = cluster(100);
+    // Node 0 hears no answer, and so takes every witness for dead.
+    let (from, to) = ((1..100).collect(), vec![0]);
+    m.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::All });
+    let mut has_gossiped = [false; 100];
+    for _ in 0..20 {
+        let before: Vec<_> = m.machines().map(|it| m.packets_sent(it).routine).collect();
+        run(&mut m, SECOND);
+        m.machines()
+            .for_each(|it| has_gossiped[it] |= m.packets_sent(it).routine > before[it] + 20);
+    }
+    assert!(has_gossiped.iter().filter(|&&it| it).count() <= 10 + 3 * 3);
+}
+
 #[test]
 fn calm_evidence_is_little_more_than_a_second_old() {
     let mut m = cluster(60);
@@ -252,10 +298,10 @@ fn a_killed_daemon_is_suspected_at_once_however_fresh_its_evidence() {
 
 #[test]
 fn a_loss_reaches_the_peer_along_the_path_of_its_evidence() {
-    // Each of the two reaches three witnesses, and none in common, so no relay joins them. It is up
+    // The two reach no witness in common, so no relay joins them. It is up
     // to their hashes whether those are witnesses that they use.
     let confined = |pair: &[Machine]| {
-        let mut m = cluster(36);
+        let mut m = cluster(25);
         let witnesses = witnesses(&m);
         m.watch(pair[1], pair[0]).unwrap();
         m.strike(confine(&m, pair[0], &witnesses[..3], Traffic::All));
@@ -263,7 +309,7 @@ fn a_loss_reaches_the_peer_along_the_path_of_its_evidence() {
         run(&mut m, 6 * SECOND);
         (!has_lost(&m, pair[1], pair[0])).then_some((m, pair[0], pair[1]))
     };
-    let (mut m, sender, idler) = others(&cluster(36)).windows(2).find_map(confined).unwrap();
+    let (mut m, sender, idler) = others(&cluster(25)).windows(2).find_map(confined).unwrap();
 
     m.send(sender, idler, 8).unwrap();
     run(&mut m, 5 * SECOND);

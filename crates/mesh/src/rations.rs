@@ -1,0 +1,62 @@
+//! The most that a node spends on probes, whatever its peers do.
+//!
+//! Overload makes every link look stuck and all evidence late. If each of those could set probes
+//! off, the probes would deepen the overload and it would never end. So each kind has a ration, and
+//! a main loop that lags gets less of those that can wait.
+
+use std::time::Duration;
+
+use crate::limits::*;
+use crate::time::Time;
+
+/// Why a datagram is to be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    /// A direct probe on which a verdict may depend.
+    Verdict,
+    /// A direct probe after a broken link, or because the core or a stuck link wants to know.
+    Advice,
+    /// A direct probe that tells a silent node that it has been given up.
+    Notice,
+    /// A round. Each may cost its nodes the agreement of two new keys.
+    Round,
+    /// Another node's probe, to be passed on.
+    Forward,
+}
+
+pub(crate) struct Rations {
+    /// By need, until when its ration has been spent.
+    spent: [Time; 5],
+    lagged: Time,
+}
+
+impl Rations {
+    pub fn new() -> Self {
+        Self { spent: [Time::LONG_AGO; 5], lagged: Time::LONG_AGO }
+    }
+
+    pub fn note_lag(&mut self, now: Time, lag: Duration) {
+        if lag >= LAGGING {
+            self.lagged = now;
+        }
+    }
+
+    /// Returns whether the ration allows one more, which it then counts.
+    pub fn take(&mut self, now: Time, need: Need) -> bool {
+        let (Ration { per_second, burst }, can_wait) = match need {
+            Need::Verdict => (VERDICT_PROBES, false),
+            Need::Advice => (ADVICE_PROBES, true),
+            Need::Notice => (NOTICES, true),
+            Need::Round => (ROUNDS, true),
+            Need::Forward => (FORWARDS, false),
+        };
+        let price = Duration::from_secs(1) / per_second;
+        let markup = if can_wait && now.since(self.lagged) < PROBE { LAGGING_MARKUP } else { 1 };
+        let spent = &mut self.spent[need as usize];
+        let after = (*spent).max(now - price * burst) + price * markup;
+        if after <= now {
+            *spent = after;
+        }
+        after <= now
+    }
+}
