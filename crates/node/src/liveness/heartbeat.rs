@@ -10,7 +10,7 @@ use driftline_mesh::{Datagram, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::debug;
 
-use super::datagrams::{Batch, Buffers};
+use super::datagrams::{BATCH, Batch, Buffers};
 use super::keys::Keys;
 use super::watchdog::{LOOK_GAP_MAX, Watchdog};
 use super::{Shared, from_mesh, to_mesh};
@@ -19,6 +19,11 @@ use crate::sys;
 /// About nine times the share of an ordinary thread, which a flood of datagrams could use up.
 const NICENESS: i32 = -10;
 const SCHEDULER_SLICE: Duration = Duration::from_micros(100);
+/// Waking costs ten times what a datagram does. So while more than one comes in this long, as on a
+/// witness or when a whole zone is being probed, the thread lets them gather for this long.
+const GATHERING: Duration = Duration::from_millis(25);
+/// So many may come at any rate before that counts.
+const BURST: u32 = 8;
 
 pub(super) struct Heartbeat {
     shared: Arc<Shared>,
@@ -39,17 +44,26 @@ impl Heartbeat {
 
     pub fn run(mut self) {
         raise_priority();
-        let mut has_datagrams = false;
-        while let Some(deadline) = self.step(has_datagrams) {
-            has_datagrams = self.sleep(deadline.since(self.shared.now()).min(LOOK_GAP_MAX));
+        let (mut has_datagrams, mut traffic) = (false, Traffic::default());
+        loop {
+            let count = if has_datagrams { self.receive() } else { 0 };
+            let Some(deadline) = self.step() else { return };
+            let now = self.shared.now();
+            let sleep = deadline.since(now).min(LOOK_GAP_MAX);
+            let is_heavy = traffic.is_heavy(now, count);
+            has_datagrams = if count == BATCH {
+                true
+            } else if is_heavy {
+                std::thread::sleep(sleep.min(GATHERING));
+                true
+            } else {
+                self.sleep(sleep)
+            };
         }
     }
 
     /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
-    fn step(&mut self, has_datagrams: bool) -> Option<Time> {
-        if has_datagrams {
-            self.receive();
-        }
+    fn step(&mut self) -> Option<Time> {
         let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
         let mut state = self.shared.lock();
         if state.is_stopping {
@@ -84,13 +98,16 @@ impl Heartbeat {
         Some(deadline)
     }
 
-    /// Reads one batch, so that a flood cannot hold up our own heartbeats.
-    fn receive(&mut self) {
+    /// Reads one batch, so that a flood cannot hold up our own heartbeats. Says how many came.
+    fn receive(&mut self) -> usize {
+        let mut count = 0;
         for bytes in self.buffers.receive(&self.socket) {
+            count += 1;
             if let Some((from, body)) = self.keys.open(bytes) {
                 self.received.extend(Datagram::decode(body).ok().map(|it| (from, it)));
             }
         }
+        count
     }
 
     /// Says whether datagrams have come.
@@ -104,6 +121,21 @@ impl Heartbeat {
             rustix::io::read(&self.shared.alarm, &mut [0; 8]).ok();
         }
         polled.is_err() || !sources[0].revents().is_empty()
+    }
+}
+
+/// A leaky bucket of the datagrams that have come.
+#[derive(Default)]
+struct Traffic {
+    empty_at: Option<Time>,
+}
+
+impl Traffic {
+    fn is_heavy(&mut self, now: Time, count: usize) -> bool {
+        let level = self.empty_at.map_or(Duration::ZERO, |at| at.since(now));
+        let level = (level + GATHERING * count as u32).min(2 * BURST * GATHERING);
+        self.empty_at = Some(now + level);
+        level > BURST * GATHERING
     }
 }
 
