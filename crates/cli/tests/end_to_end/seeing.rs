@@ -48,7 +48,7 @@ fn one_node_shows_and_steers_them_all() {
     assert!(sandbox.list(&format!("streams --node n2 {AFAR}")).is_empty());
     sandbox.fails(&format!("ps --node n9 {AFAR}"), 1, &["no node `n9`"]);
 
-    let status = sandbox.json(&format!("status --wait 60s {AFAR}"));
+    let status = sandbox.json(&format!("status --wait 0s {AFAR}"));
     assert_eq!(json!([status["processes"], status["streams"]]), json!([2, 1]));
     assert_eq!(status["arbiter"][0]["serving"], true);
     // 200 records of 4 KiB a second.

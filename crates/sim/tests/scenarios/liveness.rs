@@ -148,15 +148,11 @@ fn a_busy_stranger_that_dies_is_reported_in_time() {
 /// Every node would dial every shard, just when none has the time.
 #[test]
 fn a_slow_attach_does_not_trouble_the_directory() {
-    for (mover, says_so) in [(0, false), (0, true), (1, false), (1, true)] {
+    for mover in [0, 1] {
         let (mut s, ends, _) = idle_pipe();
         s.hold(frames("attach"));
         s.start_move(ends[mover].process, 2);
-        if says_so {
-            s.run(3 * SECOND)
-        } else {
-            s.run(600 * MS)
-        }
+        s.run(3_600 * MS);
         assert_eq!(s.delivered(frames("publish")) + s.delivered(frames("lookup")), 0);
     }
 }

@@ -98,10 +98,14 @@ fn processes() {
 }
 
 /// From both other nodes he writes to FIFOs on n0, and draws on the reserve by reading one byte.
+///
+/// One of the two has the standbys, which use up his quota there, and takes no more writes.
 fn memory() {
+    const BALLAST: usize = 2_000_000;
     let rig = small();
     let mut heavy = relay(&rig);
-    let visitor = Relay::start_on(&BOB.node(&rig, 2), heavy.env("BALLAST", "4300000"), None);
+    let visitor =
+        Relay::start_on(&BOB.node(&rig, 2), heavy.env("BALLAST", BALLAST.to_string()), None);
     visitor.passes_a_record();
     let (here, data) = (BOB.node(&rig, 0), vec![1; 1 << 20]);
     let mut kept = Vec::new();
@@ -109,7 +113,7 @@ fn memory() {
     for index in 0..60 {
         let name = index.to_string();
         let mut from = here.open_fifo(&name, Direction::Read).unwrap();
-        let mut to = BOB.node(&rig, 1).open_fifo(&name, Direction::Write).unwrap();
+        let mut to = BOB.node(&rig, 1 + index % 2).open_fifo(&name, Direction::Write).unwrap();
         from.set_read_timeout(patience);
         to.set_write_timeout(patience);
         thread::scope(|scope| {
@@ -121,7 +125,7 @@ fn memory() {
         kept.push(from);
     }
     let held = ROOT.control(&rig, 0).usage(PATIENCE).unwrap().core.buffered_bytes as usize;
-    assert!((MEMORY / 2..=MEMORY + data.len()).contains(&held), "n0 holds {held} bytes");
+    assert!((MEMORY - data.len()..=MEMORY + data.len()).contains(&held), "n0 holds {held} bytes");
     assert_eq!(rig.try_move(visitor.id), Err(MoveRefusal::OverQuota));
     ann_has_all_her_room(&rig);
 
