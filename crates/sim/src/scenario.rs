@@ -401,10 +401,10 @@ impl Scenario {
     }
 
     /// Heals everything, requires progress, checks the history, and requires that all is freed.
-    /// Violations that match a known failure are only printed.
     #[track_caller]
     pub fn finish(mut self) {
         self.wind_down();
+        assert!(self.tally().known.is_empty(), "a known failure showed: {:?}", self.tally().known);
     }
 
     /// As `finish`, for a run that must show this known failure.
@@ -419,9 +419,6 @@ impl Scenario {
     fn wind_down(&mut self) {
         self.act(finale::settle);
         self.act(finale::wind_down);
-        for (name, count) in &self.tally().known {
-            println!("the known failure `{name}`: {count} violations");
-        }
     }
 
     #[track_caller]

@@ -7,7 +7,8 @@
 use super::dependencies::Dependencies;
 use super::hindrances::{alone, before_running, pauses};
 use super::limits::{Case, Limit};
-use super::reach::{in_doubt, lasts, maybe_apart};
+use super::reach::{lasts, maybe_apart};
+use super::verdicts::in_doubt;
 use super::{PROMISED, copies};
 use crate::call::{Direction, Request};
 use crate::id::Nanos;
@@ -119,20 +120,30 @@ fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
         return false;
     }
     let streams = surroundings(case, hold);
-    let ends = streams.iter().flat_map(|stream| case.ends(stream)).map(|end| case.owner(end));
-    let claimants = claimants(case, hold);
-    let mut processes = ends.chain(claimants.iter().copied());
-    let places =
-        streams.iter().fold(Dependencies::new(case, during), |all, it| all.stream(it).ends(it));
-    let places = claimants.iter().fold(places, |all, process| all.process(process));
+    // A message is with its sender, and then with the readers of its stream.
+    let senders =
+        streams.iter().flat_map(|stream| case.ends(stream)).filter(|end| end.carrier.is_some());
+    let senders = senders.filter_map(|end| end.original).map(|row| &case.holds[row]);
+    let readers = streams.iter().flat_map(|stream| case.holds_of(&stream.readers));
+    let known = case.ends(&case.streams[hold.stream]).filter(|_| hold.carrier.is_none());
+    let near = readers.chain(known).filter(|end| exposure(end).widened(0, PROMISED).meets(during));
+    let near = near.chain(senders).chain([hold]).flat_map(|end| [case.owner(end), case.place(end)]);
+    let processes: Vec<&Process> = near.chain(claimants(case, hold)).collect();
+    let places = processes.iter().fold(Dependencies::new(case, during), |all, it| all.process(it));
     let troubles = places.troubles();
     let troubles = troubles.iter().filter(|trouble| trouble.during.meets(during));
+    let shared = streams.iter().filter(|stream| stream.is_shared());
     troubles.clone().any(|trouble| trouble.strike.is_crash())
         || lasts(&troubles.map(|trouble| trouble.during).collect())
-        || processes.any(|process| {
+        || processes.iter().any(|process| {
             [process.killed, process.gave_up_opening].iter().any(|&at| during.meets(Span::at(at)))
                 || lasts(&alone(case, process, during))
                 || lasts(&in_doubt(case, process, during))
+                || shared.clone().any(|stream| {
+                    lasts(&copies::maybe_off_holder(case, stream, process, during))
+                        || copies::may_have_failed(case, stream, process, during)
+                            && case.allows(Limit::CopiesFailed)
+                })
         })
 }
 

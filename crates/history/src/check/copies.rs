@@ -76,7 +76,7 @@ pub fn holder_faults(model: &Model, stream: &Stream, user: &Process, window: Spa
 pub fn may_have_failed(model: &Model, stream: &Stream, user: &Process, window: Span) -> bool {
     let failures = failures(model, stream, user, window.widened(PROMISED, 0));
     failures.iter().filter(|it| it.is_severe() && it.during.meets(window)).any(|severe| {
-        lacks_verdict(model, stream, severe, window.to)
+        lacks_verdict(model, stream, &failures, severe, window.to)
             || failures.iter().any(|other| leave_no_copy(model, stream, &failures, [severe, other]))
     })
 }
@@ -87,12 +87,23 @@ impl Failure<'_> {
     }
 }
 
-fn lacks_verdict(model: &Model, stream: &Stream, failure: &Failure, until: Nanos) -> bool {
+/// Only a copy that the user can still reach is of any use to it, so only that one's access counts.
+fn lacks_verdict(
+    model: &Model,
+    stream: &Stream,
+    all: &[Failure],
+    failure: &Failure,
+    until: Nanos,
+) -> bool {
     let bidding = span(failure.during.from, until.min(failure.during.from + PROMISED));
+    let is_gone = |node| {
+        let mut own = all.iter().filter(|it| it.tenure.node == node && it.rival.is_none());
+        own.any(|it| it.is_severe() && it.during.meets(bidding))
+    };
     let mut bidders = stream.tenures.iter().filter(|it| {
         matches!(it.duty, Duty::Holder | Duty::Standby)
             && it.during.meets(bidding)
-            && (it.node != failure.tenure.node || failure.crash.is_none())
+            && !is_gone(it.node)
     });
     model.faults.arbiter_forgot(bidding.widened(PROMISED, 0))
         || bidders.any(|bidder| lasts(&model.faults.arbiter_out(bidder.node).within(bidding)))
@@ -127,7 +138,8 @@ fn leave_no_copy(model: &Model, stream: &Stream, all: &[Failure], mut two: [&Fai
     let distinct = first.tenure.node != second.tenure.node && !one_cut;
     distinct
         && two.iter().any(|it| it.tenure.duty == Duty::Holder)
-        && two.iter().all(|it| it.is_severe() || it.during.length() >= FAILOVER_FROM)
+        && (first.is_severe() || first.during.length() >= FAILOVER_FROM)
+        && second.is_severe()
         && between.length() <= PROMISED
         && !one_zone
         && !stream.tenures_as(Duty::Standby).any(is_new_copy)

@@ -26,6 +26,7 @@ pub fn check<'a>(case: &Case, delivery: &Delivery<'a>, watches: &mut Vec<Watch<'
     // When each writer was surely gone, and the times at which one was surely lost.
     let (mut all_gone, mut losses) = (None, Vec::new());
     let deserted = readers.clone().map(|reader| gone(model, reader)).max().unwrap_or(NEVER);
+    let last_bytes = delivery.taken.last().map_or(0, |taken| taken.read.during.to);
     let mut verdict = Ok(());
     for (writer, &row) in writers.clone().zip(&stream.writers) {
         let writes = writes.remove(&row).unwrap_or_default();
@@ -40,7 +41,7 @@ pub fn check<'a>(case: &Case, delivery: &Delivery<'a>, watches: &mut Vec<Watch<'
                     .meets(span(reader.closing, reader.closed))
         };
         let looks = if readers.clone().any(closes) { NEVER } else { doomed };
-        watches.push(Watch { row, writes, reads: Vec::new(), calls: doomed, looks });
+        watches.push(Watch { row, writes, reads: Vec::new(), calls: doomed, looks, last_bytes });
         let lost = if writer.is_unseen() { NEVER } else { doomed.min(gone(model, writer)) };
         all_gone = all_gone.max(Some(lost.min(gone(model, writer))));
         if writer.opened < lost && writer.closing > (lost + PROMISED).min(writer.told_lost) {
@@ -73,7 +74,7 @@ pub fn check<'a>(case: &Case, delivery: &Delivery<'a>, watches: &mut Vec<Watch<'
         let calls = all_gone.unwrap_or(NEVER).min(isolated).min(door_died).max(reader.opened);
         let looks =
             losses.iter().copied().filter(|&lost| lost > reader.opened).min().unwrap_or(NEVER);
-        watches.push(Watch { row, writes: Vec::new(), reads, calls, looks });
+        watches.push(Watch { row, writes: Vec::new(), reads, calls, looks, last_bytes });
     }
     watches.iter().fold(verdict, |verdict, watch| verdict.and_then(|()| watch.check(case)))
 }

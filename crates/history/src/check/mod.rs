@@ -20,6 +20,7 @@ mod order;
 mod reach;
 mod refusals;
 mod touches;
+mod verdicts;
 mod watch;
 
 use std::path::PathBuf;

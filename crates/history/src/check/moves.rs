@@ -5,16 +5,14 @@ use super::dependencies::Dependencies;
 use super::hindrances::calm;
 use super::limits::{Case, Limit};
 use super::naming::may_be_astray;
+use super::verdicts::{ERA, undecided, unheard};
 use super::{PROMISED, Verdict, breach};
 use crate::call::Request;
 use crate::event::{Fault, MoveOutcome, MoveRefusal, Seconds};
-use crate::id::{Nanos, Node};
+use crate::id::Node;
 use crate::model::{Ask, Attempt, Kind, Model, Strike};
 use crate::report::Broken;
 use crate::span::{NEVER, SECOND, Span, Spans, span};
-
-/// A node may take this long to hear that the arbiter has forgotten, and waits longer to give up.
-const ERA: Nanos = 60 * SECOND;
 
 pub fn check_attempt(case: &Case, attempt: &Attempt) -> Verdict {
     let model = case.model;
@@ -82,31 +80,10 @@ pub fn check_attempt(case: &Case, attempt: &Attempt) -> Verdict {
     }
     let nodes = Dependencies::new(model, sealed).node(source, sealed).node(target, sealed);
     let hindrances = nodes.hindrances().or(&pauses(model, [source, target], sealed));
-    match calm(&hindrances.or(&undecided(case, attempt)), sealed).next() {
+    match calm(&hindrances.or(&undecided(case, attempt, sealed)), sealed).next() {
         Some(stuck) => wrong(Broken::Hang, stuck.from + PROMISED, &format!("stood sealed {stuck}")),
         None => Ok(()),
     }
-}
-
-/// When a sealed move's two nodes had lost each other, and could get no verdict. That is limit B.
-fn undecided(case: &Case, attempt: &Attempt) -> Spans {
-    let (faults, &Attempt { source, target, .. }) = (&case.faults, attempt);
-    let sealed = span(attempt.sealed, NEVER);
-    let crashes = [source, target].map(|node| faults.crash(node, attempt.begun));
-    let crashed = crashes.iter().flatten().map(|crash| crash.maybe.from).min().unwrap_or(NEVER);
-    let cuts =
-        faults.cuts(source, target, sealed).map(|cut| cut.maybe).chain([span(crashed, NEVER)]);
-    let parted = pauses(case, [source, target], sealed).or(&cuts.collect());
-    let mut silent = faults.arbiter_shaken(source).or(faults.arbiter_shaken(target));
-    // What is forgotten stays so. An outage may have been a loss of memory too.
-    let forgot = |node| faults.arbiter_out(node).meets(attempt.stopped().widened(ERA, 0));
-    if faults.arbiter_forgot(attempt.stopped().widened(ERA, 0))
-        || attempt.is_in_doubt() && (forgot(source) || forgot(target))
-    {
-        silent = Spans::of(Span::ALWAYS);
-    }
-    let undecided = parted.and(&silent).within(sealed);
-    if !undecided.is_empty() && case.allows(Limit::MoveInDoubt) { undecided } else { Spans::NONE }
 }
 
 fn pauses(model: &Model, nodes: [Node; 2], window: Span) -> Spans {
@@ -178,7 +155,10 @@ fn stalled(case: &Case, ask: &Ask, source: Node) -> Option<Span> {
     for attempt in case.processes.attempts_in(process, during.widened(PROMISED, 0)) {
         let open = span(attempt.begun, attempt.ended);
         let nodes = pauses(case, [attempt.source, attempt.target], open);
-        held_up = held_up.or(&nodes.or(&undecided(case, attempt)).within(open));
+        held_up = held_up.or(&nodes
+            .or(&unheard(case, attempt, attempt.source, open))
+            .or(&undecided(case, attempt, open))
+            .within(open));
     }
     calm(&held_up.or(&everything(case, ask).hindrances()), during).next()
 }

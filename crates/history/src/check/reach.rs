@@ -1,7 +1,8 @@
 //! When two processes could not reach each other, following both through their moves.
 
 use super::PROMISED;
-use super::limits::{Case, Limit};
+use super::limits::Case;
+use super::verdicts::in_doubt;
 use crate::id::{Nanos, Node};
 use crate::model::{Cargo, Faults, Process, SHORT_FAULT, Stay};
 use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
@@ -82,7 +83,7 @@ pub fn maybe_apart(case: &Case, one: &Process, other: &Process, window: Span) ->
                 // Ends on one node still need a second node.
                 apart.extend(faults.alone(a).within(during).iter());
             }
-            apart.extend(faults.maybe_cut_off(a, b, during).iter());
+            apart.extend(cut_off(faults, [a, b], during, during.from > window.from).iter());
             let pauses = faults.pauses(a, during).chain(faults.pauses(b, during));
             apart.extend(pauses.map(|pause| pause.maybe.within(during)));
         }
@@ -96,24 +97,27 @@ pub fn maybe_cut_from(faults: &Faults, process: &Process, node: Node, window: Sp
     let mut apart = Vec::new();
     for stay in process.stays_in(window).iter().filter(|_| !window.is_empty()) {
         for own in stay.nodes() {
-            apart.extend(faults.maybe_cut_off(own, node, stay.during.within(window)).iter());
+            let arrives = stay.during.from > window.from;
+            apart.extend(cut_off(faults, [own, node], stay.during.within(window), arrives).iter());
         }
     }
     apart.into_iter().collect()
 }
 
-/// When a sealed move had lost one of its two nodes, or their link, and the arbiter was no help.
-pub fn in_doubt(case: &Case, process: &Process, window: Span) -> Spans {
-    let faults = &case.faults;
-    let sealed = process.stays_in(window).iter().filter(|stay| stay.nodes[0] != stay.nodes[1]);
-    let stuck = sealed.filter(|&&Stay { during, nodes: [source, target] }| {
-        let stops = |node| faults.of(node, during).any(|strike| strike.stops());
-        let shaken = |node| faults.arbiter_shaken(node).meets(during.widened(PROMISED, 0));
-        (stops(source) || stops(target) || faults.cuts(source, target, during).next().is_some())
-            && (shaken(source) || shaken(target))
-            && case.allows(Limit::MoveInDoubt)
-    });
-    stuck.map(|stay| stay.during.within(window)).collect()
+/// When the two nodes may have been cut off. Two that have only just found each other again may yet
+/// give each other up, and take with them a process that `arrives` meanwhile.
+fn cut_off(faults: &Faults, [a, b]: [Node; 2], during: Span, arrives: bool) -> Spans {
+    let cut_off = faults.maybe_cut_off(a, b, during);
+    let arrival = Span::at(during.from);
+    let earlier = if arrives {
+        faults.maybe_cut_off(a, b, arrival.widened(2 * PROMISED, 0))
+    } else {
+        Spans::NONE
+    };
+    if earlier.meets(arrival.widened(RECOVERY, 0)) && lasts(&earlier) {
+        return cut_off.or(&Spans::of(arrival.widened(0, SHORT_FAULT)));
+    }
+    cut_off
 }
 
 /// Each pair of their stays that overlap in `window`.

@@ -16,8 +16,6 @@ use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 const PROMPT: Nanos = SECOND;
 /// A process that was paused or frozen at its deadline must be told once it has run for this long.
 const WAKING: Nanos = 500 * MILLISECOND;
-/// This long after a loss on a shared stream, a watch for it no longer depends on the holder.
-const FOREWARNED: Nanos = 3 * SECOND;
 const WATCH: &str = "watch for a loss";
 
 /// What one hold must be told.
@@ -29,6 +27,8 @@ pub struct Watch<'a> {
     pub calls: Nanos,
     /// From when its status has a loss to show.
     pub looks: Nanos,
+    /// When any reader last got bytes of the stream.
+    pub last_bytes: Nanos,
 }
 
 /// One call that could have told of the loss.
@@ -97,9 +97,11 @@ impl Watch<'_> {
             since,
             what: "read",
             caller: read.process,
-            // On a shared stream, a look at readiness may find another reader's turn in progress.
+            // On a shared stream the ending waits for the last bytes, which another may be reading.
             denied: matches!(read.got, Got::Failed(failure) if waits(failure))
-                && !(is_shared && read.asks == Asks::Readiness),
+                && !(is_shared
+                    && (read.asks == Asks::Readiness
+                        || read.during.from < self.last_bytes + PROMPT)),
         });
         let looks = hold.looks.iter().map(move |look| {
             let showed_close = hold.direction == Direction::Write
@@ -126,10 +128,7 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     if stream.is_shared() {
         let faults =
             copies::holder_faults(case, stream, caller, span(chance.since, chance.during.to));
-        let forewarned = chance.what == WATCH
-            && hold.opened <= chance.since
-            && !faults.iter().any(|&at| chance.since < at && at < chance.since + FOREWARNED);
-        for struck in faults.into_iter().filter(|&at| at > chance.since && !forewarned) {
+        for struck in faults.into_iter().filter(|&at| at > chance.since) {
             if struck < due && case.allows(Limit::HolderFailed) {
                 due = struck + PROMISED;
             }

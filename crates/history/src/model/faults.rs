@@ -18,6 +18,9 @@ use crate::span::{MILLISECOND, Span, Spans, span};
 /// A pause or a cut that is shorter than this excuses no loss.
 pub const SHORT_FAULT: Nanos = 1_500 * MILLISECOND;
 
+/// How long the arbiter's members take to do without one of them, and its clients to follow.
+const ELECTION: Nanos = 3_000 * MILLISECOND;
+
 /// How long a change of the roster takes to get round.
 const ROSTER_NEWS: Nanos = 1_000 * MILLISECOND;
 
@@ -232,7 +235,9 @@ impl Faults {
                 for &member in &self.arbiter {
                     let own = self.of(member, Span::ALWAYS).filter(|strike| strike.strikes(member));
                     let strikes = own.chain(self.cuts(member, node, Span::ALWAYS));
-                    shaken = shaken.or(&strikes.map(Strike::disturbance).collect());
+                    shaken = shaken.or(&strikes
+                        .map(|it| Span::at(it.maybe.from).widened(0, ELECTION))
+                        .collect());
                 }
                 shaken
             },

@@ -49,6 +49,8 @@ pub struct Process {
 pub struct Stay {
     pub during: Span,
     pub nodes: [Node; 2],
+    /// The move in which it is sealed.
+    pub attempt: Option<usize>,
 }
 
 /// The steps of one move, with `NEVER` for those that it did not reach.
@@ -68,7 +70,7 @@ pub struct Attempt {
     pub thawed: Nanos,
     pub discarded: Nanos,
     pub settled: Nanos,
-    /// When its source reported the outcome, or began the next move.
+    /// When its source reported the outcome. If it never did, when the next move began.
     pub ended: Nanos,
     state: u64,
 }
@@ -110,7 +112,7 @@ impl Processes {
             label: 0,
             born,
             parent: None,
-            stays: vec![Stay { during: span(born, NEVER), nodes: [node; 2] }],
+            stays: vec![Stay { during: span(born, NEVER), nodes: [node; 2], attempt: None }],
             attempts: Vec::new(),
             asks: Vec::new(),
             holds: Vec::new(),
@@ -191,7 +193,7 @@ impl Processes {
             self.asks[other].attempt = self.asks[ask].attempt.take();
         }
         if let Some(attempt) = self.asks[ask].attempt {
-            self.attempts[attempt].ended = self.attempts[attempt].ended.min(at);
+            self.attempts[attempt].ended = at;
         }
         true
     }
@@ -281,14 +283,14 @@ impl Processes {
                     wrong(Broken::StateChanged, &format!("but {} was saved", attempt.state));
                 }
                 (attempt.running, process.frozen) = (at, false);
-                process.enter([on; 2], at);
+                process.enter([on; 2], None, at);
             }
             MoveStep::Thawed => {
                 if attempt.given_up != NEVER {
                     wrong(Broken::RanTwice, "though the source had given it up");
                 }
                 (attempt.thawed, process.frozen) = (at, false);
-                process.enter([attempt.source; 2], at);
+                process.enter([attempt.source; 2], None, at);
             }
             // A save that finishes after its move was called off changes nothing.
             MoveStep::Frozen { .. } | MoveStep::Sealed { .. } if decided => {}
@@ -300,7 +302,7 @@ impl Processes {
             }
             MoveStep::Sealed { buffered } => {
                 (attempt.sealed, attempt.buffered) = (at, buffered);
-                process.enter([attempt.source, attempt.target], at);
+                process.enter([attempt.source, attempt.target], Some(row), at);
             }
             MoveStep::Prepared => attempt.prepared = attempt.prepared.min(at),
             MoveStep::Asked if on == attempt.source => attempt.source_asked = at,
@@ -372,10 +374,10 @@ impl Process {
         self.stays[self.stays.len() - 1].during.from.max(self.born)
     }
 
-    fn enter(&mut self, nodes: [Node; 2], at: Nanos) {
+    fn enter(&mut self, nodes: [Node; 2], attempt: Option<usize>, at: Nanos) {
         let last = self.stays.len() - 1;
         self.stays[last].during.to = at;
-        self.stays.push(Stay { during: span(at, NEVER), nodes });
+        self.stays.push(Stay { during: span(at, NEVER), nodes, attempt });
     }
 }
 

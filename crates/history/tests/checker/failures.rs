@@ -424,7 +424,7 @@ fn a_move_in_doubt_keeps_a_writer_from_a_reader_only_until_its_close_returns() {
             s.end(close, Ok(Reply::Done));
         }
         s.seal(reader.process, 2);
-        s.strike(cut(1, 2));
+        s.crash(2);
         s.strike(Fault::ArbiterOut(Nodes::All));
         s.wait(4_000);
         s.try_write(writer, Some(Failure::Unknown));
@@ -510,6 +510,7 @@ fn a_bystanders_crash_loses_no_descriptor_in_a_message() {
         let record = s.record();
         let write = s.begin_write(carrier, record, &[writer]);
         s.end(write, Ok(Reply::Saved { redirects: 0 }));
+        s.took(2, Role::Mirror(carrier.stream()));
         s.crash(if bug { 2 } else { 1 });
         s.wait(4_400);
         s.status(reader, Status { writers_lost: 1, ..Status::default() });

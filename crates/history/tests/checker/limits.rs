@@ -86,15 +86,69 @@ fn a_process_that_was_not_running() {
     });
 }
 
+/// The node reaches neither the others nor the arbiter.
+fn partition(s: &mut Script, node: u32) {
+    s.strike(isolate(node));
+    s.strike(Fault::ArbiterOut(only(&[node])));
+}
+
 #[test]
 fn a_move_in_doubt() {
-    excused('B', |s| {
+    let history = |s: &mut Script, parting: fn(&mut Script)| {
         let (writer, reader) = s.pipe(0, 1);
         s.seal(reader.process, 2);
-        s.strike(cut(1, 2));
         s.strike(Fault::ArbiterOut(Nodes::All));
+        parting(s);
         s.wait(4_000);
         s.try_write(writer, Some(Failure::Unknown));
+    };
+    excused('B', |s| history(s, |s| _ = s.crash(2)));
+    fails(ErrorWithoutCause, |s| history(s, |s| _ = s.strike(cut(1, 2))));
+    fails(ErrorWithoutCause, |s| history(s, |s| s.suffer(Fault::Pause(Node(2)), 1)));
+}
+
+#[test]
+fn a_move_is_not_in_doubt_while_a_node_that_has_the_process_has_the_arbiter() {
+    for (partitioned, prepared) in [(2, false), (2, true), (1, true)] {
+        planted(Hang, |s, bug| {
+            s.cluster(4);
+            let process = s.process(1);
+            let moving = s.seal(process, 2);
+            if prepared {
+                moving.on_target(s, MoveStep::Prepared);
+            }
+            partition(s, partitioned);
+            if !bug {
+                s.strike(Fault::ArbiterOut(Nodes::All));
+            }
+            s.wait(60_000);
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_is_partitioned_alone_is_no_reason_to_lack_a_verdict() {
+    for (partitioned, other) in [(2, 3), (3, 2)] {
+        planted(ErrorWithoutCause, |s, bug| {
+            let [writer, ..] = shared(s);
+            partition(s, partitioned);
+            if !bug {
+                s.strike(Fault::ArbiterOut(only(&[other])));
+            }
+            s.wait(4_400);
+            s.try_write(writer, Some(Failure::Lost));
+        });
+    }
+}
+
+#[test]
+fn a_standby_that_blinks_after_its_holders_crash_has_not_failed() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let [writer, ..] = shared(s);
+        s.crash(2);
+        s.wait(2_000);
+        s.suffer(Fault::Pause(Node(3)), if bug { 1_400 } else { 1_600 });
+        s.try_write(writer, Some(Failure::Lost));
     });
 }
 
@@ -151,5 +205,16 @@ fn a_door_that_dies() {
         serve(s, sharer, request);
         s.crash(DOOR);
         s.gets(client, Err(Failure::Lost));
+    });
+}
+
+#[test]
+fn a_process_moves_to_a_node_that_was_cut_off_from_its_peer_until_just_now() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, _) = s.pipe(0, 1);
+        s.suffer(isolate(2), 4_300);
+        s.wait(if bug { 2_300 } else { 100 });
+        s.migrate(writer.process, 2);
+        s.try_write(writer, Some(Failure::Lost));
     });
 }

@@ -164,15 +164,34 @@ fn a_lasting_fault_of_a_copy_holds_a_shared_pipe_up_only_when_it_strikes() {
 }
 
 #[test]
-fn a_further_fault_puts_a_watch_off_only_if_it_comes_before_the_forewarning() {
+fn only_the_holders_fault_puts_a_watch_off() {
     planted(LateError, |s, bug| {
         let [_, reader, _] = shared(s);
         let interest = vec![(reader.descriptor, Interest::Loss)];
         let watch = s.begin(reader.process, Request::Wait(interest.clone()));
         s.crash(0);
-        s.wait(if bug { 3_100 } else { 2_900 });
-        s.crash(2);
+        s.wait(2_900);
+        s.crash(if bug { 3 } else { 2 });
         s.wait(2_500);
         s.end(watch, Ok(Reply::Ready(interest)));
+    });
+}
+
+#[test]
+fn a_sharer_that_polls_is_not_told_of_the_loss_though_all_has_been_read() {
+    planted(LateError, |s, bug| {
+        let [writer, one, other] = shared(s);
+        let record = s.write(writer);
+        s.crash(0);
+        s.wait(6_000);
+        let read = s.begin_read(other);
+        if bug {
+            s.end(read, data(&[record.whole()]));
+            s.wait(1_100);
+        }
+        s.poll(one.process, Request::Read { from: one.descriptor, max: 8 });
+        if !bug {
+            s.end(read, data(&[record.whole()]));
+        }
     });
 }
