@@ -31,3 +31,7 @@ groups:
         for: 15m
         annotations:
           summary: "{{ $labels.instance }} keeps turning connections away. See 'A node that does not join'."
+      - alert: DriftlineCertificateExpires
+        expr: driftline_certificate_left_seconds < 30 * 24 * 3600
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within a month. See 'Renewing certificates'."

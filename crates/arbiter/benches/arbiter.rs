@@ -125,6 +125,7 @@ fn crowd() {
                 zone: "zone0".to_owned(),
                 address,
                 sign_key: [0; 32],
+                certificate: Default::default(),
                 duty: Default::default(),
             };
             ClientConfig { arbiter: rig.addresses.clone(), me, credentials }

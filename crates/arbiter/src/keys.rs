@@ -2,13 +2,17 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
-use driftline_pki::{Credentials, Revoked, Trust};
+use driftline_pki::{Certificate, Credentials, Revoked, Trust};
 use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{CERTIFICATE_NAME, Error};
+
+/// The date can jump, so no wait for a certificate to expire is longer than this.
+const EXPIRY_LOOK_GAP: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Keys {
@@ -100,13 +104,24 @@ impl Standing {
         if self.current.has_changed().unwrap_or(false) { self.check_afresh() } else { Ok(()) }
     }
 
+    pub fn certificate(&self) -> Certificate {
+        Certificate::first_of(&self.chain)
+    }
+
     pub async fn until_lost(mut self) -> io::Error {
-        while self.current.changed().await.is_ok() {
-            if let Err(error) = self.check_afresh() {
+        let certificate = self.certificate();
+        loop {
+            let patience = certificate.time_left().min(EXPIRY_LOOK_GAP);
+            let checked = match tokio::time::timeout(patience, self.current.changed()).await {
+                Ok(Ok(())) => self.check_afresh(),
+                Ok(Err(_)) => std::future::pending().await,
+                Err(_) if certificate.time_left().is_zero() => Err(distrust()),
+                Err(_) => Ok(()),
+            };
+            if let Err(error) = checked {
                 return error;
             }
         }
-        std::future::pending().await
     }
 
     pub fn revocations(&self) -> Revocations {
@@ -135,5 +150,5 @@ impl Revocations {
 }
 
 fn distrust() -> io::Error {
-    io::Error::new(ErrorKind::PermissionDenied, "its certificate has been revoked")
+    io::Error::new(ErrorKind::PermissionDenied, "its certificate has been revoked, or has expired")
 }

@@ -152,7 +152,7 @@ impl Ledger {
     }
 
     fn register(&mut self, entry: Entry, serial: Serial, returning: bool) {
-        let (node, duty) = (entry.id, entry.duty);
+        let (node, duty, certificate) = (entry.id, entry.duty, entry.certificate.clone());
         self.has_predecessor |= returning && !self.roster.contains(node);
         match self.roster.named(&entry.name) {
             None if !self.roster.contains(node) => self.roster.insert(entry),
@@ -165,7 +165,7 @@ impl Ledger {
             None | Some(_) => {}
         }
         if self.roster.admit_serial(node, serial) {
-            self.roster.set_duty(node, duty);
+            self.roster.update(node, duty, certificate);
         }
     }
 

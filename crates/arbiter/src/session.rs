@@ -27,10 +27,11 @@ pub async fn serve_survey(service: &Service, mut channel: Channel) -> io::Result
 pub async fn serve_node(
     service: &Service,
     mut channel: Channel,
-    entry: Entry,
+    mut entry: Entry,
     seen: Option<Version>,
 ) -> io::Result<()> {
-    if !channel.is_with(&entry.name) {
+    entry.certificate = channel.standing.certificate();
+    if !channel.is_with(&entry.name) || channel.is_with(driftline_pki::ADMINISTRATOR) {
         let reason = format!("its certificate was not issued for `{}`", entry.name);
         return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
     }

@@ -6,7 +6,7 @@ pub mod member;
 use std::net::SocketAddr;
 
 use driftline_core::{Answer, Duty, Era, NodeId, Query};
-use driftline_pki::Revoked;
+use driftline_pki::{Certificate, Revoked};
 use serde::{Deserialize, Serialize};
 
 /// One node, as the roster lists it.
@@ -20,7 +20,9 @@ pub struct Entry {
     pub address: SocketAddr,
     /// The public key from which peers derive the key for heartbeats.
     pub sign_key: [u8; 32],
-    /// The one part that can change, by a new registration.
+    /// The one that the node has shown. Whoever it was shown to fills this in, whatever the node says.
+    pub certificate: Certificate,
+    /// Like the certificate, it can change by a new registration.
     pub duty: Duty,
 }
 

@@ -17,6 +17,8 @@ pub const PORT_DEFAULT: u16 = 7400;
 /// Node i is in zone i mod this.
 pub const ZONES: usize = 4;
 const MEMBERS: usize = 3;
+/// Nobody renews them, and they are of no use once the cluster's supervisor has ended.
+const CERTIFICATE_LIFETIME: std::time::Duration = Authority::LIFETIME_DEFAULT.saturating_mul(10);
 
 #[derive(Debug)]
 pub struct Plan {
@@ -99,7 +101,8 @@ impl Layout {
     /// Saves everyone's credentials, and returns the arbiter's.
     pub fn issue_certificates(&self) -> Result<Credentials, ClusterError> {
         let issue_all = || {
-            let authority = Authority::generate()?;
+            let mut authority = Authority::generate()?;
+            authority.lifetime = CERTIFICATE_LIFETIME;
             let issue = |name: &str| {
                 let credentials = authority.issue(name, &[])?;
                 credentials.save(&CredentialPaths::in_directory(&self.dir.pki(), name))?;
@@ -115,7 +118,8 @@ impl Layout {
     /// For a node that joins later.
     pub fn issue_certificate(&self, name: &str) -> Result<(), ClusterError> {
         let issue = || {
-            let authority = Authority::load(&self.dir.pki())?;
+            let mut authority = Authority::load(&self.dir.pki())?;
+            authority.lifetime = CERTIFICATE_LIFETIME;
             let credentials = authority.issue(name, &[])?;
             authority.save(&self.dir.pki())?;
             credentials.save(&CredentialPaths::in_directory(&self.dir.pki(), name))

@@ -3,12 +3,14 @@
 //! A node whose socket is in the directory is asked there. Any other is reached through one of those.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::mpsc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{env, io, thread};
 
 use driftline_node::Identity;
 use driftline_node::control::{Client, ClientError, Request, Response};
+use driftline_pki::AdminKey;
 
 use crate::dir::{ClusterDir, rank};
 use crate::error::ClusterError;
@@ -43,9 +45,15 @@ impl ClusterDir {
             return direct;
         }
         let mut gateways = self.names().into_iter().filter(|other| other != name);
-        gateways
-            .find_map(|it| Client::connect_through(&self.socket(&it), name).ok())
-            .map_or(direct, Ok)
+        let through = |it: String| Client::connect_through(&self.socket(&it), name).ok();
+        let Some(mut client) = gateways.find_map(through) else { return direct };
+        let proof = admin_key().and_then(|key| key.map(|key| key.prove_to(name)).transpose());
+        let unusable = |error| ClientError::Unreachable {
+            node: format!("node {name}"),
+            source: io::Error::other(error),
+        };
+        proof.map_err(unusable)?.into_iter().for_each(|proof| client.prove(proof));
+        Ok(client)
     }
 
     /// The nodes of this machine that answer.
@@ -130,6 +138,13 @@ impl ClusterDir {
     fn not_running(&self) -> ClusterError {
         ClusterError::NotRunning(self.path().into())
     }
+}
+
+/// The key of the person who gives the command, if they are an administrator of the whole cluster.
+fn admin_key() -> Result<Option<AdminKey>, driftline_pki::Error> {
+    let at_home = || Some(env::home_dir()?.join(".config/driftline"));
+    let directory = env::var_os("DRIFTLINE_ADMIN_DIR").map(PathBuf::from).or_else(at_home);
+    directory.map_or(Ok(None), |directory| AdminKey::load(&directory))
 }
 
 /// Those that have departed come first.

@@ -1,4 +1,8 @@
 //! How to reach other nodes: those in the roster, and those still in use that have left it.
+//!
+//! Heartbeats need no link, so no handshake would keep out those of a node whose certificate is
+//! revoked or has expired. The heartbeat thread is told to forget such a node, until the arbiter or a
+//! new link shows that it has a good certificate again.
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
@@ -8,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
 use driftline_core::{Duty, NodeId, Roster, Zone};
+use driftline_pki::{Certificate, Revoked};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +31,9 @@ pub(crate) struct Peers {
     /// What the heartbeat thread has yet to be told: the nodes that are new, and those forgotten.
     pub changes: Vec<(NodeId, Option<Arc<Entry>>)>,
     pub names: Names,
+    revoked: Revoked,
+    /// When the first of the certificates that have been seen to hold will expire.
+    next_expiry: Option<Certificate>,
 }
 
 /// The listed nodes by the hashes of their names, oldest first, for programs to look up.
@@ -60,7 +68,8 @@ impl Peers {
             self.unlisted.insert(entry.id, (entry, Cell::new(now)));
         }
         let taken: FxHashSet<_> = joined.iter().map(|entry| entry.address).collect();
-        let Listing { nodes: names, duties } = &mut *self.names.0.borrow_mut();
+        let listing = self.names.clone();
+        let Listing { nodes: names, duties } = &mut *listing.0.borrow_mut();
         if !left.is_empty() {
             names.retain(|(_, node)| self.listed.contains_key(node));
             duties.retain(|node, _| self.listed.contains_key(node));
@@ -75,7 +84,7 @@ impl Peers {
             };
             self.unlisted.remove(&entry.id);
             let entry = Arc::new(entry);
-            self.changes.push((entry.id, Some(entry.clone())));
+            self.publish(&entry);
             self.listed.insert(entry.id, entry);
         }
         let unlisted = self.unlisted.values().map(|(entry, _)| entry);
@@ -94,9 +103,48 @@ impl Peers {
     pub fn meet(&mut self, entry: Entry) {
         if self.find(entry.id).is_none() {
             let entry = Arc::new(entry);
-            self.changes.push((entry.id, Some(entry.clone())));
+            self.publish(&entry);
             self.unlisted.insert(entry.id, (entry, Cell::new(Instant::now())));
         }
+    }
+
+    /// The node has shown this certificate over a link.
+    pub fn on_certificate(&mut self, node: NodeId, certificate: Certificate) {
+        let unlisted = self.unlisted.get_mut(&node).map(|(entry, _)| entry);
+        if let Some(entry) = self.listed.get_mut(&node).or(unlisted)
+            && entry.certificate != certificate
+        {
+            Arc::make_mut(entry).certificate = certificate;
+            let entry = entry.clone();
+            self.publish(&entry);
+        }
+    }
+
+    /// Judges every node's certificate again.
+    pub fn review(&mut self, revoked: &Revoked) {
+        (self.revoked, self.next_expiry) = (revoked.clone(), None);
+        let unlisted = self.unlisted.values().map(|(entry, _)| entry);
+        let all: Vec<_> = self.listed.values().chain(unlisted).cloned().collect();
+        all.iter().for_each(|entry| self.publish(entry));
+    }
+
+    pub fn watch_expiry(&mut self, certificate: &Certificate) {
+        if self.next_expiry.as_ref().is_none_or(|it| certificate.time_left() < it.time_left()) {
+            self.next_expiry = Some(certificate.clone());
+        }
+    }
+
+    /// Whether a certificate has expired since the last `review`.
+    pub fn needs_review(&self) -> bool {
+        self.next_expiry.as_ref().is_some_and(|it| it.time_left().is_zero())
+    }
+
+    fn publish(&mut self, entry: &Arc<Entry>) {
+        let holds = entry.certificate.holds(&self.revoked);
+        if holds {
+            self.watch_expiry(&entry.certificate);
+        }
+        self.changes.push((entry.id, holds.then(|| entry.clone())));
     }
 
     pub fn find(&self, node: NodeId) -> Option<&Entry> {
@@ -175,5 +223,40 @@ impl From<&Entry> for Identity {
     fn from(entry: &Entry) -> Self {
         let (name, zone) = (entry.name.clone(), entry.zone.clone());
         Self { id: entry.id, name, zone, address: entry.address, duty: entry.duty }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftline_pki::{Authority, Which};
+
+    use super::*;
+
+    #[test]
+    fn a_revoked_node_has_no_key_for_heartbeats_until_it_shows_a_new_certificate() {
+        let (mut authority, mut peers) = (Authority::generate().unwrap(), Peers::default());
+        let entry = |authority: &Authority, id, name: &str| Entry {
+            id: NodeId(id),
+            name: name.into(),
+            zone: String::new(),
+            address: ([127, 0, 0, 1], id as u16).into(),
+            sign_key: [0; 32],
+            certificate: authority.issue(name, &[]).unwrap().certificate().unwrap(),
+            duty: Duty::Open,
+        };
+        let stolen = entry(&authority, 1, "stolen");
+        peers.update(vec![stolen.clone(), entry(&authority, 2, "honest")], &[]);
+        let has_key = |peers: &Peers, id| {
+            peers.changes.iter().rfind(|(node, _)| *node == NodeId(id)).unwrap().1.is_some()
+        };
+        assert!(has_key(&peers, 1));
+
+        authority.revoke("stolen", Which::All).unwrap();
+        peers.review(&authority.issue("us", &[]).unwrap().trust().unwrap().revoked);
+        assert!(!has_key(&peers, 1) && has_key(&peers, 2));
+        peers.update(vec![Entry { duty: Duty::Cordoned, ..stolen }], &[]);
+        assert!(!has_key(&peers, 1));
+        peers.on_certificate(NodeId(1), entry(&authority, 1, "stolen").certificate);
+        assert!(has_key(&peers, 1));
     }
 }

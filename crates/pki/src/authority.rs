@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType,
@@ -19,19 +20,29 @@ const KEY_FILE: &str = "ca.key";
 const REGISTER_FILE: &str = "ca.register";
 const LIST_START: &str = "-----BEGIN X509 CRL-----";
 
-/// Whoever holds a certificate from this authority belongs to the cluster, until that is revoked.
+/// Whoever holds a certificate from this authority belongs to the cluster, until that expires or is
+/// revoked.
 pub struct Authority {
     /// Its certificate, and then its revocation list if it has revoked anything.
     public_pem: String,
     issuer: Issuer<'static, KeyPair>,
     register: Mutex<Register>,
+    /// Of the certificates that it issues from now on.
+    pub lifetime: Duration,
 }
 
 impl Authority {
+    pub const LIFETIME_DEFAULT: Duration = Duration::from_secs(365 * 24 * 3600);
+
     pub fn generate() -> Result<Self, Error> {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let public_pem = own_params().self_signed(&key)?.pem();
-        Ok(Self { public_pem, issuer: Issuer::new(own_params(), key), register: Mutex::default() })
+        Ok(Self {
+            public_pem,
+            issuer: Issuer::new(own_params(), key),
+            register: Mutex::default(),
+            lifetime: Self::LIFETIME_DEFAULT,
+        })
     }
 
     /// Reads what `save` wrote.
@@ -40,7 +51,12 @@ impl Authority {
         let key = KeyPair::from_pem(&read(&directory.join(KEY_FILE))?)
             .map_err(|error| Error::Pem { what: "authority's key", reason: error.to_string() })?;
         let register = Mutex::new(read(&directory.join(REGISTER_FILE))?.parse()?);
-        Ok(Self { public_pem, issuer: Issuer::new(own_params(), key), register })
+        Ok(Self {
+            public_pem,
+            issuer: Issuer::new(own_params(), key),
+            register,
+            lifetime: Self::LIFETIME_DEFAULT,
+        })
     }
 
     /// Writes `ca.pem`, `ca.key` and `ca.register`. What was issued since cannot be revoked.
@@ -81,6 +97,8 @@ impl Authority {
         let mut params = CertificateParams::new([name.to_owned()])?;
         params.distinguished_name.push(DnType::CommonName, name);
         params.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));
+        let longest = (params.not_after - OffsetDateTime::now_utc()).unsigned_abs();
+        params.not_after = OffsetDateTime::now_utc() + self.lifetime.min(longest);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

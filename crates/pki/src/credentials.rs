@@ -14,7 +14,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::authority::CERTIFICATE_FILE;
-use crate::{Error, PUBLIC, Revoked, SECRET, Trust, read, write};
+use crate::{Certificate, Error, PUBLIC, Revoked, SECRET, Trust, read, write};
 
 #[derive(Clone)]
 pub struct Credentials {
@@ -50,8 +50,17 @@ impl Credentials {
             certificate_pem: read(&paths.cert)?,
             key_pem: read(&paths.key)?,
         };
-        let is_revoked = Revoked::listed_in(&loaded.ca_pem)?.covers(&loaded.chain()?);
-        if is_revoked { Err(Error::Revoked) } else { Ok(loaded) }
+        if Revoked::listed_in(&loaded.ca_pem)?.covers(&loaded.chain()?) {
+            Err(Error::Revoked)
+        } else if loaded.certificate()?.time_left().is_zero() {
+            Err(Error::Expired)
+        } else {
+            Ok(loaded)
+        }
+    }
+
+    pub fn certificate(&self) -> Result<Certificate, Error> {
+        Ok(Certificate::first_of(&self.chain()?))
     }
 
     pub fn save(&self, paths: &CredentialPaths) -> Result<(), Error> {
@@ -116,11 +125,11 @@ impl Credentials {
         Ok(Arc::new(roots))
     }
 
-    fn chain(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
+    pub(crate) fn chain(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
         certificates(&self.certificate_pem, "certificate")
     }
 
-    fn key(&self) -> Result<PrivateKeyDer<'static>, Error> {
+    pub(crate) fn key(&self) -> Result<PrivateKeyDer<'static>, Error> {
         PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())
             .map_err(|error| Error::Pem { what: "key", reason: error.to_string() })
     }

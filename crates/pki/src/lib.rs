@@ -3,7 +3,9 @@
 
 #![forbid(unsafe_code)]
 
+mod admin;
 mod authority;
+mod certificate;
 mod credentials;
 mod register;
 mod trust;
@@ -13,7 +15,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+pub use admin::{ADMINISTRATOR, AdminKey, AdminProof};
 pub use authority::Authority;
+pub use certificate::Certificate;
 pub use credentials::{CredentialPaths, Credentials, certifies, server_name};
 pub use register::Which;
 pub use trust::{Revoked, Trust};
@@ -32,6 +36,8 @@ pub enum Error {
     Unusable(String),
     #[error("the certificate has been revoked; issue a new one")]
     Revoked,
+    #[error("the certificate has expired; `driftline certs` issues a new one")]
+    Expired,
     #[error("this authority has issued no certificate for `{0}`")]
     NeverIssued(String),
     #[error("the authority's register is damaged at the line `{0}`; restore it from a backup")]

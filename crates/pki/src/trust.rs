@@ -44,6 +44,10 @@ impl Revoked {
         self.0.is_empty()
     }
 
+    pub(crate) fn contains(&self, serial: &[u8]) -> bool {
+        self.0.contains(serial)
+    }
+
     /// Nothing is ever taken off, so a stale file or arbiter undoes nothing. Says whether it grew.
     pub fn add(&mut self, more: &Self) -> bool {
         let grows = !more.0.is_subset(&self.0);

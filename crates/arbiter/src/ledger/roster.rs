@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use driftline_core::{Duty, NodeId};
+use driftline_pki::Certificate;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{Change, Entry, Serial};
@@ -79,9 +80,12 @@ impl Roster {
         lease.map(|lease| lease.serial = serial).is_some()
     }
 
-    pub fn set_duty(&mut self, node: NodeId, duty: Duty) {
-        if let Some(lease) = self.leases.get_mut(&node).filter(|lease| lease.entry.duty != duty) {
-            lease.entry.duty = duty;
+    /// Takes over the parts of a listed node's entry that can change.
+    pub fn update(&mut self, node: NodeId, duty: Duty, certificate: Certificate) {
+        let differs =
+            |it: &&mut Lease| it.entry.duty != duty || it.entry.certificate != certificate;
+        if let Some(lease) = self.leases.get_mut(&node).filter(differs) {
+            (lease.entry.duty, lease.entry.certificate) = (duty, certificate);
             let change = Change::Joined(lease.entry.clone());
             self.record(change);
         }

@@ -17,6 +17,7 @@ fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
         zone: String::new(),
         address,
         sign_key: [0; 32],
+        certificate: Default::default(),
         duty: Default::default(),
     };
     ledger.obey(Command::Register { entry, serial: Serial(serial), returning });

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use driftline_pki::{Authority, CredentialPaths, Which};
@@ -13,7 +14,9 @@ use crate::output;
 /// The first use of a directory makes the cluster's authority in it. Give each machine ca.pem and its
 /// own NAME.pem and NAME.key. Keep ca.key to yourself: it lets anyone into the cluster.
 ///
-/// To rotate a certificate, make it again, copy it over the old one and send SIGHUP; then revoke the
+/// The certificate for `administrator` is a person's, for commands that manage other machines.
+///
+/// To renew or rotate a certificate, make it again, copy it over the old one and send SIGHUP; then revoke the
 /// old one with --revoke-old. A revocation goes into ca.pem. Copy that to each member of the arbiter
 /// and send SIGHUP, and they tell every node. Nothing needs a restart.
 #[derive(clap::Args)]
@@ -22,12 +25,15 @@ use crate::output;
   driftline certs --out pki --revoke-old alpha
   driftline certs --out pki --revoke gamma")]
 pub struct Args {
-    /// A node's name, or `arbiter` for the one that all the arbiter's members use
+    /// A node's name, `arbiter` for the one that all the arbiter's members use, or `administrator`
     #[arg(required = true, value_name = "NAME")]
     names: Vec<String>,
     /// Where the authority is kept, and the certificates go
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// How long the new certificates last
+    #[arg(long, default_value = "365days", value_name = "TIME", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
     /// Revoke every certificate that these names have had
     #[arg(long, conflicts_with = "revoke_old")]
     revoke: bool,
@@ -50,13 +56,14 @@ impl Args {
     }
 
     fn issue(self) -> Result<()> {
-        let Self { names, out, .. } = self;
+        let Self { names, out, valid_for, .. } = self;
         anyhow::ensure!(
             !names.iter().any(|name| name == "ca"),
             "`ca` is the authority's own name; choose another"
         );
         let is_new = !CredentialPaths::in_directory(&out, "").cacert.exists();
-        let authority = if is_new { Authority::generate()? } else { Authority::load(&out)? };
+        let mut authority = if is_new { Authority::generate()? } else { Authority::load(&out)? };
+        authority.lifetime = valid_for;
         let issued = names.iter().map(|name| authority.issue(name, &[]));
         let issued = issued.collect::<Result<Vec<_>, _>>()?;
         // First, so that no certificate exists which could not be revoked.

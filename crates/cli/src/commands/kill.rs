@@ -1,25 +1,75 @@
 //! `driftline kill`.
 
-use anyhow::Result;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
-use driftline_node::control::Request;
+use driftline_node::control::{Request, Response};
 
 use super::r#move::TIMEOUT;
-use crate::survey::{Located, find};
+use crate::maintenance::POLL;
+use crate::output;
+use crate::survey::{self, Located, find};
 
 /// Kill a process, so that the other ends of its streams see a loss
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  driftline kill 9f3a60c1-12")]
+#[command(after_help = "Examples:
+  driftline kill 9f3a60c1-12
+  driftline kill --from gamma")]
 pub struct Args {
     /// The process, as `driftline ps` shows it
-    id: String,
+    #[arg(required_unless_present = "from")]
+    id: Option<String>,
+    /// Kill every program and door that this node started on others or sent on, as after its key was
+    /// stolen. `driftline ps --from` lists them
+    #[arg(long, value_name = "NODE", conflicts_with = "id")]
+    from: Option<String>,
 }
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let Located { node, process } = find(dir, &self.id)?;
+        if let Some(node) = &self.from {
+            return kill_from(dir, node);
+        }
+        let Located { node, process } = find(dir, &self.id.unwrap_or_default())?;
         dir.client(&node)?.call(Request::Kill(process.id), TIMEOUT)?;
         Ok(())
+    }
+}
+
+/// Processes move while the nodes are asked, so this goes on until a whole round finds nothing.
+fn kill_from(dir: &ClusterDir, suspect: &str) -> Result<()> {
+    let (began, mut killed) = (Instant::now(), 0);
+    let mut members = survey::members(dir, &[])?;
+    members.retain(|member| !member.name.eq_ignore_ascii_case(suspect));
+    loop {
+        let (mut found, mut missed) = (0, Vec::new());
+        let request = Request::KillFrom(suspect.to_owned());
+        for asked in
+            dir.visit(survey::names(&members), |it| it.call(request.clone(), survey::TIMEOUT))
+        {
+            match asked.answer {
+                Ok(Response::Killed(it)) => {
+                    (killed, found) = (killed + it.killed, found + it.killed + it.moving)
+                }
+                Ok(other) => bail!("{} answered with {other:?}; do versions match?", asked.name),
+                Err(error) => missed.push((asked.name, error)),
+            }
+        }
+        if found == 0 {
+            let names = output::some_of(&Vec::from_iter(missed.iter().map(|it| &*it.0)));
+            let summary = format!("killed {killed} that came through {suspect}");
+            return match missed.pop() {
+                None => output::line(summary),
+                Some((_, error)) => {
+                    Err(error).context(format!("{summary}, but could not ask {names}"))
+                }
+            };
+        }
+        if began.elapsed() > TIMEOUT {
+            bail!("killed {killed}, and more keep coming; has {suspect} been revoked?");
+        }
+        thread::sleep(POLL);
     }
 }

@@ -17,12 +17,19 @@ pub struct Args {
     /// Only those on these nodes; no other node is asked
     #[arg(long, value_delimiter = ',', value_name = "NODE,...")]
     node: Vec<String>,
+    /// Only the programs and doors that this node started on others, or sent on
+    #[arg(long, value_name = "NODE")]
+    from: Option<String>,
     #[command(flatten)]
     listing: Listing,
 }
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        self.listing.print(&processes::take(dir, &self.node)?)
+        let mut all = processes::take(dir, &self.node)?;
+        if let Some(node) = &self.from {
+            all.retain(|it| it.came_through.iter().any(|it| it.eq_ignore_ascii_case(node)));
+        }
+        self.listing.print(&all)
     }
 }

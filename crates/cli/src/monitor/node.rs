@@ -107,6 +107,11 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
     all.family("duty", "1 for its present state of maintenance.", "duty", duties);
     all.one("cpu_seconds_total", "The daemon's own CPU time.", seconds(cost.cpu_us.total));
     all.one("uptime_seconds", "Since it joined the cluster.", uptime.as_secs());
+    all.one(
+        "certificate_left_seconds",
+        "Until its certificate expires.",
+        usage.certificate_left.as_secs(),
+    );
     let events = marks.iter().map(|(name, count)| (snake_case(name), *count));
     all.family(
         "events_total",

@@ -36,6 +36,8 @@ pub struct Node {
     pub address: Option<SocketAddr>,
     pub pid: Option<u32>,
     pub uptime_s: Option<u64>,
+    /// Until its certificate expires.
+    pub certificate_left_s: Option<u64>,
     pub processes: Option<u64>,
     /// Those that it holds.
     pub streams: Option<u64>,
@@ -91,6 +93,7 @@ impl Node {
             state: if member.departed { State::Adrift } else { State::Up },
             pid: Some(info.pid),
             uptime_s: Some(usage.uptime.as_secs()),
+            certificate_left_s: Some(usage.certificate_left.as_secs()),
             processes: Some(usage.core.processes),
             streams: Some(usage.core.inboxes),
             links: Some(usage.links.open),

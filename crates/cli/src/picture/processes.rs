@@ -17,6 +17,8 @@ pub struct Process {
     moves: u32,
     /// A uid.
     owner: Option<u32>,
+    /// The nodes that started it or sent it on.
+    pub came_through: Vec<String>,
     /// On its node's machine. An unmodified program is a descendant of this one.
     pid: Option<u32>,
     #[serde(flatten)]
@@ -37,6 +39,7 @@ impl From<Located> for Process {
             state: if process.frozen { "moving" } else { "running" },
             moves: process.moves,
             owner: process.owner,
+            came_through: process.came_through,
             pid: process.pid,
             activity: process.load.into(),
             command: process.command,

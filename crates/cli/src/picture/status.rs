@@ -16,6 +16,7 @@ use crate::survey::TIMEOUT;
 
 /// A node that has spent this much of its budget is about to slow its streams down.
 const TIGHT_PERCENT: u64 = 90;
+const RENEW_WITHIN_S: u64 = 14 * 24 * 3600;
 
 #[derive(Serialize)]
 pub struct Status {
@@ -152,6 +153,9 @@ fn node_problems(nodes: &[Node]) -> Vec<String> {
         }),
         those("near the end of their room for clients", &|it| {
             is_tight(it.client_bytes, it.client_bytes_max)
+        }),
+        those("certificates that expire within two weeks", &|it| {
+            it.certificate_left_s.is_some_and(|left| left < RENEW_WITHIN_S)
         }),
         is_alone.then(|| "only one node is up, and a write needs two".to_owned()),
     ];

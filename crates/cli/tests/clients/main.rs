@@ -44,6 +44,7 @@ fn main() -> std::io::Result<()> {
         Err(_) => {}
     }
     driftline_cluster::allow_many_files();
+    security::register_users()?;
     let mut arguments = Arguments::from_args();
     // Each test has a cluster of its own.
     arguments.test_threads.get_or_insert(6);
@@ -65,6 +66,7 @@ fn main() -> std::io::Result<()> {
         security::reports::TESTS,
         security::reserves::TESTS,
         security::siege::TESTS,
+        security::stolen::TESTS,
         security::users::TESTS,
     ];
     let trial = |(name, test): (&'static str, fn())| {

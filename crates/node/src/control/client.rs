@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use driftline_core::{Id, InboxView, ReferenceView};
+use driftline_pki::AdminProof;
 use mio::net::UnixStream;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -69,6 +70,11 @@ impl Client {
         let mut client = Self { node: format!("node {name}"), ..Self::connect(gateway)? };
         client.pipe.queue(&(RequestId::REACH, Request::Reach(name.to_owned())));
         Ok(client)
+    }
+
+    /// Call it at once after `connect_through`. If the node does not accept it, the first wait fails.
+    pub fn prove(&mut self, proof: AdminProof) {
+        self.pipe.queue(&(RequestId::REACH, Request::Prove(proof)));
     }
 
     pub fn info(&mut self, timeout: Duration) -> Result<Info, ClientError> {

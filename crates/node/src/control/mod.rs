@@ -16,6 +16,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 pub use driftline_arbiter::MemberHealth;
 use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
+use driftline_pki::AdminProof;
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientError};
@@ -41,7 +42,7 @@ pub fn refusal_in(reply: &[u8]) -> String {
 pub struct RequestId(pub u64);
 
 impl RequestId {
-    /// ...except for `Request::Reach`, which goes before them.
+    /// ...except for `Request::Reach` and `Request::Prove`, which go before them.
     const REACH: Self = Self(u64::MAX);
 }
 
@@ -99,6 +100,10 @@ pub enum Request {
     TryMove { process: ProcessId, target: NodeId },
     /// Gives this connection to a process that is moving. The only reply is a refusal.
     Fetch { process: ProcessId, ticket: Ticket },
+    /// Makes this client, which has come through a tunnel, an administrator. The only reply is a refusal.
+    Prove(AdminProof),
+    /// Kills all that has come through the node with this name. Replies `Killed`.
+    KillFrom(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +120,14 @@ pub enum Response {
     Moved(MoveOutcome),
     Drain(DrainReport),
     Door { process: ProcessId, address: SocketAddr },
+    Killed(Killing),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Killing {
+    pub killed: u64,
+    /// Those that were left alone because they are moving. Ask again, here and at every other node.
+    pub moving: u64,
 }
 
 /// Part of a listing, in the order of ids. What comes and goes between pages may be missed.
@@ -192,6 +205,9 @@ pub struct ProcessInfo {
     /// The uid of the user that it runs for.
     pub owner: Option<u32>,
     pub shared_with: Vec<Who>,
+    /// The nodes that started it, opened it or sent it on, or did so to its parent. Simulated
+    /// processes keep no such list as they move.
+    pub came_through: Vec<String>,
     /// Of its process in the operating system, or of its warden.
     pub pid: Option<u32>,
     pub load: Load,
@@ -210,6 +226,8 @@ pub struct NodeUsage {
     pub clients: ClientUsage,
     pub budget_bytes: u64,
     pub uptime: std::time::Duration,
+    /// Until the node's own certificate expires.
+    pub certificate_left: std::time::Duration,
 }
 
 /// What the node holds for its clients, outside their streams.

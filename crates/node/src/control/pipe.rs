@@ -19,7 +19,7 @@ const READ_BYTES: usize = 16 << 10;
 /// Holds no buffer while idle.
 pub(super) struct Pipe {
     pub socket: UnixStream,
-    message_bytes_max: usize,
+    pub message_bytes_max: usize,
     /// The version may come only as the first word.
     has_begun: bool,
     received: Backlog,

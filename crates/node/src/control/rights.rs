@@ -6,6 +6,8 @@ use super::Request;
 
 /// Administrators may do everything.
 pub(crate) enum Right {
+    /// Also whoever comes through a tunnel, since the node that made it has this right itself.
+    Visitor,
     /// Any user that the node admits. A listing shows each only what they may manage.
     User,
     /// The process's owner, and those with whom it is shared.
@@ -20,7 +22,11 @@ const FIRST_FREE_PORT: u16 = 1024;
 impl Request {
     pub(crate) fn right(&self) -> Right {
         match *self {
-            Self::Info | Self::Roster | Self::Departed | Self::Arbiter | Self::Usage => Right::User,
+            Self::Info | Self::Roster | Self::Departed | Self::Arbiter | Self::Usage => {
+                Right::Visitor
+            }
+            // Each of these brings a secret of its own.
+            Self::Prove(_) | Self::Fetch { .. } => Right::Visitor,
             Self::Processes { .. } | Self::Inboxes { .. } | Self::References { .. } => Right::User,
             // The node at the far end judges the user for itself.
             Self::Reach(_) => Right::User,
@@ -30,11 +36,10 @@ impl Request {
             },
             Self::Move { process, .. } | Self::Kill(process) => Right::Manager(process),
             Self::Tie(process) | Self::Share { process, .. } => Right::Owner(process),
-            Self::Fetch { process, .. } => Right::Owner(process),
             // These run inside the node, or reach the network in its name.
             Self::Launch(_) | Self::Message { .. } | Self::OpenOutboundDoor { .. } => Right::Admin,
             Self::Cordon | Self::Drain { .. } | Self::Uncordon | Self::DrainReport => Right::Admin,
-            Self::Subscribe | Self::Stop | Self::TryMove { .. } => Right::Admin,
+            Self::Subscribe | Self::Stop | Self::KillFrom(_) | Self::TryMove { .. } => Right::Admin,
         }
     }
 }

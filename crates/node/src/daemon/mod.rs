@@ -168,7 +168,7 @@ impl Daemon {
                 Event::Reregistered => Input::Reregistered,
                 Event::Answer { query, answer } => Input::Answer { query, answer },
                 Event::Revoked(revoked) => {
-                    self.links.on_revoked(&revoked);
+                    self.links.on_revoked(&revoked, &mut self.peers);
                     self.give_from_links();
                     continue;
                 }
@@ -200,9 +200,8 @@ impl Daemon {
 
     fn serve_clients(&mut self) {
         self.control.accept(self.host.tenants());
-        for (socket, user) in self.links.visitors.drain(..) {
-            self.control.admit(socket, user, self.host.users());
-        }
+        self.host.hear_lookups();
+        self.admit_visitors();
         self.for_a_slice(usize::MAX, |daemon| {
             daemon.hear_control() && !daemon.host.is_backlogged()
         });
@@ -278,6 +277,7 @@ impl Daemon {
             self.chores_at = now + CHORES_GAP;
             self.host.keep_books(now);
             self.log_losses();
+            self.links.drop_expired(&mut self.peers);
             (self.control.knocked, self.clients.knocked) = (true, true);
             if self.trim_at <= now {
                 self.trim_at = now + TRIM_GAP;

@@ -5,19 +5,36 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use driftline_core::{Duty, Mark, ProcessId, Shares, Time};
+use driftline_pki::AdminProof;
+use tracing::debug;
 
 use super::Daemon;
 use crate::Identity;
 use crate::control::{
-    Asker, Info, MemberHealth, NodeUsage, Notice, Refusal, Request, Response, Right,
+    Asker, Departing, Info, MemberHealth, NodeUsage, Notice, Refusal, Request, Response, Right,
 };
 use crate::door::{InboundDoor, OutboundDoor};
 use crate::host::Newborn;
-use crate::users::{Owner, Use, Work};
+use crate::users::{Owner, Source, Use, Work};
 
 const AWAITING_ROLL_MAX: usize = 1024;
+const UNCHECKED_VISITORS_MAX: usize = 1024;
+const NEEDS_KEY: &str = "to manage a node from another machine takes the administrator's key in \
+                         ~/.config/driftline, as SECURITY.md says";
 
 impl Daemon {
+    /// Those whose users have yet to be looked up wait for a later turn.
+    pub(super) fn admit_visitors(&mut self) {
+        for (socket, claim) in std::mem::take(&mut self.links.visitors) {
+            match self.host.check_claim(&claim) {
+                Some(Ok(user)) => self.control.admit(socket, user, self.host.users()),
+                Some(Err(reason)) => Departing { socket, said: Vec::new() }.turn_back(reason),
+                None if self.links.visitors.len() >= UNCHECKED_VISITORS_MAX => {}
+                None => self.links.visitors.push((socket, claim)),
+            }
+        }
+    }
+
     /// Says whether there was anything to hear.
     pub(super) fn hear_control(&mut self) -> bool {
         let Some(began) = self.control.has_requests().then(Instant::now) else { return false };
@@ -43,8 +60,12 @@ impl Daemon {
 
     /// To a user, another's process is as good as missing.
     fn authorise(&self, caller: &Owner, right: Right) -> Result<(), Refusal> {
-        let denied = |reason: &str| Err(Refusal::Denied(reason.to_owned()));
-        self.host.users().check_admits(caller).map_err(Refusal::Denied)?;
+        let is_visitor = caller.peer().is_some();
+        let hint = if is_visitor { format!("; {NEEDS_KEY}") } else { String::new() };
+        let denied = |reason: &str| Err(Refusal::Denied(format!("{reason}{hint}")));
+        if !(is_visitor && matches!(right, Right::Visitor)) {
+            self.host.users().check_admits(caller).or_else(|reason| denied(&reason))?;
+        }
         match right {
             _ if self.host.users().is_admin(caller) => Ok(()),
             Right::Admin => {
@@ -58,7 +79,7 @@ impl Daemon {
             Right::Owner(process) if !self.host.is_owned_by(process, caller) => {
                 denied("that is for the process's owner")
             }
-            Right::User | Right::Manager(_) | Right::Owner(_) => Ok(()),
+            Right::Visitor | Right::User | Right::Manager(_) | Right::Owner(_) => Ok(()),
         }
     }
 
@@ -74,6 +95,12 @@ impl Daemon {
             Request::Roster => Response::Roster(self.peers.listed().collect()),
             Request::Departed => Response::Roster(self.peers.departed().map(Into::into).collect()),
             Request::Arbiter => return self.call_roll(asker, &caller).map(|()| None),
+            // The next node would take this one for where the caller is.
+            Request::Reach(_) if caller.source != Source::Kernel => {
+                return Err(Refusal::Denied("a tunnel leads to one node only".to_owned()));
+            }
+            Request::Prove(proof) => return self.on_proof(asker, &caller, &proof).map(|()| None),
+            Request::KillFrom(node) => Response::Killed(self.host.kill_from(&node)),
             Request::Reach(name) => {
                 self.reach(asker, &caller, &name);
                 return Ok(None);
@@ -147,6 +174,23 @@ impl Daemon {
         }))
     }
 
+    /// Only tunnels are closed when a certificate is revoked, so only they can be given its rights.
+    fn on_proof(
+        &mut self,
+        asker: Asker,
+        caller: &Owner,
+        proof: &AdminProof,
+    ) -> Result<(), Refusal> {
+        let from = caller.peer().ok_or("it is only for other machines' nodes");
+        let checked = from.and(proof.check(self.links.trust(), &self.host.identity().name));
+        checked.map_err(|why| {
+            Refusal::Denied(format!("the administrator's key was not accepted: {why}"))
+        })?;
+        debug!(from = from.ok(), user = caller.uid, "a client has shown the administrator's key");
+        self.control.make_admin(asker);
+        Ok(())
+    }
+
     fn info(&self) -> Info {
         Info {
             identity: Identity { duty: self.core.duty(), ..self.host.identity().clone() },
@@ -209,6 +253,7 @@ impl Daemon {
             host: self.host.usage(),
             clients: self.clients.usage(),
             budget_bytes: self.budget_bytes,
+            certificate_left: self.links.own_certificate().time_left(),
             uptime: self.clock.now().since(Time(0)),
         }
     }

@@ -75,7 +75,7 @@ impl Daemon {
         if !config.credentials.is_for(&self.host.identity().name)? {
             return Err(crate::Error::WrongName(self.host.identity().name.clone()));
         }
-        self.links.reload(&config.credentials)?;
+        self.links.reload(&config.credentials, &mut self.peers)?;
         self.give_from_links();
         self.arbiter.reload(&config.credentials)?;
         self.core.set_quota(config.users.quota.into());

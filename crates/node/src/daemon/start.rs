@@ -62,7 +62,8 @@ impl Daemon {
         clients.register(&mut programs);
         let Config { name, zone, credentials, arbiter: members, budget_bytes, users, .. } = config;
         let (address, sign_key) = (listener.local_addr()?, keys.public_key());
-        let me = Entry { id, name, zone, address, sign_key, duty: Duty::Open };
+        let certificate = credentials.certificate()?;
+        let me = Entry { id, name, zone, address, sign_key, certificate, duty: Duty::Open };
         let identity = Identity::from(&me);
         let mut us = Introduction::new(me.clone(), &credentials)?;
 
@@ -74,6 +75,7 @@ impl Daemon {
         let service = service.map(|it| it.on_joined(poll.registry())).transpose()?;
         info!(node = identity.name, %id, %address, "joined the cluster");
 
+        peers.review(&us.trust.revoked);
         let liveness =
             Liveness::start(datagrams, keys, &mut peers, MainLoop::new(&poll, waker.clone())?)?;
         let clock = Clock::new(poll.registry())?;
@@ -87,7 +89,7 @@ impl Daemon {
             turnstile: Turnstile::default(),
             evacuation: None,
             links: Links::new(us, listener, liveness, registry()?, bounds.reassembly_bytes)?,
-            host: Host::new(identity, programs, registry()?, &bounds, users),
+            host: Host::new(identity, programs, registry()?, &bounds, users, waker.clone()),
             doors: Allowance::new(bounds.door_bytes, descriptors / 2),
             losses_told: 0,
             awaiting_roll: Vec::new(),

@@ -110,6 +110,7 @@ impl Host {
             anchor: process.anchor(),
             owner: Some(process.passport.owner.uid),
             shared_with: process.passport.shared_with.to_vec(),
+            came_through: process.passport.came_through.clone(),
             pid,
             load: process.books.meter.load(&self.books.window, pid.map(Used::by_family)),
         })

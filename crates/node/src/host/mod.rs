@@ -6,6 +6,7 @@
 mod books;
 mod log;
 mod moves;
+mod origins;
 mod owners;
 mod process;
 
@@ -24,6 +25,7 @@ use rustc_hash::FxHashMap;
 use self::books::Books;
 use self::log::{Change, Log};
 use self::moves::Moves;
+use self::origins::Origins;
 use self::process::{Body, Process, Wake};
 use crate::Identity;
 use crate::cgroup::Cgroups;
@@ -44,6 +46,7 @@ pub(crate) struct Host {
     processes: FxHashMap<ProcessId, Process>,
     tenants: Tenants,
     cgroups: Cgroups,
+    origins: Origins,
     moves: Moves,
     books: Books,
     log: Log,
@@ -96,6 +99,7 @@ impl Host {
         registry: Registry,
         bounds: &Bounds,
         users: Users,
+        waker: std::sync::Arc<mio::Waker>,
     ) -> Self {
         let host = Self {
             cgroups: Cgroups::find(identity.id),
@@ -104,6 +108,7 @@ impl Host {
             registry,
             processes: FxHashMap::default(),
             tenants: Tenants::new(users, bounds.processes - bounds.door_connections()),
+            origins: Origins::new(waker),
             moves: Moves::default(),
             books: Books::new(),
             log: Log::default(),
@@ -210,6 +215,9 @@ impl Host {
             pinned = (process.pinned_spawns.remove(&call)).map(|(command, program)| {
                 Box::new(Process::pinned(owner.clone(), command, program))
             });
+            let children = launch.iter_mut().map(|(child, _)| child).chain(&mut pinned);
+            children
+                .for_each(|it| it.passport.came_through.clone_from(&process.passport.came_through));
             exited = process.passport.exit == Some(call);
         }
         let child = if let Ok(Reply::Spawned(child)) = result { Some(child) } else { None };
@@ -417,6 +425,7 @@ impl Host {
     }
 
     fn dispose(&mut self, id: ProcessId, process: Process, went_to: Option<NodeId>) {
+        self.origins.remember_program(&process);
         if process.has_place {
             self.tenants.give_back_place(process.passport.owner.uid);
         }

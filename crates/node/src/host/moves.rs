@@ -6,7 +6,6 @@
 use std::collections::{HashMap, HashSet};
 use std::os::fd::OwnedFd;
 
-use bytes::Bytes;
 use driftline_core::{
     Input, MoveId, MoveOutcome, MoveRefusal, MoveStep, NodeId, Placement, ProcessId,
 };
@@ -59,6 +58,10 @@ struct Arrival {
 impl Moves {
     pub fn arriving(&mut self, id: ProcessId) -> Option<&mut Process> {
         self.arrivals.get_mut(&id).map(|it| &mut it.process)
+    }
+
+    pub fn arrivals(&self) -> impl Iterator<Item = &Process> {
+        self.arrivals.values().map(|it| &it.process)
     }
 
     fn take_arrival(&mut self, attempt: MoveId, id: ProcessId) -> Option<Arrival> {
@@ -187,23 +190,28 @@ impl Host {
         }
     }
 
-    pub fn on_restore(&mut self, attempt: MoveId, id: ProcessId, state: &Bytes, peers: &mut Peers) {
+    pub(super) fn refuse_arrival(&mut self, attempt: MoveId, reason: String) {
+        self.inputs.push_back(Input::Restored { id: attempt, result: Err(fit_to_show(reason)) });
+    }
+
+    pub(super) fn prepare_arrival(
+        &mut self,
+        attempt: MoveId,
+        id: ProcessId,
+        mut process: Process,
+        checksum: u64,
+    ) {
         // Timers and sockets find a process by its identifier, so there can be only one of it. A
         // second comes only when word of how an earlier move ended is late.
-        let made = match self.find(id) {
+        let admitted = match self.find(id) {
             Some(_) => Err(EARLIER_MOVE_UNENDED.to_owned()),
-            None => Process::restore(state, &self.programs)
-                .and_then(|mut process| self.admit(&mut process).map(|()| process)),
+            None => self.admit(&mut process),
         };
-        let mut process = match made {
-            Ok(process) => process,
-            Err(reason) => {
-                return self.inputs.push_back(Input::Restored { id: attempt, result: Err(reason) });
-            }
-        };
+        if let Err(reason) = admitted {
+            return self.refuse_arrival(attempt, reason);
+        }
         (process.frozen, process.owes) = (Some(attempt), Some(attempt));
-        process.came_from = peers.find(attempt.0.birth).map(|it| it.name.clone());
-        self.moves.arrivals.insert(id, Arrival { attempt, process, checksum: xxh3_64(state) });
+        self.moves.arrivals.insert(id, Arrival { attempt, process, checksum });
         let mut pace = Pace::Now;
         self.run(id, |program, cx| pace = program.prepare(cx));
         if pace == Pace::Now {
@@ -242,6 +250,7 @@ impl Host {
     }
 
     pub fn on_discard(&mut self, attempt: MoveId, id: ProcessId) {
+        self.origins.discard(attempt);
         if let Some(Arrival { process, .. }) = self.moves.take_arrival(attempt, id) {
             self.report(id, Step::Discarded(attempt));
             self.dispose(id, process, None);

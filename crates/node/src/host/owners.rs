@@ -17,6 +17,7 @@ impl Host {
     /// What runs here already stays, even if it could not come now.
     pub fn set_users(&mut self, users: Users) {
         self.tenants.users = users;
+        self.origins.lookups.forget();
         self.warn_of_weak_quota();
     }
 

@@ -14,7 +14,9 @@ use super::books::Entry;
 use crate::cgroup::Lease;
 use crate::control::Asker;
 use crate::program::{Anchor, Launch, Program, Programs, is_real};
-use crate::users::{Owner, Who};
+use crate::users::{Owner, REASON_CHARS_MAX, Who, visible};
+
+const HISTORY_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct Process {
     pub passport: Passport,
@@ -55,6 +57,9 @@ pub(super) enum Body {
 pub(super) struct Passport {
     pub owner: Rc<Owner>,
     pub shared_with: Box<[Who]>,
+    /// The nodes that have sent it or an ancestor of it on, any of which could have tampered with it.
+    /// Each receiver adds its sender, so a node can strike others off but not itself.
+    pub came_through: Vec<String>,
     pub kind: String,
     pub command: String,
     pub moves: u32,
@@ -78,6 +83,7 @@ impl Passport {
     fn new(owner: Rc<Owner>, kind: String, command: String) -> Self {
         let (shared_with, moves, started, calls_made, exit, spawns) = Default::default();
         Self {
+            came_through: owner.peer().map(String::from).into_iter().collect(),
             owner,
             shared_with,
             kind,
@@ -94,6 +100,14 @@ impl Passport {
     /// One of the operating system's, that is.
     pub fn stands_for_a_program(&self) -> bool {
         is_real(&self.kind)
+    }
+
+    pub fn may_start_programs(&self) -> bool {
+        self.stands_for_a_program() || self.spawns.values().any(|(launch, _)| is_real(&launch.kind))
+    }
+
+    pub fn has_come_through(&self, node: &str) -> bool {
+        self.came_through.iter().any(|it| it.eq_ignore_ascii_case(node))
     }
 }
 
@@ -172,6 +186,13 @@ impl Process {
             .map_err(|error| format!("its state is malformed: {error}"))?;
         if passport.calls_made > u64::MAX / 2 {
             return Err("its state is malformed: no process makes so many calls".to_owned());
+        }
+        if passport.came_through.iter().map(|it| it.len() + 1).sum::<usize>() > HISTORY_BYTES_MAX {
+            return Err("it has been through too many nodes".to_owned());
+        }
+        // Administrators see these on their terminals.
+        for text in passport.came_through.iter_mut().chain([&mut passport.command]) {
+            *text = visible(text, REASON_CHARS_MAX);
         }
         let rest = state.slice_ref(rest);
         let program = if passport.started {

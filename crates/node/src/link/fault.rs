@@ -18,7 +18,7 @@ pub(crate) enum Fault {
     Version(u32),
     #[error("it claims to be `{0}`, but its certificate was issued for another name")]
     Impostor(String),
-    #[error("its certificate has been revoked")]
+    #[error("its certificate has been revoked, or has expired")]
     Revoked,
     #[error("node {0} has ended, and another runs at its address")]
     Restarted(NodeId),

@@ -337,14 +337,19 @@ fn on_call(
             let (peer, caller, frames) = (from.id, Some(from.clone()), Vec::new());
             (from, to, Purpose::Link(Box::new(Offer { peer, epoch, relay, caller, frames })))
         }
-        Ok(Greeting::Visit { from, to, user }) => (from, to, Purpose::Visit(user)),
+        Ok(Greeting::Visit { from, to, user }) => {
+            let user = user.claimed_by(&from.name);
+            (from, to, Purpose::Visit(user))
+        }
         Ok(Greeting::Relay { from, to, target }) => (from, to, Purpose::Relay(target)),
         Ok(_) => return Err(Fault::Malformed("something other than a hello")),
         Err(fault) => return turn_away(fault),
     };
     if to != us.me.id {
         turn_away(Fault::Restarted(to))
-    } else if connection.session.peer_is(&from.name) {
+    } else if connection.session.peer_is(&from.name)
+        && !connection.session.peer_is(driftline_pki::ADMINISTRATOR)
+    {
         Ok(Next::Finish(purpose))
     } else {
         Err(Fault::Impostor(from.name))

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use driftline_arbiter::complain;
 use driftline_core::{Input, NodeId, PeerEvent};
 use driftline_mesh::{self as mesh, Epoch, Order, Route};
+use driftline_pki::Certificate;
 use tracing::{debug, warn};
 
 use super::connection::Connection;
@@ -69,8 +70,9 @@ impl Links {
                 return debug!("dropped a connection: {}", Fault::Impostor(caller.name.clone()));
             }
             peers.meet(caller.clone());
-            self.liveness.update_addresses(peers);
         }
+        peers.on_certificate(offer.peer, Certificate::first_of(connection.session.peer_chain()));
+        self.liveness.update_addresses(peers);
         let greeting = mesh::Greeting {
             peer: to_mesh(offer.peer),
             connection: number as u64,

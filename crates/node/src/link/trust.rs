@@ -1,39 +1,69 @@
-//! What becomes of links when the node's credentials change, or a certificate is revoked.
+//! What becomes of links when the node's credentials change, or a certificate is revoked or expires.
 
-use driftline_pki::{Credentials, Revoked};
+use driftline_pki::{Certificate, Credentials, Revoked, Trust};
 
 use super::fault::Fault;
-use super::{Introduction, Link, Links};
+use super::{Introduction, Links};
+use crate::peers::Peers;
 
 impl Links {
     /// For connections from now on. Open links stay, unless their peers are no longer trusted.
-    pub fn reload(&mut self, credentials: &Credentials) -> Result<(), driftline_pki::Error> {
-        let next = Introduction::new(self.pending.us.me.clone(), credentials)?;
+    pub fn reload(
+        &mut self,
+        credentials: &Credentials,
+        peers: &mut Peers,
+    ) -> Result<(), driftline_pki::Error> {
+        let mut next = Introduction::new(self.pending.us.me.clone(), credentials)?;
+        next.me.certificate = credentials.certificate()?;
         if self.pending.us.take_credentials_of(next) {
-            self.drop_distrusted();
+            self.drop_distrusted(peers);
         }
         Ok(())
     }
 
-    pub fn on_revoked(&mut self, revoked: &Revoked) {
+    pub fn on_revoked(&mut self, revoked: &Revoked, peers: &mut Peers) {
         if self.pending.us.trust.revoked.add(revoked) {
-            self.drop_distrusted();
+            self.drop_distrusted(peers);
         }
     }
 
-    fn drop_distrusted(&mut self) {
+    pub fn trust(&self) -> &Trust {
+        &self.pending.us.trust
+    }
+
+    pub fn own_certificate(&self) -> &Certificate {
+        &self.pending.us.me.certificate
+    }
+
+    pub fn drop_expired(&mut self, peers: &mut Peers) {
+        if peers.needs_review() {
+            self.drop_distrusted(peers);
+        }
+    }
+
+    fn drop_distrusted(&mut self, peers: &mut Peers) {
         // Each belongs to one command, which can be given again.
         self.tunnels = Default::default();
         // The ends of a relayed link dial again, and then have to show their certificates.
         self.relay = Default::default();
         self.pending.drop_handshakes();
-        let is_trusted = |link: &Link| {
-            let chain = link.open.as_ref().map(|open| open.connection.session.peer_chain());
-            chain.is_none_or(|chain| self.pending.us.trust.still_accepts(chain))
-        };
-        let distrusted = self.links.iter().filter(|(_, link)| !is_trusted(link));
-        for peer in distrusted.map(|(&peer, _)| peer).collect::<Vec<_>>() {
-            self.on_broken(peer, &Fault::Revoked);
+        let (trust, mut distrusted) = (&self.pending.us.trust, Vec::new());
+        peers.review(&trust.revoked);
+        for (&peer, link) in &self.links {
+            let Some(open) = &link.open else { continue };
+            let chain = open.connection.session.peer_chain();
+            let certificate = Certificate::first_of(chain);
+            if trust.still_accepts(chain) {
+                peers.watch_expiry(&certificate);
+                continue;
+            }
+            distrusted.push(peer);
+            // Only the link can show that it is the authority that is no longer trusted.
+            if peers.find(peer).is_some_and(|entry| entry.certificate == certificate) {
+                peers.on_certificate(peer, Certificate::default());
+            }
         }
+        self.liveness.update_addresses(peers);
+        distrusted.into_iter().for_each(|peer| self.on_broken(peer, &Fault::Revoked));
     }
 }

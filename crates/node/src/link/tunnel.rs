@@ -63,6 +63,7 @@ struct Tunnel {
     state: State,
 }
 
+#[allow(clippy::large_enum_variant, reason = "the tunnels are few")]
 enum State {
     Dialling { handshake: Handshake, us: Box<Introduction>, client: Departing },
     Open(Splice),

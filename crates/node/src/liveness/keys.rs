@@ -135,7 +135,15 @@ pub fn datagram(bytes: &[u8]) {
 fn sample_entry(keys: &Keys) -> Arc<Entry> {
     let (name, zone, duty) = Default::default();
     let (address, sign_key) = (([127, 0, 0, 1], 1).into(), keys.public_key());
-    Arc::new(Entry { id: keys.me, name, zone, address, sign_key, duty })
+    Arc::new(Entry {
+        id: keys.me,
+        name,
+        zone,
+        address,
+        sign_key,
+        certificate: Default::default(),
+        duty,
+    })
 }
 
 #[cfg(test)]

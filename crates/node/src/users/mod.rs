@@ -1,9 +1,11 @@
 //! Who may use this node, who administers it, and how much each may hold. `SECURITY.md` says why.
 //!
 //! A user is only ever what the kernel says of a socket's other end. That goes with each process
-//! wherever it moves, and every node judges it again by its own settings.
+//! wherever it moves, and every node judges it again by its own settings and its own database of users.
+//! What another node says is believed less than what the kernel does, since its key may be stolen.
 
 mod busy;
+mod lookup;
 mod names;
 mod tenants;
 mod warrant;
@@ -18,11 +20,15 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::busy::Work;
+pub(crate) use self::lookup::Lookups;
 pub(crate) use self::names::Use;
 pub(crate) use self::tenants::Tenants;
 pub use self::warrant::Warrant;
 use crate::cgroup::Cgroup;
 use crate::sys;
+
+/// Such users own the machine's services and files.
+const SYSTEM_IDS_BELOW: u32 = 1000;
 
 /// A user, as the kernel told a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +36,25 @@ pub struct Owner {
     pub uid: u32,
     pub gid: u32,
     pub groups: Vec<u32>,
+    #[serde(skip)]
+    pub(crate) source: Source,
+}
+
+/// On whose word this node knows a user.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Kernel,
+    /// That of the node with this name, and it counts for nothing until `Lookups` has checked it.
+    Claimed(String),
+    Peer(String),
+    /// Whoever it is has shown an administrator's key.
+    AdminKey,
+}
+
+impl Default for Source {
+    fn default() -> Self {
+        Self::Claimed(String::new())
+    }
 }
 
 /// Written `everyone`, `UID` or `@GID`.
@@ -92,7 +117,25 @@ impl Owner {
     pub(crate) fn of_peer(socket: &(impl AsFd + AsRawFd)) -> io::Result<Self> {
         let peer = socket_peercred(socket)?;
         let groups = sys::peer_groups(socket)?;
-        Ok(Self { uid: peer.uid.as_raw(), gid: peer.gid.as_raw(), groups })
+        Ok(Self { uid: peer.uid.as_raw(), gid: peer.gid.as_raw(), groups, source: Source::Kernel })
+    }
+
+    /// The key's holder acts as root, and so can start no program in another user's name.
+    pub(crate) fn with_admin_key() -> Self {
+        Self { uid: 0, gid: 0, groups: Vec::new(), source: Source::AdminKey }
+    }
+
+    /// Certificates do not tell capitals from small letters.
+    pub(crate) fn claimed_by(self, node: &str) -> Self {
+        Self { source: Source::Claimed(node.to_ascii_lowercase()), ..self }
+    }
+
+    /// The node on whose word it is known, if any.
+    pub(crate) fn peer(&self) -> Option<&str> {
+        match &self.source {
+            Source::Claimed(node) | Source::Peer(node) => Some(node),
+            Source::Kernel | Source::AdminKey => None,
+        }
     }
 
     pub(crate) fn is_among(&self, list: &[Who]) -> bool {
@@ -106,7 +149,16 @@ impl Owner {
 
 impl Users {
     pub(crate) fn is_admin(&self, user: &Owner) -> bool {
-        user.uid == 0 || user.is_among(&self.admins) || user.uid == geteuid().as_raw()
+        let is_own = || user.uid == geteuid().as_raw();
+        let is_listed = || user.uid == 0 || user.is_among(&self.admins) || is_own();
+        match user.source {
+            Source::Kernel => is_listed(),
+            Source::AdminKey => true,
+            // A peer that may start programs as root, or as the node's user, could replace the node.
+            Source::Peer(_) if self.allow_root => is_listed(),
+            Source::Peer(_) => user.uid != 0 && is_own(),
+            Source::Claimed(_) => false,
+        }
     }
 
     pub(crate) fn quota_of(&self, user: &Owner) -> Option<Quota> {
@@ -122,10 +174,16 @@ impl Users {
     }
 
     pub(crate) fn check_admits(&self, user: &Owner) -> Result<(), String> {
-        if self.is_admin(user) || user.is_among(&self.admitted) {
-            return Ok(());
+        let (uid, is_named) = (user.uid, self.admitted.contains(&Who::User(user.uid)));
+        match user.source {
+            _ if self.is_admin(user) => Ok(()),
+            Source::Claimed(_) => Err(format!("user {uid} has not been looked up")),
+            Source::Peer(_) if uid == 0 || (uid < SYSTEM_IDS_BELOW && !is_named) => Err(format!(
+                "this node takes no other node's word for a system user, such as user {uid}"
+            )),
+            _ if user.is_among(&self.admitted) => Ok(()),
+            _ => Err(format!("user {uid} may not use this node; its `--users` says who may")),
         }
-        Err(format!("user {} may not use this node; its `--users` says who may", user.uid))
     }
 
     /// Whether a program of the operating system may run here for this user.

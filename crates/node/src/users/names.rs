@@ -75,7 +75,12 @@ mod tests {
     #[test]
     fn each_name_has_one_owner_and_says_who_else_may_use_it() {
         let users = Users { admins: vec![Who::Group(9)], ..Users::default() };
-        let user = |uid, group| Owner { uid, gid: uid, groups: vec![group] };
+        let user = |uid, group| Owner {
+            uid,
+            gid: uid,
+            groups: vec![group],
+            source: super::super::Source::Kernel,
+        };
         let (root, ann, bob, admin) = (user(0, 0), user(71, 5), user(72, 6), user(73, 9));
         for (user, name, most, resolved) in [
             (&root, "jobs", Some(Use::Make), "jobs"),

@@ -20,7 +20,7 @@ pub struct Warrant {
 impl Warrant {
     /// Whether this process could become the user's.
     pub fn check(&self) -> io::Result<()> {
-        let (Owner { uid, gid, groups }, ours) = (&self.owner, geteuid().as_raw());
+        let (Owner { uid, gid, groups, .. }, ours) = (&self.owner, geteuid().as_raw());
         // To the kernel, all ones means "leave it as it is".
         let has_blank = [uid, gid].into_iter().chain(groups).any(|&id| id == u32::MAX);
         if has_blank || (ours != 0 && ours != *uid) {
@@ -44,7 +44,7 @@ impl Warrant {
     /// The process must have one thread.
     pub fn assume(&self) -> io::Result<()> {
         self.check()?;
-        let Owner { uid, gid, ref groups } = self.owner;
+        let Owner { uid, gid, ref groups, .. } = self.owner;
         lower(Resource::Data, self.quota.and_then(|quota| quota.program_bytes))?;
         lower(Resource::Nproc, self.quota.map(|quota| quota.tasks))?;
         if uid != geteuid().as_raw() {

@@ -26,7 +26,15 @@ fn hello(cluster: &Cluster, credentials: &Credentials, name: &str, version: u32,
     let config = Arc::new(credentials.client_config().unwrap());
     let client = ClientConnection::new(config, server_name(&to.name).unwrap()).unwrap();
     let mut tls = StreamOwned::new(client, connect(to.address));
-    let entry = (NodeId(7), name, "zone", to.address, [9u8; 32], Duty::Open);
+    let entry = (
+        NodeId(7),
+        name,
+        "zone",
+        to.address,
+        [9u8; 32],
+        driftline_pki::Certificate::default(),
+        Duty::Open,
+    );
     let body = postcard::to_stdvec(&(0u8, entry, to.id, (0u32, link), None::<NodeId>)).unwrap();
     let header = [4 + body.len() as u32, version].map(u32::to_le_bytes);
     tls.write_all(&[header.as_flattened(), &body].concat()).ok();

@@ -34,10 +34,18 @@ impl Node {
 
     pub fn start_as(id: NodeId, authority: &Authority, arbiter: &[SocketAddr], name: &str) -> Self {
         let address = SocketAddr::from(([127, 0, 0, 1], id.0 as u16));
-        let (zone, sign_key) = (format!("zone-{name}"), [id.0 as u8; 32]);
-        let entry =
-            Entry { id, name: name.to_owned(), zone, address, sign_key, duty: Default::default() };
         let credentials = authority.issue(name, &[]).unwrap();
+        let certificate = credentials.certificate().unwrap();
+        let (zone, sign_key) = (format!("zone-{name}"), [id.0 as u8; 32]);
+        let entry = Entry {
+            id,
+            name: name.to_owned(),
+            zone,
+            address,
+            sign_key,
+            certificate,
+            duty: Default::default(),
+        };
         let config = ClientConfig { arbiter: arbiter.to_vec(), me: entry.clone(), credentials };
         let (client, events) = Client::start(config, || {}).unwrap();
         let (roster, ever_left, era, reregistrations, answers, asked) = Default::default();

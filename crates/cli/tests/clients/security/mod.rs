@@ -1,6 +1,6 @@
 //! What `SECURITY.md` promises, tried by other Unix users and by strangers. These tests need root.
 //!
-//! The users are only numbers. A thread takes one on to connect, since that is when the kernel notes it.
+//! A thread takes a user on to connect, since that is when the kernel notes it.
 
 pub mod certificates;
 pub mod confinement;
@@ -10,6 +10,7 @@ pub mod quotas;
 pub mod reports;
 pub mod reserves;
 pub mod siege;
+pub mod stolen;
 pub mod users;
 
 use std::net::SocketAddr;
@@ -47,6 +48,33 @@ const ADMIN: User = User { uid: 61_003, group: 62_003 };
 /// No node admits this one.
 const STRANGER: User = User { uid: 61_004, group: 62_004 };
 const USERS: &str = "--users 61001,@62002 --admins @62003";
+
+/// Nodes look users up, so this gives the tests and their clusters an `/etc/passwd` and an
+/// `/etc/group` of their own. The process must have one thread.
+pub fn register_users() -> std::io::Result<()> {
+    use rustix::mount::{MountPropagationFlags as Flags, mount_bind, mount_change};
+    if !rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    // SAFETY: no other thread shares what this unshares.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }?;
+    mount_change("/", Flags::DOWNSTREAM | Flags::REC)?;
+    let users = [ANN, BOB, ADMIN, STRANGER];
+    let account = |uid, gid| format!("u{uid}:x:{uid}:{gid}::/:/bin/sh\n");
+    let accounts = users.map(|it| account(it.uid, it.uid)).concat() + &account(1234, 5678);
+    let groups = users.map(|User { uid, group }| format!("g{group}:x:{group}:u{uid}\n")).concat();
+    for (name, more) in [("passwd", accounts), ("group", groups)] {
+        let [real, ours] = ["/etc", env!("CARGO_TARGET_TMPDIR")].map(|it| Path::new(it).join(name));
+        let text = std::fs::read_to_string(&real)? + &more;
+        // Another run of the tests may be using it.
+        if std::fs::read_to_string(&ours).ok().as_ref() != Some(&text) {
+            std::fs::write(&ours, text)?;
+            std::fs::set_permissions(&ours, real.metadata()?.permissions())?;
+        }
+        mount_bind(ours, real)?;
+    }
+    Ok(())
+}
 
 impl User {
     fn assume(self) -> std::io::Result<()> {

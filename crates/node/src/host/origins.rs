@@ -1,0 +1,129 @@
+//! What has come from other nodes: checking whose it is before it may run, and killing it again if
+//! one of those nodes turns out to have been stolen.
+
+use std::rc::Rc;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use driftline_core::{MoveId, ProcessId};
+use mio::Waker;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Host;
+use super::process::Process;
+use crate::cgroup::Lease;
+use crate::control::Killing;
+use crate::peers::Peers;
+use crate::users::{Lookups, Owner, Source};
+
+pub(super) struct Origins {
+    pub lookups: Lookups,
+    unchecked: Vec<Unchecked>,
+    /// Programs that have left Driftline and may still run, with the nodes that they came through.
+    leftovers: Vec<(Weak<Lease>, Vec<String>)>,
+}
+
+/// An arrival that waits for its owner to be looked up.
+struct Unchecked {
+    attempt: MoveId,
+    id: ProcessId,
+    process: Process,
+    checksum: u64,
+}
+
+impl Origins {
+    pub fn new(waker: Arc<Waker>) -> Self {
+        Self { lookups: Lookups::new(waker), unchecked: Vec::new(), leftovers: Vec::new() }
+    }
+
+    pub fn discard(&mut self, attempt: MoveId) {
+        self.unchecked.retain(|it| it.attempt != attempt);
+    }
+
+    /// For a process that is being dropped.
+    pub fn remember_program(&mut self, process: &Process) {
+        if let Some(lease) = process.cgroup.get().filter(|lease| Arc::strong_count(lease) > 1) {
+            self.leftovers.retain(|(lease, _)| lease.strong_count() > 0);
+            self.leftovers.push((Arc::downgrade(lease), process.passport.came_through.clone()));
+        }
+    }
+}
+
+impl Host {
+    pub fn on_restore(&mut self, attempt: MoveId, id: ProcessId, state: &Bytes, peers: &mut Peers) {
+        // The core takes a move only from the node that made its identifier.
+        let source = peers.find(attempt.0.birth).ok_or("its node is unknown here".to_owned());
+        let (mut process, source) = match (Process::restore(state, &self.programs), source) {
+            (Ok(process), Ok(source)) => (process, source.name.as_str()),
+            (Err(reason), _) | (_, Err(reason)) => return self.refuse_arrival(attempt, reason),
+        };
+        let passport = &mut process.passport;
+        let mut owner = Owner::clone(&passport.owner).claimed_by(source);
+        if !passport.may_start_programs() {
+            // It can only use streams, as its node itself can, and a benchmark moves many thousands.
+            owner.source = Source::Kernel;
+        } else if !passport.has_come_through(source) {
+            passport.came_through.push(source.to_owned());
+        }
+        (passport.owner, process.came_from) = (Rc::new(owner), Some(source.to_owned()));
+        self.check_arrival(Unchecked { attempt, id, process, checksum: xxh3_64(state) });
+    }
+
+    /// `None` until this machine's database of users has answered.
+    pub fn check_claim(&mut self, claim: &Owner) -> Option<Result<Owner, String>> {
+        self.origins.lookups.check(claim)
+    }
+
+    pub fn hear_lookups(&mut self) {
+        if self.origins.lookups.hear() {
+            std::mem::take(&mut self.origins.unchecked)
+                .into_iter()
+                .for_each(|it| self.check_arrival(it));
+        }
+    }
+
+    /// Kills all that has come through `node`, except what is in the middle of a move.
+    pub fn kill_from(&mut self, node: &str) -> Killing {
+        let is_its = |process: &Process| process.passport.has_come_through(node);
+        let arriving =
+            self.moves.arrivals().chain(self.origins.unchecked.iter().map(|it| &it.process));
+        let mut killing =
+            Killing { killed: 0, moving: arriving.filter(|it| is_its(it)).count() as u64 };
+        let found = self.processes.iter().filter(|(_, process)| is_its(process));
+        let (doomed, frozen): (Vec<_>, Vec<_>) =
+            found.map(|(&id, it)| (id, it.can_run())).partition(|&(_, can_run)| can_run);
+        killing.moving += frozen.len() as u64;
+        killing.killed = self.origins.kill_leftovers(node) + doomed.len() as u64;
+        doomed.into_iter().for_each(|(id, _)| self.abort(id));
+        // These would otherwise have a moment's grace.
+        self.origins.kill_leftovers(node);
+        killing
+    }
+
+    fn check_arrival(&mut self, mut arrival: Unchecked) {
+        match self.check_claim(&arrival.process.passport.owner) {
+            None => self.origins.unchecked.push(arrival),
+            Some(Err(reason)) => self.refuse_arrival(arrival.attempt, reason),
+            Some(Ok(owner)) => {
+                arrival.process.passport.owner = Rc::new(owner);
+                self.prepare_arrival(
+                    arrival.attempt,
+                    arrival.id,
+                    arrival.process,
+                    arrival.checksum,
+                );
+            }
+        }
+    }
+}
+
+impl Origins {
+    fn kill_leftovers(&mut self, node: &str) -> u64 {
+        let is_its = |(_, nodes): &mut (_, Vec<String>)| {
+            nodes.iter().any(|it| it.eq_ignore_ascii_case(node))
+        };
+        let running =
+            self.leftovers.extract_if(.., is_its).filter_map(|(lease, _)| lease.upgrade());
+        running.map(|lease| lease.kill()).count() as u64
+    }
+}
