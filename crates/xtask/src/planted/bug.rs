@@ -70,8 +70,10 @@ mod tests {
         for bug in table().unwrap() {
             stale.extend(bug.edit(&workspace()).err().map(|error| error.to_string()));
             assert!(bug.rule.is_none() || bug.test.is_some(), "{} needs a scenario", bug.name);
-            if let Some((module, test)) = bug.test.as_ref().map(|it| it.split_once("::").unwrap()) {
-                let path = workspace().join(format!("crates/sim/tests/scenarios/{module}.rs"));
+            if let Some((module, test)) = bug.test.as_ref().map(|it| it.rsplit_once("::").unwrap())
+            {
+                let file = module.replace("::", "/");
+                let path = workspace().join(format!("crates/sim/tests/scenarios/{file}.rs"));
                 let exists = fs::read_to_string(path).unwrap().contains(&format!("fn {test}()"));
                 assert!(exists, "{}: there is no {module}::{test}", bug.name);
             }
