@@ -390,7 +390,7 @@ impl Node {
     fn on_lost(&mut self, node: NodeId) {
         let Self { cx, processes, moves, questions, .. } = self;
         cx.mark(Mark::PeerLost);
-        cx.peers.forget(node);
+        cx.peers.on_lost(cx.now, node);
         cx.buddies.shun(cx.now, node);
         questions.drop_those_of(node);
         let endpoints = &mut processes.endpoints;

@@ -20,6 +20,7 @@ pub(crate) struct Peers {
     paused: Duration,
     /// When it last woke from a pause.
     woke: Option<Time>,
+    last_loss: Option<Time>,
     /// When any frame last came.
     heard_any: Option<Time>,
 }
@@ -85,6 +86,10 @@ impl Peers {
             && self.peers.get(&node).is_some_and(|peer| peer.heard.is_some() && !peer.suspected)
     }
 
+    pub fn has_just_lost_any(&self, now: Time) -> bool {
+        self.last_loss.is_some_and(|lost| now.since(lost) < SWEEP)
+    }
+
     pub fn has_just_woken(&self, now: Time) -> bool {
         self.woke.is_some_and(|woke| now.since(woke) < SWEEP)
     }
@@ -135,6 +140,11 @@ impl Peers {
             (peer.heard, peer.hung_up) = (None, true);
             peer.ping.take().is_some()
         })
+    }
+
+    pub fn on_lost(&mut self, now: Time, node: NodeId) {
+        self.last_loss = Some(now);
+        self.forget(node);
     }
 
     pub fn forget(&mut self, node: NodeId) {

@@ -27,8 +27,6 @@ pub(crate) const INVITATION_PATIENCE: Duration = ms(500);
 pub(crate) const OFFER_PATIENCE: Duration = ms(300);
 /// How long a node that failed in such a role is passed over.
 pub(crate) const BACK_OFF: Duration = ms(2_000);
-/// How long a holder whose last reader has gone looks for a second node, if it reaches none.
-pub(crate) const ISOLATION_PATIENCE: Duration = ms(4_000);
 
 /// How much longer than each of the following a node is given while the mesh does not suspect it.
 /// It is alive then, but may be unable to carry frames, and its loss would come too late to act on.
@@ -63,7 +61,8 @@ pub(crate) const DOUBT_MAX: Duration = ms(600_000);
 pub(crate) const OPENING_PATIENCE: Duration = ms(3_000);
 /// A try that began later than this would go unanswered past the five seconds that are promised.
 pub(crate) const LAST_TRY: Duration = ms(3_800);
-/// The one deadline of an opening by name. It gives up here if the name leads to a suspected node.
+/// The one deadline of an opening by name. It gives up here if the name leads to a node that is
+/// suspected, and has been silent since the last try.
 pub(crate) const OPENING_DEADLINE: Duration = ms(4_400);
 /// How long the arbiter's word on a name stays in doubt after a query that went unanswered, or after
 /// the arbiter has forgotten its names. It holds those back for 4 s.

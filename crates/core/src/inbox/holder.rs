@@ -27,8 +27,6 @@ pub(crate) struct Holder {
     /// Writers that are due a receipt.
     pub(super) receipts: Vec<ReferenceId>,
     pub(super) arrived: Time,
-    /// When the last reader went.
-    pub(super) deserted: Option<Time>,
 }
 
 impl Holder {
@@ -50,7 +48,6 @@ impl Holder {
             turned_down: Turns::default(),
             receipts: Vec::new(),
             arrived: cx.now,
-            deserted: None,
         };
         for seat in holder.ledger.seats.values_mut() {
             seat.presence = Presence::Unasked;

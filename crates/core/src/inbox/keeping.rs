@@ -10,13 +10,11 @@ use super::placement::{self, Plan};
 use super::replication::{Health, Member};
 use crate::arbiter::{Era, Question};
 use crate::context::Context;
-use crate::driver::{Effect, Placement};
 use crate::id::NodeId;
 use crate::ledger::{Command, Seat};
 use crate::marks::Mark;
 use crate::stream::{Address, Ending, Keeper};
-use crate::time::Time;
-use crate::timing::{CRASH_ELECTION, HOLDER_ELECTION, OFFER_PATIENCE, TICK};
+use crate::timing::{CRASH_ELECTION, HOLDER_ELECTION, TICK};
 use crate::wire::*;
 
 /// What has become of a holder.
@@ -75,7 +73,7 @@ impl Holder {
         if self.shared {
             let plan = self.plan(cx);
             poll |= !self.needs_every_standby(cx) && self.demote_all_but(&plan.keep);
-            self.recruit(cx, plan.recruit);
+            self.replication.offers.make(cx, self.id, plan.recruit);
             swap_with = plan.swap_with;
         }
         if !self.shared {
@@ -93,7 +91,8 @@ impl Holder {
 
     pub(super) fn on_ticket(&mut self, cx: &mut Context, from: NodeId, ticket: Ticket) {
         let already = self.replication.standbys().any(|member| member.node == from);
-        if self.replication.offer.is_none() || already {
+        if !self.replication.offers.nodes().contains(&from) || already {
+            self.replication.offers.remove(from);
             return cx
                 .send(from, Message::ToMirror { inbox: self.id, ticket, body: ToMirror::Dismiss });
         }
@@ -109,7 +108,7 @@ impl Holder {
 
     pub(super) fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
         self.ask_again(cx, node);
-        self.replication.offer.take_if(|&mut (offered, _)| offered == node);
+        self.replication.offers.remove(node);
         self.replication
             .dismiss(cx, self.id, |member| member.node == node && !member.may_take_over());
         // Nothing is kept to feed again. A new seed does as well, and is always right.
@@ -122,7 +121,7 @@ impl Holder {
     }
 
     pub(super) fn on_lost(&mut self, cx: &mut Context, node: NodeId) -> Fate {
-        self.replication.offer.take_if(|&mut (offered, _)| offered == node);
+        self.replication.offers.remove(node);
         self.replication.mirrors.retain(|member| member.node != node || member.may_take_over());
         for member in self.replication.mirrors.iter_mut().filter(|member| member.node == node) {
             member.health = Health::Lost;
@@ -210,7 +209,7 @@ impl Holder {
         if self.replication.mirrors.iter().any(Member::is_dependable) {
             self.replication.dismiss(cx, self.id, |member| !member.may_take_over());
         }
-        self.expire_offer(cx);
+        self.replication.offers.expire(cx);
         placement::plan(cx, self.id, &self.ledger, &self.replication.mirrors)
     }
 
@@ -263,62 +262,49 @@ impl Holder {
 
     fn mend_plain_mirror(&mut self, cx: &mut Context) {
         let needed = self.needs_mirror(cx);
-        if !needed && self.replication.mirrors.is_empty() && self.replication.offer.is_none() {
-            return;
-        }
-        while let Some(node) =
-            self.replication.mirrors.iter().map(|m| m.node).find(|&node| cx.suspects(node))
+        if !needed
+            && self.replication.mirrors.is_empty()
+            && self.replication.offers.nodes().is_empty()
         {
-            cx.mark(Mark::MirrorReplaced);
-            cx.buddies.shun(cx.now, node);
-            self.replication.dismiss(cx, self.id, |member| member.node == node);
+            return;
         }
         // A writer on this node will need the mirror again with its next write.
         let local_writer = |seat: &Seat| {
             seat.node == cx.id && seat.writing().is_some_and(|writing| !writing.closed)
         };
         if !needed && !self.ledger.seats.values().any(local_writer) {
-            self.replication.offer = None;
+            self.replication.offers.clear();
             return self.replication.dismiss(cx, self.id, |_| true);
         }
         if !self.replication.mirrors.is_empty() {
             self.keep_one_mirror(cx);
         } else if needed {
-            self.expire_offer(cx);
-            self.recruit(cx, placement::buddy(cx, |_| true));
+            self.replication.offers.expire(cx);
+            self.replication.offers.make(cx, self.id, placement::buddy(cx, |_| true));
         }
     }
 
-    /// One on a draining node stays until its successor has been seeded.
+    /// One on a node that is draining or suspected stays until its successor has been seeded.
     fn keep_one_mirror(&mut self, cx: &mut Context) {
         let mirrors = &self.replication.mirrors;
-        let staying = mirrors.iter().find(|member| !cx.roster.is_leaving(member.node));
+        let is_failing = |node| cx.roster.is_leaving(node) || cx.suspects(node);
+        let staying = mirrors.iter().find(|member| !is_failing(member.node));
         let interim = mirrors.first().filter(|_| staying.is_none_or(|member| !member.seeded));
         let [staying, interim] = [staying, interim].map(|it| it.map(|it| (it.node, it.ticket)));
         let surplus = |it: &Member| ![staying, interim].contains(&Some((it.node, it.ticket)));
+        if mirrors.iter().any(|member| surplus(member) && cx.suspects(member.node)) {
+            cx.mark(Mark::MirrorReplaced);
+        }
         self.replication.dismiss(cx, self.id, surplus);
         if staying.is_some() {
-            self.replication.offer = None;
+            self.replication.offers.clear();
         } else {
-            self.expire_offer(cx);
-            self.recruit(cx, placement::buddy(cx, |&node| !cx.roster.is_leaving(node)));
-        }
-    }
-
-    /// An offer commits the holder to nothing, so a silent node is simply passed over.
-    fn expire_offer(&mut self, cx: &mut Context) {
-        let unanswered = |&mut (_, sent): &mut (NodeId, Time)| cx.now.since(sent) >= OFFER_PATIENCE;
-        if let Some((node, _)) = self.replication.offer.take_if(unanswered) {
-            cx.buddies.shun(cx.now, node);
-        }
-    }
-
-    fn recruit(&mut self, cx: &mut Context, node: Option<NodeId>) {
-        if let Some(node) = node.filter(|_| self.replication.offer.is_none()) {
-            self.replication.offer = Some((node, cx.now));
-            cx.tick_by(cx.now + OFFER_PATIENCE);
-            cx.effects.push(Effect::Placement(Placement::Recruits { inbox: self.id, node }));
-            cx.send(node, Message::Offer { inbox: self.id });
+            self.replication.offers.expire(cx);
+            self.replication.offers.make(
+                cx,
+                self.id,
+                placement::buddy(cx, |&node| !cx.roster.is_leaving(node)),
+            );
         }
     }
 }

@@ -70,7 +70,7 @@ impl Mirrors {
 
     pub fn on_offer(&mut self, cx: &mut Context, from: NodeId, inbox: InboxId) {
         if cx.duty == Duty::Drained {
-            return;
+            return say_gone(cx, from, (inbox, Ticket::NONE));
         }
         let ticket = Ticket(cx.mint.serial());
         self.tickets.insert((inbox, ticket), from);

@@ -9,6 +9,7 @@ mod keeping;
 mod mirror;
 mod mirrors;
 mod nesting;
+mod offers;
 mod placement;
 mod replication;
 mod sealed;

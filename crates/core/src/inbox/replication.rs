@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use super::election::Election;
+use super::offers::Offers;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::ledger::{Command, Ledger};
 use crate::marks::Mark;
 use crate::stream::{Address, Custody, Parcel, Party};
-use crate::time::Time;
 use crate::wire::*;
 
 #[derive(Default)]
@@ -21,8 +21,7 @@ pub(super) struct Replication {
     /// How many commands the holder has applied.
     index: u64,
     pub mirrors: Vec<Member>,
-    /// A node that has been asked to be a mirror, and when.
-    pub offer: Option<(NodeId, Time)>,
+    pub offers: Offers,
     pub election: Election,
     /// The index of the command that added a question, while the old one remains.
     pub renewed_at: u64,
@@ -148,9 +147,12 @@ impl Replication {
         self.owed.iter().any(|&(_, creditor, _)| creditor == reference)
     }
 
-    /// It has no mirror, and no node that seems alive is left to ask.
+    /// It has no mirror, the mesh has just lost a node, and none that seems alive is left to ask.
     pub fn finds_no_mirror(&self, cx: &Context) -> bool {
-        self.mirrors.is_empty() && self.offer.is_none_or(|(node, _)| cx.suspects(node))
+        self.mirrors.is_empty()
+            && self.offers.nodes().iter().all(|&node| cx.suspects(node))
+            && (cx.peers.has_just_lost_any(cx.now)
+                || cx.roster.nodes().len() <= 1 && cx.peers.len() == 0)
     }
 
     pub fn holds_answers(&self) -> bool {
@@ -248,7 +250,7 @@ impl Replication {
 
     pub fn enlist(&mut self, cx: &mut Context, node: NodeId, ticket: Ticket, standby: bool) {
         cx.mark(if standby { Mark::StandbySeeded } else { Mark::MirrorSeeded });
-        self.offer = None;
+        self.offers.clear();
         self.mirrors.push(Member {
             node,
             ticket,
@@ -299,6 +301,9 @@ impl Replication {
 
     /// A standby may be gone because it took over, so only a verdict can end its membership.
     pub fn on_gone(&mut self, from: NodeId, ticket: Ticket) {
+        if ticket == Ticket::NONE {
+            self.offers.on_refusal(from);
+        }
         self.mirrors.retain_mut(|member| {
             if (member.node, member.ticket) == (from, ticket) && member.health == Health::Present {
                 member.health = Health::Gone;

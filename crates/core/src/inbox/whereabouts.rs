@@ -101,10 +101,10 @@ impl Holder {
         }
     }
 
-    /// The nodes that its seats, its mirrors and its offer name.
+    /// The nodes that its seats, its mirrors and its offers name.
     pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let mirrors = self.replication.mirrors.iter().map(|member| member.node);
-        let offered = self.replication.offer.map(|(node, _)| node);
+        let offered = self.replication.offers.nodes().iter().copied();
         self.ledger.seats.values().map(|seat| seat.node).chain(mirrors).chain(offered)
     }
 

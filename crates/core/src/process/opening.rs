@@ -273,17 +273,21 @@ fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Di
 
 /// The arbiter may go on naming a dead keeper, and each try would wait for that node's loss anew.
 fn watch_join(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
-    let Some(due) = opening(calls, call).map(|it| it.started + OPENING_DEADLINE) else { return };
-    let halves =
-        calls.process.descriptors.get(descriptor).into_iter().flat_map(Description::halves);
-    for half in halves.filter(|_| calls.cx.now >= due).collect::<Vec<_>>() {
+    let Some(started) = opening(calls, call).map(|opening| opening.started) else { return };
+    let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
+    let halves = description.into_iter().flat_map(Description::halves);
+    for half in halves.filter(|_| now >= started + LAST_TRY).collect::<Vec<_>>() {
         calls.endpoints.references.update(calls.cx, half, |reference, cx| {
-            if reference.tether.may_be_astray(cx) {
+            let Some(node) = reference.tether.holder().filter(|&node| node != cx.id) else {
+                return;
+            };
+            let is_silent = cx.heartbeat(node, FAST_TICK).length >= OPENING_DEADLINE - LAST_TRY;
+            if is_silent && reference.tether.may_be_astray(cx) {
                 reference.abandon(cx);
             }
         });
     }
-    calls.shared.retries.insert(calls.caller(call), due.max(calls.cx.now + FAST_TICK));
+    calls.shared.retries.insert(calls.caller(call), (started + LAST_TRY).max(now + FAST_TICK));
 }
 
 fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Descriptor) {

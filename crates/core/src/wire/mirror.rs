@@ -10,6 +10,11 @@ use crate::stream::Address;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Ticket(pub u64);
 
+impl Ticket {
+    /// Refuses an offer, in `ToHolder::Gone`.
+    pub const NONE: Self = Self(0);
+}
+
 /// The writers that wait for room, in order, with the sizes of their writes.
 pub(crate) type Order = Vec<(ReferenceId, u64)>;
 
