@@ -27,6 +27,8 @@ pub(crate) const INVITATION_PATIENCE: Duration = ms(500);
 pub(crate) const OFFER_PATIENCE: Duration = ms(300);
 /// How long a node that failed in such a role is passed over.
 pub(crate) const BACK_OFF: Duration = ms(2_000);
+/// How long a holder whose last reader has gone looks for a second node, if it reaches none.
+pub(crate) const ISOLATION_PATIENCE: Duration = ms(4_000);
 
 /// How much longer than each of the following a node is given while the mesh does not suspect it.
 /// It is alive then, but may be unable to carry frames, and its loss would come too late to act on.

@@ -9,6 +9,7 @@ use crate::id::ReferenceId;
 use crate::ledger::{Command, Seat, Writing};
 use crate::marks::Mark;
 use crate::stream::{Ending, Item, Party};
+use crate::timing::ISOLATION_PATIENCE;
 use crate::view::Blockage;
 use crate::wire::*;
 
@@ -177,7 +178,9 @@ impl Holder {
             && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left));
         let vanished = self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Vanished));
         // With no second node to be had, a write that may have been read can be neither saved nor refused.
-        let overdue = self.ledger.ending().is_some() && self.replication.finds_no_mirror(cx);
+        let overdue = self.ledger.ending().is_some()
+            && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= ISOLATION_PATIENCE
+            && self.replication.finds_no_mirror(cx);
         if overdue && self.replication.owes() {
             receipts.extend(self.ledger.seats.keys());
         }

@@ -27,6 +27,8 @@ pub(crate) struct Holder {
     /// Writers that are due a receipt.
     pub(super) receipts: Vec<ReferenceId>,
     pub(super) arrived: Time,
+    /// When the last reader went.
+    pub(super) deserted: Option<Time>,
 }
 
 impl Holder {
@@ -48,6 +50,7 @@ impl Holder {
             turned_down: Turns::default(),
             receipts: Vec::new(),
             arrived: cx.now,
+            deserted: None,
         };
         for seat in holder.ledger.seats.values_mut() {
             seat.presence = Presence::Unasked;
