@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::ledger::Ledger;
 use crate::stream::{Address, Party};
 use crate::wire::{Floor, Message, ToInbox};
 
@@ -25,6 +26,21 @@ pub(super) struct Tombstone {
     pub address: Address,
     /// No reference names an address of a lower rank than this.
     pub floor: u64,
+    /// What references are told. It differs only where the rank of `address` is an upper bound.
+    pub redirect: Address,
+}
+
+impl Tombstone {
+    pub fn new(address: Address, ledger: &Ledger) -> Self {
+        Self { address, floor: ledger.floor(), redirect: address }
+    }
+
+    /// For a standby that has lost an election. The winner starts a new term unless it was the
+    /// holder, which this node cannot know: it may have missed a swap.
+    pub fn of_loser(known: Address, winner: NodeId, ledger: &Ledger) -> Self {
+        let redirect = Address { node: winner, ..known };
+        Self { redirect, ..Self::new(known.next_term(winner), ledger) }
+    }
 }
 
 pub(super) struct Parked {

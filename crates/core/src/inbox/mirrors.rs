@@ -201,7 +201,7 @@ impl Mirrors {
         let next = address.next_term(winner?);
         say_gone(cx, address.node, key);
         if next.node != cx.id {
-            let tombstone = Tombstone { address: next, floor: ledger.floor() };
+            let tombstone = Tombstone::of_loser(address, next.node, &ledger);
             return Some(Legacy::Tombstone(key.0, tombstone));
         }
         cx.mark(Mark::StandbyWon);

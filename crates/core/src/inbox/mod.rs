@@ -99,11 +99,12 @@ impl Inboxes {
         | ToInbox::Claim { .. }
         | ToInbox::Leave { .. } = body
         {
-            let buried = self.absent.tombstone(inbox).map(|tombstone| tombstone.address);
-            let known = self.mirrors.address(inbox).into_iter().chain(buried);
+            let buried = self.absent.tombstone(inbox).map(|it| (it.address.rank(), it.redirect));
+            let mirrored = self.mirrors.address(inbox).map(|address| (address.rank(), address));
             // An older address than the one asked for could lead round in a circle.
-            let newest = known.filter(|at| at.rank() >= asked).max_by_key(|at| at.rank());
-            let redirect = newest.map(|address| ToReference::Redirect { address });
+            let known = mirrored.into_iter().chain(buried).filter(|&(rank, _)| rank >= asked);
+            let newest = known.max_by_key(|&(rank, _)| rank);
+            let redirect = newest.map(|(_, address)| ToReference::Redirect { address });
             cx.tell(node, inbox, from, redirect.unwrap_or(ToReference::Gone));
         }
     }
@@ -388,7 +389,7 @@ impl Inboxes {
 
     /// Notes where an inbox has gone that was sealed here.
     pub fn bury(&mut self, inbox: &SealedInbox, address: Address) {
-        self.absent.bury(inbox.id, Tombstone { address, floor: inbox.ledger.floor() });
+        self.absent.bury(inbox.id, Tombstone::new(address, &inbox.ledger));
     }
 
     pub fn add_usage(&self, usage: &mut Usage) {
@@ -471,7 +472,7 @@ impl Inboxes {
             Fate::Stays => {}
             Fate::SwapsWith(successor) => {
                 let address = holder.address.next_epoch(successor);
-                self.absent.bury(id, Tombstone { address, floor: holder.ledger.floor() });
+                self.absent.bury(id, Tombstone::new(address, &holder.ledger));
                 self.mirrors.swap(cx, holder, successor);
             }
             Fate::Finished => {
@@ -484,7 +485,7 @@ impl Inboxes {
                 holder.tell_parties(cx, ToReference::Moved { address });
                 // The others can only lose too, and until then would keep the name from its next use.
                 holder.replication.dismiss(cx, id, |member| member.node != address.node);
-                self.absent.bury(id, Tombstone { address, floor: holder.ledger.floor() });
+                self.absent.bury(id, Tombstone::new(address, &holder.ledger));
             }
             Fate::GaveUp => {
                 cx.mark(Mark::HolderGaveUp);
