@@ -48,8 +48,8 @@ pub(crate) const SOURCE_DOUBT: Duration = ms(1_000);
 pub(crate) const TARGET_HANDICAP: Duration = ms(250);
 /// A move gives a silent node only this long if it seems to have crashed, or news of a loss is waiting.
 pub(crate) const URGENT_SILENCE: Duration = ms(200);
-/// A source says where a reference has gone if its move has not settled this long after the commit.
-pub(crate) const FORWARD_AFTER: Duration = ms(300);
+/// Once the other node of an election or a move is lost, a verdict is awaited this much longer.
+pub(crate) const VERDICT_PATIENCE: Duration = ms(200);
 /// How long a move may hold a process's new calls back while earlier ones finish.
 pub(crate) const QUIETING_MAX: Duration = ms(200);
 /// How long a move waits for such calls, or for a standby, before it is refused as busy.

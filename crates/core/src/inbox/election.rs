@@ -19,8 +19,6 @@ use crate::timing::{CRASH_ELECTION, FAST_TICK, ISOLATED_HANDICAP, TICK};
 #[derive(Default)]
 pub(super) struct Election {
     bids: Vec<(Question, Bid)>,
-    /// The arbiter has failed to answer one of them.
-    unanswered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,11 +48,6 @@ impl Election {
         self.bids.iter().any(|(question, _)| questions.contains(question))
     }
 
-    /// Whether a verdict cannot be had, for now.
-    pub fn is_stuck(&self) -> bool {
-        self.unanswered && !self.bids.is_empty()
-    }
-
     pub fn on_answer(&mut self, cx: &mut Context, question: Question, answer: &Answer) {
         let Some((_, bid)) = self.bids.iter_mut().find(|(asked, _)| *asked == question) else {
             return;
@@ -69,7 +62,6 @@ impl Election {
             }
             _ => Bid::Unanswered,
         };
-        self.unanswered = matches!(bid, Bid::Unanswered | Bid::Refused);
     }
 
     /// Starts the bid if `overdue`, and carries on with one that has been started in any case.
@@ -94,10 +86,7 @@ impl Election {
                     Bid::Refused => return Outcome::Refused,
                     Bid::Unanswered => self.bids[at].1 = Bid::Asking,
                 },
-                None => {
-                    self.unanswered = false;
-                    self.bids.push((question, Bid::Asking))
-                }
+                None => self.bids.push((question, Bid::Asking)),
             }
             cx.ask(Asker::Inbox(inbox, question), Query::Propose(question));
             return Outcome::Open;

@@ -124,7 +124,7 @@ impl Holder {
         self.replication.offers.remove(node);
         self.replication.mirrors.retain(|member| member.node != node || member.may_take_over());
         for member in self.replication.mirrors.iter_mut().filter(|member| member.node == node) {
-            member.health = Health::Lost;
+            member.health.lose(cx.now);
         }
         let fate = self.tick_standbys(cx);
         if let Fate::Stays = fate {
@@ -156,12 +156,14 @@ impl Holder {
     fn pursue_election(&mut self, cx: &mut Context, overdue: bool) -> Fate {
         let outcome =
             self.replication.election.pursue(cx, self.id, self.ledger.questions(), overdue);
-        let any = |health| self.replication.standbys().any(|member| member.health == health);
+        let is_refused = outcome == Outcome::Refused;
+        let is_hopeless = self.replication.standbys().any(|member| {
+            member.health.is_hopeless(cx.now) || is_refused && member.health == Health::Gone
+        });
         match outcome {
             Outcome::Won => self.go_on_alone(cx),
             Outcome::Lost(winner) => return Fate::Deposed(self.address.next_term(winner)),
-            Outcome::Refused if any(Health::Gone) => return Fate::GaveUp,
-            _ if self.replication.election.is_stuck() && any(Health::Lost) => return Fate::GaveUp,
+            _ if is_hopeless => return Fate::GaveUp,
             Outcome::Refused | Outcome::Open => {}
         }
         Fate::Stays

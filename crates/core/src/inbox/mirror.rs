@@ -141,7 +141,7 @@ impl Mirror {
 
     pub fn on_holder_lost(&mut self, cx: &mut Context, inbox: InboxId) -> Fate {
         let Part::Standby { holder, .. } = &mut self.part else { return Fate::Goes(None) };
-        *holder = Health::Lost;
+        holder.lose(cx.now);
         self.tick(cx, inbox)
     }
 
@@ -180,7 +180,7 @@ impl Mirror {
                 Fate::Goes(Some(winner))
             }
             Outcome::Refused if *health == Health::Gone => Fate::Goes(None),
-            _ if election.is_stuck() && *health == Health::Lost => Fate::Goes(None),
+            _ if health.is_hopeless(cx.now) => Fate::Goes(None),
             Outcome::Refused | Outcome::Open => Fate::Stays,
         }
     }

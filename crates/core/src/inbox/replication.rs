@@ -14,6 +14,8 @@ use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::ledger::{Command, Ledger};
 use crate::marks::Mark;
 use crate::stream::{Address, Custody, Parcel, Party};
+use crate::time::Time;
+use crate::timing::VERDICT_PATIENCE;
 use crate::wire::*;
 
 #[derive(Default)]
@@ -25,7 +27,8 @@ pub(super) struct Replication {
     pub election: Election,
     /// The index of the command that added a question, while the old one remains.
     pub renewed_at: u64,
-    /// Writes up to this index may have lost their second copy, by their outbox coming here.
+    /// Writes up to this index may have lost their second copy, by their outbox coming here or
+    /// their mirror being dismissed.
     pub unguarded: u64,
     /// The index of the last command that changed an address in a message.
     pub readdressed_at: u64,
@@ -69,8 +72,21 @@ pub(super) enum Health {
     Present,
     /// It says that it does not have its part, so there is no use in waiting for it.
     Gone,
-    /// The mesh has lost it. Without a verdict the inbox is given up.
-    Lost,
+    /// The mesh lost it at this time.
+    Lost(Time),
+}
+
+impl Health {
+    /// Whether the inbox is to be given up if there is no verdict yet.
+    pub fn is_hopeless(self, now: Time) -> bool {
+        matches!(self, Self::Lost(at) if now.since(at) >= VERDICT_PATIENCE)
+    }
+
+    pub fn lose(&mut self, now: Time) {
+        if !matches!(self, Self::Lost(_)) {
+            *self = Self::Lost(now);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -314,6 +330,7 @@ impl Replication {
 
     pub fn dismiss(&mut self, cx: &mut Context, inbox: InboxId, chosen: impl Fn(&Member) -> bool) {
         for member in self.mirrors.extract_if(.., |member| chosen(member)) {
+            self.unguarded = self.unguarded.max(member.has);
             member.send(cx, inbox, ToMirror::Dismiss);
         }
     }

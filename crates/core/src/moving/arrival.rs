@@ -220,7 +220,9 @@ impl Arrival {
                 self.discard(cx, processes);
             }
             Phase::Prepared { doubt, .. } => {
-                doubt.get_or_insert_with(|| Doubt::new(cx, self.id, self.process)).on_other_lost();
+                doubt
+                    .get_or_insert_with(|| Doubt::new(cx, self.id, self.process))
+                    .on_other_lost(cx.now);
                 self.tick(cx, processes);
             }
             Phase::Settling(_) | Phase::Over => self.phase = Phase::Over,
@@ -264,7 +266,7 @@ impl Arrival {
                 self.discard(cx, processes)
             }
             Phase::Prepared { seal, doubt, yielded } => {
-                if doubt.as_mut().is_some_and(Doubt::forsakes) {
+                if doubt.as_mut().is_some_and(|doubt| doubt.forsakes(cx.now)) {
                     stop_expecting(cx, processes, seal.cargo.inbox_ids());
                 }
                 // Later than the source, so that a cut between the two leaves the process where it was.

@@ -117,9 +117,10 @@ impl Departure {
     /// The cargo while it is sealed, unless its peers have been told not to wait for it.
     pub fn awaited_cargo(&self) -> Option<&Cargo> {
         match &self.phase {
-            Phase::Sealed(seal, None | Some(Doubt { other: Other::Silent | Other::Lost, .. })) => {
-                Some(&seal.cargo)
-            }
+            Phase::Sealed(
+                seal,
+                None | Some(Doubt { other: Other::Silent | Other::Lost(_), .. }),
+            ) => Some(&seal.cargo),
             _ => None,
         }
     }
@@ -237,7 +238,7 @@ impl Departure {
     pub fn on_target_lost(&mut self, cx: &mut Context, processes: &mut Processes) {
         match &self.phase {
             Phase::Sealed(..) => {
-                self.doubt(cx).into_iter().for_each(Doubt::on_other_lost);
+                self.doubt(cx).into_iter().for_each(|doubt| doubt.on_other_lost(cx.now));
                 self.tick_sealed(cx, processes);
             }
             Phase::Committed(_) => self.settle(cx, processes, None),
@@ -286,7 +287,7 @@ impl Departure {
         match (&self.phase, self.quieting) {
             (Phase::Sealed(..), _) => self.tick_sealed(cx, processes),
             // The target may be dead, and the other ends must be able to find that out.
-            (Phase::Committed(_), _) if waited >= FORWARD_AFTER => self.forward(cx, processes),
+            (Phase::Committed(_), _) if waited >= TICK => self.forward(cx, processes),
             (Phase::Committed(_) | Phase::Over, _) => {}
             _ if let Some(refusal) = self.reason_to_call_off(cx, processes) => {
                 self.call_off(cx, processes, refusal)
@@ -301,7 +302,7 @@ impl Departure {
 
     fn tick_sealed(&mut self, cx: &mut Context, processes: &mut Processes) {
         let Phase::Sealed(seal, doubt) = &mut self.phase else { return };
-        if doubt.as_mut().is_some_and(Doubt::forsakes) {
+        if doubt.as_mut().is_some_and(|doubt| doubt.forsakes(cx.now)) {
             seal.cargo.forsake(cx);
             stop_expecting(cx, processes, seal.cargo.inbox_ids());
         }

@@ -9,7 +9,7 @@ use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
-use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, SOURCE_DOUBT, URGENT_SILENCE};
+use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, SOURCE_DOUBT, URGENT_SILENCE, VERDICT_PATIENCE};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Winner {
@@ -25,8 +25,6 @@ pub(super) struct Doubt {
     /// Only the other side can end the doubt now.
     pub futile: bool,
     said: Time,
-    /// The arbiter has failed to answer.
-    unanswered: bool,
     pub other: Other,
 }
 
@@ -34,7 +32,7 @@ pub(super) struct Doubt {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Other {
     Silent,
-    Lost,
+    Lost(Time),
     /// There is no verdict either, so the process's peers have been told not to wait.
     Forsaken,
 }
@@ -49,7 +47,7 @@ impl Doubt {
             asked: false,
             futile: false,
             said: Time::LONG_AGO,
-            unanswered: false,
+
             other: Other::Silent,
         }
     }
@@ -66,15 +64,15 @@ impl Doubt {
         due
     }
 
-    pub fn on_other_lost(&mut self) {
+    pub fn on_other_lost(&mut self, now: Time) {
         if self.other == Other::Silent {
-            self.other = Other::Lost;
+            self.other = Other::Lost(now);
         }
     }
 
     /// Returns true once, when the process's peers are to be told not to wait.
-    pub fn forsakes(&mut self) -> bool {
-        let forsakes = self.other == Other::Lost && self.unanswered;
+    pub fn forsakes(&mut self, now: Time) -> bool {
+        let forsakes = matches!(self.other, Other::Lost(at) if now.since(at) >= VERDICT_PATIENCE);
         if forsakes {
             self.other = Other::Forsaken;
         }
@@ -90,7 +88,6 @@ impl Doubt {
             }
             _ => self.asked = false,
         }
-        self.unanswered = true;
         None
     }
 }
