@@ -1,0 +1,57 @@
+//! The nodes that a holder has asked to be a mirror.
+//!
+//! An offer commits the holder to nothing, so after a short while another node is asked as well. The
+//! first to answer is taken, however late, and no node is asked twice.
+
+use crate::context::Context;
+use crate::driver::{Effect, Placement};
+use crate::id::{InboxId, NodeId};
+use crate::time::Time;
+use crate::timing::OFFER_PATIENCE;
+use crate::wire::Message;
+
+#[derive(Default)]
+pub(super) struct Offers {
+    nodes: Vec<NodeId>,
+    /// When the last of them was asked, until it is overdue.
+    latest: Option<Time>,
+}
+
+impl Offers {
+    pub fn nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
+
+    /// The next offer waits its turn all the same, or a lone node would be asked without pause.
+    pub fn on_refusal(&mut self, node: NodeId) {
+        self.nodes.retain(|&offered| offered != node);
+    }
+
+    /// The offer may not have reached the node, or is not needed.
+    pub fn remove(&mut self, node: NodeId) {
+        self.latest.take_if(|_| self.nodes.last() == Some(&node));
+        self.nodes.retain(|&offered| offered != node);
+    }
+
+    /// Has the node that is overdue passed over when the next is chosen.
+    pub fn expire(&mut self, cx: &mut Context) {
+        if self.latest.take_if(|sent| cx.now.since(*sent) >= OFFER_PATIENCE).is_some() {
+            self.nodes.last().inspect(|&&node| cx.buddies.shun(cx.now, node));
+        }
+    }
+
+    pub fn make(&mut self, cx: &mut Context, inbox: InboxId, node: Option<NodeId>) {
+        if let Some(node) = node.filter(|node| self.latest.is_none() && !self.nodes.contains(node))
+        {
+            self.nodes.push(node);
+            self.latest = Some(cx.now);
+            cx.tick_by(cx.now + OFFER_PATIENCE);
+            cx.effects.push(Effect::Placement(Placement::Recruits { inbox, node }));
+            cx.send(node, Message::Offer { inbox });
+        }
+    }
+}
