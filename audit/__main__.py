@@ -11,7 +11,7 @@ import tempfile
 
 from . import planted, record, rules
 from .machines import Machines
-from .model import DEADLINE, Round
+from .model import DEADLINE, PROMPTLY, Round
 from .rounds import PLOTS, play
 from .rules.failures import error_delays
 
@@ -78,23 +78,28 @@ def _judge(directories):
         totals.update(figures)
         delays += error_delays(played, rules.Harm(played))
         load = max((sample["average"] for sample in played.load), default=0)
-        print(
-            f"{os.path.basename(directory):19} {_listed(figures)}; load {load:.0f}; {len(findings)} findings"
-        )
-        for at, finding in enumerate(findings):
-            starved = played.starvation(finding.t - DEADLINE, finding.t)
-            kind = "findings while starved" if starved > finding.stall else "findings"
-            totals["misses within a stated limit" if finding.limit else kind] += 1
-            if at < _SHOWN_MAX:
-                note = "a stated limit" if finding.limit else f"longest wait for a processor {starved:.2f} s"
-                print(f"    {finding.rule}: {finding.text} [{note}]")
-        for fault in played.faults if findings else ():
+        verdicts = [(_verdict(played, it), it) for it in findings]
+        kinds = collections.Counter(kind for kind, _ in verdicts)
+        totals.update(kinds)
+        counts = _listed({"findings": 0} | kinds)
+        print(f"{os.path.basename(directory):19} {_listed(figures)}; load {load:.0f}; {counts}")
+        shown = [(kind, it) for kind, it in verdicts if not it.limit][:_SHOWN_MAX]
+        for kind, finding in shown:
+            print(f"    {finding.rule}: {finding.text}{'' if kind == 'findings' else ' [starved]'}")
+        for fault in played.faults if shown else ():
             print(f"    fault: {fault}")
         plants.try_on(events, findings)
         sys.stdout.flush()
     print(f"in all: {_listed(totals)}; latest of {len(delays) - 1} owed errors after {max(delays):.2f} s")
     print(plants)
     return bool(totals["findings"] or plants.missed)
+
+
+def _verdict(played, finding):
+    if finding.limit:
+        return f"within limit {finding.limit}"
+    starved = played.starvation(finding.nodes, finding.t - DEADLINE, finding.t)
+    return "waits for a starved node" if starved > finding.late + PROMPTLY else "findings"
 
 
 def _figures(played):

@@ -22,7 +22,8 @@ def _drain(it, nodes, how="drain"):
         status, said = machines.command(how, *nodes, "--close-doors", f"--timeout={TIMEOUT}s")
     it.record.add("drain", nodes=nodes, how=how, began=began, status=status, said=said[-600:])
     if status == 0:
-        machines.drop([drop for node in nodes for drop in it.harm("power", node)["drops"]])
+        drops = [drop for node in nodes for drop in it.harm("power", node)["drops"]]
+        it.unplugged.append(machines.drop(drops))
         machines.kill(nodes)
     else:
         for node in nodes:
@@ -30,7 +31,8 @@ def _drain(it, nodes, how="drain"):
 
 
 def _restart(it):
-    it.machines.heal()
+    while it.unplugged:
+        it.machines.heal(it.unplugged.pop())
     it.machines.start()
 
 

@@ -1,5 +1,6 @@
 """The faults. A round suffers one of `PLOTS`, which returns once everything is healed."""
 
+import collections
 import contextlib
 import glob
 import os
@@ -24,21 +25,24 @@ class Nemesis:
     def __init__(self, machines, record, dice, mover, cast):
         self.machines, self.record, self.dice, self.mover = machines, record, dice, mover
         self.cast = cast
+        #: The cuts of nodes that were switched off on purpose, and how many faults keep each node paused.
+        self.unplugged, self._pauses = [], collections.Counter()
 
     @contextlib.contextmanager
     def fault(self, dead=(), paused=(), drops=(), only=None, **traits):
         """In force from `struck` to `healing` for certain, and from `began` to its record at most."""
         began = now()
-        if drops:
-            self.machines.drop(drops, only)
+        cut = drops and self.machines.drop(drops, only)
+        self._pauses.update(paused)
         self.machines.pause(paused)
         self.machines.kill(dead)
         struck = now()
         yield
         healing = now()
-        if drops:
-            self.machines.heal()
-        self.machines.resume(paused)
+        if cut:
+            self.machines.heal(cut)
+        self._pauses.subtract(paused)
+        began = min([began, *self.machines.resume([it for it in paused if not self._pauses[it]]).values()])
         self.machines.start(dead, empty_disks=self.dice.random() < 0.5)
         times = {"began": began, "struck": struck, "healing": healing}
         self.record.add("fault", dead=dead, paused=paused, drops=drops, only=only, **times | traits)
@@ -101,6 +105,40 @@ def _leaky_cut(*kinds):
     return plot
 
 
+def _walled_in(it):
+    """One node's data reaches nobody, though its heartbeats do, and there is no way round."""
+    it.hold(LONG + 2, only=it.dice.choice(["tcp", "large"]), **it.harm("isolate", it.victim()))
+
+
+def _one_relay(it):
+    """Two halves reach each other only through two nodes, and then one of those dies."""
+    relay, spare, *nodes = it.dice.sample(NODES, len(NODES))
+    one, other = nodes[:5], nodes[5:]
+    with it.fault(drops=[(one, other), (other, one)]):
+        time.sleep(3)
+        it.hold(LONG, **it.harm(it.dice.choice(["kill", "power", "pause"]), relay))
+
+
+def _overlap(it):
+    """Three nodes are taken out, each for long, and each before the last has been noticed."""
+    ways = ["kill", "power", "pause", "isolate", "mute", "deafen"]
+    threads = []
+    for node in it.dice.sample(NODES, 3):
+        threads.append(
+            threading.Thread(target=it.hold, args=[LONG], kwargs=it.harm(it.dice.choice(ways), node))
+        )
+        threads[-1].start()
+        time.sleep(it.dice.uniform(0.2, 4))
+    for thread in threads:
+        thread.join()
+
+
+def _without_arbiter(it):
+    with it.fault(**{it.dice.choice(["dead", "paused"]): it.dice.sample(MEMBERS, 2)}):
+        time.sleep(1)
+        it.hold(LONG, **it.harm(it.dice.choice(["kill", "power", "isolate", "pause"]), it.victim()))
+
+
 def _off_the_roster(it):
     """Some nodes reach all but the arbiter, for longer than their lease."""
     nodes = it.dice.sample(NODES, 3)
@@ -136,7 +174,7 @@ def _kill_processes(it):
 
 
 def _storm(it):
-    """Faults on top of each other. Much may be lost, but nothing may be wrong or hang."""
+    """Brief faults and crashes, on top of each other."""
     with it.fault(dead=it.dice.sample(MEMBERS, it.dice.randint(0, 2))):
         for _ in range(5):
             how = it.dice.choice(["kill", "power", "pause", "isolate", "mute", "deafen"])
@@ -212,8 +250,10 @@ def _give_turn(it, node, other):
 
 
 def _let_run(it, node):
-    """On a busy machine a turn can take seconds, in which the audit itself keeps a node from running."""
-    it.record.add("load", average=0, waits=it.machines.resume([node]))
+    """On a busy machine a turn can take seconds, so the wait for it is recorded as the pause that it is."""
+    for began in it.machines.resume([node]).values():
+        times = {"began": began, "struck": began, "healing": began}
+        it.record.add("fault", dead=[], paused=[node], drops=[], only=None, **times)
 
 
 PLOTS = {
@@ -235,4 +275,8 @@ PLOTS = {
     "arbiter": _arbiter,
     "node-and-member": _node_and_member,
     "storm": _storm,
+    "walled-in": _walled_in,
+    "one-relay": _one_relay,
+    "overlap": _overlap,
+    "without-arbiter": _without_arbiter,
 }

@@ -6,6 +6,7 @@ touches nobody else, and nothing outlives the audit.
 
 import contextlib
 import ctypes
+import itertools
 import os
 import shutil
 import signal
@@ -28,6 +29,7 @@ _PACKETS = {
     "udp": "ip protocol udp",
     "large": "ip length > 1500",
     "some": "numgen random mod 100 < 30",
+    "few": "numgen random mod 100 < 5",
 }
 #: On x86-64, which CRIU needs anyway.
 _SETRESUID = 117
@@ -50,10 +52,10 @@ class Machines:
         self._running, self._flags = {}, sorted(QUOTAS) if user else []
         #: The name of every daemon that was ever started, by its pid.
         self.daemons = {}
-        self._stopped = {}
+        self._stopped, self._cuts = {}, itertools.count()
         os.makedirs(f"{directory}/logs")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        _nft("add table ip audit; add chain ip audit cuts { type filter hook input priority 0; }")
+        _nft("add table ip audit")
         certs = [binary, "certs", "--out", f"{directory}/pki", "arbiter", *NODES]
         subprocess.run(certs, check=True, capture_output=True)
         self.start()
@@ -63,6 +65,9 @@ class Machines:
 
     def client_socket(self, node):
         return f"{self._directory}/sockets/{node}.clients"
+
+    def log(self, name):
+        return f"{self._directory}/logs/{name}"
 
     def join(self, node):
         """A connection of the cast's user."""
@@ -117,7 +122,7 @@ class Machines:
             if name not in self._running:
                 if empty_disks:
                     shutil.rmtree(f"{self._directory}/{name}", ignore_errors=True)
-                with open(f"{self._directory}/logs/{name}", "a") as log:
+                with open(self.log(name), "a") as log:
                     self._running[name] = subprocess.Popen(
                         self._command(name), stdout=log, stderr=log, process_group=0
                     )
@@ -145,9 +150,9 @@ class Machines:
         wait_until(lambda: all(self._state(name) in "TZ" for name in names), 5, 0.0005)
 
     def resume(self, names):
-        """Returns how long each had been paused."""
+        """Returns since when each had been paused."""
         self._signal(names, signal.SIGCONT)
-        return {name: now() - self._stopped.pop(name) for name in names if name in self._stopped}
+        return {name: self._stopped.pop(name) for name in names if name in self._stopped}
 
     def await_idle(self, node):
         wait_until(lambda: self._state(node) == "S", 0.2, 0.0005)
@@ -163,13 +168,41 @@ class Machines:
         return queued(2, source, target) + queued(1, target, source)
 
     def drop(self, pairs, only=None):
-        """Drops packets from the first to the second of each pair of lists, all at once."""
-        group = lambda names: "{ " + ", ".join(map(ip, names)) + " }"
-        rule = "add rule ip audit cuts ip saddr {} ip daddr {} {} drop"
-        _nft("; ".join(rule.format(*map(group, pair), _PACKETS[only]) for pair in pairs))
+        """Drops packets from the first to the second of each pair of lists, all at once. Returns what to `heal`."""
+        rules = [
+            f"ip saddr {_group(one)} ip daddr {_group(other)} {_PACKETS[only]} drop" for one, other in pairs
+        ]
+        return self._add_chain("input", rules)
 
-    def heal(self):
-        _nft("flush chain ip audit cuts")
+    def heal(self, chain):
+        _nft(f"flush chain ip audit {chain}; delete chain ip audit {chain}")
+
+    @contextlib.contextmanager
+    def ethernet(self):
+        """Packets have the size that they would have on a wire, and not loopback's 64 KiB."""
+        _run("ip link set lo mtu 1500 gso_max_segs 1")
+        yield
+        _run("ip link set lo mtu 65536 gso_max_segs 65535")
+
+    @contextlib.contextmanager
+    def uplinks(self, megabits):
+        """All that a node sends to the others shares one queue of this rate, which holds a quarter of a second."""
+        _run("tc qdisc add dev lo root handle 1: htb")
+        rules = []
+        for number, node in enumerate(NODES, start=1):
+            _run(f"tc class add dev lo parent 1: classid 1:{number} htb rate {megabits}mbit quantum 1514")
+            _run(f"tc qdisc add dev lo parent 1:{number} bfifo limit {megabits * 31_250}")
+            rules.append(f'ip saddr {ip(node)} ip daddr {_group(EVERYONE)} meta priority set "1:{number}"')
+        chain = self._add_chain("output", rules)
+        yield
+        self.heal(chain)
+        _run("tc qdisc del dev lo root")
+
+    def _add_chain(self, hook, rules):
+        chain = f"chain{next(self._cuts)}"
+        head = f"add chain ip audit {chain} {{ type filter hook {hook} priority 0; }}"
+        _nft("; ".join([head, *(f"add rule ip audit {chain} {it}" for it in rules)]))
+        return chain
 
     def seconds_kept_waiting(self):
         """How long each node has wanted a processor and had none, since it started."""
@@ -197,9 +230,18 @@ class Machines:
         else:
             role = ["node", "--name", name, "--zone", zone(name), "--listen", f"{ip(name)}:7400"]
             role += ["--arbiter", members, "--dir", self._directory, "--allow-root", *self._flags]
+            role += ["--shared-paths=/", "--log=info,driftline::placement=debug"]
         own = f"{pki}/{name if name in NODES else 'arbiter'}"
         keys = ["--cacert", f"{pki}/ca.pem", "--cert", f"{own}.pem", "--key", f"{own}.key"]
         return [self.binary, *role, *keys]
+
+
+def _group(names):
+    return "{ " + ", ".join(map(ip, names)) + " }"
+
+
+def _run(command):
+    subprocess.run(command.split(), check=True)
 
 
 def _nft(commands):

@@ -5,20 +5,19 @@ import collections
 import math
 from types import SimpleNamespace
 
-from .machines import EVERYONE, MEMBERS, NODES
+from .machines import EVERYONE
+from .timeline import Timeline
 
-#: A pause or a cut that is shorter than this must cause no error.
-HARMLESS = 1.5
 #: The promised bound on every error, and on the return of service.
 DEADLINE = 5.0
-#: A node that waits this long for a processor at a stretch is paused.
-STANDSTILL = 3.0
+#: How soon a process that was not running hears of a loss, and how soon a call fails once the loss is due.
+PROMPTLY = 0.5
 #: The audit's own races: it asked to move a process that had just left, or was ending.
 RACES = ("NoSuchProcess", "AlreadyMoving", "AlreadyThere", "SaveFailed: it is exiting")
 
-#: `stall` is how long a node would have to be kept from running, to cause it without being wrong. `limit` means
-#: that it misses the promise in a way that docs/guarantees.md states.
-Finding = collections.namedtuple("Finding", "rule t text stall limit", defaults=[math.inf, False])
+#: `limit` is the letter of the limit in docs/guarantees.md that allows it, if one does. A wait that was `late` by
+#: so many seconds is put down to the machine if one of `nodes` was kept from a processor for longer than that.
+Finding = collections.namedtuple("Finding", "rule t text limit late nodes", defaults=[None, math.inf, ()])
 
 
 class Call(SimpleNamespace):
@@ -73,18 +72,9 @@ class Fault(SimpleNamespace):
     def __init__(self, **fields):
         super().__init__(**fields)
         self.ended = self.t
-        self._cut = {frozenset((a, b)) for one, other in self.drops for a in one for b in other}
-        self._cut |= {frozenset((a, b)) for a in self.paused + self.dead for b in EVERYONE if a != b}
-        #: Whether it may cause errors on open streams. The arbiter's troubles may not.
-        self.severe = any(pair <= set(NODES) for pair in self._cut)
-        self.severe &= bool(self.dead) or self.ended - self.began >= HARMLESS
-        self.severe |= bool(self.killed)
-        #: A cut that lets some packets through may cause errors, but need not.
-        self.leaky = self.only is not None
-        #: The nodes that can talk with no other node.
-        self.alone = {a for a in NODES if all(self.parts(a, b) for b in NODES if a != b)}
-        #: Those too that are cut from a node that is not alone.
-        self.hit = self.alone | {a for a in NODES for b in set(NODES) - self.alone if self.parts(a, b)}
+        #: The pairs whose direct hop fails, in one direction or both.
+        self.cut = {frozenset((a, b)) for one, other in self.drops for a in one for b in other}
+        self.cut |= {frozenset((a, b)) for a in self.paused + self.dead for b in EVERYONE if a != b}
 
     def __str__(self):
         short = lambda names: "all others" if len(names) == len(EVERYONE) - 1 else " ".join(names)
@@ -101,12 +91,6 @@ class Fault(SimpleNamespace):
             f"{k} {v}" for k, v in harms.items() if v
         )
 
-    def parts(self, one, other):
-        return frozenset((one, other)) in self._cut
-
-    def keeps_from_arbiter(self, node):
-        return sum(self.parts(node, member) for member in MEMBERS) > len(MEMBERS) // 2
-
 
 class Round:
     def __init__(self, events):
@@ -114,7 +98,8 @@ class Round:
         self.pipelines, self.whole, self.service = {}, True, SimpleNamespace(said=[], visits=[])
         self.strains, self.drains, self.memory, self._daemons = [], [], [], {}
         self.ends, self.stopped, self.over = [], math.inf, math.inf
-        self.intrusions, self.listings = [], {}
+        self.intrusions, self.listings, self.stage_moves = [], {}, []
+        self.roles, self._roles = [], {}
         self._calls, self._moves = {}, {}
         for event in events:
             if self.over == math.inf:
@@ -134,26 +119,28 @@ class Round:
             for name in filter(None, (call.hold, call.also)):
                 self.holds[name].calls.append(call)
                 self.holds[name].firsts.setdefault(call.op, call)
-        self.severe = [fault for fault in self.faults if fault.severe]
+        self.faults.sort(key=lambda it: it.began)
+        self.timeline = Timeline(self.faults)
+        #: Whether anything happened that may cost a stream.
+        self.severe = bool(self.timeline.outages) or any(it.killed for it in self.faults)
+        for role in self.roles:
+            deaths = (it.struck for it in self.faults if role.node in it.dead and it.struck > role.began)
+            role.ended = min([role.ended, *deaths])
 
     def opposite(self, hold):
         return [it for it in self.streams[hold.stream] if it.writes != hold.writes]
 
-    def relieved(self, began, ended):
-        """From when a wait counts: overload may delay a call for as long as it lasts."""
-        return max([began, *(it.t for it in self.strains if it.began < ended)])
+    def strains_at(self, began, ended):
+        """The kinds of overload that may refuse a call."""
+        return {it.kind for it in self.strains if it.began < ended and began < it.t + DEADLINE}
 
-    def is_strained(self, began, ended):
-        """Whether overload may refuse a call."""
-        return any(it.began < ended and began < it.t + DEADLINE for it in self.strains)
-
-    def starvation(self, since, until):
-        """The longest that any one node was kept from running in that time, at a stretch.
+    def starvation(self, nodes, since, until):
+        """The longest that one of these nodes was kept from running in that time, at a stretch.
 
         The kernel counts a wait when it ends, so all of one wait is in one sample.
         """
         samples = (it for it in self.load if since <= it["t"] <= until + 1)
-        return max((wait for it in samples for wait in it["waits"].values()), default=0)
+        return max((it["waits"].get(node, 0) for it in samples for node in nodes), default=0)
 
     def _add_moves_of_drains(self, actor):
         """These are known by a restore that the audit did not ask for, and by where the actor was next."""
@@ -196,7 +183,9 @@ class Round:
             case "orphaned":
                 actor.orphaned.append((t, event["node"]))
             case "hold":
-                self.holds[event["hold"]] = Hold(**event)
+                # One that travels in a message is declared when it is sent, and again when it is taken.
+                made = self.holds[event["hold"]].made if event["hold"] in self.holds else t
+                self.holds[event["hold"]] = Hold(**event, made=made)
             case "begin":
                 self._calls.setdefault((name, event["step"]), Call(**event, began=t))
             case "end":
@@ -228,6 +217,15 @@ class Round:
                 self.memory.append(event)
             case "fault":
                 self.faults.append(Fault(**event))
+            case "role":
+                key = event["node"], event["role"], event["of"]
+                if event["took"]:
+                    self._roles[key] = SimpleNamespace(**event, began=t, ended=math.inf)
+                    self.roles.append(self._roles[key])
+                elif key in self._roles:
+                    self._roles.pop(key).ended = t
+            case "stage-move":
+                self.stage_moves.append(SimpleNamespace(**event))
             case "load":
                 self.load.append(event)
             case "stop":

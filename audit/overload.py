@@ -1,4 +1,4 @@
-"""Plots of overload. It may delay and refuse, so it is recorded as a strain, and not as a fault."""
+"""Plots of overload and of bad links. These may only delay and refuse, so they are strains and not faults."""
 
 import contextlib
 import glob
@@ -10,7 +10,7 @@ import threading
 import time
 
 from .faults import LONG
-from .machines import NODES, QUOTAS
+from .machines import EVERYONE, NODES, QUOTAS
 from .record import now
 
 #: The least budget and the least quota that a node accepts.
@@ -124,6 +124,28 @@ def _trickle(it):
         yield
 
 
+@contextlib.contextmanager
+def _slow_links(it):
+    with _strain(it, "slow"), it.machines.ethernet(), it.machines.uplinks(it.dice.choice([1, 1, 10])):
+        yield
+
+
+@contextlib.contextmanager
+def _packet_loss(it):
+    """One packet in twenty, between any two machines."""
+    with _strain(it, "loss"), it.machines.ethernet():
+        cut = it.machines.drop([(EVERYONE, EVERYONE)], "few")
+        yield
+        it.machines.heal(cut)
+
+
+@contextlib.contextmanager
+def _slow_flood(it):
+    """Writes of 4 MiB, and moves of processes that hold them, on links that need half a minute for one."""
+    with _slow_links(it), _flood(it):
+        yield
+
+
 def _alone(strain, seconds):
     def plot(it):
         with strain(it):
@@ -146,6 +168,7 @@ FLOODS = {
     "flood-throttle": _alone(_flood_and_throttle, 12),
     "flood": _alone(_flood, LONG),
     "trickle": _alone(_trickle, 12),
+    "slow-flood": _alone(_slow_flood, 12),
     "flood-fault": _with(_flood, "kill", "power", "isolate"),
 }
 #: The flags with which a plot needs its nodes to be started.
@@ -153,6 +176,10 @@ FLAGS = {plot: [f"--budget={_LEAST}"] for plot in FLOODS}
 FLAGS["hog"] = [f"--budget={4 * _LEAST}", *QUOTAS]
 PLOTS = FLOODS | {
     "hog": _hog,
+    "slow": _alone(_slow_links, 12),
+    "slow-fault": _with(_slow_links, "kill", "power", "isolate"),
+    "loss": _alone(_packet_loss, 12),
+    "loss-fault": _with(_packet_loss, "kill", "power", "isolate"),
     "throttle": _alone(_throttle, 10),
     "throttle-fault": _with(_throttle, "power", "isolate"),
     "crowd": _alone(_crowd, 9),

@@ -41,10 +41,10 @@ def _settle(site, findings):
 def _is_caught(name):
     """`None` if the round has no place for it."""
     rule, plant = _PLANTS[name]
-    if _site.harm.storm != (plant is _delay_an_error_in_a_storm) or not (spoilt := plant(_site)):
+    if not (spoilt := plant(_site)):
         return None
     found = rules.check(Round(sorted(spoilt, key=lambda event: event["t"])))
-    return any(it.rule == rule and it not in _findings for it in found)
+    return any(it.rule == rule and not it.limit and it not in _findings for it in found)
 
 
 class _Site:
@@ -70,6 +70,9 @@ class _Site:
 
     def add(self, **event):
         return [*self.events, event]
+
+    def is_unharmed(self, stream):
+        return not any(self.harm.blow_to(it, self.played.over) for it in self.played.streams[stream])
 
     def survivor(self):
         """An actor that never came near a node that died."""
@@ -98,8 +101,7 @@ def _drop_the_tail(site):
 
 
 def _drop_from_sharers(site):
-    calm = not any(hold in site.harm.struck for hold in site.played.streams["fan-out"])
-    return calm and site.change(site.early_reads("fan-out")[0], runs=[])
+    return site.is_unharmed("fan-out") and site.change(site.early_reads("fan-out")[0], runs=[])
 
 
 def _swap(site):
@@ -160,38 +162,75 @@ def _hide_a_crash(site):
     return None
 
 
-def _owed_error(site, op):
-    for hold in site.played.holds.values():
-        for call in rules.failures.calls_owed_an_error(site.played, site.harm, hold):
+def _owed_errors(site, op):
+    """Each with the time of its loss."""
+    for hold in site.played.holds.values() if site.played.faults else ():
+        since, leaky = rules.failures.loss(site.played, site.harm, hold)
+        for call in rules.failures.calls_owed_an_error(hold, since):
             failed = call.op == op and call.outcome in ("UNKNOWN", "LOST", "WRITER_LOST")
-            if (
-                failed
-                and not site.played.actors[call.actor].outside
-                and call.began < site.harm.fault.struck + 4
-            ):
-                yield call
+            if failed and not leaky and not site.played.actors[call.actor].outside and call.began < since + 4:
+                yield hold, call, since
 
 
 def _save_without_a_reader(site):
-    # A killed reader's node lives, and may rightly save a write.
-    if any(fault.killed for fault in site.played.faults):
+    for hold, call, since in _owed_errors(site, "write"):
+        if since < call.began and site.harm.is_surely_parted(hold, call.began, call.ended, by_crash=True):
+            return site.change(call, outcome="OK")
+    return None
+
+
+def _delay_an_error(overlapping):
+    def plant(site):
+        if (len({it.began for it in site.played.timeline.outages}) > 1) != overlapping:
+            return None
+        for hold, call, since in _owed_errors(site, "read"):
+            late = since + DEADLINE + 0.01
+            if site.harm.runs_again(call.actor, late) == late and not site.harm.is_shared(hold.stream):
+                return site.change(call, t=late)
         return None
-    calls = (it for it in _owed_error(site, "write") if site.harm.fault.struck < it.began)
-    return next((site.change(it, outcome="OK") for it in calls if it.ended < site.harm.fault.healing), None)
+
+    return plant
 
 
-def _delay_an_error(site):
-    late = lambda call: site.change(call, t=site.harm.fault.struck + DEADLINE + 0.01)
-    return next(map(late, _owed_error(site, "read")), None)
+def _fail_beside_a_fault(site):
+    for outage in site.played.timeline.outages[:1]:
+        for stream in filter(site.is_unharmed, ("plain", "behind", "local")):
+            if during := [it for it in site.calls("write", "OK", stream) if it.began > outage.struck + 2]:
+                return site.change(during[0], outcome="UNKNOWN")
+    return None
 
 
-def _delay_an_error_in_a_storm(site):
-    for call in site.calls("read", "WRITER_LOST") + site.calls("write", "UNKNOWN"):
-        hold = site.played.holds[call.hold]
-        death = max(hold.t, rules.failures.death_of_the_other_side(site.played, hold))
-        late = max(death + DEADLINE, call.began + 0.5, site.played.faults[-1].ended + 0.5) + 0.01
-        if late < site.played.over:
-            return site.change(call, t=late)
+def _fail_across_a_cut_with_a_way_round(site):
+    for fault in site.played.faults if not site.played.severe else ():
+        for hold in site.played.holds.values():
+            ends = {it.actor for it in site.played.streams[hold.stream]}
+            for call in (it for it in hold.calls if it.op == "write" and it.outcome == "OK"):
+                if fault.struck + 2 < call.ended < fault.healing and not hold.visitor:
+                    if frozenset(site.harm.places(ends, call.began, call.ended)) in fault.cut:
+                        return site.change(call, outcome="UNKNOWN")
+    return None
+
+
+def _keep_a_read_waiting(site):
+    read, write = site.calls("read", "OK", "plain")[0], site.calls("write", "OK", "plain")[0]
+    early = min(read.ended, write.ended) - DEADLINE - 0.01
+    events = site.change(write, events=site.change(write, "begin", t=early - 0.01), t=early)
+    return _is_calm(site, {"t": read.ended}) and site.change(read, "begin", events, t=early)
+
+
+def _slow_a_move(site):
+    move = next(it for it in site.played.moves if it.outcome == "Completed")
+    is_it = lambda it: it["event"] == "move" and it["began"] == move.began
+    early = {"began": move.ended - DEADLINE - 0.01}
+    return _is_calm(site, {"t": move.ended}) and [it | early if is_it(it) else it for it in site.events]
+
+
+def _refuse_a_move_beside_a_fault(site):
+    for outage in site.played.timeline.outages if not site.played.strains and not site.played.drains else ():
+        for move in (it for it in site.played.moves if outage.struck < it.began < it.ended < outage.ended):
+            if not site.played.timeline.disturbs({move.source, move.target}, 0, move.ended):
+                refusal = {"outcome": "Refused", "why": "TargetSilent"}
+                return [it | refusal if it["t"] == move.t else it for it in site.events]
     return None
 
 
@@ -217,11 +256,8 @@ def _hang(site):
 
 
 def _stall(site):
-    hold = site.played.streams["plain"][0]
-    calm = not any(site.harm.may_fail(it) for it in site.played.streams[hold.stream])
     call = site.calls("write", "OK", "plain")[0]
-    early = all(call.ended < it.began for it in site.played.strains)
-    return calm and early and site.change(call, "begin", t=call.ended - DEADLINE - 0.01)
+    return _is_calm(site, {"t": call.ended}) and site.change(call, "begin", t=call.ended - DEADLINE - 0.01)
 
 
 def _run_twice(site):
@@ -344,10 +380,19 @@ _PLANTS = {
     "a connection accepted twice": ("accepted-twice", _accept_twice),
     "a message without its descriptor": ("parcel", _lose_a_parcel),
     "an early end": ("false-end", _spoil(_first("read", "plain"), outcome="END")),
+    "a pipe that is broken with its reader there": (
+        "false-end",
+        _spoil(_first("write", "plain"), outcome="BROKEN_PIPE"),
+    ),
     "a crash that looks clean": ("false-end", _hide_a_crash),
     "a write saved without a reader": ("saved-on-one", _save_without_a_reader),
-    "an error 10 ms late": ("late-error", _delay_an_error),
-    "a late error in a storm": ("late-error", _delay_an_error_in_a_storm),
+    "an error 10 ms late": ("late-error", _delay_an_error(overlapping=False)),
+    "a late error among several faults": ("late-error", _delay_an_error(overlapping=True)),
+    "an error from a bystander's fault": ("needless-error", _fail_beside_a_fault),
+    "an error across a cut with a way round": ("needless-error", _fail_across_a_cut_with_a_way_round),
+    "a read that waits beside a saved write": ("stall", _keep_a_read_waiting),
+    "a slow move": ("slow-move", _slow_a_move),
+    "a move refused for a bystander's fault": ("needless-refusal", _refuse_a_move_beside_a_fault),
     "a write after a loss": ("resumed", _resume),
     "an error without a fault": ("needless-error", _spoil(_first("write", "plain"), outcome="UNKNOWN")),
     "a connection refused without a fault": (

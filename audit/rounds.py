@@ -9,6 +9,7 @@ import time
 
 from . import drains, faults, overload
 from .cast import Cast
+from .logs import Logs
 from .machines import NODES
 from .mover import Mover
 from .record import Record, now, wait_until
@@ -28,6 +29,7 @@ def play(machines, directory, plot, seed):
     ids = machines.await_roster(60)
     if ids is None:
         raise SystemExit(f"the nodes do not agree on a roster; see the logs beside {directory}")
+    logs = Logs(machines)
     threading.Thread(target=_watch_load, args=(machines, record), daemon=True).start()
     cast = Cast(machines, record, dice, os.path.basename(directory), plot in overload.FLOODS)
     mover = Mover(machines, record, random.Random(dice.random()), cast, ids)
@@ -47,6 +49,7 @@ def play(machines, directory, plot, seed):
     time.sleep(max(0, healed + _RECOVERY - now()))
     whole = bool(machines.await_roster(0))
     cast.service.close()
+    logs.copy_to(record)
     record.add("over", crashed=machines.crashed(), whole=whole, daemons=machines.daemons)
     record.raise_flag("over")
     for node in NODES:

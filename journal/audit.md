@@ -2,7 +2,7 @@
 
 **Problem.** The simulator and `bench` share one checker, and some forty commits changed it or a test after a failure. A rule that was
 bent to fit the code would be invisible to both. So `audit/` was written from the promises and the guides, before reading that checker,
-and shares no code or format with it.
+and shares no code or format with it. The first two sections describe it as it is now; [the latest verdicts](#the-third-audit) are at the end.
 
 ## What is promised
 
@@ -13,16 +13,16 @@ and shares no code or format with it.
 | Once, in order, unchanged, to the right stream; a write that returned comes before one that began later | `twice`, `reordered`, `corrupt`, `misrouted` |
 | A write is whole or nothing, with its descriptors; a refused one delivers nothing | `torn`, `lost`, `parcel`, `refused-but-delivered` |
 | A connection goes to one sharer | `accepted-twice` |
-| A clean end, or exit status 0, only after every writer closed; errors and ends are final | `false-end`, `resumed` |
+| A clean end, or exit status 0, only after every writer closed, and a broken pipe only after a reader did; errors and ends are final | `false-end`, `resumed` |
 | An error within 5 s of the peer's loss, for idle and blocked calls, on both sides | `late-error` |
-| No error from a move, a fault under 1.5 s, a bystander's or one sharer's death, a lost zone or a missing arbiter | `needless-error` |
-| Nothing hangs; service and the roster are back 5 s after healing | `stall`, `slow-opening`, `hang` |
+| No error from a move, a fault under 1.5 s, a cut with a way round, a bystander's or one sharer's death, a lost zone or a missing arbiter | `needless-error` |
+| Nothing hangs: no write, no read beside saved bytes, no opening and no move; service and the roster are back 5 s after healing | `stall`, `slow-opening`, `slow-move`, `hang` |
 | A process acts in one place, and dies only with the one node that has it | `two-places`, `process-lost` |
 | A move's outcome is true, and none is refused without a fault | `false-outcome`, `needless-refusal` |
 | No daemon ends by itself | `crash` |
 | A datagram is read whole and alone | `torn` |
 | `run` and `serve`: output is what was written, a loss is never status 0 or a clean close, a connection is served once, a lost worker is replaced, a door stays open | the rules above |
-| Overload, of memory or of processor time, only delays or refuses whole; service is back 5 s after it | `needless-error`, `refused-but-delivered`, `stall` |
+| Overload, slow links and 5% loss only delay, or refuse whole and say why; service is back 5 s after them | `needless-error`, `needless-refusal`, `refused-but-delivered`, `stall` |
 | A node holds no more than its budget and the writes in progress | `over-budget` |
 | `status`, `ps`, `streams` and `nodes` end well during any fault, and disturb no stream | `listing-failed` |
 | One user at his quota delays nobody else, and opens no name of theirs | `stall`, `needless-refusal`, `intrusion` |
@@ -30,32 +30,39 @@ and shares no code or format with it.
 
 ## Method
 
-`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 33
+`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 42
 rounds has a fresh cast of 48 programs. Dice give each a library: Python, blocking Rust, or tokio, whose actors drop their futures all the
 time and cannot move (`crates/audit`). They use pipes (idle, stalled, local, with many writers, with many readers), half-closed sockets,
 descriptors in messages, a FIFO, a datagram socket, a shared listener and an outbound door, under about 12 moves a second. Beside them run
 plain TCP clients and a server, 3 shell pipelines under `driftline run`, and a shell echo service under `driftline serve`. Each call is
 appended to a file before and after it is made. `--user` runs the cast under a quota. `scripts/test` plays three rounds. The seed fixes the faults and the placement, but not the timing.
 
-**One fault a round** is what makes the rules strict: it is known exactly who may suffer. The faults are in `audit/faults.py`. One round
-has a storm, in which any error is excused, and only wrong answers, hangs and late news of a death count.
+**Excuses.** The faults are in `audit/faults.py`. From them `audit/timeline.py` works out the *outages*: a node that was dead or reached no other,
+or two that had no path, direct or through a third, for 1.5 s. An error or a wait is excused only by an outage of a node that the stream
+depended on then, and only until 5 s after it (`audit/rules/harm.py`). So a cut with a way round excuses nothing, and faults that overlap are
+judged like single ones. Where holders, standbys and names were is taken from the nodes' logs. What needs one of the limits A to F of
+[guarantees.md](../docs/guarantees.md) is counted under its letter.
 
 **Overload and drains are no faults,** so they excuse no error (`audit/overload.py`, `audit/drains.py`). Memory is flooded at the smallest budget.
-Processor time is cut by letting the nodes run in turns, and by putting everything on one core. A drained node's power is cut the moment that
+Processor time is cut by letting the nodes run in turns, and by putting everything on one core. Links are slowed to 1 or 10 Mbit/s for each node, or lose 5% of their packets. A drained node's power is cut the moment that
 the command returns. Each comes alone, and with a fault.
 
 **Faults in the middle of a move.** The steps after the seal take under a millisecond, so a random strike misses them. The audit holds five
 programs in their restore, then lets source and target run in turns with `SIGSTOP`, and strikes at one of five phases.
 
-**That the rules can fail.** Each run spoils its own records in 47 ways, and fails if a rule misses one.
+**That the rules can fail.** Each run spoils its own records in 53 ways, and fails if a rule misses one.
 
-**A busy machine.** The record has each node's waits for a processor. A late answer is put down to that only if one unbroken wait was half a second
-longer than the answer was late, and a needless error only if one lasted 3 s. Those are printed, but do not fail the run. Nor does a miss
-within a limit that the guarantees state: a process frozen in a move, an accept that claimed from a dead node, a name whose holders are cut from the arbiter, a sharer that was served for a while round a cut, or up to 6 s across a leaky cut.
+**A busy machine.** The record has each node's waits for a processor. A late answer is put down to that only if one unbroken wait, of a node
+that it depended on, was half a second longer than the answer was late. Those are printed, but do not fail the run. Such a wait excuses no error.
 
-**Not covered:** clocks that differ, more than 12 nodes, descriptors passed from Rust, `--buffered-writes`, `run` on FIFOs, the quotas of streams
-and processes, a second user's attempts on processes, certificates, a cordon alone, and the number of copies except by killing one. An idle reader
-is owed nothing across a leaky cut.
+**Not covered:** clocks that differ, long round trips, more than 12 nodes, descriptors passed from Rust, `--buffered-writes`, `run` on FIFOs, the quotas
+of streams and processes, a second user's attempts on processes, certificates, a cordon alone, and the number of copies except by killing one.
+
+**Where it is laxer than the promises.** A client never learns its inbox's id, so a shared stream is taken to depend on the copies of every inbox
+that was held where one of its readers was. A client of `serve` does not know its worker, so an outage of any worker excuses its reset. A call's
+time is not judged while a node is stopped by turns, flooded or on a slow link, except for an error that is owed.
+
+# The first audit
 
 ## Findings
 

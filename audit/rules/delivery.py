@@ -36,7 +36,7 @@ class Stream:
         is_read = lambda call: call.op == "read" and call.outcome != "TIMED_OUT"
         self.reads = {it: list(filter(is_read, it.calls)) for it in self.readers}
         self.recoveries = [call for it in self.readers for call in it.calls if call.op == "recover"]
-        self.shared = len(self.readers) > 1 or any(hold.named for hold in holds)
+        self.shared = harm.is_shared(name)
 
     def check(self):
         strays = list(self._provenance())
@@ -153,7 +153,8 @@ class Stream:
             if ending is None or (self.shared and actor.fate != "done"):
                 continue
             # A reset may discard what TCP holds. A shared inbox may be on the far side of a cut.
-            excused = actor.outside or (self.shared and hold in self.harm.struck and ending.outcome == "LOST")
+            cut_off = self.shared and ending.outcome == "LOST" and self.harm.blow_to(hold, ending.ended)
+            excused = actor.outside or cut_off
             if ending.outcome == "END" or not excused:
                 return ending
         return None

@@ -2,8 +2,10 @@
 
 from ..model import DEADLINE, RACES, Finding
 
-#: How long a source waits for a target that is only slow.
+#: How long a source waits for a target that says nothing.
 _PATIENCE = 1.0
+#: The refusals that say that a node is full or busy. Only a node that is stopped by turns may seem silent.
+_FOR_OVERLOAD = ("TargetFull", "OverQuota", "NotQuiet")
 #: In these phases a process must outlive its target's crash, and in the later ones its source's.
 _SOURCE_HAS_IT = ("restored", "sealed")
 
@@ -11,7 +13,7 @@ _SOURCE_HAS_IT = ("restored", "sealed")
 def check(played, harm):
     yield from _one_place(played)
     yield from _deaths(played, harm)
-    yield from _outcomes(played)
+    yield from _outcomes(played, harm)
     for name in played.crashed:
         yield Finding("crash", played.over, f"{name} ended by itself")
     if not played.whole:
@@ -38,11 +40,13 @@ def _deaths(played, harm):
         last = actor.seen[-1][0] if actor.seen else 0
         if actor.fate == "stuck":
             yield Finding("hang", played.over, f"{actor.name} never finished; last seen at {last:.3f}")
-        if actor.fate == "dead" and not any(_may_kill(it, actor, harm) for it in played.faults):
-            yield Finding("process-lost", last, f"{actor.name} was lost, though its node lived")
+        if actor.fate == "dead" and not any(_may_kill(it, actor) for it in played.faults):
+            in_doubt = any(it.dead for move in actor.moves if move.ended > last for it in harm.doubts(move))
+            text = f"{actor.name} was lost, though its node lived"
+            yield Finding("process-lost", last, text, "B" if in_doubt else None)
 
 
-def _may_kill(fault, actor, harm):
+def _may_kill(fault, actor):
     places = actor.places(fault.began, fault.struck)
     # If the audit's turns took too long, the move was called off and never reached its phase.
     latest = [it for it in actor.moves if it.began < fault.struck][-1:]
@@ -52,9 +56,6 @@ def _may_kill(fault, actor, harm):
             places.discard(fault.move["target"])
         elif not fault.move["lags"]:
             places.discard(fault.move["source"])
-    if harm.storm:
-        # A move that neither its other side nor the arbiter can account for loses its process.
-        places |= {it.target for it in actor.moves if it.began < fault.struck < it.ended}
     return actor.name in fault.killed or bool(places & set(fault.dead))
 
 
@@ -63,18 +64,55 @@ def _is_leaving(drain, move):
     return drain.began < move.ended and (move.target in drain.nodes or gone)
 
 
-def _outcomes(played):
+def _depended_on(played, harm, move):
+    """Its two nodes, and those of the process's streams."""
+    ended = min(move.ended, played.over)
+    holds = (it for it in played.holds.values() if it.actor == move.actor and it.t < ended)
+    closed = lambda hold: (
+        (last := hold.first("close") or hold.first("abort")) and last.ended < move.began - DEADLINE
+    )
+    streams = {it.stream for it in holds if not closed(it)}
+    names = {it.name for it in played.actors[move.actor].calls if it.op in ("open", "accept")}
+    return {move.source, move.target}.union(
+        *(harm.depended_on(it, move.began, ended) for it in streams),
+        *(harm.places(harm.sharers(it), move.began, ended) for it in names),
+    )
+
+
+def _may_be_refused(played, harm, move):
+    # The mover goes on naming a restarted node by its old id.
+    stale = any(move.target in it.dead and it.began < move.ended for it in played.faults)
+    if stale or move.why in RACES or any(_is_leaving(it, move) for it in played.drains):
+        return True
+    strains = played.strains_at(move.began, move.ended)
+    if "throttle" in strains or (strains and move.why in _FOR_OVERLOAD):
+        return True
+    nodes = {move.source, move.target} if move.why == "TargetSilent" else _depended_on(played, harm, move)
+    return played.timeline.disturbs(nodes, move.began - DEADLINE, move.ended)
+
+
+def _slowness(played, harm, move, text):
+    ended = min(move.ended, played.over)
+    nodes, own = _depended_on(played, harm, move), {move.source, move.target}
+    # One that the audit holds up on purpose has its five seconds from the fault on.
+    held = (it.struck for it in played.faults if it.move and move.actor in it.move["actors"])
+    began = max([move.began, *(it for it in held if it < ended)])
+    # A partition may delay a move for as long as it lasts.
+    ends = [it.ended for it in played.timeline.among(own, began, ended) if not it.dead or harm.doubts(move)]
+    due = max([harm.due(nodes, began), *(it + DEADLINE for it in ends)])
+    if ended > due:
+        yield Finding("slow-move", due, f"{text} after {ended - move.began:.3f} s", None, ended - due, nodes)
+
+
+def _outcomes(played, harm):
     for move in played.moves:
         text = (
             f"{move.actor} from {move.source} to {move.target} at {move.began:.3f}: {move.outcome} {move.why}"
         )
-        faults = [it for it in played.faults if it.began < move.ended and move.began < it.ended + DEADLINE]
-        # The mover goes on naming a restarted node by its old id.
-        stale = any(move.target in it.dead and it.began < move.ended for it in played.faults)
-        stale |= any(_is_leaving(it, move) for it in played.drains)
-        excused = faults or stale or move.why in RACES or played.is_strained(move.began, move.ended)
-        if move.outcome not in ("Completed", "Pending") and not excused:
-            yield Finding("needless-refusal", move.ended, text, _PATIENCE)
+        if move.outcome not in ("Completed", "Pending") and not _may_be_refused(played, harm, move):
+            yield Finding("needless-refusal", move.ended, text, None, _PATIENCE, [move.source, move.target])
+        if min(move.ended, played.over) > move.began + DEADLINE:
+            yield from _slowness(played, harm, move, text)
         actor = played.actors[move.actor]
         following = min((it.began for it in actor.moves if it.began > move.began), default=played.over)
         if move.outcome == "Completed" or (move.outcome == "Refused" and move.why not in RACES):

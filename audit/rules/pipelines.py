@@ -3,9 +3,10 @@
 import math
 import re
 
-from ..model import DEADLINE, STANDSTILL, Finding
+from ..model import DEADLINE, PROMPTLY, Finding
 
 _PLACED = re.compile(r"(?:stage|worker) (\d+) .* (?:started on|moved from \w+ to) (\w+)")
+_LOST_MOVING = re.compile(r"(?:stage|worker) (\d+) .* was lost while it moved from node (\w+)")
 
 
 def check(played, harm):
@@ -13,15 +14,15 @@ def check(played, harm):
         if run.status is None:
             yield Finding("hang", played.over, f"{run.name} never ended")
         else:
-            yield from _output(played, harm, run)
-            yield from _failure(played, harm, run)
+            yield from _output(played, run)
+            yield from _failure(played, run)
 
 
 def _counts(text):
     return text == "".join(f"{number + 1}\n" for number in range(text.count("\n")))
 
 
-def _output(played, harm, run):
+def _output(played, run):
     summary = (
         f"{run.name} exited {run.status} with {len(run.output.split())} of {len(run.saved.split())} lines"
     )
@@ -31,40 +32,44 @@ def _output(played, harm, run):
         yield Finding("two-places", run.t, f"{summary}; its first stage repeated or skipped a step")
     if run.status == 0 and (run.output != run.saved or run.t < played.stopped):
         yield Finding("false-end", run.t, summary)
-    if run.status != 0 and harm.fault and not run.output.startswith(run.saved):
-        downstream = places_of(run, "2", harm.fault) | {run.home}
-        if not is_touched(harm.fault, downstream) and not _complaints(run, "stage 2", "while it moved"):
+    if run.status != 0 and not run.output.startswith(run.saved):
+        if not outages_of(played, run, "2", [run.home], run.t):
             yield Finding("lost", run.t, summary)
 
 
-def _failure(played, harm, run):
-    fault, complaints = harm.fault, _complaints(run)
-    if run.status != 0 and not harm.storm:
-        places = fault and places_of(run, "1", fault) | places_of(run, "2", fault) | {run.home}
-        # Where a stage was going when it was lost is not known.
-        if not fault or not (is_touched(fault, places) or _complaints(run, "while it moved")):
-            yield Finding(
-                "needless-error", run.t, f"{run.name} exited {run.status}: {complaints}", STANDSTILL
-            )
-    if fault and any(places_of(run, stage, fault) <= set(fault.dead) for stage in "12"):
-        told = min((t for t, _ in complaints), default=math.inf) - fault.struck
-        if told > DEADLINE:
-            text = f"{run.name} told of a dead stage after {told:.3f} s"
-            yield Finding("late-error", fault.struck + DEADLINE, text, told - DEADLINE + 0.5)
+def _failure(played, run):
+    complaints = [(t, line) for t, line in run.said if line.startswith("error")]
+    first = min((t for t, _ in complaints), default=math.inf)
+    outages = outages_of(played, run, "12", [run.home], min(first, run.t))
+    if run.status != 0 and not any(first < it.ended + DEADLINE for it in outages):
+        yield Finding("needless-error", run.t, f"{run.name} exited {run.status}: {complaints}")
+    for fault in played.faults:
+        if any(set() < _places(played, run, stage, fault) <= set(fault.dead) for stage in "12"):
+            due = awake = fault.struck + DEADLINE
+            for pause in (it for it in played.faults if run.home in it.paused):
+                awake = max(awake, pause.ended + PROMPTLY) if pause.began < awake else awake
+            if (told := min(first, run.t)) > due:
+                text = f"{run.name} told of a dead stage after {told - fault.struck:.3f} s"
+                yield Finding("late-error", due, text, "A" if told <= awake else None, told - due, [run.home])
 
 
-def _complaints(run, *words):
-    return [(t, line) for t, line in run.said if line.startswith("error") and all(it in line for it in words)]
+def outages_of(played, run, stages, homes, until):
+    """Those that struck one of the stages or of `homes`, or parted two of them."""
+    return [
+        it
+        for it in played.timeline.outages
+        if it.began < until and it.nodes <= set(homes).union(*(_places(played, run, s, it) for s in stages))
+    ]
 
 
-def places_of(run, stage, fault):
+def _places(played, run, stage, fault):
     """Where the stage was when the fault struck, and where it went during it."""
-    places = set()
+    places, placed_at = set(), 0
     for t, line in run.said:
         if (placed := _PLACED.search(line)) and placed[1] == stage and t < fault.ended + DEADLINE:
-            places = {placed[2]} | (places if t > fault.began else set())
+            places, placed_at = {placed[2]} | (places if t > fault.began else set()), t
+        # The command does not say where a lost stage was going, but the nodes' logs do.
+        elif (lost := _LOST_MOVING.search(line)) and lost[1] == stage and t > fault.began:
+            moves = (it for it in played.stage_moves if it.source == lost[2] and it.t > placed_at)
+            places |= {it.target for it in moves if it.t < t + DEADLINE}
     return places
-
-
-def is_touched(fault, places):
-    return bool(places & fault.alone) or any(fault.parts(a, b) for a in places for b in places)

@@ -3,13 +3,11 @@
 import collections
 import re
 
-from ..model import DEADLINE, STANDSTILL, Finding
+from ..model import DEADLINE, Finding
 from ..service import WORKERS
-from .failures import stall
-from .pipelines import is_touched, places_of
+from .pipelines import outages_of
 
 _STARTED = re.compile(r"worker (\d+) .* started on")
-_FROZEN = re.compile(r"frozen for ([\d.]+) ms")
 _ENDED = re.compile(r"error: worker (\d+) .* was lost")
 
 
@@ -20,7 +18,7 @@ def check(played, harm):
             yield Finding("accepted-twice", played.over, f"serve: {count} workers had connection {name}")
     for visit in service.visits:
         yield from _visit(played, harm, visit)
-    if not harm.storm and not _is_hit(harm.fault, service.homes[0]):
+    if not _is_out(played, service.homes[0], played.over):
         workers = [
             {it[1] for _, line in service.said if (it := kind.search(line))} for kind in (_STARTED, _ENDED)
         ]
@@ -28,7 +26,7 @@ def check(played, harm):
             text = (
                 f"serve had the status {service.status} and the workers {workers[0] - workers[1]} at the end"
             )
-            yield Finding("needless-error", played.over, text, STANDSTILL)
+            yield Finding("needless-error", played.over, text)
 
 
 def _visit(played, harm, visit):
@@ -39,38 +37,31 @@ def _visit(played, harm, visit):
         yield Finding("corrupt", visit.t, text)
     elif visit.outcome == "END" and visit.got < visit.sent:
         yield Finding("false-end", visit.t, text)
-    elif visit.outcome != "END" and not harm.storm and not _may_fail(played, harm.fault, visit):
-        yield Finding("needless-error", visit.t, text, STANDSTILL)
+    elif visit.outcome != "END" and not _may_fail(played, visit):
+        yield Finding("needless-error", visit.t, text)
     began, ended = visit.wait
-    due = played.relieved(began, ended) + DEADLINE
-    if harm.fault and began < harm.fault.struck < ended:
-        due = max(due, harm.fault.struck + DEADLINE)
-    asleep = any(visit.door in it.paused and it.began < ended and began < it.ended for it in played.faults)
-    if visit.outcome == "ETIMEDOUT" or (ended > due and not asleep and not harm.storm):
-        finding = stall(harm, due, ended, f"{text}, with a wait of {ended - began:.3f} s")
-        # A worker's move is as slow as CRIU is.
-        freezes = [
-            (t, float(it[1]) / 1000) for t, line in played.service.said if (it := _FROZEN.search(line))
-        ]
-        frozen = any(abs(t - ended) < 0.5 and length > ended - due for t, length in freezes)
-        yield finding._replace(limit=finding.limit or frozen)
+    if visit.outcome == "ETIMEDOUT" or ended > began + DEADLINE:
+        nodes = {visit.door}.union(*(it.nodes for it in _outages(played, visit)))
+        due = harm.due(nodes, began, {node for it in played.faults for node in it.paused} & {visit.door})
+        if ended > due:
+            text = f"{text}, with a wait of {ended - began:.3f} s"
+            yield Finding("stall", due, text, None, ended - due, nodes)
 
 
-def _may_fail(played, fault, visit):
+def _outages(played, visit):
+    """A client does not know which worker it got, so those of any worker count."""
     service = played.service
-    if fault is None or visit.t < fault.began:
-        return False
-    # All goes with the command's node, and a door does not come back with its own.
-    if _is_hit(fault, service.homes[0]) or visit.door in fault.dead:
-        return True
-    if visit.last or visit.began > fault.ended + DEADLINE:
-        return False
-    lost_moving = any("while it moved" in line for _, line in service.said)
     workers = {it[1] for _, line in service.said if (it := _STARTED.search(line))}
-    places = set(service.homes).union(*(places_of(service, worker, fault) for worker in workers))
-    return lost_moving or is_touched(fault, places)
+    return outages_of(played, service, workers, service.homes, visit.t)
 
 
-def _is_hit(fault, node):
-    """Alone, or cut from a node that is not."""
-    return fault is not None and node in fault.hit
+def _may_fail(played, visit):
+    # All goes with the command's node, and a door does not come back with its own.
+    door_died = any(visit.door in it.dead and it.began < visit.t for it in played.faults)
+    if door_died or _is_out(played, played.service.homes[0], visit.t):
+        return True
+    return not visit.last and any(visit.began < it.ended + DEADLINE for it in _outages(played, visit))
+
+
+def _is_out(played, node, until):
+    return any(node in it.nodes and it.began < until for it in played.timeline.outages)

@@ -22,7 +22,8 @@ def check(played, harm):
     for it in played.intrusions:
         if it["outcome"] == "OK":
             yield Finding("intrusion", it["t"], f"another user could {it['way']} {it['name']}")
-    if played.memory and not any(it["held"] > _FULL * it["full"] for it in played.memory):
+    slow = any(it.kind == "slow" for it in played.strains)
+    if played.memory and not slow and not any(it["held"] > _FULL * it["full"] for it in played.memory):
         yield Finding("idle-plot", played.stopped, "the flood filled no node")
 
 
@@ -30,7 +31,7 @@ def _drain(played, drain):
     title = f"the {drain.how} of {' '.join(drain.nodes)} at {drain.began:.3f}"
     if drain.status != 0:
         # The command gives up on a node that does not answer. A fault of another only delays it.
-        if not any(set(drain.nodes) & fault.alone for fault in played.severe):
+        if not played.timeline.among(set(drain.nodes), drain.began, drain.t):
             yield Finding("drain-failed", drain.t, f"{title} exited {drain.status}: {drain.said}")
         return
     for actor in played.actors.values():

@@ -124,6 +124,7 @@ impl Host {
     }
 
     pub fn on_placement(&mut self, placement: &Placement, peers: &mut Peers) {
+        tracing::debug!(target: "driftline::placement", "{placement:?}");
         let recruit = match *placement {
             Placement::Recruits { node, .. } => peers.find(node).map(Identity::from),
             Placement::Took(_) | Placement::Left(_) => None,

@@ -1,0 +1,95 @@
+"""The rules about waits: every call ends, one way or the other, and openings work for all who are in reach."""
+
+import math
+
+from ..model import DEADLINE, Finding
+from .failures import is_benign
+
+
+def check(played, harm):
+    for name, holds in played.streams.items():
+        for hold in holds:
+            slow = [it for it in hold.calls if _end(played, harm, it) > it.began + DEADLINE]
+            for call in slow:
+                if (began := _unblocked(played, harm, hold, call)) < math.inf:
+                    yield from _stall(played, harm, name, call, began)
+    for call in played.calls:
+        if call.op in ("open", "accept") and call.began < played.stopped and call.outcome:
+            yield from _slow_opening(played, harm, call)
+            failed = not is_benign(played, call) and call.ended < played.stopped
+            if failed and not _may_be_refused(played, harm, call):
+                yield Finding("needless-error", call.ended, f"{call.name}: {call}")
+    yield from _hangs(played)
+
+
+def _end(played, harm, call):
+    return min(call.ended, played.over) if call.outcome else min(harm.death(call.actor)[0], played.over)
+
+
+def _unblocked(played, harm, hold, call):
+    """From when neither back-pressure nor a lack of bytes explains the wait."""
+    holds = played.streams[hold.stream]
+    if call.op != "read":
+        return math.inf if call.op == "write" and any(it.waits for it in holds) else call.began
+    writers = played.opposite(hold)
+    closes = [it.first("close") for it in writers]
+    times = [max(it.ended for it in closes)] if closes and all(closes) and not hold.named else []
+    # Bytes that a read got later were there to be had from the moment that they were saved.
+    reads = (it for reader in holds if not reader.writes for it in reader.calls if it.op == "read")
+    unread = {tuple(run[:2]) for it in reads if it.ended >= call.ended for run in it.runs or ()}
+    for writer in (it for it in writers if not played.actors[it.actor].outside):
+        saved = (it for it in writer.calls if it.op == "write" and it.outcome == "OK")
+        times += [it.ended for it in saved if any(tuple(write[:2]) in unread for write in it.writes)]
+    return max(call.began, min(times, default=math.inf))
+
+
+def _stall(played, harm, stream, call, began):
+    ended = _end(played, harm, call)
+    nodes, here = harm.depended_on(stream, began, ended), harm.places([call.actor], began, ended)
+    # On a node that reaches no other, a stream between two of its processes waits for a second copy.
+    others = {it.actor for it in played.streams[stream]} - {call.actor}
+    local = here if not others else here & harm.places(others, began, ended)
+    paused = here & {node for it in played.faults for node in it.paused}
+    due = harm.due(nodes, began, local | paused)
+    if ended > due:
+        yield _late(played, harm, "stall", f"{stream}: {call}", call, nodes, due)
+
+
+def _slow_opening(played, harm, call):
+    if call.ended > call.began + DEADLINE:
+        nodes = harm.places({call.actor, *harm.sharers(call.name)}, call.began, call.ended)
+        if call.ended > (due := harm.due(nodes, call.began)):
+            yield _late(played, harm, "slow-opening", f"{call.name}: {call}", call, nodes, due)
+
+
+def _late(played, harm, rule, text, call, nodes, due):
+    ended = _end(played, harm, call)
+    halted = played.timeline.among(nodes, call.began, ended) and ended <= harm.runs_again(call.actor, due)
+    return Finding(rule, due, text, "A" if halted else None, ended - due, nodes)
+
+
+def _may_be_refused(played, harm, call):
+    timeline, sharers, since = played.timeline, harm.sharers(call.name), call.began - DEADLINE
+    if call.op == "open":
+        # A name lapses when all that keep it are cut from the arbiter.
+        here = harm.places([call.actor], call.began, call.ended)
+        keepers = {
+            it.node for it in played.roles if it.of.endswith(call.name) and it.ended > since - DEADLINE
+        }
+        is_cut = lambda node: timeline.keeps_from_arbiter(node, since, call.ended)
+        if any(map(is_cut, here)) or (keepers and all(map(is_cut, keepers))):
+            return True
+    there = lambda outage: harm.places(sharers, outage.began, outage.ended)
+    recent = lambda blows: [it for it in blows if it.began < call.ended and since < it.ended]
+    gone = [recent(harm.blows_to(it)) for it in sharers]
+    just_gone = any(since < it.struck for blows in gone for it in blows)
+    return bool(recent(harm.blows_to(call.actor, there))) or just_gone or (bool(gone) and all(gone))
+
+
+def _hangs(played):
+    """Once all is healed and every actor has been told to finish, nothing has a reason to wait."""
+    for call in played.calls:
+        actor = played.actors[call.actor]
+        due = max(call.began, played.stopped) + DEADLINE
+        if actor.fate != "dead" and min(call.ended, played.over) > due:
+            yield Finding("hang", due, f"{call.hold and played.holds[call.hold].stream}: {call}")
