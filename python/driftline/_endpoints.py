@@ -8,7 +8,9 @@ import threading
 from typing import NamedTuple
 
 from . import _wire
+from ._bridge import Acceptor, Bridge
 from ._errors import Cause, cause_of, failure
+from ._socketlike import SocketLike, StreamLike, check_flags
 from ._wire import Kind
 
 _READ_BYTES = 64 << 10
@@ -53,6 +55,9 @@ class Endpoint:
 
     def gettimeout(self):
         return self._timeout
+
+    def getblocking(self):
+        return self._timeout != 0
 
     def setblocking(self, blocking):
         self._timeout = None if blocking else 0.0
@@ -108,6 +113,11 @@ class Endpoint:
             raise failure(Cause.BAD_DESCRIPTOR, "the endpoint is another Node's")
         return self._descriptor
 
+    def _check_may_have_fileno(self):
+        self._number()
+        if self._session.movable:
+            raise io.UnsupportedOperation("a descriptor of the kernel cannot move; use `node.wait`")
+
     def _disown(self):
         descriptor, self._descriptor = self._number(), None
         self._session.unflushed.pop(descriptor, None)
@@ -142,14 +152,38 @@ def _restored(kind):
     return kind(Endpoint.restoring, None)
 
 
-class Listener(Endpoint):
+class Listener(Endpoint, SocketLike):
+    _acceptor = None
+
+    def fileno(self):
+        """A descriptor that is readable while a connection waits, for `select` and event loops.
+
+        From now on one connection is accepted ahead.
+        """
+        if not self._acceptor:
+            self._check_may_have_fileno()
+            self._acceptor = Acceptor(self._session, self._descriptor)
+        return self._acceptor.outer.fileno()
+
+    def listen(self, backlog=None):
+        """It listens already."""
+
     def accept(self):
         """As a socket's: a stream, and an address, which is always empty."""
-        _, (descriptor,), _ = self._take(Kind.ACCEPT, _wire.timeout(self._timeout))
+        if self._acceptor:
+            self._number()
+            descriptor = self._acceptor.take(self._timeout)
+        else:
+            _, (descriptor,), _ = self._take(Kind.ACCEPT, _wire.timeout(self._timeout))
         return Stream(self._session, descriptor), ""
 
+    def _disown(self):
+        if self._acceptor:
+            self._acceptor.close()
+        return super()._disown()
 
-class Stream(Endpoint, io.BufferedIOBase):
+
+class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     """One end of a pipe, a FIFO or a socket: both a binary file and a socket-like object.
 
     A write is saved when it returns. `readline` and iteration read ahead, so on a stream that others
@@ -165,6 +199,7 @@ class Stream(Endpoint, io.BufferedIOBase):
         self._ahead_bytes = 0
         self._failure = None
         self._views, self._closing = 0, False
+        self._bridge = None
 
     def as_listener(self):
         """For a listener that was passed or inherited."""
@@ -172,30 +207,63 @@ class Stream(Endpoint, io.BufferedIOBase):
 
     # As a socket.
 
-    def recv(self, size):
+    def fileno(self):
+        """A socket of the kernel that leads to this stream, for `select`, asyncio, ssl and subprocess.
+
+        From now on the stream is read ahead, into that socket. What is written to the socket, or with
+        a non-blocking `send`, is saved a little later; `flush` and `close` wait for that.
+        """
+        with self._lock:
+            if not self._bridge:
+                self._check_may_have_fileno()
+                self.flush()
+                twin = Stream(self._session, self._descriptor)
+                twin._asked, self._asked = self._asked, {}
+                self._bridge = Bridge(twin, self._hand_out(len(self._unread)))
+            return self._bridge.outer.fileno()
+
+    def dup(self):
+        """Another sharer. After `fileno()` it shares that descriptor, and what was read into it."""
+        if not self._bridge:
+            return super().dup()
+        twin = Stream(self._session, self._number())
+        twin._bridge = self._bridge.duplicate()
+        return twin
+
+    def detach(self):
+        """Gives `fileno()` to the caller. The stream ends when that descriptor is closed."""
+        self.fileno()
+        self.flush()
+        self._disown()
+        return self._bridge.detach()
+
+    def recv(self, size, flags=0):
         """Up to `size` bytes. The rest of a longer message waits for the next read."""
+        check_flags(flags)
         if size < 0:
             raise ValueError("a read cannot have a negative size")
         if size and not self._unread:
             self._fill(size)
         return self._hand_out(size)
 
-    def recv_into(self, buffer, size=0):
-        view = memoryview(buffer).cast("B")
-        data = self.recv(size or len(view))
-        view[: len(data)] = data
-        return len(data)
-
     def receive(self, size=_READ_BYTES):
         """One whole message, or up to `size` bytes, and the streams passed along. `None` at the end."""
         if self._unread:
             return self._hand_out(len(self._unread)), []
+        if self._bridge:
+            self._number()
+            data, passed = self._bridge.read(None, self._timeout)
+            return (data, passed) if data else None
         kind, passed, data = self._take(Kind.READ, _wire.timeout(self._timeout), size)
         return None if kind == Kind.END else (data, [Stream(self._session, it) for it in passed])
 
-    def send(self, data, *, passing=()):
+    def send(self, data, flags=0, *, passing=()):
         """Sends all of `data` as one write. The reader gets duplicates of `passing` with it."""
+        check_flags(flags)
         data = memoryview(data).cast("B")
+        if self._bridge and self._timeout == 0 and not passing:
+            self._number()
+            return self._bridge.write_now(data)
         passed = [endpoint._number(self._session) for endpoint in passing]
         numbers = (self._number(), _wire.timeout(self._timeout), False, *passed)
         with self._lock:
@@ -203,12 +271,20 @@ class Stream(Endpoint, io.BufferedIOBase):
             self._write_patiently(numbers, data, self._timeout is None)
         return len(data)
 
-    def sendall(self, data):
+    def sendall(self, data, flags=0):
+        check_flags(flags)
         self.write(data)
 
     def shutdown(self, how):
         """Affects this endpoint, and not its duplicates."""
-        for direction in {socket.SHUT_RD: (0,), socket.SHUT_WR: (1,), socket.SHUT_RDWR: (1, 0)}[how]:
+        directions = {socket.SHUT_RD: (0,), socket.SHUT_WR: (1,), socket.SHUT_RDWR: (1, 0)}.get(how)
+        if not directions:
+            raise failure(Cause.INVALID, f"{how!r} is no way to shut down")
+        if self._bridge:
+            self._number()
+            self._bridge.outer.shutdown(how)
+            directions = [it for it in directions if not it]
+        for direction in directions:
             if direction:
                 self.flush()
             self._session.call(Kind.SHUTDOWN, (self._number(), direction))
@@ -249,14 +325,17 @@ class Stream(Endpoint, io.BufferedIOBase):
     def write(self, data):
         """Over 4 MiB, this is several writes, and an error may come after the first."""
         data = memoryview(data).cast("B")
-        for start in range(0, len(data), _wire.DATA_BYTES_MAX):
-            self.send(data[start : start + _wire.DATA_BYTES_MAX])
+        sent = 0
+        while sent < len(data):
+            sent += self.send(data[sent : sent + _wire.DATA_BYTES_MAX])
         return len(data)
 
     def write_ahead(self, data):
         """Writes without waiting. Call `flush` before counting on it, or waiting for an answer."""
         data = bytes(memoryview(data))
         with self._lock:
+            if self._bridge:
+                return self._bridge.write_all(data)
             self._settle(_AHEAD_BYTES_MAX, _AHEAD_WRITES_MAX)
             numbers = (self._number(), _wire.NO_TIMEOUT, bool(self._ahead))
             self._ahead.append((self._session.submit(Kind.WRITE, numbers, data), data))
@@ -267,10 +346,21 @@ class Stream(Endpoint, io.BufferedIOBase):
         """Waits until every write in flight is saved."""
         with self._lock:
             self._settle(0, 0)
+        if self._bridge:
+            self._bridge.flush()
+
+    def abort(self):
+        if self._bridge and not self.closed:
+            self._disown()
+            self._bridge.abort()
+        super().abort()
 
     def close(self):
         self._closing = True
-        if not self.closed and not self._views:
+        if self._bridge and not self.closed and not self._views:
+            self._disown()
+            self._bridge.close(wait=self._timeout != 0)
+        elif not self.closed and not self._views:
             try:
                 self.flush()
             except BaseException:
@@ -292,6 +382,13 @@ class Stream(Endpoint, io.BufferedIOBase):
             return None
         return data, bool(maybe_delivered)
 
+    def __del__(self):
+        # The bridge has the descriptor, and closes it once the collector has closed its socket.
+        if getattr(self, "_bridge", None) and not self.closed:
+            self._bridge.release()
+        else:
+            super().__del__()
+
     def __setstate__(self, kept):
         super().__setstate__(kept)
         if self._ahead:
@@ -301,9 +398,16 @@ class Stream(Endpoint, io.BufferedIOBase):
         return super()._calls_in_progress() + [call for call, _ in self._ahead if call is not None]
 
     def _holds_something(self):
-        return super()._holds_something() or bool(self._unread)
+        return super()._holds_something() or bool(self._unread or self._bridge)
 
     def _fill(self, size):
+        if self._bridge:
+            self._number()
+            data, passed = self._bridge.read(size, self._timeout)
+            self._unread += data
+            for stream in passed:
+                stream.close()
+            return bool(data)
         kind, passed, data = self._take(Kind.READ, _wire.timeout(self._timeout), size)
         self._unread += data
         for descriptor in passed:

@@ -24,13 +24,15 @@ class Interest(enum.IntEnum):
     LOSS = 2
 
 
-def connect(path=None):
-    """Joins the node whose socket for clients is `path`.
+def connect(path=None, *, name=None):
+    """Joins the node of this machine that has this `name`, or whose socket for clients is `path`.
 
     By default, the node that started this program; or else the one at $DRIFTLINE_SOCKET; or else
     $DRIFTLINE_NODE, by default the first, of the cluster in $DRIFTLINE_DIR.
     """
-    return Node(Session(path))
+    if path is not None and name is not None:
+        raise ValueError("give a node's path or its name, not both")
+    return Node(Session(path, name))
 
 
 class Node:
@@ -110,6 +112,9 @@ class Node:
 
     def wait(self, interests, timeout=None):
         """Those of the `(endpoint, Interest)` pairs that are ready, once one is or time is up."""
+        interests = list(interests)
+        if any(getattr(it, "_bridge", None) for it, _ in interests):
+            raise failure(Cause.INVALID, "a stream that has a `fileno()` is waited for with `select`")
         pairs = {(it._number(self._session), interest): it for it, interest in interests}
         ready = [key for key, it in pairs.items() if not key[1] and it._holds_something()]
         if not ready:
@@ -129,6 +134,8 @@ class Node:
             if self in _connected:
                 for stream in list(self._session.unflushed.values()):
                     stream.flush()
+                for bridge in list(self._session.bridges):
+                    bridge.on_exit()
                 self._session.call(Kind.EXIT)
         finally:
             self.abort()

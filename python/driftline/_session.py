@@ -21,8 +21,8 @@ _STOPPED = "the node has stopped, or has ended this process"
 class Session:
     movable = False
 
-    def __init__(self, path):
-        self._socket = _wire.dial(path)
+    def __init__(self, path, name=None):
+        self._socket = _wire.dial(path, name)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
         self._pid = os.getpid()
         self._sending = threading.Lock()
@@ -39,6 +39,8 @@ class Session:
         self.gone = None
         #: Endpoints that have writes in flight, and so must not be collected.
         self.unflushed = {}
+        #: The bridges of the streams that have a `fileno()`, until those are closed.
+        self.bridges = set()
 
         argv = [sys.executable, *sys.orig_argv[1:]]
         arguments, command = _wire.command(argv, ".", os.environ if self.movable else {})

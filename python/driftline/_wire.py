@@ -71,13 +71,13 @@ def _umask():
         return []
 
 
-def dial(path):
-    """Without a path, goes by the environment."""
-    if path is None and (handed_over := _handed_over()):
+def dial(path, name):
+    """Without a path or a name, goes by the environment."""
+    if path is None and name is None and (handed_over := _handed_over()):
         return handed_over
-    path = path or os.environ.get("DRIFTLINE_SOCKET")
+    path = path or (name is None and os.environ.get("DRIFTLINE_SOCKET"))
     guessed = not path and "DRIFTLINE_DIR" not in os.environ
-    path = os.fspath(path or _in_cluster_directory())
+    path = os.fspath(path or _in_cluster_directory(name))
     connection = socket.socket(socket.AF_UNIX)
     connection.settimeout(None)
     try:
@@ -93,11 +93,11 @@ def dial(path):
     return connection
 
 
-def _in_cluster_directory():
+def _in_cluster_directory(name):
     ours = os.path.join(os.environ.get("TMPDIR", "/tmp"), f"driftline-{os.geteuid()}")
     in_use = next(filter(_nodes_in, [ours, "/run/driftline"]), ours)
     directory = os.environ.get("DRIFTLINE_DIR", in_use)
-    name = os.environ.get("DRIFTLINE_NODE") or min(_nodes_in(directory), default="n0")
+    name = name or os.environ.get("DRIFTLINE_NODE") or min(_nodes_in(directory), default="n0")
     return os.path.join(directory, "sockets", name + _SUFFIX)
 
 

@@ -17,7 +17,7 @@ from driftline import Cause, Interest
 
 
 def node_at(name):
-    return driftline.connect(f"{os.environ['DRIFTLINE_DIR']}/sockets/{name}.clients")
+    return driftline.connect(name=name)
 
 
 class Streams(unittest.TestCase):

@@ -12,7 +12,7 @@ use driftline_local::DATA_BYTES_MAX;
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::is_an_endpoint;
-use crate::greeting::Greeting;
+use crate::greeting::{Greeting, Which};
 use crate::session::{Landing, Mode, Session};
 use crate::{
     Direction, Endpoint, Framing, Interest, Message, ProcessId, Result, SetAside, Status,
@@ -43,11 +43,15 @@ is_an_endpoint!(Listener, inner.endpoint, |it: Endpoint| Self { inner: it.into()
 
 impl Node {
     pub fn connect() -> Result<Self> {
-        Self::open(Greeting::exchange(None, false)?)
+        Self::open(Greeting::exchange(&Which::Default, false)?)
+    }
+
+    pub fn connect_named(name: &str) -> Result<Self> {
+        Self::open(Greeting::exchange(&Which::Named(name.into()), false)?)
     }
 
     pub fn connect_at(socket: impl AsRef<Path>) -> Result<Self> {
-        Self::open(Greeting::exchange(Some(socket.as_ref()), false)?)
+        Self::open(Greeting::exchange(&Which::At(socket.as_ref().into()), false)?)
     }
 
     pub fn process(&self) -> ProcessId {

@@ -1,6 +1,7 @@
 //! Owning a descriptor: what happens when it is dropped, and how it goes into a saved state.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{fmt, thread};
 
@@ -22,6 +23,13 @@ pub struct Endpoint {
 
 thread_local! {
     static RESTORING: RefCell<Option<Arc<Session>>> = const { RefCell::new(None) };
+    static SAVED: RefCell<Option<BTreeSet<u64>>> = const { RefCell::new(None) };
+}
+
+/// Also returns the descriptors that `save` has serialized.
+pub(crate) fn saving<T>(save: impl FnOnce() -> T) -> (T, BTreeSet<u64>) {
+    SAVED.set(Some(BTreeSet::new()));
+    (save(), SAVED.take().unwrap_or_default())
 }
 
 /// Endpoints can be deserialized within `restore`.
@@ -34,6 +42,9 @@ pub(crate) fn restoring<T>(session: &Arc<Session>, restore: impl FnOnce() -> T) 
 
 impl Endpoint {
     pub(crate) fn new(session: &Arc<Session>, descriptor: u64) -> Self {
+        if let Mode::Tokio(_) = session.mode {
+            session.with(|books| books.held.insert(descriptor));
+        }
         Self { session: session.clone(), descriptor, owned: true }
     }
 
@@ -94,7 +105,7 @@ impl Drop for Endpoint {
         match (&self.session.mode, thread::panicking()) {
             _ if !self.owned => {}
             (Mode::Movable, true) => session.hang_up("this process has panicked"),
-            (Mode::Movable, false) if RESTORING.with_borrow(Option::is_some) => {}
+            (_, false) if RESTORING.with_borrow(Option::is_some) => {}
             (Mode::Movable, false) => session.on_dropped(descriptor),
             (Mode::Blocking, true) => session.block_on(session.abandon(descriptor)),
             (Mode::Blocking, false) => session.block_on(session.release(descriptor)),
@@ -127,6 +138,7 @@ impl fmt::Debug for Endpoint {
 
 impl Serialize for Endpoint {
     fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        SAVED.with_borrow_mut(|saved| saved.as_mut().map(|it| it.insert(self.descriptor)));
         self.descriptor.serialize(serializer)
     }
 }

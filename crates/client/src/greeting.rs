@@ -22,6 +22,14 @@ use crate::{Error, ProcessId, Result};
 /// The kernel grants what it can. The more, the fewer turns a large write takes.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
 
+/// Which node of this machine to join.
+pub(crate) enum Which {
+    /// As the environment says.
+    Default,
+    Named(String),
+    At(PathBuf),
+}
+
 /// A connection that a node has welcomed.
 pub(crate) struct Greeting {
     pub socket: UnixStream,
@@ -34,11 +42,11 @@ pub(crate) struct Greeting {
 }
 
 impl Greeting {
-    /// Without a `path`, goes by the environment.
-    pub fn exchange(path: Option<&Path>, movable: bool) -> Result<Self> {
-        let socket = match path {
-            Some(path) => dial(path)?,
-            None => handed_over().map_or_else(dial_default, Ok)?,
+    pub fn exchange(which: &Which, movable: bool) -> Result<Self> {
+        let socket = match which {
+            Which::At(path) => dial(path)?,
+            Which::Named(name) => dial_in_directory(Some(name))?,
+            Which::Default => handed_over().map_or_else(dial_default, Ok)?,
         };
         Self::over(socket, movable).map_err(|error| {
             Error::new(Cause::Disconnected, format!("the node did not take this program: {error}"))
@@ -114,9 +122,14 @@ fn handed_over() -> Option<UnixStream> {
 }
 
 fn dial_default() -> Result<UnixStream> {
-    if let Some(path) = env::var_os(SOCKET_VARIABLE) {
-        return dial(path.as_ref());
+    match env::var_os(SOCKET_VARIABLE) {
+        Some(path) => dial(path.as_ref()),
+        None => dial_in_directory(env::var("DRIFTLINE_NODE").ok().as_deref()),
     }
+}
+
+/// Without a `name`, the cluster's first node.
+fn dial_in_directory(name: Option<&str>) -> Result<UnixStream> {
     let us = geteuid();
     let given = env::var_os("DRIFTLINE_DIR").map(PathBuf::from);
     let ours = || env::temp_dir().join(format!("driftline-{}", us.as_raw()));
@@ -131,10 +144,8 @@ fn dial_default() -> Result<UnixStream> {
         [ours(), driftline_local::SYSTEM_DIR.into()].into_iter().find(|dir| first_in(dir).is_some())
     };
     let dir = given.clone().or_else(in_use).unwrap_or_else(ours);
-    let name = env::var("DRIFTLINE_NODE")
-        .ok()
-        .or_else(|| first_in(&dir))
-        .unwrap_or_else(|| "n0".to_owned());
+    let name =
+        name.map(str::to_owned).or_else(|| first_in(&dir)).unwrap_or_else(|| "n0".to_owned());
     let sockets = dir.join("sockets");
     let socket = dial(&driftline_local::socket_beside(&sockets.join(name)))?;
     // Under a shared `/tmp`, someone else may have made the directory first.

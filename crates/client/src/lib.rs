@@ -2,7 +2,7 @@
 //!
 //! A [`Node`] is this program's connection to the daemon on its machine. It makes [`Stream`]s and
 //! [`Listener`]s, which block; [`asynchronous`] has the same for tokio. A program that implements
-//! [`Movable`] can be moved. `docs/client.md` is the guide.
+//! [`Movable`], or answers [`asynchronous::Node::move_requested`], can be moved. `docs/client.md` is the guide.
 //!
 //! ```no_run
 //! use std::io::Write;

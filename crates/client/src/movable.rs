@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::greeting::Greeting;
+use crate::greeting::{Greeting, Which};
 use crate::session::{Mode, Session};
 use crate::{Node, asynchronous, endpoint};
 
@@ -55,7 +55,7 @@ pub trait Movable: Serialize + DeserializeOwned + 'static {
 ///
 /// If a step fails, the process is lost to its peers, so that none takes its output for complete.
 pub fn run<P: Movable>() -> io::Result<()> {
-    let mut greeting = Greeting::exchange(None, true)?;
+    let mut greeting = Greeting::exchange(&Which::Default, true)?;
     let arrived_with = greeting.state.take();
     let session = Session::open(greeting, Mode::Movable)?;
     let node = Node(asynchronous::Node(session.clone()));

@@ -9,6 +9,8 @@ mod echo;
 mod redis_counter;
 #[path = "../../../client/examples/shout.rs"]
 mod shout;
+#[path = "../../../client/examples/tokio_relay.rs"]
+mod tokio_relay;
 
 mod asynchronous;
 mod blocking;
@@ -40,6 +42,7 @@ fn main() -> std::io::Result<()> {
         Ok("redis_counter") => return redis_counter::main(),
         Ok("hand") => return hand::main(),
         Ok("shout") => return shout::main(),
+        Ok("tokio_relay") => return tokio_relay::main(),
         Ok(role) => return programs::run(role),
         Err(_) => {}
     }

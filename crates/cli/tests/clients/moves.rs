@@ -26,6 +26,10 @@ crate::tests! {
     a_target_that_dies_in_the_restore_leaves_it_on_its_source,
     a_source_that_dies_in_the_restore_loses_it_and_its_copy,
     a_large_state_moves,
+    on_tokio_no_byte_is_lost_or_repeated_while_bytes_flow,
+    on_tokio_it_moves_while_blocked_in_a_read_or_a_write,
+    on_tokio_a_move_is_refused_if_declined_or_a_stream_would_stay_behind,
+    a_node_is_joined_by_its_name,
     one_without_hooks_refuses_with_the_reason,
 }
 
@@ -265,4 +269,30 @@ fn one_without_hooks_refuses_with_the_reason() {
     assert_eq!(cause(from.receive(1)), Cause::WouldBlock);
     to.send(b"x").unwrap();
     assert_eq!(from.receive(1).unwrap().unwrap().data, "x");
+}
+
+fn on_tokio_no_byte_is_lost_or_repeated_while_bytes_flow() {
+    flowing(&role("tokio_relay"), 100);
+}
+
+fn on_tokio_it_moves_while_blocked_in_a_read_or_a_write() {
+    blocked(&role("tokio_relay"));
+}
+
+fn on_tokio_a_move_is_refused_if_declined_or_a_stream_would_stay_behind() {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    let (mut from, to) = node.pipe().unwrap();
+    let id = node.spawn(&role("forgetful"), vec![to.into()], None).unwrap();
+    for phrase in ["declined to move", "not in its saved state"] {
+        from.read_exact(&mut [0]).unwrap();
+        rig.refuses(id, phrase);
+    }
+    assert_eq!(io::read_to_string(from).unwrap(), "2");
+}
+
+fn a_node_is_joined_by_its_name() {
+    let (rig, mut command) = (Rig::start(), role("by name"));
+    command.env("DRIFTLINE_DIR", rig.0.dir()).env("DRIFTLINE_SOCKET", rig.socket(0));
+    assert_eq!(command.output().unwrap().stdout, b"n2\n");
 }

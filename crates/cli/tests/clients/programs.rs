@@ -4,7 +4,7 @@ use std::io::{self, Read};
 use std::ops::ControlFlow;
 use std::{env, fs, process, thread};
 
-use driftline_client::{Direction, Listener, Movable, Node, Stream};
+use driftline_client::{Direction, Listener, Movable, Node, Stream, asynchronous};
 use serde::{Deserialize, Serialize};
 
 pub fn run(role: &str) -> io::Result<()> {
@@ -12,6 +12,11 @@ pub fn run(role: &str) -> io::Result<()> {
         "relay" => driftline_client::run::<Relay>(),
         "server" => driftline_client::run::<Server>(),
         "large writer" => driftline_client::run::<LargeWriter>(),
+        "forgetful" => forgetful(),
+        "by name" => {
+            println!("{}", Node::connect_named("n2")?.name());
+            Ok(())
+        }
         "lingerer" => {
             let words = Node::connect()?.open_fifo("last words", Direction::Write)?;
             words.send(b"saved")?;
@@ -22,6 +27,20 @@ pub fn run(role: &str) -> io::Result<()> {
         }
         _ => panic!("no such role: {role}"),
     }
+}
+
+/// Says on its stream how many requests to move it has seen. It declines the first, and answers the
+/// second with a state that lacks the stream.
+#[tokio::main(flavor = "current_thread")]
+async fn forgetful() -> io::Result<()> {
+    let (node, _) = asynchronous::Node::connect_movable::<()>().await?;
+    let to = asynchronous::Stream::from(node.inherited().remove(0));
+    to.send("0").await?;
+    drop(node.move_requested().await);
+    to.send("1").await?;
+    node.move_requested().await.hand_over(&());
+    to.send("2").await?;
+    Ok(node.exit().await?)
 }
 
 /// Copies its input to its output in records, and at the end says how many bytes that was. The file

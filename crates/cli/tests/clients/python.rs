@@ -11,6 +11,8 @@ use crate::{examples, moves};
 
 crate::tests! {
     its_own_tests,
+    select_asyncio_ssl_and_subprocess_take_its_streams,
+    cpythons_tests_of_sockets,
     its_numbers_are_the_protocols,
     shout,
     redis_counter,
@@ -40,6 +42,14 @@ fn python(script: &str) -> Command {
 
 fn its_own_tests() {
     Rig::start().run(0, &mut python("tests/test_streams.py")).finish();
+}
+
+fn select_asyncio_ssl_and_subprocess_take_its_streams() {
+    Rig::start().run(0, &mut python("tests/test_fileno.py")).finish();
+}
+
+fn cpythons_tests_of_sockets() {
+    Rig::start().run(0, &mut python("tests/test_cpython.py")).finish();
 }
 
 fn its_numbers_are_the_protocols() {

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 
 use super::{Listener, Stream};
 use crate::endpoint::values;
-use crate::greeting::{Greeting, describe};
+use crate::greeting::{Greeting, Which, describe};
 use crate::session::{Mode, Session};
 use crate::{Direction, Endpoint, Error, Framing, Interest, ProcessId, Result};
 
@@ -26,12 +26,17 @@ impl Node {
     /// Joins the node that started this program; or else the one at `$DRIFTLINE_SOCKET`; or else
     /// `$DRIFTLINE_NODE`, by default the first, of the cluster in `$DRIFTLINE_DIR`.
     pub async fn connect() -> Result<Self> {
-        Self::greet(None).await
+        Self::greet(Which::Default).await
+    }
+
+    /// Joins the node of this machine that has this name, in the cluster that `connect` would look in.
+    pub async fn connect_named(name: &str) -> Result<Self> {
+        Self::greet(Which::Named(name.into())).await
     }
 
     /// `socket` is a node's socket for clients: `sockets/NAME.clients` in its directory.
     pub async fn connect_at(socket: impl AsRef<Path>) -> Result<Self> {
-        Self::greet(Some(socket.as_ref())).await
+        Self::greet(Which::At(socket.as_ref().into())).await
     }
 
     /// As `driftline ps` and `driftline move` know this process.
@@ -185,9 +190,9 @@ impl Node {
         self.0.exit().await
     }
 
-    async fn greet(socket: Option<&Path>) -> Result<Self> {
-        let (runtime, socket) = (Handle::current(), socket.map(Path::to_owned));
-        let greeting = runtime.spawn_blocking(move || Greeting::exchange(socket.as_deref(), false));
+    async fn greet(which: Which) -> Result<Self> {
+        let runtime = Handle::current();
+        let greeting = runtime.spawn_blocking(move || Greeting::exchange(&which, false));
         let greeting =
             greeting.await.map_err(|it| Error::new(Cause::Disconnected, it.to_string()))?;
         Session::open(greeting?, Mode::Tokio(runtime)).map(Self)

@@ -4,7 +4,7 @@
 //! A reply that takes something from a stream goes to the descriptor's lane and not to the caller.
 //! So a caller can go away at any moment, and the next one finds what it would have had.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
@@ -28,6 +28,9 @@ pub(crate) struct Books {
     /// Replies that wait for their callers.
     replies: BTreeMap<u64, Result<Reply>>,
     lanes: BTreeMap<u64, Lane>,
+    /// Under tokio, the descriptors that the program has been given and that are not closed yet.
+    #[serde(skip)]
+    pub held: BTreeSet<u64>,
     #[serde(skip)]
     wakers: BTreeMap<u64, Waker>,
     /// Why there is no node any more.
@@ -243,6 +246,7 @@ impl Books {
 
     /// The descriptor is no longer this process's.
     pub fn strike(&mut self, descriptor: u64) {
+        self.held.remove(&descriptor);
         let Some(lane) = self.lanes.remove(&descriptor) else { return };
         for (at, asked) in lane.slots.into_iter().enumerate() {
             if let Some(Asked::Answered(reply)) = asked {
@@ -254,6 +258,12 @@ impl Books {
     /// The descriptors that it would be a lie to close in good order yet.
     pub fn unsettled(&self) -> impl Iterator<Item = u64> {
         self.lanes.iter().filter(|(_, it)| it.doomed || !it.ahead.is_empty()).map(|(&at, _)| at)
+    }
+
+    /// Whether a task awaits the reply to a call that no later task could take up.
+    pub fn has_callers(&self) -> bool {
+        !self.replies.is_empty()
+            || self.pending.values().any(|it| matches!(it, Purpose::Caller { .. }))
     }
 
     pub fn has_writes_ahead(&self, descriptor: u64) -> bool {

@@ -142,6 +142,15 @@ impl Link {
         state
     }
 
+    /// As `turn`, but no other thread or task can use the link meanwhile.
+    pub fn turn_alone(&self, state: &mut State) {
+        let mut flags = PollFlags::IN;
+        flags.set(PollFlags::OUT, state.has_unsent());
+        poll(&mut [PollFd::new(&self.socket, flags)], None).ok();
+        self.receive(state);
+        self.send(state);
+    }
+
     fn sleep<'a>(&self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
         state.sleepers += 1;
         let mut state = self.changed.wait(state).unwrap_or_else(PoisonError::into_inner);

@@ -31,6 +31,8 @@ pub(super) struct State {
     pub sleepers: usize,
     /// The task that sends what does not fit at once.
     pub pump: Option<Waker>,
+    /// The task that waits for a move to be requested.
+    pub mover: Option<Waker>,
     pub journal: Option<Journal>,
     pub stage: Stage,
 }
@@ -110,7 +112,10 @@ impl State {
 
     fn on_frame(&mut self, frame: Frame) {
         match (frame.kind, &frame.numbers[..]) {
-            (Kind::Freeze, &[freeze, bytes_max]) => self.stage = Stage::Asked { freeze, bytes_max },
+            (Kind::Freeze, &[freeze, bytes_max]) => {
+                self.stage = Stage::Asked { freeze, bytes_max };
+                self.mover.take().into_iter().for_each(Waker::wake);
+            }
             (Kind::Run, _) => self.stage = Stage::Running,
             (Kind::Departed, _) => self.stage = Stage::Departed,
             (Kind::Goodbye, _) => {

@@ -2,21 +2,26 @@
 //! can get back to where it was, before the source lets it go.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::process;
 use std::rc::Rc;
+use std::sync::MutexGuard;
 use std::sync::atomic::Ordering;
+use std::task::{Poll, Waker};
 
 use bytes::Bytes;
 use driftline_local::{Cause, Kind};
 
-use super::Session;
 use super::books::Books;
 use super::journal::{Journal, Turn};
-use super::link::Stage;
+use super::link::{Stage, State};
+use super::{Mode, Session};
 use crate::{Error, Result};
 
+/// An error is the reason for refusing the move.
+type Saved<T> = std::result::Result<T, String>;
 /// Gives the program's state as its step began: none if it is still starting.
-pub(crate) type Saver = Rc<dyn Fn() -> std::result::Result<Option<Bytes>, String>>;
+pub(crate) type Saver = Rc<dyn Fn() -> Saved<Option<Bytes>>>;
 
 const DIVERGED: &str = "its step did not repeat the calls that it had made; a step's calls must \
                         depend only on the program's state and on their own results";
@@ -39,9 +44,7 @@ impl Session {
         let Some(state) = state else { return Ok(None) };
         ours.stage = Stage::Held;
         let ((books, journal, started), program): ((Books, Journal, bool), _) =
-            postcard::take_from_bytes(state).map_err(|error| {
-                Error::new(Cause::Invalid, format!("another version saved its state ({error})"))
-            })?;
+            postcard::take_from_bytes(state).map_err(other_version)?;
         (ours.books, ours.journal) = (books, Some(journal));
         if started {
             self.inherited.store(0, Ordering::Relaxed);
@@ -126,28 +129,81 @@ impl Session {
         }
     }
 
-    fn pack(&self, program: Option<Bytes>, max: u64) -> std::result::Result<[Bytes; 2], String> {
+    /// Under tokio. Returns the program's part of the state that it arrived with.
+    pub fn restore_books(&self, state: &Bytes) -> Result<Bytes> {
+        let mut ours = self.link.lock();
+        ours.stage = Stage::Held;
+        let (books, program) = postcard::take_from_bytes(state).map_err(other_version)?;
+        ours.books = books;
+        self.inherited.store(0, Ordering::Relaxed);
+        Ok(state.slice_ref(program))
+    }
+
+    /// Under tokio. Gives the number of the freeze that the node waits to have answered.
+    pub fn poll_freeze(&self, waker: &Waker) -> Poll<u64> {
+        let mut state = self.link.lock();
+        if let Stage::Asked { freeze, .. } = state.stage {
+            return Poll::Ready(freeze);
+        }
+        state.mover = Some(waker.clone());
+        Poll::Pending
+    }
+
+    /// Under tokio. `saved` is the program's state, with the descriptors that are in it.
+    pub fn answer_from_tasks(&self, freeze: u64, saved: Saved<(Bytes, BTreeSet<u64>)>) {
+        let state = self.link.lock();
+        let Stage::Asked { freeze: asked, bytes_max } = state.stage else { return };
+        if asked != freeze {
+            return;
+        }
+        let packed = saved.and_then(|(program, descriptors)| {
+            // On the target nothing would ever read, write or close such an endpoint.
+            if !state.books.held.is_subset(&descriptors)
+                || self.inherited.load(Ordering::Relaxed) > 0
+            {
+                return Err("it has a stream or a listener that is not in its saved state".into());
+            } else if state.books.has_callers() {
+                return Err("one of its tasks is still waiting in a call".into());
+            }
+            let ours = postcard::to_stdvec(&state.books).map_err(|error| error.to_string())?;
+            within([ours.into(), program], bytes_max)
+        });
+        match packed {
+            Ok(parts) => self.hold_locked(state, Kind::State, &[freeze], &parts),
+            Err(reason) => self.hold_locked(state, Kind::NotSaved, &[freeze], &[reason.into()]),
+        }
+    }
+
+    fn pack(&self, program: Option<Bytes>, max: u64) -> Saved<[Bytes; 2]> {
         let state = self.link.lock();
         let journal = state.journal.as_ref().ok_or("it is not movable")?;
         journal.check_size()?;
         let ours = postcard::to_stdvec(&(&state.books, journal, program.is_some()));
         let parts = [ours.map_err(|error| error.to_string())?.into(), program.unwrap_or_default()];
-        match parts.iter().map(Bytes::len).sum::<usize>() as u64 {
-            size if size > max => {
-                Err(format!("its state has {size} bytes, and the node takes {max}"))
-            }
-            _ => Ok(parts),
-        }
+        within(parts, max)
     }
 
     /// Gives the node its answer, and returns only if the process is to go on here.
     fn hold(&self, kind: Kind, numbers: &[u64], data: &[Bytes]) {
-        let mut state = self.link.lock();
+        self.hold_locked(self.link.lock(), kind, numbers, data);
+    }
+
+    fn hold_locked<'a>(
+        &'a self,
+        mut state: MutexGuard<'a, State>,
+        kind: Kind,
+        numbers: &[u64],
+        data: &[Bytes],
+    ) {
         state.stage = Stage::Held;
         state.books.outgoing.push(kind, numbers, data);
         self.link.send(&mut state);
         while state.stage == Stage::Held && state.books.gone.is_none() {
-            state = self.link.turn(state, false, None);
+            match self.mode {
+                // Other tasks may still run, and must not take what the saved state also has.
+                Mode::Tokio(_) => self.link.turn_alone(&mut state),
+                Mode::Blocking | Mode::Movable => state = self.link.turn(state, false, None),
+            }
         }
         // A copy that was never let run must not act, not even on an error.
         if state.stage == Stage::Departed || (state.stage == Stage::Held && kind == Kind::Restored)
@@ -167,4 +223,15 @@ impl Session {
     fn is_arriving(&self) -> bool {
         self.link.lock().stage == Stage::Held
     }
+}
+
+fn within(parts: [Bytes; 2], max: u64) -> Saved<[Bytes; 2]> {
+    match parts.iter().map(Bytes::len).sum::<usize>() as u64 {
+        size if size > max => Err(format!("its state has {size} bytes, and the node takes {max}")),
+        _ => Ok(parts),
+    }
+}
+
+fn other_version(error: postcard::Error) -> Error {
+    Error::new(Cause::Invalid, format!("another version saved its state ({error})"))
 }

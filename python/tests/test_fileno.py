@@ -1,0 +1,195 @@
+"""Streams in the hands of select, asyncio, ssl and subprocess. It needs what test_streams.py does."""
+
+import asyncio
+import os
+import select
+import signal
+import socket
+import socketserver
+import ssl
+import subprocess
+import sys
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from test import test_ssl
+
+import driftline
+
+DATA = os.urandom(3 << 20)
+
+
+def is_readable(endpoint, seconds=30):
+    return select.select([endpoint], [], [], seconds)[0] == [endpoint]
+
+
+class Fileno(unittest.TestCase):
+    def setUp(self):
+        self.near, self.far = driftline.connect(name="n0"), driftline.connect(name="n1")
+        self.pool = ThreadPoolExecutor()
+        for clean_up in self.pool.shutdown, self.near.abort, self.far.abort:
+            self.addCleanup(clean_up)
+
+    def connected(self, messages=False):
+        with self.far.listen(self.id(), messages=messages) as listener:
+            accepted = self.pool.submit(listener.accept)
+            return self.near.connect(self.id()), accepted.result()[0]
+
+    def test_a_node_is_found_by_its_name(self):
+        self.assertEqual((self.near.name, self.far.name), ("n0", "n1"))
+        with self.assertRaisesRegex(OSError, "nowhere"):
+            driftline.connect(name="nowhere")
+
+    def test_select_tells_of_bytes_and_of_the_end(self):
+        near, far = self.connected()
+        far.write(b"read ahead\nabc")
+        self.assertEqual(near.readline(), b"read ahead\n")
+        for expected in b"ab", b"c":
+            self.assertTrue(is_readable(near))
+            self.assertEqual(near.recv(2), expected)
+        self.assertFalse(is_readable(near, 0.1))
+        far.close()
+        self.assertTrue(is_readable(near))
+        self.assertEqual(near.recv(1), b"")
+
+    def test_messages_stay_whole_and_bring_their_streams(self):
+        near, far = self.connected(messages=True)
+        reader, writer = self.far.pipe()
+        near.fileno()
+        for message in b"one", DATA[:300_000]:
+            far.send(message)
+        far.send(b"three", passing=[writer])
+        self.assertEqual([near.receive()[0] for _ in range(2)], [b"one", DATA[:300_000]])
+        data, (passed,) = near.receive()
+        passed.write(data)
+        self.assertEqual(reader.recv(9), b"three")
+
+        near.setblocking(False)
+        messages = [b"%d" % number for number in range(50)]
+        for message in messages:
+            near.send(message)
+        self.assertEqual([far.receive()[0] for _ in messages], messages)
+
+    def test_a_blocking_write_is_still_saved_when_it_returns(self):
+        near, far = self.connected()
+        os.write(near.fileno(), b"first ")
+        near.write(b"second")
+        self.near.abort()
+        self.assertEqual(far.read(12), b"first second")
+        self.assertRaises(driftline.WriterLost, far.recv, 1)
+
+    def test_a_loss_is_no_clean_end_however_the_stream_is_read(self):
+        for way in "own", "kernel", "kernel after shutdown":
+            with self.subTest(way):
+                near, far = self.near.socketpair()
+                descriptor = near.fileno()
+                if "shutdown" in way:
+                    near.shutdown(socket.SHUT_WR)
+                    self.assertEqual(far.recv(1), b"")
+                read = near.recv if way == "own" else lambda size: os.read(descriptor, size)
+                far.write(b"half")
+                far.abort()
+                self.assertEqual(read(9), b"half")
+                self.assertRaises(ConnectionResetError, read, 9)
+
+    def test_a_write_that_was_not_saved_fails_the_flush(self):
+        reader, writer = self.near.pipe()
+        reader.close()
+        os.write(writer.fileno(), b"unread")
+        self.assertRaises(BrokenPipeError, writer.flush)
+        self.assertRaises(BrokenPipeError, writer.close)
+
+    def test_a_child_reads_and_writes_streams(self):
+        (source, feed), (result, sink) = self.near.pipe(), self.near.pipe()
+        with source, sink:
+            child = subprocess.Popen(["cat"], stdin=source, stdout=sink)
+        self.pool.submit(lambda: (feed.write(DATA), feed.close()))
+        self.assertTrue(result.read() == DATA)
+        self.assertEqual(child.wait(), 0)
+
+    def test_a_child_gets_a_broken_pipe(self):
+        reader, writer = self.near.pipe()
+        child = subprocess.Popen(["yes"], stdout=writer, stderr=subprocess.DEVNULL)
+        self.assertEqual(reader.read(2), b"y\n")
+        reader.close()
+        # A socket raises no SIGPIPE in a write that was already waiting.
+        self.assertIn(child.wait(30), (-signal.SIGPIPE, 1))
+
+    def test_what_is_unsaved_at_exit_is_saved_and_what_is_unfinished_is_lost(self):
+        program = """if True:
+            import driftline, subprocess, sys
+            fifo = driftline.connect().open(sys.argv[1], "w")
+            subprocess.run(["seq", "9999"], stdout=fifo)
+            if sys.argv[1] == "unfinished":
+                subprocess.Popen(["sleep", "2"], stdout=fifo)
+        """
+        numbers = b"".join(b"%d\n" % number for number in range(1, 10_000))
+        for name in "finished", "unfinished":
+            fifo = self.far.open(name)
+            subprocess.run([sys.executable, "-c", program, name], check=True)
+            self.assertTrue(fifo.read(len(numbers)) == numbers)
+            if name == "finished":
+                self.assertEqual(fifo.recv(1), b"")
+            else:
+                self.assertRaises(driftline.WriterLost, fifo.recv, 1)
+
+    def test_tls_runs_over_streams(self):
+        client_context, server_context, name = test_ssl.testing_context()
+        near, far = self.connected()
+
+        def echo():
+            with server_context.wrap_socket(far, server_side=True) as server:
+                server.sendall(server.makefile("rb").read(len(DATA)))
+
+        echoed = self.pool.submit(echo)
+        with client_context.wrap_socket(near, server_hostname=name) as client:
+            client.sendall(DATA)
+            self.assertTrue(client.makefile("rb").read() == DATA)
+        echoed.result()
+
+    def test_asyncio_serves_and_connects_with_and_without_tls(self):
+        client_context, server_context, name = test_ssl.testing_context()
+
+        async def echo(reader, writer):
+            writer.write(await reader.readexactly(len(DATA)))
+            await writer.drain()
+            writer.close()
+
+        async def ask(listener, **tls):
+            stream = await asyncio.to_thread(self.near.connect, listener)
+            reader, writer = await asyncio.open_connection(sock=stream, **tls)
+            writer.write(DATA)
+            self.assertTrue(await reader.read() == DATA)
+            writer.close()
+
+        async def both():
+            plain, secure = self.far.listen("plain"), self.far.listen("secure")
+            async with (
+                await asyncio.start_server(echo, sock=plain),
+                await asyncio.start_server(echo, sock=secure, ssl=server_context),
+            ):
+                tls = {"ssl": client_context, "server_hostname": name}
+                await asyncio.gather(ask("plain"), ask("plain"), ask("secure", **tls))
+
+        asyncio.run(asyncio.wait_for(both(), 60))
+
+    def test_socketserver_serves_a_listener(self):
+        class Shout(socketserver.StreamRequestHandler):
+            def handle(self):
+                self.wfile.write(self.rfile.readline().upper())
+
+        server = socketserver.ThreadingTCPServer("", Shout, bind_and_activate=False)
+        server.socket.close()
+        server.socket = self.far.listen("shout")
+        self.assertFalse(is_readable(server.socket, 0.1))
+        threading.Thread(target=server.serve_forever).start()
+        with server:
+            for word in b"one\n", b"two\n":
+                with self.near.connect("shout") as stream:
+                    stream.write(word)
+                    self.assertEqual(stream.read(), word.upper())
+            server.shutdown()
+
+
+if __name__ == "__main__":
+    unittest.main()
