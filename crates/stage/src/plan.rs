@@ -118,6 +118,11 @@ pub enum Report {
         number: i32,
         bytes: u32,
     },
+    /// The program spends much of its time waiting for writes like these to be saved.
+    SlowWrites {
+        bytes_each: u64,
+        wait_each: Duration,
+    },
     /// Bytes may be missing, in the way that this says.
     Loss(String),
     /// The program could not be run. Like `Exited`, it is the last.

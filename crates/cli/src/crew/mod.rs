@@ -63,6 +63,7 @@ pub struct Crew {
     churn: Churn,
     /// Each reason for refusing a move is told once.
     refusals: BTreeSet<String>,
+    has_told_of_slow_writes: bool,
     post: Sender<Event>,
     events: Receiver<Event>,
     /// Events that came while this command had no node.
@@ -117,7 +118,18 @@ impl Crew {
         let (post, events) = mpsc::channel();
         let (members, refusals, churn) = (Vec::new(), BTreeSet::new(), Churn::new(options.churn));
         let backlog = VecDeque::new();
-        Ok(Self { home, options, noun, members, churn, refusals, post, events, backlog })
+        Ok(Self {
+            home,
+            options,
+            noun,
+            members,
+            churn,
+            refusals,
+            has_told_of_slow_writes: false,
+            post,
+            events,
+            backlog,
+        })
     }
 
     pub fn node(&self) -> &Node {
@@ -308,6 +320,17 @@ impl Crew {
             }
             Ok(Some(Report::Wants { number, bytes })) => {
                 return Some(News::Wants { member: index, number, bytes });
+            }
+            Ok(Some(Report::SlowWrites { bytes_each, wait_each })) => {
+                if !std::mem::replace(&mut self.has_told_of_slow_writes, true) {
+                    output::warning(format_args!(
+                        "{who} spends much of its time waiting for small writes to be saved, \
+                         {wait_each:.0?} for each {bytes_each} bytes. Have it write larger \
+                         blocks; or let its writes return before they are saved, with `{{ COMMAND | cat; }}` \
+                         for this stage or --buffered-writes for all"
+                    ));
+                }
+                return None;
             }
             Ok(Some(Report::Loss(how))) => {
                 complain(format!("{who} on {at}: {how}"));

@@ -141,3 +141,14 @@ fn a_cluster_that_is_down_is_said_to_be() {
     sandbox.fails("run true", 125, &["driftline up"]);
     sandbox.fails("serve --listen 127.0.0.1:0 -- cat", 1, &["driftline up"]);
 }
+
+#[test]
+fn the_user_is_told_once_of_stages_that_wait_mostly_for_small_writes() {
+    let rig = Rig::new();
+    let job = rig.start("", "dd if=/dev/zero bs=7 | dd bs=7 | cat >/dev/null");
+    job.await_said(&["waiting for small writes", "for each 7 bytes", "--buffered-writes"], 1);
+    // Long enough for each stage to report again.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    job.signal(Signal::TERM);
+    assert_eq!(job.finish().stderr.matches("small writes").count(), 1);
+}

@@ -128,6 +128,14 @@ impl Input {
         Ok(())
     }
 
+    /// Waking the pipe's thread takes a while, so it is put off until the node has sent the receipt for
+    /// which the writer waits.
+    pub fn feed_pipe(&mut self) {
+        if let (Some(End::Pipe(pipe)), false) = (&mut self.end, self.unfed.is_empty()) {
+            pipe.begin(Errand::Write(self.unfed.clone()));
+        }
+    }
+
     fn fill_pipe(&mut self, turn: &mut Turn) -> io::Result<()> {
         let Some(End::Pipe(pipe)) = &mut self.end else { return Ok(()) };
         match pipe.outcome() {
@@ -139,8 +147,8 @@ impl Input {
         if turn.frozen {
             return Ok(());
         }
-        if let (Some(End::Pipe(pipe)), false) = (&mut self.end, self.unfed.is_empty()) {
-            pipe.begin(Errand::Write(self.unfed.clone()));
+        if !self.unfed.is_empty() {
+            turn.cx.flush_later();
         } else if self.ended {
             self.end = None;
             turn.leash.send(&ToWarden::EndInput, &[])?;

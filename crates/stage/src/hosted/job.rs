@@ -48,6 +48,9 @@ pub(super) struct Job {
     /// The warden has yet to hear that the pipes are left alone for that dump.
     #[serde(skip)]
     owes_still: bool,
+    /// The warden or a FUSE file may have something to say.
+    #[serde(skip)]
+    has_news: bool,
 }
 
 /// The warden has done its part of a move.
@@ -81,6 +84,7 @@ impl Job {
             warden: Arc::default(),
             dumps: 0,
             owes_still: false,
+            has_news: false,
         }
     }
 
@@ -165,6 +169,14 @@ impl Job {
         })
     }
 
+    pub fn expect_news(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn feed_pipes(&mut self) {
+        self.inputs.iter_mut().for_each(Input::feed_pipe);
+    }
+
     /// Does whatever can be done now. After a failure the job is of no more use.
     pub fn pump(
         &mut self,
@@ -173,9 +185,10 @@ impl Job {
         frozen: bool,
         may_call: bool,
     ) -> io::Result<Option<Progress>> {
-        let progress = self.hear_warden(cx)?;
+        let has_news = std::mem::take(&mut self.has_news);
+        let progress = if has_news { self.hear_warden(cx)? } else { None };
         let Some(leash) = &self.leash else { return Ok(progress) };
-        let mut turn = Turn { cx, leash, line, frozen, may_call };
+        let mut turn = Turn { cx, leash, line, frozen, may_call, has_news };
         self.inputs.iter_mut().try_for_each(|input| input.pump(&mut turn))?;
         let (standard, inherited) = self.outputs.split_at_mut(2);
         standard.iter_mut().try_for_each(|output| output.pump(&mut turn))?;

@@ -9,6 +9,7 @@ mod job;
 mod line;
 mod output;
 mod pipe;
+mod slow_writes;
 mod turn;
 mod watch;
 
@@ -114,6 +115,12 @@ impl Stage {
     }
 
     fn pump(&mut self, cx: &mut Context) {
+        self.job().into_iter().for_each(Job::expect_news);
+        self.pump_without_news(cx);
+    }
+
+    /// Reads none of the job's descriptors, which would cost each small write four system calls.
+    fn pump_without_news(&mut self, cx: &mut Context) {
         let frozen = self.frozen_at.is_some();
         let may_call = !frozen && !self.resting;
         let Self { work, line, .. } = self;
@@ -245,7 +252,13 @@ impl Program for Stage {
             }
             Work::Accepting(_) | Work::Over => {}
         }
-        self.pump(cx);
+        self.pump_without_news(cx);
+    }
+
+    fn flush(&mut self, _: &mut Context) {
+        if self.frozen_at.is_none() {
+            self.job().into_iter().for_each(Job::feed_pipes);
+        }
     }
 
     fn ready(&mut self, cx: &mut Context) {

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fuse::{Caller, Event};
 use super::pipe::{Errand, Outcome};
+use super::slow_writes::SlowWrites;
 use super::turn::{CHUNK_BYTES, End, Turn};
 use super::watch::Watch;
 use crate::leash::{Cause, Remedy};
@@ -48,6 +49,8 @@ pub(super) struct Output {
     is_full: bool,
     room: Watch,
     #[serde(skip)]
+    slow_writes: SlowWrites,
+    #[serde(skip)]
     pub end: Option<End>,
     /// The program has closed it, or it is a broken kernel pipe.
     closed: bool,
@@ -76,6 +79,7 @@ enum Progress {
 #[derive(Clone, Copy)]
 struct Waiter {
     caller: Caller,
+    since: Instant,
     interrupted: bool,
 }
 
@@ -94,6 +98,7 @@ impl Output {
             reader: Watch::default(),
             is_full: false,
             room: Watch::default(),
+            slow_writes: SlowWrites::default(),
             end: None,
             closed: false,
             is_cut_off: false,
@@ -243,12 +248,15 @@ impl Output {
     }
 
     /// Says whether the write is still to be kept.
-    fn advance(&self, turn: &mut Turn, write: &mut Write) -> io::Result<bool> {
+    fn advance(&mut self, turn: &mut Turn, write: &mut Write) -> io::Result<bool> {
         let cause = match (write.progress, write.waiter) {
             (Progress::Saved, Some(waiter)) => {
                 if let Some(End::Fuse(fuse)) = &self.end {
                     fuse.written(waiter.caller.request, write.data.len());
                 }
+                let report =
+                    self.slow_writes.on_saved(waiter.since, Instant::now(), write.data.len());
+                report.into_iter().for_each(|report| turn.line.tell(report));
                 return Ok(false);
             }
             (Progress::Saved, None) => return Ok(write.thread != 0),
@@ -311,7 +319,7 @@ impl Output {
 }
 
 fn adopt_or_add(writes: &mut Vec<Write>, caller: Caller, data: Bytes) {
-    let waiter = Some(Waiter { caller, interrupted: false });
+    let waiter = Some(Waiter { caller, since: Instant::now(), interrupted: false });
     // A signal's handler may write something else first. A `splice` may have found more to write.
     let is_repeated = |it: &&mut Write| {
         it.waiter.is_none() && it.thread == caller.thread && data.starts_with(&it.data)

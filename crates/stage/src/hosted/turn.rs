@@ -30,12 +30,14 @@ pub(super) struct Turn<'a, 'b> {
     pub frozen: bool,
     /// False while frozen, and for a moment after the node said that it is overloaded.
     pub may_call: bool,
+    /// False if only a call has completed, so that no FUSE file has a new request.
+    pub has_news: bool,
 }
 
 impl Turn<'_, '_> {
     pub fn events(&mut self, fuse: &mut Fuse) -> io::Result<Vec<Event>> {
         let mut events = Vec::new();
-        while !matches!(events.last(), Some(Event::Closed)) {
+        while self.has_news && !matches!(events.last(), Some(Event::Closed)) {
             if events.len() == EVENTS_MAX {
                 self.cx.set_timer(AGAIN, Instant::now());
                 break;

@@ -54,7 +54,9 @@ pub fn exit(status: Result<u8>) -> ! {
 
 impl Pipeline {
     pub fn run(self, dir: &ClusterDir) -> Result<u8> {
-        let Self { stages, environment, stdin, stdout_fifo, options } = self;
+        let Self { stages, mut environment, stdin, stdout_fifo, options } = self;
+        // A stage has a TMPDIR of its own, in which a command of ours would look for the cluster.
+        environment.push(("DRIFTLINE_DIR".into(), std::path::absolute(dir.path())?.into()));
         let (mut names, is_buffered) = (dir.names(), options.buffered_writes);
         names.shuffle(&mut rand::rng());
         let mut crew = Crew::join(dir, &names, "stage", options)?;
