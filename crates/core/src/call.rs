@@ -249,7 +249,7 @@ pub enum MoveRefusal {
     TargetFull { free: u64, held: u64 },
     #[error("its user would be over the target's quota of streams or of memory")]
     OverQuota,
-    #[error("the target is suspected of having failed, or is lost")]
+    #[error("the target has failed, or is suspected of having failed")]
     TargetSilent,
     #[error("the target cannot reach node {0}, which shares a stream with the process")]
     PeerUnreachable(NodeId),
