@@ -68,7 +68,8 @@ pub(crate) const ADVICE_PROBES: Ration = Ration { per_second: 40, burst: 100 };
 pub(crate) const NOTICES: Ration = Ration { per_second: 40, burst: 40 };
 pub(crate) const ROUNDS: Ration = Ration { per_second: 10, burst: 40 };
 pub(crate) const FORWARDS: Ration = Ration { per_second: 100, burst: 100 };
-/// While the main loop lags, what can wait costs this many times as much.
+/// While the main loop lags, what can wait costs this many times as much, and sweeps are this many
+/// times further apart.
 pub(crate) const LAGGING_MARKUP: u32 = 4;
 
 // Links.

@@ -292,7 +292,11 @@ impl Mesh {
         change(peer, &self.evidence, &mut self.out);
         peer.refresh(&self.evidence);
         // Answers from a peer that is unsettled anyway must not each cost a sweep of all the others.
-        let earliest = if was_due && epoch == peer.epoch() { now + SWEEP } else { now };
+        let earliest = match (self.rations.are_short(now), was_due && epoch == peer.epoch()) {
+            (true, _) => now + SWEEP * LAGGING_MARKUP,
+            (false, true) => now + SWEEP,
+            (false, false) => now,
+        };
         self.next_sweep = self.next_sweep.min(peer.due(now, &self.evidence).max(earliest));
     }
 
@@ -309,7 +313,8 @@ impl Mesh {
             rounds.extend(peer.round_due(now).map(|rank| (rank, index)));
             next = next.min(peer.due(now, &self.evidence));
         }
-        self.next_sweep = next.max(now + SWEEP);
+        let markup = if self.rations.are_short(now) { LAGGING_MARKUP } else { 1 };
+        self.next_sweep = next.max(now + SWEEP * markup);
         direct.sort_unstable();
         for ((need, _), index) in direct {
             self.peers[index].ask(now, self.rations.take(now, need), &mut self.out);

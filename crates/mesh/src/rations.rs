@@ -41,6 +41,11 @@ impl Rations {
         }
     }
 
+    /// The main loop has lagged lately.
+    pub fn are_short(&self, now: Time) -> bool {
+        now.since(self.lagged) < PROBE
+    }
+
     /// Returns whether the ration allows one more, which it then counts.
     pub fn take(&mut self, now: Time, need: Need) -> bool {
         let (Ration { per_second, burst }, can_wait) = match need {
@@ -51,7 +56,7 @@ impl Rations {
             Need::Forward => (FORWARDS, false),
         };
         let price = Duration::from_secs(1) / per_second;
-        let markup = if can_wait && now.since(self.lagged) < PROBE { LAGGING_MARKUP } else { 1 };
+        let markup = if can_wait && self.are_short(now) { LAGGING_MARKUP } else { 1 };
         let spent = &mut self.spent[need as usize];
         let after = (*spent).max(now - price * burst) + price * markup;
         if after <= now {
