@@ -36,12 +36,17 @@ fn a_holder_that_reaches_only_the_arbiter_leaves_the_inbox_to_its_standby() {
 
 #[test]
 fn a_cut_between_holder_and_standby_leaves_the_inbox_with_the_holder() {
-    let mut s = Scenario::new(5);
-    let pipe = s.shared_pipe();
-    s.strike(Fault::cut(0, pipe.standby));
-    s.write(pipe.writer, 24).unwrap();
-    assert_eq!(s.read(pipe.at_holder, 64), Ok(24));
-    s.finish();
+    for has_way_round in [true, false] {
+        let mut s = Scenario::new(5);
+        let pipe = s.shared_pipe();
+        // The standby still hears another node, so it bids on time.
+        let spare = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+        let parted = division(&[pipe.standby, spare], 5);
+        s.strike(if has_way_round { Fault::cut(0, pipe.standby) } else { parted });
+        s.write(pipe.writer, 24).unwrap();
+        assert_eq!(s.read(pipe.at_holder, 64), Ok(24));
+        s.finish();
+    }
 }
 
 #[test]

@@ -24,7 +24,7 @@ fn waking_to_a_queue_puts_off_no_loss() {
     let limit = s.now() + PROMISED;
     s.run(SECOND);
     s.endure(Fault::Pause(1), 2 * SECOND);
-    s.run(SECOND / 10);
+    s.run_busy(1, SECOND / 10);
     assert_eq!(s.within(limit - s.now(), read), Err(CallError::WriterLost));
 }
 
@@ -36,7 +36,7 @@ fn a_busy_node_does_not_count_on_the_node_that_a_lost_writer_had_left() {
     s.stop_before(frames("commit"));
     s.strike(Fault::PowerLoss(2));
     s.run(SECOND);
-    s.run(PROMISED - SECOND);
+    s.run_busy(1, PROMISED - SECOND);
     assert_eq!(s.poll(read), Some(&Err(CallError::WriterLost)));
 }
 
@@ -56,11 +56,8 @@ fn a_move_that_stalls_does_not_keep_a_loss_from_its_process() {
             // Until the dead peer is suspected, the target waits for it and the move is refused.
             let is_stalled = !s.can_act(ends[mover].process);
             assert!(is_stalled || !(2_100 * MS..3_300 * MS).contains(&moment), "{frame} {moment}");
-            if !is_stalled {
-                s.within(limit - s.now(), loss).unwrap();
-                continue;
-            }
-            s.strike(Fault::PowerLoss(victim.unwrap_or(mover)));
+            // A source that still has the process would take it along.
+            s.strike(Fault::PowerLoss(victim.unwrap_or(if is_stalled { mover } else { 2 })));
             s.within(limit - s.now(), loss).unwrap();
         }
     }
@@ -96,16 +93,20 @@ fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
 
 #[test]
 fn a_sharer_that_has_just_moved_hears_of_a_lost_writer_in_time() {
-    let mut s = Scenario::new(6);
-    let pipe = s.shared_pipe();
-    let loss = s.watch_for_loss(pipe.elsewhere);
-    s.strike(Fault::PowerLoss(1));
-    let limit = s.now() + PROMISED;
-    s.run(3 * SECOND);
-    let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
-    assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
-    s.strike(Fault::cut(0, target));
-    s.within(limit - s.now(), loss).unwrap();
+    for has_way_round in [true, false] {
+        let mut s = Scenario::new(6);
+        let pipe = s.shared_pipe();
+        let loss = s.watch_for_loss(pipe.elsewhere);
+        s.strike(Fault::PowerLoss(1));
+        let limit = s.now() + PROMISED;
+        s.run(3 * SECOND);
+        let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+        assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
+        s.strike(if has_way_round { Fault::cut(0, target) } else { isolation(target, 6) });
+        // To a sharer that is cut off, its holder has failed, and that is limit D of the guarantees.
+        s.within(if has_way_round { limit - s.now() } else { PROMISED }, loss).unwrap();
+        s.finish();
+    }
 }
 
 #[test]
@@ -167,14 +168,18 @@ fn a_caller_that_its_worker_cannot_reach_keeps_another_waiting_only_until_it_is_
 fn a_caller_that_its_worker_reaches_only_by_a_detour_keeps_no_other_waiting() {
     let mut s = lossless(4);
     let worker = s.listen(0, 8);
-    let accepts = [(); 2].map(|()| s.start_accept(worker));
+    let accept = s.start_accept(worker);
     s.run(PROMPT);
     s.strike(Fault::cut(0, 1));
     let (_, first) = s.start_connect(1);
     s.run(PROMPT);
     let (_, second) = s.start_connect(2);
-    s.run(3 * SECOND);
-    assert!([first, second].iter().chain(&accepts).all(|&it| matches!(s.poll(it), Some(Ok(_)))));
+    let limit = s.now() + 3 * SECOND;
+    s.within(3 * SECOND, accept).unwrap();
+    let again = s.start_accept(worker);
+    [first, second, again]
+        .into_iter()
+        .for_each(|call| _ = s.within(limit - s.now(), call).unwrap());
     s.finish();
 }
 

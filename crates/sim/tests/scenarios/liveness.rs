@@ -109,7 +109,7 @@ fn attach_behind_a_queue() -> (Scenario, [End; 2], [CallId; 2]) {
     let (mut s, ends, losses) = idle_pipe();
     s.hold(frames("attach"));
     s.start_move(ends[0].process, 2);
-    s.run(8 * SECOND);
+    s.run_busy(1, 8 * SECOND);
     (s, ends, losses)
 }
 
@@ -128,7 +128,7 @@ fn a_seat_waits_for_an_attach_from_a_busy_stranger() {
     let (mut s, [writer, reader], losses) = idle_pipe();
     s.hold(frames("attach"));
     s.start_move(writer.process, 2);
-    s.run(8 * SECOND);
+    s.run_busy(2, 8 * SECOND);
     s.release_all();
     s.write(writer, 24).unwrap();
     assert_eq!(s.read(reader, 64), Ok(24));
@@ -140,7 +140,7 @@ fn a_busy_stranger_that_dies_is_reported_in_time() {
     let (mut s, ends, losses) = idle_pipe();
     s.hold(frames("attach"));
     s.start_move(ends[0].process, 2);
-    s.run(8 * SECOND);
+    s.run_busy(2, 8 * SECOND);
     s.strike(Fault::PowerLoss(2));
     assert_told(&mut s, &losses[1..]);
 }
@@ -208,7 +208,7 @@ fn move_that_crawls(mover: usize) -> (Scenario, [End; 2], [CallId; 2]) {
     s.strike(Fault::ArbiterMute);
     s.hold(frames("prepared"));
     s.start_move(ends[mover].process, 2);
-    s.run(7 * SECOND);
+    s.run_busy(mover, 7 * SECOND);
     (s, ends, losses)
 }
 
@@ -217,7 +217,7 @@ fn streams_wait_for_a_move_that_crawls() {
     for mover in [0, 1] {
         let (mut s, [writer, reader], losses) = move_that_crawls(mover);
         s.release_all();
-        s.run(2 * SECOND);
+        s.run_busy(mover, 2 * SECOND);
         s.write(writer, 24).unwrap();
         assert_eq!(s.read(reader, 64), Ok(24));
         assert!(losses.iter().all(|&loss| s.poll(loss).is_none()));
@@ -240,11 +240,11 @@ fn a_crawling_move_whose_target_dies_is_reported_in_time() {
     for (mover, restarts) in [(0, false), (1, false), (1, true)] {
         let (mut s, _, losses) = move_that_crawls(mover);
         let death = s.strike(Fault::Crash(2));
-        s.run(3 * SECOND);
+        s.run_busy(mover, 3 * SECOND);
         if restarts {
             s.heal(death);
         }
-        s.run(PROMISED - 3 * SECOND);
+        s.run_busy(mover, PROMISED - 3 * SECOND);
         assert!(s.poll(losses[1 - mover]).is_some(), "{mover} moved; restarts: {restarts}");
     }
 }
@@ -266,7 +266,7 @@ fn an_inbox_does_not_wait_on_a_busy_node_for_a_writer_that_it_has_never_heard() 
     s.hold(frames("left"));
     s.run(PROMPT);
     s.strike(Fault::Crash(2));
-    s.run(PROMISED);
+    s.run_busy(0, PROMISED);
     assert!(s.poll(loss).is_some());
 }
 

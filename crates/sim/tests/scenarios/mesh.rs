@@ -357,15 +357,15 @@ fn a_node_that_wakes_asks_before_it_gives_up() {
 fn a_node_is_not_lost_just_as_a_new_link_to_it_opens() {
     let lose = |heal_at: Micros| {
         let mut m = cluster(2);
-        m.watch(0, 1).unwrap();
+        m.watch(1, 0).unwrap();
         let cut = m.strike(Fault::cut(0, 1));
         run(&mut m, heal_at);
         m.heal(cut);
-        m.send(1, 0, 8).unwrap();
+        m.send(0, 1, 8).unwrap();
         run(&mut m, 10 * MS);
-        let has_flowed = m.waited(1, 0).is_none() && !has_lost(&m, 0, 1);
+        let has_flowed = m.waited(0, 1).is_none() && !has_lost(&m, 1, 0);
         run(&mut m, SECOND);
-        has_flowed && has_lost(&m, 0, 1)
+        has_flowed && has_lost(&m, 1, 0)
     };
     assert!(!(3_400..4_400).step_by(10).any(|millis| lose(millis * MS)));
 }

@@ -85,20 +85,22 @@ fn the_seal_of_a_move_that_was_called_off_cannot_be_used_again() {
 
 #[test]
 fn a_target_that_has_given_way_does_not_run_the_process_if_it_wins() {
-    let (mut s, _, reader) = reader_with_bytes();
-    let outage = s.strike(Fault::ArbiterDown);
-    prepared_unheard(&mut s, reader.process);
-    s.hold(frames("doubt"));
-    s.run(1500 * MS);
-    s.release_all();
-    s.stop_after(frames("yield"));
-    s.strike(Fault::cut(SOURCE, TARGET));
-    s.run(3 * SECOND);
-    s.heal(outage);
-    s.run(3 * SECOND);
-    assert_eq!(s.machine_of(reader.process), SOURCE);
-    assert_eq!(s.read(reader, 64), Ok(24));
-    s.finish();
+    for cut in [Fault::cut(SOURCE, TARGET), division(&[TARGET, 3], 4)] {
+        let (mut s, _, reader) = reader_with_bytes();
+        let outage = s.strike(Fault::ArbiterDown);
+        prepared_unheard(&mut s, reader.process);
+        s.hold(frames("doubt"));
+        s.run(1500 * MS);
+        s.release_all();
+        s.stop_after(frames("yield"));
+        s.strike(cut);
+        s.run(3 * SECOND);
+        s.heal(outage);
+        s.run(3 * SECOND);
+        assert_eq!(s.machine_of(reader.process), SOURCE);
+        assert_eq!(s.read(reader, 64), Ok(24));
+        s.finish();
+    }
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub trait Script {
     fn status(&mut self, end: End) -> Status;
     /// Strikes, lets `span` pass, and heals.
     fn endure(&mut self, fault: Fault, span: Micros);
+    /// Lets `span` pass while the machine's main loop keeps falling behind.
+    fn run_busy(&mut self, machine: Machine, span: Micros);
     /// The result of a call that must end within `span`.
     fn within(&mut self, span: Micros, call: CallId) -> Result<Reply, CallError>;
     fn assert_waits(&mut self, span: Micros, call: CallId);
@@ -127,6 +129,11 @@ impl Script for Scenario {
         let fault = self.strike(fault);
         self.run(span);
         self.heal(fault);
+    }
+
+    #[track_caller]
+    fn run_busy(&mut self, machine: Machine, span: Micros) {
+        self.endure(Fault::Starve(machine, 300 * MS), span);
     }
 
     #[track_caller]

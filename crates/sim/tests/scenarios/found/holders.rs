@@ -131,9 +131,9 @@ fn a_holder_that_hears_nobody_is_outbid_by_its_standby() {
 
 #[test]
 fn a_holder_outbids_the_standby_that_it_is_cut_from() {
-    for seed in 0..200 {
+    for (seed, has_way_round) in (0..200).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut s = Scenario::with(Setup { seed, ..Setup::plain(4) });
-        // Signs already flow, at the calm pace, when the standby is chosen.
+        // Links are already open when the standby is chosen.
         (1..4).for_each(|machine| _ = s.pipe(0, machine));
         s.run(seed * 7 * MS);
         let (writer, reader, elsewhere) = shared_at_home(&mut s);
@@ -141,7 +141,8 @@ fn a_holder_outbids_the_standby_that_it_is_cut_from() {
         s.move_to(elsewhere.process, standby);
         s.write(writer, 8).unwrap();
         s.run(seed % 5 * 50 * MS);
-        s.endure(Fault::cut(0, standby), PROMISED);
+        let parted = division(&[standby, s.other_than(&[0, standby])], 4);
+        s.endure(if has_way_round { Fault::cut(0, standby) } else { parted }, PROMISED);
         assert_eq!(s.read(reader, 64), Ok(8), "seed {seed}");
     }
 }
@@ -210,6 +211,7 @@ fn a_fifo_without_a_reader_follows_its_writer() {
     assert_eq!(s.move_to(writer.process, 1), MoveOutcome::Completed);
     s.run(LONG);
     s.endure(Fault::cut(0, 1), LONG);
+    s.endure(isolation(0, 4), LONG);
     assert_eq!(s.status(writer), Status::default());
     s.finish();
 }
@@ -320,6 +322,8 @@ fn a_drain_leaves_a_fifo_without_a_reader_beside_its_writer() {
         s.run(PROMPT);
         assert_eq!(s.move_to(writer.process, target), MoveOutcome::Completed);
         s.run(LONG);
+        assert_eq!(s.holder().0, target);
+        s.endure(isolation(cut_off, 4), LONG);
         assert_eq!(s.status(writer), Status::default());
     }
 }

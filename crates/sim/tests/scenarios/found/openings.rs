@@ -246,15 +246,16 @@ fn a_desk_that_missed_a_sharers_leaving_does_not_hide_the_names_next_listener() 
     s.start_accept(old);
     let (_, connect) = s.start_connect(1);
     s.result(connect).unwrap();
-    s.lose(frames("sign-out"));
-    s.lose(frames("wake-sharer"));
+    s.hold(frames("sign-out"));
+    s.hold(frames("wake-sharer"));
     s.close(old).unwrap();
     s.run(PROMPT);
-    s.release_and_reset();
     let new = s.listen(1, 8);
     s.start_accept(new);
     let (_, connect) = s.start_connect(1);
-    s.within(PROMISED, connect).unwrap();
+    s.run(PROMPT);
+    s.release_all();
+    s.within(PROMISED - PROMPT, connect).unwrap();
     s.finish();
 }
 
