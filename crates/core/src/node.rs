@@ -436,7 +436,7 @@ impl Node {
         let Self { cx, processes, moves, directory, .. } = self;
         let endpoints = &mut processes.endpoints;
         endpoints.references.sweep(cx);
-        endpoints.inboxes.sweep(cx, |reference| endpoints.references.address(reference));
+        endpoints.inboxes.sweep(cx, |reference| endpoints.references.hint(reference));
         if cx.former_roster.take_if(|(_, since)| cx.now.since(*since) >= NAME_DOUBT).is_some() {
             endpoints.listeners.on_roster(cx);
         }

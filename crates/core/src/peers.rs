@@ -82,8 +82,11 @@ impl Peers {
     /// A link to it is up. Just after a pause of this node, neither the frames that waited nor the
     /// mesh's silence say so.
     pub fn is_linked(&self, now: Time, node: NodeId) -> bool {
-        !self.has_just_woken(now)
-            && self.peers.get(&node).is_some_and(|peer| peer.heard.is_some() && !peer.suspected)
+        !self.has_just_woken(now) && self.is_answering(node)
+    }
+
+    pub fn is_answering(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.heard.is_some() && !peer.suspected)
     }
 
     pub fn has_just_lost_any(&self, now: Time) -> bool {

@@ -117,6 +117,9 @@ pub(crate) struct Opening {
     pub request: Request,
     pub stage: Stage,
     pub started: Time,
+    /// When it last asked a node for a seat.
+    #[serde(skip)]
+    pub asked: Option<Time>,
     /// The arbiter has failed to answer it, so the names there may be out of date.
     pub unanswered: bool,
     /// What a connection last found its name to stand for. Its next node may not be able to ask.

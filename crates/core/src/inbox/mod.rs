@@ -24,7 +24,7 @@ use self::footprint::Footprint;
 use self::holder::Holder;
 use self::keeping::Fate;
 use self::mirrors::{Legacy, Mirrors};
-use self::replication::{Member, Replication};
+use self::replication::{Health, Member, Replication};
 use self::turns::Turns;
 use crate::arbiter::{Answer, Question};
 use crate::call::Direction;
@@ -251,14 +251,14 @@ impl Inboxes {
         }
     }
 
-    /// `address` says where the inbox is of a reference that is attached from this node.
-    pub fn sweep(&mut self, cx: &mut Context, address: impl Fn(ReferenceId) -> Option<Address>) {
+    /// `hint` gives the address that a reference on this node names.
+    pub fn sweep(&mut self, cx: &mut Context, hint: impl Fn(ReferenceId) -> Option<Address>) {
         self.absent.sweep(cx);
         self.mirrors.sweep(cx);
         for (&id, holder) in &mut self.holders {
             if holder.ledger.parcels().next().is_some() {
                 holder.report_stored(cx);
-                holder.readdress(cx, &address);
+                holder.readdress(cx, &hint);
                 self.changed.entry(id).or_default();
             }
             // Those who would join by name have no seat, so the holder cannot know that they seek it.
@@ -482,7 +482,16 @@ impl Inboxes {
             Fate::Deposed(address) => {
                 cx.mark(Mark::HolderDeposed);
                 holder.tell_custody(cx, Custody::Passes(address.carrier()));
-                holder.tell_parties(cx, ToReference::Moved { address });
+                // A winner that has lost this node has lost the references on it too.
+                let is_parted = holder.replication.standbys().any(|member| {
+                    member.node == address.node && matches!(member.health, Health::Lost(_))
+                });
+                for (node, party) in holder.parties() {
+                    let is_lost = is_parted && node == cx.id;
+                    let body =
+                        if is_lost { ToReference::Gone } else { ToReference::Moved { address } };
+                    cx.tell(node, id, party, body);
+                }
                 // The others can only lose too, and until then would keep the name from its next use.
                 holder.replication.dismiss(cx, id, |member| member.node != address.node);
                 self.absent.bury(id, Tombstone::new(address, &holder.ledger));
@@ -490,7 +499,9 @@ impl Inboxes {
             Fate::GaveUp => {
                 cx.mark(Mark::HolderGaveUp);
                 holder.tell_custody(cx, Custody::Lost);
-                holder.tell_parties(cx, ToReference::Gone);
+                for (node, party) in holder.parties() {
+                    cx.tell(node, id, party, ToReference::Gone);
+                }
                 for member in &holder.replication.mirrors {
                     member.send(cx, id, ToMirror::Vacant);
                 }

@@ -7,28 +7,36 @@
 //! count up without end, and at the limit the readers are closed.
 
 use super::holder::Holder;
+use super::replication::Sequel;
 use crate::context::{Context, Event};
 use crate::id::{NodeId, ReferenceId};
 use crate::ledger::Command;
 use crate::limits::NESTING_MAX;
 use crate::marks::Mark;
 use crate::roster::affinity;
-use crate::stream::{Address, Keeper, Parcel};
+use crate::stream::{Address, Keeper, Parcel, Passed};
 use crate::timing::FAST_TICK;
 use crate::wire::ToReference;
 
 impl Holder {
-    /// `address` says where the inbox is of a reference that is attached from this node.
+    /// `hint` gives the address that a reference on this node names. One that has ended has none.
     pub(super) fn readdress(
         &mut self,
         cx: &mut Context,
-        address: impl Fn(ReferenceId) -> Option<Address>,
+        hint: impl Fn(ReferenceId) -> Option<Address>,
     ) {
-        let carried = self.ledger.parcels().flat_map(Parcel::halves);
-        let outdated: Vec<_> = carried
-            .filter_map(|half| Some((half, address(half.reference)?)))
-            .filter(|(half, hint)| hint.rank() > half.hint.rank())
-            .map(|(half, hint)| Command::Readdress { reference: half.reference, hint })
+        // A reference is missing here for other reasons too, while it is being taken up or handed on.
+        let is_at_rest = !self.replication.sequels().any(|it| matches!(it, Sequel::Custody(..)));
+        let is_outdated = |half: &&Passed| match hint(half.reference) {
+            Some(hint) => hint.rank() > half.hint.rank(),
+            None => is_at_rest && half.ending.is_none() && !self.ledger.has_granted(half.reference),
+        };
+        let outdated = self.ledger.parcels().flat_map(Parcel::halves).filter(is_outdated);
+        let outdated: Vec<_> = outdated
+            .map(|&Passed { reference, .. }| Command::Readdress {
+                reference,
+                hint: hint(reference),
+            })
             .collect();
         for command in outdated {
             cx.mark(Mark::ParcelReaddressed);

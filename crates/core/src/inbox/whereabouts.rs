@@ -95,12 +95,6 @@ impl Holder {
         seated.chain(self.replication.held_parties().filter(unseated)).collect()
     }
 
-    pub(super) fn tell_parties(&self, cx: &mut Context, body: ToReference) {
-        for (node, party) in self.parties() {
-            cx.tell(node, self.id, party, body.clone());
-        }
-    }
-
     /// The nodes that its seats, its mirrors and its offers name.
     pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let mirrors = self.replication.mirrors.iter().map(|member| member.node);

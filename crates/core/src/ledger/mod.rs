@@ -80,10 +80,11 @@ pub(crate) enum Command {
         node: NodeId,
         knows: u64,
     },
-    /// Gives a reference that lies in a message here the present address of its inbox.
+    /// Gives a reference that lies in a message here the present address of its inbox, or none
+    /// if the reference has been lost.
     Readdress {
         reference: ReferenceId,
-        hint: Address,
+        hint: Option<Address>,
     },
     Append {
         writer: ReferenceId,
@@ -286,8 +287,10 @@ impl Ledger {
                 let parcels = self.queue.iter_mut().flat_map(|entry| &mut entry.parcels);
                 let parcels = parcels.chain(granted.flat_map(|it| &mut it.grant.parcels));
                 for half in parcels.flat_map(Parcel::halves_mut) {
-                    if half.reference == reference {
-                        half.hint = hint;
+                    match hint {
+                        _ if half.reference != reference => {}
+                        Some(hint) => half.hint = hint,
+                        None => half.ending = Some(Ending::Lost),
                     }
                 }
             }

@@ -24,6 +24,7 @@ impl Calls<'_> {
             request,
             stage: Stage::Due(self.cx.now),
             started: self.cx.now,
+            asked: None,
             unanswered: false,
             known: None,
             strays: Vec::new(),
@@ -268,6 +269,8 @@ fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Di
     let reference = Reference::new(tether, end, Some(calls.id), calls.process.account);
     calls.endpoints.references.insert(calls.cx, reference);
     let descriptor = calls.process.add(Description::of([(end, id)]));
+    let now = calls.cx.now;
+    opening(calls, call).into_iter().for_each(|opening| opening.asked = Some(now));
     advance(calls, call, Stage::Joining(descriptor));
 }
 
@@ -296,6 +299,15 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     };
     if calls.process.descriptors.get(descriptor).is_some_and(seated) {
         return calls.complete(call, calls.opened(descriptor).map(Reply::Opened));
+    }
+    // The wait for a node that has answered, however late, does not count against the opening.
+    let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
+    let has_answered = description
+        .into_iter()
+        .flat_map(|it| calls.endpoints.halves(it))
+        .all(|half| calls.cx.peers.is_answering(half.tether.hint().node));
+    if let Some(opening) = opening(calls, call).filter(|_| has_answered) {
+        opening.started = opening.started + now.since(opening.asked.unwrap_or(now));
     }
     discard(calls, descriptor);
     if let Some(error) = calls.process.calls.get(call).and_then(|pending| pending.expiry.clone()) {

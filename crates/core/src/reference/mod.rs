@@ -49,10 +49,10 @@ impl References {
         self.iter().filter_map(|reference| reference.tether.holder()).chain(self.forwards.nodes())
     }
 
-    /// Where its inbox is, if it is attached there.
-    pub fn address(&self, id: ReferenceId) -> Option<Address> {
+    /// The address that it names, unless it has ended or has no seat yet.
+    pub fn hint(&self, id: ReferenceId) -> Option<Address> {
         let tether = &self.get(id)?.tether;
-        tether.is_attached().then(|| tether.hint())
+        tether.can_send().then(|| tether.hint())
     }
 
     pub fn get(&self, id: ReferenceId) -> Option<&Reference> {
@@ -284,7 +284,7 @@ impl References {
             let passed =
                 self.get(id).into_iter().flat_map(Reference::parcels).flat_map(Parcel::halves);
             let hints: Vec<_> = passed
-                .filter_map(|half| Some((half.reference, self.address(half.reference)?)))
+                .filter_map(|half| Some((half.reference, self.hint(half.reference)?)))
                 .collect();
             // The update itself matters too: nothing tells an outbox that the budget has room again.
             self.update(cx, id, |reference, cx| {
