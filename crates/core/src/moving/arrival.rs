@@ -26,6 +26,8 @@ pub(super) struct Arrival {
     reserved: Held,
     phase: Phase,
     since: Time,
+    /// The nodes of its peers that have been lost while the process was prepared.
+    lost_peers: Vec<NodeId>,
     /// What is to be remembered, for a source that may still be in doubt.
     pub winner: Option<Winner>,
 }
@@ -67,6 +69,7 @@ impl Arrival {
             reserved,
             phase,
             since: cx.now,
+            lost_peers: Vec::new(),
             winner: None,
         }
     }
@@ -212,7 +215,10 @@ impl Arrival {
                 self.refuse(cx, processes, MoveRefusal::PeerUnreachable(node))
             }
             Phase::Prepared { seal, .. } if node != self.source => {
-                seal.urgent |= seal.cargo.nodes().any(|peer| peer == node)
+                if seal.cargo.nodes().any(|peer| peer == node) && !self.lost_peers.contains(&node) {
+                    self.lost_peers.push(node);
+                    seal.urgent = true;
+                }
             }
             _ if node != self.source => {}
             Phase::Linking(_) | Phase::Reserved | Phase::Restoring | Phase::Ready => {
@@ -290,6 +296,11 @@ impl Arrival {
         cx.effects.push(Effect::Run { id: self.id, process: self.process });
         processes.thaw(cx, self.process);
         stop_expecting(cx, processes, expected);
+        for &node in &self.lost_peers {
+            if !cx.peers.is_answering(node) {
+                unsettled.give_up(cx, &mut processes.endpoints, node);
+            }
+        }
         self.phase = Phase::Settling(unsettled);
     }
 
