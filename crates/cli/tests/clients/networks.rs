@@ -24,6 +24,7 @@ crate::tests! {
     a_one_way_cut_of_large_packets_is_gone_round,
     a_cut_of_large_packets_is_gone_round_while_small_ones_flow,
     a_first_link_is_made_round_a_cut,
+    links_keep_nodes_in_touch_where_no_datagram_passes,
     a_detour_outlives_its_relay,
     an_idle_stream_fails_on_both_sides_when_there_is_no_way_round,
     a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round,
@@ -172,6 +173,17 @@ fn a_first_link_is_made_round_a_cut() {
         Pair::between(&rig, 0, 1).exchange(MESSAGE_BYTES);
         assert!(began.elapsed() < FLOWS_AGAIN_WITHIN, "{traffic:?}: {:?}", began.elapsed());
     }
+}
+
+fn links_keep_nodes_in_touch_where_no_datagram_passes() {
+    let rig = start(3);
+    let idle = Pair::between(&rig, 0, 1);
+    let rule = "table ip firewall { chain in { type filter hook input priority 0; ip protocol udp drop; }; }";
+    assert!(Command::new("nft").arg(rule).status().unwrap().success());
+    thread::sleep(2 * FAILS_WITHIN);
+    idle.exchange(MESSAGE_BYTES);
+    Pair::between(&rig, 1, 2).lasts();
+    assert_nothing_was_lost(&rig);
 }
 
 /// The kernel of a paused relay goes on acknowledging what it is sent.

@@ -135,13 +135,14 @@ impl Pending {
         peers: &Peers,
     ) {
         let (mut overdue, mut states) = (Vec::new(), Vec::new());
-        for (&number, handshake) in &mut self.handshakes {
+        let unready = self.handshakes.iter_mut().filter(|(number, _)| !ready.contains_key(number));
+        for (&number, handshake) in unready {
             let is_stranger = self.callers.contains(&(None, number));
             let allowed = if is_stranger { STRANGER_WAITS_MAX } else { HANDSHAKE_MAX };
-            if now > handshake.began + allowed && !ready.contains_key(&number) {
+            if now > handshake.began + allowed {
                 overdue.push(number);
             } else if let Some(peer) = handshake.dialled()
-                && handshake.socket().peer_addr().is_ok()
+                && (handshake.is_connected() || handshake.socket().peer_addr().is_ok())
             {
                 let state = if handshake.has_stalled(now) { State::Stalled } else { State::Sound };
                 states.push((peer, number, state));
@@ -149,7 +150,10 @@ impl Pending {
         }
         overdue.into_iter().for_each(|number| self.give_up(number, &Fault::Slow));
         states.into_iter().for_each(|(peer, number, state)| self.update(peer, number, state));
-        for peer in self.dials.keys().copied().collect::<Vec<_>>() {
+        // An attempt that has just connected is among the ready ones, and must not get a rival.
+        let is_ready = |dial: &Dial| dial.attempts().any(|number| ready.contains_key(&number));
+        let unready = self.dials.iter().filter(|(_, dials)| !dials.iter().any(is_ready));
+        for peer in unready.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.redial(peer, suspected.contains(&peer), peers);
         }
     }

@@ -5,12 +5,17 @@ use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 
 use driftline_core::{Duty, NodeId, PROTOCOL_VERSION};
+use driftline_mesh::DEADLINE;
 use driftline_pki::{Authority, Credentials, server_name};
 use rustls::{ClientConnection, StreamOwned};
+use socket2::{Domain, Socket, Type};
 
 use crate::cluster::{Cluster, PATIENCE, eventually};
 use crate::programs::pattern;
 use crate::streams::{assert_all_arrives, flowing};
+
+const HELLO: u8 = 0;
+const RELAY: u8 = 4;
 
 type Tls = StreamOwned<ClientConnection, TcpStream>;
 
@@ -22,10 +27,21 @@ fn connect(address: SocketAddr) -> TcpStream {
 
 /// Says hello to node 0, as the node `name` would for its link of that number.
 fn hello(cluster: &Cluster, credentials: &Credentials, name: &str, version: u32, link: u32) -> Tls {
+    let (socket, rest) = (connect(cluster.nodes[0].identity.address), (0u32, link, None::<NodeId>));
+    greet(cluster, socket, (credentials, name, version), (HELLO, rest))
+}
+
+/// Sends node 0 a greeting of that kind, which has `rest` after its sender and its receiver.
+fn greet(
+    cluster: &Cluster,
+    socket: TcpStream,
+    (credentials, name, version): (&Credentials, &str, u32),
+    (kind, rest): (u8, impl serde::Serialize),
+) -> Tls {
     let to = &cluster.nodes[0].identity;
     let config = Arc::new(credentials.client_config().unwrap());
     let client = ClientConnection::new(config, server_name(&to.name).unwrap()).unwrap();
-    let mut tls = StreamOwned::new(client, connect(to.address));
+    let mut tls = StreamOwned::new(client, socket);
     let entry = (
         NodeId(7),
         name,
@@ -35,7 +51,7 @@ fn hello(cluster: &Cluster, credentials: &Credentials, name: &str, version: u32,
         driftline_pki::Certificate::default(),
         Duty::Open,
     );
-    let body = postcard::to_stdvec(&(0u8, entry, to.id, (0u32, link), None::<NodeId>)).unwrap();
+    let body = postcard::to_stdvec(&(kind, entry, to.id, rest)).unwrap();
     let header = [4 + body.len() as u32, version].map(u32::to_le_bytes);
     tls.write_all(&[header.as_flattened(), &body].concat()).ok();
     tls
@@ -140,4 +156,44 @@ fn idle_connections_cannot_lock_a_real_node_out() {
     let stream = flowing(&mut cluster, 1000, 1, 0);
     assert_all_arrives(&mut cluster, stream);
     crowd.into_iter().for_each(assert_dropped);
+}
+
+#[test]
+fn a_known_nodes_handshake_may_be_slow_and_outlasts_a_crowd() {
+    let cluster = Cluster::start(2);
+    let [to, from] = [0, 1].map(|node| cluster.nodes[node].identity.address);
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::new(from.ip(), 0).into()).unwrap();
+    socket.connect(&to.into()).unwrap();
+    let crowd = (0..700).map(|_| {
+        std::thread::sleep(DEADLINE / 700);
+        connect(to)
+    });
+    let _crowd: Vec<_> = crowd.collect();
+
+    let guest = cluster.authority.issue("guest", &[]).unwrap();
+    let (us, rest) = ((&guest, "guest", PROTOCOL_VERSION), (0u32, 0u32, None::<NodeId>));
+    assert!(is_welcomed(&mut greet(&cluster, socket.into(), us, (HELLO, rest))));
+}
+
+#[test]
+fn a_node_relays_only_for_members_only_to_members_and_only_so_many() {
+    let mut cluster = Cluster::start(2);
+    let (relay, target) = (cluster.nodes[0].identity.address, cluster.nodes[1].identity.id);
+    let ours = cluster.authority.issue("guest", &[]).unwrap();
+    let theirs = Authority::generate().unwrap().issue("guest", &[]).unwrap();
+    let theirs = Credentials { ca_pem: ours.ca_pem.clone(), ..theirs };
+    let ask = |credentials, target: NodeId| {
+        // Callers from unknown addresses are admitted only so fast.
+        std::thread::sleep(std::time::Duration::from_millis(6));
+        let us = (credentials, "guest", PROTOCOL_VERSION);
+        let mut tls = greet(&cluster, connect(relay), us, (RELAY, target));
+        is_welcomed(&mut tls).then_some(tls)
+    };
+    assert!(ask(&theirs, target).is_none() && ask(&ours, NodeId(99)).is_none());
+    let relayed: Vec<_> = (0..300).filter_map(|_| ask(&ours, target)).collect();
+    assert_eq!((relayed.len(), cluster.usage(0).links.relayed), (256, 256));
+
+    drop(relayed);
+    eventually("their places", || (cluster.usage(0).links.relayed == 0).then_some(()));
 }
