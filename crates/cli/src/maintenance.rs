@@ -59,7 +59,7 @@ impl Subject {
         let waits = if !announced || (left.unannounced && *duty == Duty::Draining) {
             ", and the arbiter has yet to tell the others"
         } else if counts(left).iter().all(|&(count, ..)| count == 0) {
-            ", telling latecomers where their streams went"
+            ", until the other ends know where its streams went"
         } else {
             ""
         };

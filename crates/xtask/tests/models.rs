@@ -41,6 +41,23 @@ fn the_failover_holds_and_needs_each_of_its_rules() {
     });
 }
 
+#[test]
+fn asking_holds_and_needs_each_of_its_rules() {
+    let expected = [
+        ("-DAS_IT_IS", 0),
+        ("-DNO_WORD", 1),
+        ("-DFORGET_EARLY", 1),
+        ("-DTWO_NAMES", 1),
+        ("-DONE_SIDED", 1),
+        ("-DGONE_EARLY", 1),
+        ("-DANY_ANSWER", 1),
+        ("-DOLD_HINT", 1),
+    ];
+    expected.into_par_iter().for_each(|(flag, count)| {
+        assert_eq!(errors("asking", &[flag], Search::Safety), count, "{flag}");
+    });
+}
+
 enum Search {
     Safety,
     /// For a run that never ends.
