@@ -147,6 +147,8 @@ pub(crate) struct Tree {
     pub scratch: Option<PathBuf>,
     /// An estimate, with its `TMPDIR`.
     pub memory_bytes: u64,
+    /// A digest of each file that it uses and of which the target has only a copy.
+    pub copies: BTreeMap<PathBuf, u64>,
     pub locks: Option<Locks>,
 }
 

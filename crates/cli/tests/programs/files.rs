@@ -36,14 +36,18 @@ impl Apart {
 
     fn add(&mut self, name: &str, shared: &str) {
         let arbiter = self.json("status")["arbiter"][0]["address"].as_str().unwrap().to_owned();
+        let copies = self.path().join("local/copies").display().to_string();
         let node = self.command(&format!(
             "node --name {name} --listen 127.0.0.1:0 --arbiter {arbiter} --users everyone \
-             --shared-paths {shared} --cacert cluster/pki/ca.pem --cert cluster/pki/{name}.pem \
+             --shared-paths {shared} --same-paths /usr,/etc,{copies} --cacert cluster/pki/ca.pem --cert cluster/pki/{name}.pem \
              --key cluster/pki/{name}.key"
         ));
         let script = "mount -t tmpfs none local && yes $0 | head -c 9000 >local/data && \
-                      touch local/spare && chmod 666 local/* && chmod 777 local && exec \"$@\"";
+                      touch local/spare && chmod 666 local/* && chmod 777 local && \
+                      mkdir local/copies && cp local/data local/copies && exec \"$@\"";
         let mut apart = Command::new("unshare");
+        // As if each machine had been booted on another day.
+        apart.arg(format!("--monotonic={}", 100_000 * self.nodes.len())).arg("--time");
         apart
             .args(["--mount", "sh", "-c", script, name])
             .arg(node.get_program())
@@ -158,4 +162,22 @@ fn a_target_that_does_not_share_what_the_source_does_refuses() {
     apart.fails(&format!("{command} --to d"), 1, &["/shared is in its node's --shared-paths"]);
     job.feed(b"unharmed\n");
     assert_eq!(job.finish().expect(0, &[]), "unharmed\n");
+}
+
+#[test]
+fn a_file_that_is_wrongly_declared_the_same_is_not_mixed() {
+    let apart = Apart::new();
+    apart.stays("cat 3<local/copies/data", &["/copies/data, which differs on the target"]);
+}
+
+#[test]
+fn a_programs_monotonic_clock_goes_on_from_where_it_was() {
+    let apart = Apart::new();
+    let watcher = "import select, time\nlast = time.monotonic()\n\
+                   while not select.select([0], [], [], 0.001)[0]:\n    \
+                   now = time.monotonic(); assert 0 <= now - last < 50_000; last = now";
+    apart.write("shared/watcher.py", watcher);
+    let job = apart.start("--churn 10", "/usr/bin/python3 shared/watcher.py");
+    job.await_moves(8);
+    job.finish().expect(0, &[]);
 }

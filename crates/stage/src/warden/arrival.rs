@@ -15,7 +15,7 @@ use super::clocks::Clocks;
 use super::criu::Criu;
 use super::holdings::field;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
-use super::{Root, Warden, locks};
+use super::{Root, Warden, copies, locks};
 use crate::leash::Tree;
 
 impl Warden {
@@ -37,6 +37,7 @@ impl Warden {
             )));
         }
         let criu = Criu::new(&self.user, &self.findings, self.room_for(tree.memory_bytes)?)?;
+        copies::check(&tree.copies, &self.user)?;
         if let Some(locks) = &tree.locks {
             let (twin, files) = locks::take(locks, self)?;
             self.twin = Some(twin);

@@ -18,7 +18,7 @@ use super::criu::Criu;
 use super::holdings::{Holdings, Rules};
 use super::locks::Offer;
 use super::transfer::{Copier, Destination, Part, Tunnel, Wait};
-use super::{Warden, cell};
+use super::{Warden, cell, copies};
 use crate::leash::{FromWarden, Image, Tree, file_of};
 
 const LOOK_EVERY: Duration = Duration::from_micros(200);
@@ -96,6 +96,7 @@ impl Warden {
             paths: self.paths.clone(),
             scratch: self.scratch.as_ref().map(|it| it.path().into()),
             memory_bytes: holdings.memory_bytes,
+            copies: copies::digests(holdings.copies.iter(), &self.user),
             locks,
         };
         self.flush_shared_files()?;

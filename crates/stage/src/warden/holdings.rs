@@ -4,7 +4,7 @@
 //! FIFO with its contents doubled, a file by its path alone. So only what is known to be safe passes,
 //! and each refusal tells the user what to change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -44,7 +44,9 @@ pub(super) struct Rules<'a> {
 pub(super) struct Holdings {
     /// An estimate.
     pub memory_bytes: u64,
-    /// Those that are open in shared paths.
+    /// Files that are open or mapped, and of which each node has a copy.
+    pub copies: BTreeSet<PathBuf>,
+    /// Open files that the target opens by their paths.
     pub files: Vec<OpenFile>,
     /// One of those on which it has a lock.
     pub locked_path: Option<PathBuf>,
@@ -204,7 +206,7 @@ impl Rules<'_> {
                 "has the FIFO {shown} open, which others may use too; one in $TMPDIR would move"
             )),
             _ if path.starts_with("/proc") => None,
-            _ => self.judge_path("has open", &path, writes).or_else(|| {
+            _ => self.judge_path("has open", &path, writes, held).or_else(|| {
                 let file =
                     OpenFile { pid, number, path, name: known_as, is_passed: old_path.is_some() };
                 self.judge_locks(file, &info, held)
@@ -242,7 +244,9 @@ impl Rules<'_> {
         let [range, access, offset, device, inode] = words[..] else { return None };
         let Some(name) = path.strip_suffix(DELETED) else {
             let (path, writes) = (Path::new(OsStr::from_bytes(path)), access == "rw-s");
-            return self.judge_path("has mapped", path, writes).filter(|_| path != "/dev/zero");
+            return self
+                .judge_path("has mapped", path, writes, held)
+                .filter(|_| path != "/dev/zero");
         };
         let name = String::from_utf8_lossy(name);
         if self.user.is_root() || name == "/dev/zero" && hexadecimal(offset) == 0 {
@@ -268,8 +272,12 @@ impl Rules<'_> {
         }
     }
 
-    fn judge_path(&self, verb: &str, path: &Path, writes: bool) -> Objection {
-        if writes && !self.is_own(path) && !self.paths.is_shared(path) {
+    fn judge_path(&self, verb: &str, path: &Path, writes: bool, held: &mut Holdings) -> Objection {
+        if self.is_own(path) || self.paths.is_shared(path) {
+            return None;
+        }
+        held.copies.insert(path.into());
+        if writes {
             return Some(format!(
                 "is writing {}, which only this node has; work in $TMPDIR, or under one of the \
                  node's --shared-paths",

@@ -5,6 +5,7 @@
 mod arrival;
 mod cell;
 mod clocks;
+mod copies;
 mod criu;
 mod departure;
 mod holdings;

@@ -78,6 +78,17 @@ impl User {
         Ok(capabilities.iter().try_for_each(|it| configure_capability_in_ambient_set(it, true))?)
     }
 
+    /// Runs `work` in the warden, with the user's id and first group for every file that it opens.
+    pub fn with_file_rights<T>(&self, work: impl FnOnce() -> T) -> T {
+        let owner = &self.warrant.owner;
+        // SAFETY: each call takes a number, and returns the one before.
+        let (gid, uid) = unsafe { (libc::setfsgid(owner.gid), libc::setfsuid(owner.uid)) };
+        let result = work();
+        // SAFETY: as above.
+        unsafe { (libc::setfsuid(uid.cast_unsigned()), libc::setfsgid(gid.cast_unsigned())) };
+        result
+    }
+
     /// It gets nothing of the node's environment, nor of the user's.
     pub fn tool(
         &self,
