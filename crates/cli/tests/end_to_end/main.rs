@@ -9,6 +9,7 @@ mod faults;
 mod machines;
 mod maintaining;
 mod operating;
+mod reporting;
 mod sandbox;
 mod seeing;
 mod serving;
