@@ -84,6 +84,9 @@ def _may_be_refused(played, harm, move):
     stale = any(move.target in it.dead and it.began < move.ended for it in played.faults)
     if stale or move.why in RACES or any(_is_leaving(it, move) for it in played.drains):
         return True
+    # A node that has long been cut from the arbiter drops out of the roster.
+    if move.why == "NoSuchNode":
+        return played.timeline.keeps_from_arbiter(move.target, move.began - DEADLINE, move.ended)
     strains = played.strains_at(move.began, move.ended)
     if "throttle" in strains or (strains and move.why in _FOR_OVERLOAD):
         return True
