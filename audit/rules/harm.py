@@ -77,17 +77,15 @@ class Harm:
 
     def excuse(self, hold, call):
         """The blow that allows this error, or `None`. A shared end fails only when all of the other side is gone."""
-        opposite = self._played.opposite(hold)
-        if blow := self.blow_to(hold, call.ended):
-            return blow
+        own, opposite = self.blow_to(hold, call.ended), self._played.opposite(hold)
         if not opposite:
-            return self._blow_to_a_stranger(hold, call.ended)
+            return own or self._blow_to_a_stranger(hold, call.ended)
         blows = {it: self.blow_to(it, call.ended) for it in opposite}
         if call.outcome == "WRITER_LOST":
-            # A writer that found no reader gives up.
-            return _best(blows.values())
-        remaining = [it for it in opposite if not blows[it] and not self._has_left(it)]
-        return None if remaining else _best(blows.values())
+            return _best([own, *blows.values()])
+        needed = [blow for it, blow in blows.items() if blow or not self._has_left(it)]
+        theirs = max(needed, key=lambda it: it.limit or "") if needed and all(needed) else None
+        return _best([own, theirs])
 
     def blow_to(self, hold, until):
         """What may have ended this hold by then. A blow that it has outlived excuses nothing any more."""
