@@ -25,7 +25,12 @@ pub fn bash(rig: &Rig, script: &str) -> Job {
     let directory = Path::new(model.get_program()).parent().unwrap().display().to_string();
     bash.envs(model.get_envs().map(|(name, value)| (name, value.unwrap())));
     bash.env("PATH", format!("{directory}:{}", std::env::var("PATH").unwrap()));
-    Job::start(bash.env_remove("MAKEFLAGS").args(["-c", script]).current_dir(rig.path()))
+    Job::start(
+        bash.env_remove("MAKEFLAGS")
+            .env_remove("MAKELEVEL")
+            .args(["-c", script])
+            .current_dir(rig.path()),
+    )
 }
 
 /// How many jobs ran, and the most that ran at once.
@@ -90,6 +95,7 @@ fn as_a_shell_it_acts_as_bash_does_and_leaves_unread_input() {
         driftline sh -ec 'driftline ./script two; driftline -c \"exit 3\"'; echo $?";
     let mut job = bash(&rig, script);
     job.feed(b"first\nsecond\n");
+    bash(&rig, "driftline ./script").finish().expect(2, &["unrecognized subcommand"]);
     assert_eq!(job.finish().expect(0, &[]), "first zero one\nsecond\ny\n0\n1\nscript two\n3\n");
 }
 

@@ -66,7 +66,12 @@ pub fn is_for_a_shell(first: &OsStr) -> bool {
         [b'-', letters @ ..] => {
             !letters.is_empty() && letters.iter().all(|it| b"ceoux".contains(it))
         }
-        word => word.contains(&b'/') && Path::new(first).is_file(),
+        // Outside a build it is more likely a mistake, such as a workload with no `bench` before it.
+        word => {
+            let is_in_a_build =
+                ["MAKELEVEL", INSIDE_VARIABLE].iter().any(|it| env::var_os(it).is_some());
+            is_in_a_build && word.iter().any(|it| b"/.".contains(it)) && Path::new(first).is_file()
+        }
     }
 }
 
