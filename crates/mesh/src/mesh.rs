@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Table;
-use crate::datagram::{Body, Datagram, OBITUARIES_MAX, Path};
+use crate::datagram::{Body, Datagram, Hops, OBITUARIES_MAX, Path};
 use crate::driver::{Epoch, Greeting, NodeId, Order, PeerStatus, Route};
 use crate::evidence::{Evidence, is_recent};
 use crate::heartbeats::Heartbeats;
@@ -251,7 +251,9 @@ impl Mesh {
                 self.last_echo = self.last_echo.max(echo.min(now));
                 self.update(now, path.target, |peer, _, out| {
                     peer.on_epoch(now, epoch, out);
-                    if epoch.session == peer.epoch().session && echo <= now {
+                    // A direct answer may be late from a starved peer, and that must not cost it its streams.
+                    let is_timely = is_recent(now, echo) || path.hops == Hops::None && echo <= now;
+                    if epoch.session == peer.epoch().session && is_timely {
                         peer.on_answer(now, echo, path.hops, lagging, out);
                     }
                 });

@@ -200,6 +200,20 @@ fn two_cuts_in_a_row_do_not_pass_for_a_path_that_worked() {
 }
 
 #[test]
+fn a_probe_that_sat_out_a_third_nodes_pause_proves_nothing() {
+    let mut m = cluster(3);
+    m.watch(0, 1).unwrap();
+    let pause = m.strike(Fault::Pause(2));
+    m.strike(Fault::cut(0, 1));
+    run(&mut m, 1_900 * MS);
+    m.strike(Fault::cut_one_way(0, 2));
+    run(&mut m, 1_300 * MS);
+    m.heal(pause);
+    run(&mut m, 1_800 * MS);
+    assert!(has_lost(&m, 0, 1));
+}
+
+#[test]
 fn evidence_in_an_unknown_version_of_the_roster_vouches_for_nobody() {
     // Whichever node is missing from the watcher's roster, those behind it have other places there.
     for missing in 0..8 {
