@@ -63,8 +63,8 @@ impl Absent {
     }
 
     pub fn bury(&mut self, inbox: InboxId, tombstone: Tombstone) {
-        if self.tombstone(inbox).is_none_or(|known| known.address.rank() < tombstone.address.rank())
-        {
+        let rank = |it: Tombstone| it.redirect.rank();
+        if self.tombstone(inbox).is_none_or(|known| rank(known) <= rank(tombstone)) {
             self.tombstones.insert(inbox, tombstone);
         }
     }

@@ -63,6 +63,10 @@ impl Mirrors {
         mirrors.filter(|mirror| mirror.may_succeed_at(rank)).map(|it| it.ask_soon()).count() > 0
     }
 
+    pub fn ask_soon(&mut self, inbox: InboxId) {
+        self.mirrors.range_mut(all_of(inbox)).for_each(|(_, mirror)| mirror.ask_soon());
+    }
+
     /// Whether this node may be about to carry the reference, in an inbox at an address of this rank.
     pub fn may_carry(&self, reference: ReferenceId, rank: u64) -> bool {
         self.mirrors.values().any(|it| it.may_succeed_at(rank) && it.ledger.carries(reference))

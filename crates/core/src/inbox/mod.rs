@@ -101,9 +101,12 @@ impl Inboxes {
         {
             let buried = self.absent.tombstone(inbox).map(|it| (it.address.rank(), it.redirect));
             let mirrored = self.mirrors.address(inbox).map(|address| (address.rank(), address));
+            if let ToInbox::Attach { join: Some(_), .. } = body {
+                self.mirrors.ask_soon(inbox); // It keeps the name alive, perhaps for an inbox that has ended.
+            }
             // An older address than the one asked for could lead round in a circle.
             let known = mirrored.into_iter().chain(buried).filter(|&(rank, _)| rank >= asked);
-            let newest = known.max_by_key(|&(rank, _)| rank);
+            let newest = known.max_by_key(|&(_, address)| address.rank());
             let redirect = newest.map(|(_, address)| ToReference::Redirect { address });
             cx.tell(node, inbox, from, redirect.unwrap_or(ToReference::Gone));
         }
@@ -425,6 +428,8 @@ impl Inboxes {
 
     fn inherit(&mut self, cx: &mut Context, legacy: Legacy) {
         match legacy {
+            // The election was an old one, if the inbox has come here since.
+            Legacy::Tombstone(inbox, _) if self.holders.contains_key(&inbox) => {}
             Legacy::Tombstone(inbox, tombstone) => self.absent.bury(inbox, tombstone),
             Legacy::Holder(holder) => match self.address(holder.id) {
                 Some(held) if held.rank() >= holder.address.rank() => {

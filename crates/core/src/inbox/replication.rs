@@ -59,7 +59,7 @@ pub(super) struct Member {
     pub standing: Standing,
     pub demoting: bool,
     pub health: Health,
-    /// It has acknowledged its seed.
+    /// It has acknowledged its seed, or a first feed after a swap.
     pub seeded: bool,
     /// The commands that it has, or will have if it ever has any.
     has: u64,
@@ -110,6 +110,9 @@ impl Member {
 
 impl Replication {
     /// For a node that has been handed the inbox, with standbys that have all of it.
+    ///
+    /// Only the sender knows who holds it now. Another would not miss this node until it has been
+    /// fed, so it cannot be depended on before it has answered.
     pub fn resume(handover: &Handover, election: Election) -> Self {
         let member = |&(node, ticket)| Member {
             node,
@@ -117,7 +120,7 @@ impl Replication {
             standing: Standing::Standby,
             demoting: false,
             health: Health::Present,
-            seeded: true,
+            seeded: handover.standbys.last() == Some(&(node, ticket)),
             has: handover.index,
             tight: false,
         };

@@ -300,14 +300,15 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     if calls.process.descriptors.get(descriptor).is_some_and(seated) {
         return calls.complete(call, calls.opened(descriptor).map(Reply::Opened));
     }
-    // The wait for a node that has answered, however late, does not count against the opening.
+    // A long wait for a node that has answered in the end does not count against the opening.
     let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
     let has_answered = description
         .into_iter()
         .flat_map(|it| calls.endpoints.halves(it))
         .all(|half| calls.cx.peers.is_answering(half.tether.hint().node));
     if let Some(opening) = opening(calls, call).filter(|_| has_answered) {
-        opening.started = opening.started + now.since(opening.asked.unwrap_or(now));
+        let waited = now.since(opening.asked.unwrap_or(now));
+        opening.started = opening.started + waited.saturating_sub(SWEEP / 2);
     }
     discard(calls, descriptor);
     if let Some(error) = calls.process.calls.get(call).and_then(|pending| pending.expiry.clone()) {
