@@ -33,12 +33,17 @@ impl Forwards {
         self.0.values().map(|forward| forward.hint.node)
     }
 
+    /// An earlier keeper can pass through this node after a later one. The later one's word stands.
     pub fn insert(&mut self, id: ReferenceId, forward: Forward) {
-        self.0.insert(id, forward);
+        if self.0.get(&id).is_none_or(|known| known.epoch <= forward.epoch) {
+            self.0.insert(id, forward);
+        }
     }
 
-    pub fn remove(&mut self, id: ReferenceId) -> Option<Forward> {
-        self.0.remove(&id)
+    /// The reference has come here in this epoch. Returns the address that its forward knew.
+    pub fn on_return(&mut self, party: Party) -> Option<Address> {
+        self.0.get(&party.reference).filter(|forward| forward.epoch <= party.epoch)?;
+        self.0.remove(&party.reference).map(|forward| forward.hint)
     }
 
     /// The reference that left in this epoch has attached from its new node.

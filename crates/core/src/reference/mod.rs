@@ -87,7 +87,7 @@ impl References {
             return;
         }
         let earlier = self.remove(cx, id).map(|earlier| earlier.tether.hint());
-        for hint in earlier.into_iter().chain(self.forwards.remove(id).map(|it| it.hint)) {
+        for hint in earlier.into_iter().chain(self.forwards.on_return(reference.tether.party())) {
             reference.tether.learn(hint);
         }
         cx.budget.record(reference.account, Held::NOTHING, reference.held());

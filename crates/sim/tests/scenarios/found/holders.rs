@@ -327,3 +327,29 @@ fn a_drain_leaves_a_fifo_without_a_reader_beside_its_writer() {
         assert_eq!(s.status(writer), Status::default());
     }
 }
+
+/// The old holder must not be demoted in favour of a standby that still watches the old holder.
+#[test]
+fn a_standby_that_missed_a_swap_is_not_the_only_one_left() {
+    for targets in (1..4).flat_map(|one| (1..4).map(move |other| [one, other])) {
+        // A standby in another zone is kept through a swap within the zone.
+        let mut s = Scenario::with(Setup { zones: vec![0, 0, 0, 0, 1, 1], ..Setup::plain(6) });
+        let (writer, first, second) = shared_at_home(&mut s);
+        s.write(writer, 24).unwrap();
+        let standby = s.mirrors()[0];
+        if targets[0] == targets[1] || targets.contains(&standby) {
+            continue;
+        }
+        for (reader, target) in [first, second].into_iter().zip(targets) {
+            s.hold(frames("feed").from(target).to(standby));
+            s.start_move(reader.process, target);
+        }
+        s.stop_after(frames("handover"));
+        let new_holder = s.holder().0;
+        s.run(PROMPT);
+        let survivor = if s.machine_of(first.process) == new_holder { second } else { first };
+        s.strike(Fault::PowerLoss(new_holder));
+        s.release(frames("feed").from(s.machine_of(survivor.process)).to(standby));
+        assert_eq!(s.read(survivor, 64), Ok(24), "{targets:?}");
+    }
+}
