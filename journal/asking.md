@@ -30,6 +30,7 @@ a three-party chain that must survive moves of the middle); the old keeper freez
 
 - **Forewarnings went.** They let each end of a shared stream count down, in case the holder failed just before a loss was due. They could never cover a holder that failed before warning,
   which is why limit D exists, and with that limit they add no promise. They had gone wrong four times. The cost: in that double fault the error now comes up to 5 s after the holder's fault, where it often came sooner.
+  It is also late for a sharer that is itself cut off from a healthy holder in that time, which limit D does not cover: that is a known failure, and forewarnings would cure most of it.
 - **A claim no longer gives way** after 2.6 s to another caller, since that was a deadline that lost a connection. So a caller that dies in the middle of an accept holds that accept for 4.4 s. This is a regression in
   time, inside the promise.
 - **The directory stayed.** The first plan deleted it, since whoever arrives asks. But a sharer that leaves the holder's node as that dies names the dead node, and so does its seat at the standby. One crash
@@ -58,6 +59,8 @@ Links that are saturated still refuse a move now and then: 13 times in two round
 | A move waited 6 s for a standby | A demotion was lost in a reset. The old pulses had repeated it by accident. | Say it again after a reset. |
 | An accepted socket was lost | The connector's inbox swapped, and asked after a writer that the acceptor had not yet made. | An open claim holds the question. |
 | A saved write was on one node | A dismissed mirror went once its successor was seeded, not once that had caught up. Found only on slow links. | It stays until then. |
+| One crash lost a shared pipe | After a swap the old holder was demoted in favour of a standby that had not heard of the swap, and so watched the wrong node. Found in fresh seeds, as an opening that hung. | Such a standby counts only once it has answered the new holder. |
+| A passed socket was lost, with no fault | Its sender moved to the carrier's node, and overwrote the forward that the carrier had left there. | The later keeper's forward stands. |
 | 481 offers in 5 s on a slow link | An offer lapsed after 300 ms, less than the round trip. | An offer stands until it is answered. |
 | Errors came after 6 to 8 s | A process moved to a node that had missed the dead peer for less time, or had started since. | Both nodes of a move pass their losses on, and a new node learns the ages of the dead. |
 
