@@ -1,5 +1,7 @@
 # Links and signs of life
 
+This is the first design. The mesh has since taken over the choice of links and the signs of life: see [links-under-the-mesh.md](links-under-the-mesh.md).
+
 ## The problem
 
 Two thousand daemons share one machine, each with some 360 links, and a write should cost one round

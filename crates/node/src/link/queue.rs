@@ -367,9 +367,11 @@ mod tests {
         let mut samples: Vec<_> = (0..20).map(|number| sample(number, 16 << 20)).collect();
         samples.push(sample(20, 40_000));
         let (mut queue, mut receiver) = (Queue::default(), Default::default());
-        samples.iter().for_each(|&sample| queue.push(sample));
-        while queue.has_output() {
-            carry(&mut queue, &mut receiver, &samples, 1000);
+        for &sample in &samples {
+            queue.push(sample);
+            while queue.has_output() {
+                carry(&mut queue, &mut receiver, &samples, 1000);
+            }
         }
         assert_eq!(receiver.1, [20]);
     }
