@@ -48,8 +48,10 @@ use crate::random::Random;
 use crate::site::Site;
 use crate::workload::{Slot, Workload, instance_name};
 
-/// Opening the groups fails when no process has started for this long.
-const OPENING_SILENCE_MAX: Nanos = 60 * SECOND;
+/// However overloaded the nodes are, every process must have started within this.
+const OPENING_MAX: Nanos = 300 * SECOND;
+/// The run fails if a node takes longer to answer the harness, or to open a door.
+const ANSWER_MAX: Nanos = 60 * SECOND;
 /// The longest sleep, so that progress is shown and the end of the clients, or of a fault, is seen.
 const NAP: Nanos = 50 * MILLISECOND;
 
@@ -160,7 +162,11 @@ impl<'w> Harness<'w> {
         (0..workload.nodes).try_for_each(|node| self.node_started(node))?;
         self.open_until(|it| (0..workload.nodes).all(|node| it.rig.world.node_id(node).is_some()))?;
         self.population.open(&mut self.rig);
-        self.open_until(|it| it.population.is_complete())?;
+        if !self.turn_until(began + OPENING_MAX, |it| it.population.is_complete())? {
+            // The load begins all the same, so that the run ends and its history is judged.
+            let evidence = self.describe_unopened();
+            self.rig.ledger.violate(20, evidence);
+        }
         self.doors.repair(&mut self.rig, self.site);
         self.open_until(|it| it.doors.are_open())?;
         self.rig.ledger.opening = now() - began;
@@ -241,22 +247,20 @@ impl<'w> Harness<'w> {
         open.map(|slot| u64::from(self.rig.group(slot).shape().streams())).sum()
     }
 
-    fn open_until(&mut self, mut done: impl FnMut(&mut Self) -> bool) -> Result<(), BenchError> {
-        loop {
-            let before = self.rig.world.running_count();
-            if self.turn_until(now() + OPENING_SILENCE_MAX, &mut done)? {
-                return Ok(());
-            }
-            if self.rig.world.running_count() <= before {
-                let example =
-                    self.population.launching().next().map(|member| self.describe(member));
-                return Err(BenchError::Opening(format!(
-                    "{} made no progress for a minute{}",
-                    example.unwrap_or("a node".to_owned()),
-                    self.last_refusal.as_ref().map(|it| format!("; {it}")).unwrap_or_default()
-                )));
-            }
-        }
+    fn describe_unopened(&self) -> String {
+        let (count, limit_s) = (self.population.launching().count(), seconds(OPENING_MAX));
+        let example = self.population.launching().next().map(|member| self.describe(member));
+        let details = example.iter().chain(&self.last_refusal).map(|it| format!("; {it}"));
+        format!(
+            "{count} processes had not started after {limit_s} s{}",
+            details.collect::<String>()
+        )
+    }
+
+    fn open_until(&mut self, done: impl FnMut(&mut Self) -> bool) -> Result<(), BenchError> {
+        let answered = self.turn_until(now() + ANSWER_MAX, done)?;
+        let silent = || BenchError::Opening("a node did not answer for a minute".to_owned());
+        answered.then_some(()).ok_or_else(silent)
     }
 
     /// Returns whether `done` held before `limit`.
