@@ -51,6 +51,8 @@ pub(crate) const LAST_CALL: Duration = ms(350);
 /// A node that wakes from a pause delays its verdicts by this much. A tick that is this late shows
 /// that there was a pause.
 pub(crate) const WAKING: Duration = ms(250);
+/// An overloaded node gives nobody up who has not left its probes unanswered for this long.
+pub(crate) const OVERLOADED_LAST_CALL: Duration = ms(2_000);
 /// What is known of a node that is neither watched nor in the roster is kept this long.
 pub(crate) const MEMORY: Duration = ms(15 * 60_000);
 
@@ -83,7 +85,10 @@ pub(crate) const DIAL_PATIENCE: Duration = ms(700);
 pub(crate) const CUT_PATIENCE: Duration = ms(500);
 /// While frames are stuck, another route is tried this often.
 pub(crate) const NEXT_ROUTE: Duration = ms(200);
-pub(crate) const ROUTES_MAX: usize = 8;
+/// So many routes are dialled at once. Further ones are only tested.
+pub(crate) const DIALS_MAX: usize = 8;
+/// How many nodes a pair considers as its relay.
+pub(crate) const RELAYS_MAX: usize = 32;
 /// A link on a detour tests the direct route this often.
 pub(crate) const RETURN: Duration = ms(3_000);
 /// A main loop that leaves input waiting for this long may be why frames seem stuck.
@@ -105,6 +110,8 @@ const _: () = {
     assert!(
         VERDICT_PROBES.burst as u128 + VERDICT_PROBES.per_second as u128 * asking / 1_000 > 600
     );
+    // Overload alone does not make the loss of a peer that was being watched late.
+    assert!(OVERLOADED_LAST_CALL.as_millis() < asking);
     // One lost datagram does not void an echo.
     assert!(2 * heartbeat < ECHO_AGE_MAX.as_millis());
     // An age that matters fits in a byte.

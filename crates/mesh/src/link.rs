@@ -182,6 +182,16 @@ impl Link {
         }
     }
 
+    /// Dials a route that has passed a test, if that was made in place of a dial.
+    pub fn follow_test(&mut self, now: Time, route: Route, epoch: Epoch, out: &mut Output) {
+        if let State::Dialling(stuck) = &mut self.state
+            && let Some(at) = stuck.tried.iter().skip(DIALS_MAX).position(|&tried| tried == route)
+        {
+            stuck.tried.remove(DIALS_MAX + at);
+            self.dial(now, route, epoch, out);
+        }
+    }
+
     /// Returns whether the route that has passed is better than the open link.
     pub fn on_test_passed(&mut self, now: Time, tested: Route) -> bool {
         match &mut self.state {
@@ -229,11 +239,12 @@ impl Link {
         if (clock >= stuck.next_route || is_cut) && known.proof >= stuck.since {
             // Half a sweep less, so that waiting for the sweeps does not stretch every gap.
             stuck.next_route = clock + NEXT_ROUTE - SWEEP / 2;
-            let routes = [Route::Direct].into_iter().chain(relays.map(Route::Via));
-            let route = routes.take(2 * ROUTES_MAX).find(|route| !stuck.tried.contains(route));
-            match (route.filter(|_| stuck.tried.len() < ROUTES_MAX), open) {
-                (Some(route), None) => self.dial(now, route, known.epoch, out),
-                (Some(route), Some(_)) => {
+            let mut routes = [Route::Direct].into_iter().chain(relays.map(Route::Via));
+            match (routes.find(|route| !stuck.tried.contains(route)), open) {
+                (Some(route), None) if stuck.tried.len() < DIALS_MAX => {
+                    self.dial(now, route, known.epoch, out);
+                }
+                (Some(route), _) => {
                     stuck.tried.push(route);
                     out.order(Order::Test { peer, route });
                 }

@@ -305,6 +305,7 @@ impl Mesh {
     fn sweep(&mut self, now: Time) {
         let own = Outlook {
             lag: self.lag,
+            is_overloaded: self.rations.is_overloaded(now),
             has_witness: self.heartbeats.witnesses().next().is_some(),
             is_isolated: now.since(self.last_echo) >= FRESH,
         };

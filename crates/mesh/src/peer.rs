@@ -45,6 +45,8 @@ pub(crate) struct Peer {
 #[derive(Clone, Copy)]
 pub(crate) struct Outlook {
     pub lag: Duration,
+    /// The main loop has lagged for a while, so datagrams are probably late too.
+    pub is_overloaded: bool,
     pub has_witness: bool,
     /// No node at all has answered lately.
     pub is_isolated: bool,
@@ -212,6 +214,7 @@ impl Peer {
     }
 
     pub fn on_test_passed(&mut self, now: Time, route: Route, out: &mut Output) {
+        self.link.follow_test(now, route, self.epoch, out);
         if self.link.on_test_passed(now, route) {
             // The test was progress, so the clock for stuck frames starts afresh.
             self.link.on_flowing();
@@ -348,6 +351,10 @@ impl Peer {
     /// Silence counts against a peer that the ration has kept waiting only once it has been asked.
     /// With no witness to agree it is asked twice, since a datagram is easily lost.
     fn has_been_asked(&self, now: Time, own: Outlook) -> bool {
+        if own.is_overloaded {
+            let asked = self.probes.unanswered_since();
+            return asked.is_some_and(|since| now.since(since) >= OVERLOADED_LAST_CALL);
+        }
         let needed = if own.has_witness { 1 } else { 2 };
         self.denied < self.proof + FRESH || own.is_isolated || self.probes.unanswered(now) >= needed
     }
@@ -452,7 +459,7 @@ fn relays(
     peer: NodeId,
     evidence: &Evidence,
 ) -> impl Iterator<Item = NodeId> + Clone {
-    let all = evidence.roster.relays(me, peer).take(4 * ROUTES_MAX);
+    let all = evidence.roster.relays(me, peer).take(RELAYS_MAX);
     let fresh = all.clone().filter(move |&node| evidence.is_fresh(now, node));
     fresh.chain(all.filter(move |&node| !evidence.is_fresh(now, node)))
 }

@@ -102,7 +102,7 @@ impl Probes {
         self.rounds += 1;
         let peer = self.path.target;
         let witness = in_turn(witnesses.filter(|&node| node != peer), self.rounds);
-        let relay = in_turn(relays.take(ROUTES_MAX), self.rounds);
+        let relay = in_turn(relays, self.rounds);
         let relay = self.helper.filter(|_| is_first).or(relay).filter(|&it| Some(it) != witness);
         let probe = Body::Probe { path: self.path, stamp: now, epoch };
         for to in [Some(peer), witness, relay].into_iter().flatten() {

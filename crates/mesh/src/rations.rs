@@ -27,16 +27,21 @@ pub(crate) enum Need {
 pub(crate) struct Rations {
     /// By need, until when its ration has been spent.
     spent: [Time; 5],
+    /// When the present stretch of lagging began, and when it was last seen.
+    lagging_since: Time,
     lagged: Time,
 }
 
 impl Rations {
     pub fn new() -> Self {
-        Self { spent: [Time::LONG_AGO; 5], lagged: Time::LONG_AGO }
+        Self { spent: [Time::LONG_AGO; 5], lagging_since: Time::LONG_AGO, lagged: Time::LONG_AGO }
     }
 
     pub fn note_lag(&mut self, now: Time, lag: Duration) {
         if lag >= LAGGING {
+            if !self.are_short(now) {
+                self.lagging_since = now;
+            }
             self.lagged = now;
         }
     }
@@ -46,10 +51,15 @@ impl Rations {
         now.since(self.lagged) < PROBE
     }
 
+    /// It has done so for longer than it takes to catch up after a pause.
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.are_short(now) && self.lagged.since(self.lagging_since) >= PROBE
+    }
+
     /// Returns whether the ration allows one more, which it then counts.
     pub fn take(&mut self, now: Time, need: Need) -> bool {
         let (Ration { per_second, burst }, can_wait) = match need {
-            Need::Verdict => (VERDICT_PROBES, false),
+            Need::Verdict => (VERDICT_PROBES, self.is_overloaded(now)),
             Need::Advice => (ADVICE_PROBES, true),
             Need::Notice => (NOTICES, true),
             Need::Round => (ROUNDS, true),

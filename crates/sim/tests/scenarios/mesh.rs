@@ -97,6 +97,22 @@ fn overload_does_not_set_off_a_storm_of_probes() {
     assert_eq!(m.events, []);
 }
 
+#[test]
+fn an_overloaded_node_asks_for_longer_before_it_trusts_old_evidence() {
+    let mut m = cluster(8);
+    // A paused peer stands for one whose datagrams overload has held up.
+    let pause = m.strike(Fault::Pause(1));
+    let starvation = m.strike(Fault::Starve(0, 48 * SECOND));
+    run(&mut m, 5 * SECOND);
+    m.heal(starvation);
+    m.watch(0, 1).unwrap();
+    m.strike(Fault::Starve(0, 48 * SECOND));
+    run(&mut m, 1_500 * MS);
+    m.heal(pause);
+    run(&mut m, 60 * SECOND);
+    assert_eq!(told(&m, 0, 1), [Suspected, Cleared]);
+}
+
 /// Only probes are left, and more peers than a second's ration can ask.
 #[test]
 fn a_peer_is_not_lost_for_waiting_its_turn_to_be_asked() {

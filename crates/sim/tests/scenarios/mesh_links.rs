@@ -67,6 +67,21 @@ fn a_detour_outlives_its_relays() {
 }
 
 #[test]
+fn the_one_relay_among_ten_is_found() {
+    for (relay, is_linked) in (2..12).flat_map(|relay| [(relay, true), (relay, false)]) {
+        let mut m = cluster(12);
+        if is_linked {
+            link(&mut m, 0, 1);
+        }
+        // Datagrams pass everywhere, so they give no hint.
+        m.strike(confine(&m, 0, &[relay], Traffic::Links));
+        m.send(0, 1, 8).unwrap();
+        run(&mut m, 4 * SECOND);
+        assert_eq!((m.waited(0, 1), m.relay(0, 1)), (None, Some(relay)));
+    }
+}
+
+#[test]
 fn a_draining_node_relays_if_no_other_can() {
     let mut m = cluster(3);
     let roster = m.roster(|_| true, |it| it == 2);
