@@ -52,7 +52,8 @@ class Control:
         return _shown(door["process"]), (ip, int(door["address"].split(":")[1]))
 
     def open_outbound_door(self, name):
-        return _shown(self._ask({"OpenOutboundDoor": {"name": name}}, timeout=10)["Launched"])
+        door = {"name": name, "allow": ["127.0.0.1"]}
+        return _shown(self._ask({"OpenOutboundDoor": door}, timeout=10)["Launched"])
 
     def _ask(self, request, timeout=2):
         command = [self._helper, "ask", self._path, str(timeout), json.dumps(request)]

@@ -82,7 +82,9 @@ class Node:
         """A TCP connection to a `(host, port)`, made by the outbound door with the name `door`."""
         host, port = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)[0][4][:2]
         stream = self.connect(door)
-        stream.send((f"[{host}]:{port}\n" if ":" in host else f"{host}:{port}\n").encode())
+        # A door that has no room says so, and hangs up.
+        with contextlib.suppress(BrokenPipeError):
+            stream.send((f"[{host}]:{port}\n" if ":" in host else f"{host}:{port}\n").encode())
         answer = stream.recv(1)
         if answer == b"\0":
             return stream

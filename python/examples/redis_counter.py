@@ -1,7 +1,7 @@
 """Appends 1, 2, 3... to the Redis list `numbers` until the key `stop` exists. Move it as you like:
 it keeps its one connection.
 
-    driftline door out
+    driftline door out --allow 127.0.0.1:6379
     python3 redis_counter.py out 127.0.0.1:6379 &
     driftline ps
     driftline move ID

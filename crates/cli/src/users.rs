@@ -28,7 +28,7 @@ pub struct Options {
     /// The memory of each program that a node starts for a user, with its descendants [default: no limit]
     #[arg(long, env = "DRIFTLINE_QUOTA_PROGRAM_MEMORY", value_name = "SIZE")]
     quota_program_memory: Option<ByteSize>,
-    /// Such a program cannot fork once its user has this many processes and threads on the machine
+    /// Such programs cannot fork once a user's have this many processes and threads between them
     #[arg(long, env = "DRIFTLINE_QUOTA_TASKS", default_value_t = Quota::DEFAULT.tasks, value_name = "N")]
     quota_tasks: u64,
 }

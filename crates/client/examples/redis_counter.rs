@@ -2,7 +2,7 @@
 //! it keeps its one connection.
 //!
 //! ```text
-//! driftline door out
+//! driftline door out --allow 127.0.0.1:6379
 //! redis_counter out 127.0.0.1:6379 &
 //! driftline ps
 //! driftline move ID

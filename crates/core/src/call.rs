@@ -117,6 +117,9 @@ pub enum Reply {
 pub struct Opened {
     pub descriptor: Descriptor,
     pub endpoint: Endpoint,
+    /// Whose quota a stream counts against. That is its holder's, except that a connection which a
+    /// process with no quota has accepted stays its connector's.
+    pub account: Option<crate::budget::Account>,
 }
 
 /// One logical end of a stream. Two sockets are connected if each `reads` what the other `writes`.

@@ -73,6 +73,7 @@ pub(crate) enum Event {
         framing: Framing,
         reads: InboxId,
         writes: InboxId,
+        connector: crate::budget::Account,
     },
     /// The claim made for an accept came to nothing.
     Unclaimed(Caller),

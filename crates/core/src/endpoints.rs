@@ -2,7 +2,7 @@
 //! whatever it leads to.
 
 use crate::budget::{Account, Held};
-use crate::call::{Direction, Endpoint, Framing, Interest, Status};
+use crate::call::{Descriptor, Direction, Endpoint, Framing, Interest, Opened, Status};
 use crate::context::{Context, Parting};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::inbox::Inboxes;
@@ -149,6 +149,11 @@ impl Endpoints {
                 self.listeners.unshare(cx, &listener, Parting::ForGood)
             }
         }
+    }
+
+    pub fn opened(&self, descriptor: Descriptor, description: &Description) -> Opened {
+        let account = self.halves(description).next().map(|half| half.account);
+        Opened { descriptor, endpoint: self.endpoint(description), account }
     }
 
     pub fn endpoint(&self, description: &Description) -> Endpoint {

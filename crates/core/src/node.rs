@@ -268,8 +268,8 @@ impl Node {
                 processes.on_read(cx, caller, chunks, parcels)
             }
             Event::Stirred(process) => processes.on_stirred(cx, process),
-            Event::Connected { caller, framing, reads, writes } => {
-                processes.on_connected(cx, caller, framing, reads, writes)
+            Event::Connected { caller, framing, reads, writes, connector } => {
+                processes.on_connected(cx, caller, framing, [reads, writes], connector)
             }
             Event::Unclaimed(caller) => processes.on_unclaimed(cx, caller),
             Event::ConnectionRefused { caller, doubtful } => {

@@ -75,7 +75,7 @@ impl Config {
             control_bytes: budget / 2,
             client_bytes: budget,
             parked_bytes: budget / 8,
-            door_bytes: budget / 4,
+            door_bytes: budget / 16 * 5,
             processes: budget / PROCESS_BYTES,
         }
     }

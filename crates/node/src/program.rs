@@ -314,8 +314,8 @@ impl Context<'_> {
 
     /// The killing waits for every copy of this to be dropped.
     pub(crate) fn cgroup(&self) -> &Arc<Lease> {
-        let limit = || self.tenants.users.quota_of(self.owner)?.program_bytes;
-        self.cgroup.get_or_init(|| self.cgroups.lease(limit()))
+        let lease = || self.cgroups.lease(self.owner.uid, self.tenants.users.quota_of(self.owner));
+        self.cgroup.get_or_init(lease)
     }
 
     /// A process's calls are numbered 0, 1, 2... through all its moves.

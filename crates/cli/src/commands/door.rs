@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_node::control::{Request, Response};
+use driftline_node::door::Destination;
 use serde::Serialize;
 
 use crate::options::Format;
@@ -18,11 +19,15 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// Open a door through which programs reach TCP servers, and keep their connections as they move
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  driftline door out
-  driftline door database --on n3")]
+  driftline door out --allow 0.0.0.0/0:443
+  driftline door database --allow 10.0.0.5:5432,10.0.1.0/24:6379 --on n3")]
 pub struct Args {
     /// The name that programs give to `dial`
     name: String,
+    /// The servers that it may reach: addresses or networks, each with a port, a range of ports, or
+    /// any. The node's own addresses, loopback and link-local are not part of a wider network
+    #[arg(long, required = true, value_delimiter = ',', value_name = "NETWORK[:PORTS],...")]
+    allow: Vec<Destination>,
     /// The node that makes the TCP connections [default: the first on this machine]
     #[arg(long, value_name = "NODE")]
     on: Option<String>,
@@ -39,12 +44,12 @@ struct Door {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let Self { name, on, format } = self;
+        let Self { name, allow, on, format } = self;
         let node = match on {
             Some(on) => survey::members(dir, &[on])?.swap_remove(0).name,
             None => dir.live_here(survey::TIMEOUT)?.swap_remove(0),
         };
-        let request = Request::OpenOutboundDoor { name: name.clone() };
+        let request = Request::OpenOutboundDoor { name: name.clone(), allow };
         match dir.client(&node)?.call(request, TIMEOUT)? {
             Response::Launched(id) => format.print(&Door { id: ShownId(id.0), name, node }),
             other => bail!("{node} answered with {other:?}; do versions match?"),

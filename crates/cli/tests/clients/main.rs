@@ -64,6 +64,7 @@ fn main() -> std::io::Result<()> {
         security::certificates::TESTS,
         security::confinement::TESTS,
         security::quotas::TESTS,
+        security::doors::TESTS,
         security::floods::TESTS,
         security::hygiene::TESTS,
         security::reports::TESTS,

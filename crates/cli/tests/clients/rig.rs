@@ -115,7 +115,7 @@ impl Rig {
 
     pub fn open_door(&self, name: &str) {
         let mut door = Command::new(env!("CARGO_BIN_EXE_driftline"));
-        self.run(0, door.args(["door", name, "--on", "n0"])).finish();
+        self.run(0, door.args(["door", name, "--on", "n0", "--allow", "127.0.0.0/8"])).finish();
     }
 }
 

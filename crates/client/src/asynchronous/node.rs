@@ -92,7 +92,11 @@ impl Node {
     /// door wherever this process moves. What the door's `connect(2)` met is returned as it is.
     pub async fn dial(&self, door: &str, server: SocketAddr) -> io::Result<Stream> {
         let stream = self.connect_to(door, None).await?;
-        stream.send_with(&dial_request(server), &[]).await?;
+        match stream.send_with(&dial_request(server), &[]).await {
+            // A door that has no room says so, and hangs up.
+            Err(error) if error.cause() == Cause::BrokenPipe => {}
+            sent => sent?,
+        }
         let answer = stream.receive(1).await?.and_then(|message| message.data.first().copied());
         let stranger = || Error::new(Cause::WrongKind, format!("`{door}` is not an outbound door"));
         dial_result(answer.ok_or_else(stranger)?)?;

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use crate::budget::Account;
 use crate::call::CallError;
 use crate::context::{Caller, Context, Event};
 use crate::id::{InboxId, NodeId};
@@ -35,6 +36,7 @@ pub(super) struct Backlog {
 
 struct Waiting {
     caller: Caller,
+    account: Account,
     since: Time,
     serial: u64,
     /// The listener was remembered, and may have lost its name since.
@@ -92,7 +94,7 @@ impl Backlog {
     pub fn connect(
         &mut self,
         cx: &mut Context,
-        caller: Caller,
+        (caller, account): (Caller, Account),
         doubtful: bool,
     ) -> Result<(), CallError> {
         if self.waiting.len() >= self.listener.backlog.max(1) as usize {
@@ -100,6 +102,7 @@ impl Backlog {
         }
         self.waiting.push_back(Waiting {
             caller,
+            account,
             since: cx.now,
             serial: cx.mint.serial(),
             doubtful,
@@ -134,12 +137,20 @@ impl Backlog {
     }
 
     /// Gives the oldest connection to the claimant that will read `writes`. Returns what this end
-    /// reads, and the event that opens this end.
-    pub fn grant(&mut self, cx: &mut Context, writes: InboxId) -> Option<(InboxId, Event)> {
+    /// reads and whose it is, and the event that opens this end.
+    pub fn grant(
+        &mut self,
+        cx: &mut Context,
+        writes: InboxId,
+    ) -> Option<((InboxId, Account), Event)> {
         self.hope = cx.mint.serial();
-        let caller = self.waiting.pop_front()?.caller;
+        let Waiting { caller, account, .. } = self.waiting.pop_front()?;
         let reads = cx.mint.inbox();
-        Some((reads, Event::Connected { caller, framing: self.listener.framing, reads, writes }))
+        let framing = self.listener.framing;
+        Some((
+            (reads, account),
+            Event::Connected { caller, framing, reads, writes, connector: account },
+        ))
     }
 
     pub fn on_report(&mut self, cx: &mut Context, from: NodeId, report: Report) {
@@ -180,7 +191,7 @@ impl Backlog {
     /// Returns false once it is not needed.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let hope = self.hope;
-        self.waiting.retain(|&Waiting { caller, since, serial, doubtful }| {
+        self.waiting.retain(|&Waiting { caller, since, serial, doubtful, .. }| {
             let outdated = doubtful && hope < serial && cx.now.since(since) >= REMEMBERED_PATIENCE;
             cx.events.extend(outdated.then_some(Event::ConnectionRefused { caller, doubtful }));
             !outdated
@@ -201,7 +212,7 @@ impl Backlog {
     /// Each desk's latest word alone proves nothing, because a sharer that moves changes desks. There
     /// must have been one instant, since the connection came, at which they all knew of none.
     fn refuse_hopeless(&mut self, cx: &mut Context) {
-        while let Some(&Waiting { caller, since, serial, doubtful }) = self.waiting.front()
+        while let Some(&Waiting { caller, since, serial, doubtful, .. }) = self.waiting.front()
             && let Some((from, to)) = self.denial(cx, serial)
         {
             let from = from.max(serial);

@@ -15,6 +15,7 @@ use std::mem::take;
 use self::backlog::Backlog;
 use self::desk::Desk;
 use self::station::Station;
+use crate::budget::Account;
 use crate::call::CallError;
 use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, ListenerId, NodeId, ProcessId, ReferenceId};
@@ -37,7 +38,7 @@ pub(crate) struct Listeners {
 struct Answered {
     listener: ListenerId,
     claimant: NodeId,
-    granted: Option<InboxId>,
+    granted: Option<(InboxId, Account)>,
     /// A serial number from when it was last sent.
     sent: u64,
 }
@@ -104,7 +105,7 @@ impl Listeners {
         &mut self,
         cx: &mut Context,
         listener: Listener,
-        caller: Caller,
+        caller: (Caller, Account),
         doubtful: bool,
     ) -> Result<(), CallError> {
         self.backlogs

@@ -125,7 +125,9 @@ impl Station {
                 let Some(Claim { caller, .. }) = self.claims.remove(reads) else { return };
                 let framing = self.listener.framing;
                 cx.raise(match granted {
-                    Some(writes) => Event::Connected { caller, framing, reads, writes },
+                    Some((writes, connector)) => {
+                        Event::Connected { caller, framing, reads, writes, connector }
+                    }
                     None => Event::Unclaimed(caller),
                 });
                 if more {

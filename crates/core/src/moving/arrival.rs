@@ -122,7 +122,7 @@ impl Arrival {
                 self.phase = Phase::Restoring;
                 cx.effects.push(Effect::Restore { id: self.id, process: self.process, state });
             }
-            (Phase::Ready, ToTarget::State(_)) => self.send(cx, ToSource::Ready),
+            (Phase::Ready, ToTarget::State(_)) => self.send_ready(cx),
             (Phase::Ready, ToTarget::Seal(seal)) if seal.ticket == self.ticket => {
                 // So that the loss of one is known here no later than elsewhere.
                 seal.cargo.nodes().for_each(|node| cx.watch(node));
@@ -172,7 +172,7 @@ impl Arrival {
         match (&self.phase, result) {
             (Phase::Restoring, Ok(())) => {
                 self.phase = Phase::Ready;
-                self.send(cx, ToSource::Ready);
+                self.send_ready(cx);
             }
             (Phase::Restoring, Err(reason)) => {
                 self.refuse(cx, processes, MoveRefusal::RestoreFailed(reason))
@@ -201,7 +201,7 @@ impl Arrival {
         match &self.phase {
             // The source may have called the move off, and keeps no record from which to say so again.
             Phase::Reserved if node == self.source => self.send(cx, ToSource::Ticket(self.ticket)),
-            Phase::Ready if node == self.source => self.send(cx, ToSource::Ready),
+            Phase::Ready if node == self.source => self.send_ready(cx),
             Phase::Prepared { doubt: None, .. } if node == self.source => {
                 self.send(cx, ToSource::Prepared)
             }
@@ -320,6 +320,11 @@ impl Arrival {
         if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });
         }
+    }
+
+    fn send_ready(&self, cx: &mut Context) {
+        let room = self.reserved.bytes.saturating_add(cx.budget.free_bytes(Account::UNLIMITED));
+        self.send(cx, ToSource::Ready { room });
     }
 
     fn send(&self, cx: &mut Context, body: ToSource) {

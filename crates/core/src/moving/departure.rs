@@ -158,7 +158,14 @@ impl Departure {
             (Phase::Reserving, ToSource::Ticket(ticket)) => {
                 self.enter(cx, Phase::Quieting(ticket));
             }
-            (&Phase::Copying(ticket, _), ToSource::Ready) => self.enter(cx, Phase::Sealing(ticket)),
+            (&Phase::Copying(ticket, _), ToSource::Ready { room }) => {
+                match Cargo::survey(cx, &processes.endpoints, self.process).0 {
+                    held if held > room => {
+                        self.call_off(cx, processes, MoveRefusal::TargetFull { free: room, held })
+                    }
+                    _ => self.enter(cx, Phase::Sealing(ticket)),
+                }
+            }
             (Phase::Sealed(_, None), ToSource::Prepared) | (Phase::Sealed(..), ToSource::Taken) => {
                 self.commit(cx, processes)
             }

@@ -117,7 +117,7 @@ impl Moves {
         let body = match (self.remembered.get(&id), body) {
             (Some((Winner::Target, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Commit,
             (Some((Winner::Source, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Abort,
-            (None | Some((Winner::Source, _)), ToSource::Ticket(_) | ToSource::Ready) => {
+            (None | Some((Winner::Source, _)), ToSource::Ticket(_) | ToSource::Ready { .. }) => {
                 ToTarget::Abort
             }
             _ => return,
@@ -282,7 +282,7 @@ impl Moves {
         if cx.duty == Duty::Draining {
             // A source that is done with the move answers this with an abort.
             for id in self.yielded(cx).collect::<Vec<_>>() {
-                cx.send(id.0.birth, Message::ToSource { id, body: ToSource::Ready });
+                cx.send(id.0.birth, Message::ToSource { id, body: ToSource::Ready { room: 0 } });
             }
         }
         self.amnesia.take_if(|since| cx.now.since(*since) >= DOUBT_MAX);

@@ -193,15 +193,12 @@ impl Calls<'_> {
     }
 
     pub fn open(&mut self, description: Description) -> Opened {
-        let endpoint = self.endpoints.endpoint(&description);
-        Opened { descriptor: self.process.add(description), endpoint }
+        let descriptor = self.process.add(description);
+        self.opened(descriptor).expect("it has just been added")
     }
 
     pub fn opened(&self, descriptor: Descriptor) -> Result<Opened, CallError> {
-        Ok(Opened {
-            descriptor,
-            endpoint: self.endpoints.endpoint(self.process.description(descriptor)?),
-        })
+        Ok(self.endpoints.opened(descriptor, self.process.description(descriptor)?))
     }
 
     pub fn is_seated(&self, descriptor: Descriptor) -> bool {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use self::calls::{Calls, Shared};
 use crate::arbiter::{Answer, Name, QueryId};
 use crate::budget::{Account, Held};
-use crate::call::{Call, CallError, CallId, Direction, Framing, Opened, Reply};
+use crate::call::{Call, CallError, CallId, Direction, Framing, Reply};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
@@ -97,10 +97,12 @@ impl Processes {
         cx: &mut Context,
         caller: Caller,
         framing: Framing,
-        reads: InboxId,
-        writes: InboxId,
+        [reads, writes]: [InboxId; 2],
+        connector: Account,
     ) {
-        let account = self.get(caller.process).map_or(Account::UNLIMITED, |it| it.account);
+        // A server that has no quota would otherwise hold its users' bytes at nobody's expense.
+        let own = self.get(caller.process).map(|it| it.account);
+        let account = own.filter(|&own| own != Account::UNLIMITED).unwrap_or(connector);
         let socket = self.endpoints.socket(cx, (caller.process, account), framing, reads, writes);
         if self.get(caller.process).is_none() {
             // The process was killed. The other end is told, as by a reset.
@@ -286,10 +288,7 @@ impl Processes {
     }
 
     pub fn views(&self) -> Vec<ProcessView> {
-        let opened = |(descriptor, description)| Opened {
-            descriptor,
-            endpoint: self.endpoints.endpoint(description),
-        };
+        let opened = |(descriptor, description)| self.endpoints.opened(descriptor, description);
         Vec::from_iter(self.processes.iter().map(|(&id, process)| ProcessView {
             id,
             frozen: process.is_frozen(),

@@ -328,7 +328,12 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {
     opening(calls, call).into_iter().for_each(|opening| opening.known = Some(listener.clone()));
     let (stage, caller) = (Stage::Connecting(listener.id), calls.caller(call));
-    match calls.endpoints.listeners.connect(calls.cx, listener, caller, doubtful) {
+    match calls.endpoints.listeners.connect(
+        calls.cx,
+        listener,
+        (caller, calls.process.account),
+        doubtful,
+    ) {
         Ok(()) => advance(calls, call, stage),
         Err(error) => calls.complete(call, Err(error)),
     }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::budget::Account;
 use crate::id::{InboxId, NodeId};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -39,10 +40,11 @@ pub(crate) enum ToStation {
     Wake {
         connector: NodeId,
     },
-    /// Answers a claim with the inbox that the connector reads, or with nothing if it is turned down.
+    /// Answers a claim with the inbox that the connector reads and the connector's account, or with
+    /// nothing if it is turned down.
     Answer {
         claim: InboxId,
-        granted: Option<InboxId>,
+        granted: Option<(InboxId, Account)>,
         /// More connections wait.
         more: bool,
     },

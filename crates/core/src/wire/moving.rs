@@ -43,7 +43,10 @@ pub(crate) struct Seal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToSource {
     Ticket(Ticket),
-    Ready,
+    /// The process may have written on since the reservation. Its seal may hold `room` bytes at most.
+    Ready {
+        room: u64,
+    },
     Refuse(MoveRefusal),
     Prepared,
     /// The target will not run the process unless the source commits.
@@ -74,7 +77,7 @@ impl ToSource {
     pub(super) fn kind(&self) -> &'static str {
         match self {
             Self::Ticket(_) => "ticket",
-            Self::Ready => "ready",
+            Self::Ready { .. } => "ready",
             Self::Refuse(_) => "refuse",
             Self::Prepared => "prepared",
             Self::Yield => "yield",

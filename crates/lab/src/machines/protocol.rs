@@ -156,6 +156,9 @@ mod tests {
         };
         assert!(is_the_benchs_own(&launch("simulated")));
         assert!(!is_the_benchs_own(&launch("stage")));
-        assert!(!is_the_benchs_own(&Request::OpenOutboundDoor { name: "out".to_owned() }));
+        assert!(!is_the_benchs_own(&Request::OpenOutboundDoor {
+            name: "out".to_owned(),
+            allow: Vec::new()
+        }));
     }
 }

@@ -1,5 +1,5 @@
 //! A cgroup for each program that the node starts, so that all its descendants can be killed, and
-//! all their memory counted.
+//! all their memory counted. One user's are inside another, which counts their tasks.
 //!
 //! The kernel can make any operation on a cgroup wait for tens of milliseconds, so the daemon's
 //! thread only chooses names. The new process makes its cgroup and joins it, and a thread of its own
@@ -19,11 +19,14 @@ use driftline_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 use self::parents::Parents;
+use crate::users::Quota;
 
 /// Starts the name of every cgroup that a node makes.
 const PREFIX: &str = "driftline-";
 /// Any node of the machine may remove an empty cgroup, even between its making and its joining.
 const JOIN_TRIES: usize = 5;
+/// The kernel takes no higher limit.
+const TASKS_MAX: u64 = 1 << 22;
 
 /// The node's supply of cgroups.
 pub(crate) struct Cgroups {
@@ -34,19 +37,25 @@ pub(crate) struct Cgroups {
     reaper: OnceCell<Sender<Cgroup>>,
 }
 
-/// One program's cgroup, which need not exist yet.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Cgroup {
-    /// In the unified hierarchy, unless the node may not write there.
-    unified: Option<PathBuf>,
-    memory: Option<MemoryLimit>,
+/// One program's cgroup, which need not exist yet. Where a controller is of version 1, it is one in
+/// each of several hierarchies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Cgroup(Vec<Branch>);
+
+/// The directories to make in one hierarchy. The program joins the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Branch {
+    directories: Vec<Directory>,
+    is_unified: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct MemoryLimit {
-    bytes: u64,
-    /// On a machine whose memory controller is of version 1, a second cgroup carries the limit.
-    legacy: Option<PathBuf>,
+struct Directory {
+    path: PathBuf,
+    /// Files and their contents. Those that the kernel lacks, as for swap, are passed over.
+    settings: Vec<(String, String)>,
+    /// It holds all of one user's programs, and so is never killed.
+    is_shared: bool,
 }
 
 /// Kills all that is left in a cgroup, and removes it, when dropped.
@@ -62,47 +71,74 @@ impl Cgroups {
     }
 
     pub fn can_limit_memory(&self) -> bool {
-        self.parents.unified_has_memory || self.parents.legacy_memory.is_some()
+        self.parents.has_unified("memory") || self.parents.legacy_memory.is_some()
     }
 
-    pub fn lease(&self, memory_bytes: Option<u64>) -> Arc<Lease> {
+    pub fn lease(&self, uid: u32, quota: Option<Quota>) -> Arc<Lease> {
         self.made.update(|count| count + 1);
-        let name = format!("{PREFIX}{}-{}", self.node, self.made.get());
-        let below = |parent: &Option<PathBuf>| parent.as_ref().map(|it| it.join(&name));
-        let limit = |bytes| MemoryLimit { bytes, legacy: below(&self.parents.legacy_memory) };
-        let cgroup = Cgroup {
-            unified: below(&self.parents.unified),
-            memory: memory_bytes.filter(|_| self.can_limit_memory()).map(limit),
-        };
+        let (own, users) = (self.made.get().to_string(), format!("user-{uid}"));
+        let directory =
+            |parent: &Path, name: &str, settings: &[(&str, Option<String>)]| Directory {
+                path: parent.join(format!("{PREFIX}{}-{name}", self.node)),
+                settings: settings
+                    .iter()
+                    .filter_map(|(file, it)| Some((file.to_string(), it.clone()?)))
+                    .collect(),
+                is_shared: name == users,
+            };
+        let tasks = quota.map(|quota| quota.tasks.min(TASKS_MAX).to_string());
+        let memory = quota.and_then(|quota| quota.program_bytes).map(|bytes| bytes.to_string());
+        let mut branches = Vec::new();
+        if let Some(parent) = &self.parents.unified {
+            let memory = memory.clone().filter(|_| self.parents.has_unified("memory"));
+            let control = memory.as_ref().map(|_| "+memory".to_owned());
+            let for_user = [
+                ("pids.max", tasks.clone().filter(|_| self.parents.has_unified("pids"))),
+                ("cgroup.subtree_control", control),
+            ];
+            let outer = quota.map(|_| directory(parent, &users, &for_user));
+            let limits =
+                [("memory.swap.max", memory.as_ref().map(|_| "0".into())), ("memory.max", memory)];
+            let inner = directory(outer.as_ref().map_or(parent, |it| &it.path), &own, &limits);
+            branches.push(Branch {
+                directories: outer.into_iter().chain([inner]).collect(),
+                is_unified: true,
+            });
+        }
+        let mut legacy =
+            |only| branches.push(Branch { directories: vec![only], is_unified: false });
+        if let (Some(parent), Some(_)) = (&self.parents.legacy_memory, &memory) {
+            let files = ["memory.limit_in_bytes", "memory.memsw.limit_in_bytes"];
+            legacy(directory(parent, &own, &files.map(|file| (file, memory.clone()))));
+        }
+        if let (Some(parent), Some(_)) = (&self.parents.legacy_pids, &tasks) {
+            legacy(directory(parent, &users, &[("pids.max", tasks)]));
+        }
+        let cgroup = Cgroup(branches);
         let reaper = self.reaper.get_or_init(|| reaper::start(self.parents.all()));
         Arc::new(Lease { cgroup, reaper: reaper.clone() })
     }
 }
 
 impl Cgroup {
-    /// Moves this process, which must have one thread, into it. Fails only if a limit on memory
-    /// would otherwise go unenforced.
+    /// Moves this process, which must have one thread, into it. Fails only if a limit would otherwise
+    /// go unenforced.
     pub fn join(&self) -> io::Result<()> {
-        let in_unified = |settings: &[(&str, u64)]| {
-            self.unified.iter().try_for_each(|path| join(path, settings, "cgroup.procs"))
-        };
-        let joined = match &self.memory {
-            None => in_unified(&[]).or(Ok(())),
-            Some(MemoryLimit { bytes, legacy: None }) => {
-                in_unified(&[("memory.max", *bytes), ("memory.swap.max", 0)])
+        for branch in &self.0 {
+            let joined =
+                (1..JOIN_TRIES).fold(branch.join(), |joined, _| joined.or_else(|_| branch.join()));
+            if branch.directories.iter().any(|it| !it.settings.is_empty()) {
+                joined.map_err(|error| {
+                    io::Error::other(format!("cannot hold it to its quota: {error}"))
+                })?;
             }
-            Some(MemoryLimit { bytes, legacy: Some(path) }) => {
-                in_unified(&[]).ok();
-                let files = ["memory.limit_in_bytes", "memory.memsw.limit_in_bytes"];
-                join(path, &files.map(|file| (file, *bytes)), "tasks")
-            }
-        };
-        joined.map_err(|error| io::Error::other(format!("cannot limit its memory: {error}")))
+        }
+        Ok(())
     }
 
-    fn directories(&self) -> impl Iterator<Item = &Path> {
-        let legacy = self.memory.as_ref().and_then(|limit| limit.legacy.as_deref());
-        self.unified.as_deref().into_iter().chain(legacy)
+    /// The innermost first.
+    fn directories(&self) -> impl Iterator<Item = &Directory> {
+        self.0.iter().flat_map(|branch| branch.directories.iter().rev())
     }
 }
 
@@ -118,19 +154,19 @@ impl Drop for Lease {
     }
 }
 
-/// Only the first of the settings must exist: the others are for swap, which a kernel may lack.
-fn join(directory: &Path, settings: &[(&str, u64)], members: &str) -> io::Result<()> {
-    let attempt = || {
-        match fs::create_dir(directory) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
-        }
-        for (index, (file, value)) in settings.iter().enumerate() {
-            if index == 0 || directory.join(file).exists() {
-                fs::write(directory.join(file), value.to_string())?;
+impl Branch {
+    fn join(&self) -> io::Result<()> {
+        for Directory { path, settings, .. } in &self.directories {
+            match fs::create_dir(path) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => {}
+            }
+            for (file, value) in settings.iter().filter(|(file, _)| path.join(file).exists()) {
+                fs::write(path.join(file), value)?;
             }
         }
-        fs::write(directory.join(members), "0")
-    };
-    (1..JOIN_TRIES).fold(attempt(), |joined, _| joined.or_else(|_| attempt()))
+        // Moving one thread does not wait for every processor, as moving a process does.
+        let members = if self.is_unified { "cgroup.procs" } else { "tasks" };
+        self.directories.last().map_or(Ok(()), |it| fs::write(it.path.join(members), "0"))
+    }
 }

@@ -11,8 +11,10 @@ const OWN_LEAF: &str = "node";
 /// Each is there only if the node may write in it.
 pub(super) struct Parents {
     pub unified: Option<PathBuf>,
-    pub unified_has_memory: bool,
+    /// Those that its children have.
+    controllers: String,
     pub legacy_memory: Option<PathBuf>,
+    pub legacy_pids: Option<PathBuf>,
 }
 
 impl Parents {
@@ -23,12 +25,21 @@ impl Parents {
             access(&directory, Access::WRITE_OK).is_ok().then_some(directory)
         };
         let unified = own(None);
-        let unified_has_memory = unified.as_deref().is_some_and(enable_memory);
-        Self { unified, unified_has_memory, legacy_memory: own(Some("memory")) }
+        let controllers = unified.as_deref().map(enable_controllers).unwrap_or_default();
+        Self {
+            unified,
+            controllers,
+            legacy_memory: own(Some("memory")),
+            legacy_pids: own(Some("pids")),
+        }
+    }
+
+    pub fn has_unified(&self, controller: &str) -> bool {
+        self.controllers.split_whitespace().any(|it| it == controller)
     }
 
     pub fn all(&self) -> Vec<PathBuf> {
-        self.unified.iter().chain(&self.legacy_memory).cloned().collect()
+        self.unified.iter().chain(&self.legacy_memory).chain(&self.legacy_pids).cloned().collect()
     }
 }
 
@@ -52,19 +63,21 @@ fn own_cgroup(mounts: &str, memberships: &str, controller: Option<&str>) -> Opti
     })
 }
 
-/// Says whether the children of `own` have the memory controller. A cgroup that hands a controller
-/// down may hold no process, so a node that has its cgroup to itself first moves into a child.
-fn enable_memory(own: &Path) -> bool {
-    let lists_memory = |file| read(own.join(file)).split_whitespace().any(|it| it == "memory");
+/// Returns the controllers that the children of `own` have. A cgroup that hands controllers down may
+/// hold no process, so a node that has its cgroup to itself first moves into a child.
+fn enable_controllers(own: &Path) -> String {
+    let offered = read(own.join("cgroup.controllers"));
+    let wanted = offered.split_whitespace().filter(|it| ["memory", "pids"].contains(it));
+    let wanted: String = wanted.map(|it| format!("+{it} ")).collect();
     let is_alone = || read(own.join("cgroup.procs")).trim() == std::process::id().to_string();
-    if lists_memory("cgroup.controllers") && is_alone() {
+    if !wanted.is_empty() && is_alone() {
         let leaf = own.join(OWN_LEAF);
         fs::create_dir_all(&leaf)
             .and_then(|()| fs::write(leaf.join("cgroup.procs"), "0"))
-            .and_then(|()| fs::write(own.join("cgroup.subtree_control"), "+memory"))
+            .and_then(|()| fs::write(own.join("cgroup.subtree_control"), wanted))
             .ok();
     }
-    lists_memory("cgroup.subtree_control")
+    read(own.join("cgroup.subtree_control"))
 }
 
 fn read(path: impl AsRef<Path>) -> String {

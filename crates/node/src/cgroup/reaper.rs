@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use tracing::warn;
 
-use super::{Cgroup, PREFIX};
+use super::{Cgroup, Directory, PREFIX};
 
 /// A cgroup cannot be removed until those that were killed in it have finished dying.
 const RETRY: Duration = Duration::from_millis(20);
@@ -32,6 +32,7 @@ pub(super) fn start(parents: Vec<PathBuf>) -> Sender<Cgroup> {
 fn remove_empty_children(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
+            remove_empty_children(&entry.path());
             fs::remove_dir(entry.path()).ok();
         }
     }
@@ -49,7 +50,7 @@ fn reap(doomed: &Receiver<Cgroup>) {
         dying.retain(|(cgroup, since)| {
             let left = cgroup.directories().filter(|it| !kill_and_remove(it)).last();
             if let Some(directory) = left.filter(|_| since.elapsed() > PATIENCE) {
-                warn!("the processes in {} do not die when killed", directory.display());
+                warn!("the processes in {} do not die when killed", directory.path.display());
                 return false;
             }
             left.is_some()
@@ -57,8 +58,12 @@ fn reap(doomed: &Receiver<Cgroup>) {
     }
 }
 
-/// Says whether it is gone.
-fn kill_and_remove(directory: &Path) -> bool {
+/// Says whether that is done. A user's cgroup goes only if nothing else is in it.
+fn kill_and_remove(Directory { path: directory, is_shared, .. }: &Directory) -> bool {
+    if *is_shared {
+        fs::remove_dir(directory).ok();
+        return true;
+    }
     // Only the unified hierarchy has this file, since Linux 5.14.
     if fs::write(directory.join("cgroup.kill"), "1").is_err() {
         let members = fs::read_to_string(directory.join("cgroup.procs")).unwrap_or_default();

@@ -25,6 +25,7 @@ pub(crate) use rights::Right;
 pub(crate) use server::{Asker, Departing, Notice, Server};
 
 use crate::Identity;
+use crate::door::Destination;
 use crate::load::{Histogram, Load};
 use crate::program::{Anchor, Launch, Ticket};
 use crate::users::Who;
@@ -81,8 +82,8 @@ pub enum Request {
     Share { process: ProcessId, with: Vec<Who> },
     /// Joins each TCP connection to `listen` to the listener `name`. Replies `Door`.
     OpenInboundDoor { listen: SocketAddr, name: String },
-    /// Makes a listener `name`, through which processes reach TCP servers. Replies `Launched`.
-    OpenOutboundDoor { name: String },
+    /// Makes a listener `name`, through which processes reach these TCP servers. Replies `Launched`.
+    OpenOutboundDoor { name: String, allow: Vec<Destination> },
     /// Replies `Done`; from then on this client gets every `Event`.
     Subscribe,
     /// No process may move here. A drain ends, with what it has not moved staying. Replies `Drain`.

@@ -26,7 +26,7 @@ use self::turnstile::Turnstile;
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::control::{Asker, Server};
-use crate::door::Allowance;
+use crate::door::Pools;
 use crate::host::Host;
 use crate::link::Links;
 use crate::peers::Peers;
@@ -63,7 +63,7 @@ pub(crate) struct Daemon {
     evacuation: Option<Box<Evacuation>>,
     control: Server,
     clients: Clients,
-    doors: Allowance,
+    doors: Pools,
     arbiter: driftline_arbiter::Client,
     arbiter_events: Receiver<driftline_arbiter::Event>,
     losses_told: u64,

@@ -13,7 +13,7 @@ use crate::Identity;
 use crate::control::{
     Asker, Departing, Info, MemberHealth, NodeUsage, Notice, Refusal, Request, Response, Right,
 };
-use crate::door::{InboundDoor, OutboundDoor};
+use crate::door::{Destination, InboundDoor, OutboundDoor};
 use crate::host::Newborn;
 use crate::users::{Owner, Source, Use, Work};
 
@@ -141,8 +141,8 @@ impl Daemon {
             Request::OpenInboundDoor { listen, name } => {
                 self.open_inbound_door(caller, listen, &name)?
             }
-            Request::OpenOutboundDoor { name } => {
-                self.open_outbound_door(asker, caller, &name)?;
+            Request::OpenOutboundDoor { name, allow } => {
+                self.open_outbound_door(asker, caller, &name, allow)?;
                 return Ok(None);
             }
             Request::Tie(process) => {
@@ -265,8 +265,7 @@ impl Daemon {
         name: &str,
     ) -> Result<Response, Refusal> {
         let name = self.resolve_for_door(&caller, name)?;
-        let allowance = self.doors.of_user(caller.uid, self.host.users().quota_of(&caller));
-        let bound = InboundDoor::bind(listen, name.clone(), allowance);
+        let bound = InboundDoor::bind(listen, name.clone(), self.doors.inbound.clone());
         let (door, address) = bound.map_err(|source| {
             Refusal::Failed(crate::Error::Listen { address: listen, source }.to_string())
         })?;
@@ -281,10 +280,14 @@ impl Daemon {
         asker: Asker,
         caller: Rc<Owner>,
         name: &str,
+        allow: Vec<Destination>,
     ) -> Result<(), Refusal> {
         let name = self.resolve_for_door(&caller, name)?;
-        let command = format!("door {name} to the network");
-        let door = Box::new(OutboundDoor::new(name, self.doors.clone()));
+        let command = format!(
+            "door {name} to {}",
+            Vec::from_iter(allow.iter().map(Destination::to_string)).join(",")
+        );
+        let door = Box::new(OutboundDoor::new(name, allow, self.doors.outbound.clone()));
         self.launch(Newborn::pinned(caller, command, door, Some(asker))).map(drop)
     }
 

@@ -20,7 +20,7 @@ use super::turnstile::Turnstile;
 use crate::clients::Clients;
 use crate::clock::Clock;
 use crate::control::Server;
-use crate::door::Allowance;
+use crate::door::Pools;
 use crate::host::Host;
 use crate::link::{Introduction, Links};
 use crate::liveness::{self, Keys, Liveness, MainLoop};
@@ -90,7 +90,7 @@ impl Daemon {
             evacuation: None,
             links: Links::new(us, listener, liveness, registry()?, bounds.reassembly_bytes)?,
             host: Host::new(identity, programs, registry()?, &bounds, users, waker.clone()),
-            doors: Allowance::new(bounds.door_bytes, descriptors / 2),
+            doors: Pools::new(bounds.door_bytes, descriptors / 8 * 5),
             losses_told: 0,
             awaiting_roll: Vec::new(),
             budget_bytes,

@@ -9,7 +9,7 @@ use mio::net::{TcpListener, TcpStream};
 use tracing::{debug, warn};
 
 use super::bridge::{self, Bridge};
-use super::{Allowance, RETRY, Share};
+use super::{Pool, RETRY, Share};
 use crate::program::{Anchor, Context, Program};
 use crate::tcp::{self, unless_blocked};
 
@@ -18,20 +18,16 @@ const ACCEPTS_PER_TURN: usize = 32;
 pub(crate) struct InboundDoor {
     listener: TcpListener,
     name: String,
-    allowance: Allowance,
+    pool: Pool,
 }
 
 impl InboundDoor {
-    pub fn bind(
-        listen: SocketAddr,
-        name: String,
-        allowance: Allowance,
-    ) -> io::Result<(Self, SocketAddr)> {
+    pub fn bind(listen: SocketAddr, name: String, pool: Pool) -> io::Result<(Self, SocketAddr)> {
         let listener = tcp::listen(listen)?;
         // Connections inherit it, and so are reset even if the node dies before it has seen them.
         tcp::set_reset_on_close(&listener, true)?;
         let address = listener.local_addr()?;
-        Ok((Self { listener, name, allowance }, address))
+        Ok((Self { listener, name, pool }, address))
     }
 
     /// Returns when to look again, unless the listener is drained. At the node's limits,
@@ -39,7 +35,10 @@ impl InboundDoor {
     fn accept(&mut self, cx: &mut Context) -> Option<Instant> {
         for _ in 0..ACCEPTS_PER_TURN {
             let later = Some(Instant::now() + RETRY);
-            let Some(share) = self.allowance.share() else { return later };
+            let users = &cx.tenants.users;
+            let Some(share) = self.pool.take(users.account_of(cx.owner), users.quota) else {
+                return later;
+            };
             let Ok(accepted) = unless_blocked(self.listener.accept()) else { return later };
             let (socket, client) = accepted?;
             if bridge::prepare(&socket).is_ok() {

@@ -1,16 +1,19 @@
 //! The way out: a listener, each of whose connections names a TCP server and is joined to it.
 //!
 //! The request is the server's address and a newline. The answer is one byte: zero, or `errno`.
+//! Each connection counts against the user who made it, from the moment that it is accepted.
 
 use std::io;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
+use driftline_arbiter::complain;
+use driftline_core::{CallError, CallId, Descriptor, Framing, Opened, Reply, Request};
 use mio::net::TcpStream;
 
 use super::bridge::{self, Bridge};
-use super::{Allowance, RETRY, Share};
+use super::{Destination, Pool, RETRY, Share, destination};
 use crate::program::{Anchor, Context, Program};
 use crate::tcp;
 
@@ -23,7 +26,8 @@ const INSIDE: Descriptor = Descriptor(0);
 
 pub(crate) struct OutboundDoor {
     name: String,
-    allowance: Allowance,
+    allowed: Rc<[Destination]>,
+    pool: Pool,
     listener: Option<Descriptor>,
     accepting: Option<CallId>,
     /// The socket that each spawn is to hand over.
@@ -31,8 +35,32 @@ pub(crate) struct OutboundDoor {
 }
 
 impl OutboundDoor {
-    pub fn new(name: String, allowance: Allowance) -> Self {
-        Self { name, allowance, listener: None, accepting: None, spawning: Vec::new() }
+    pub fn new(name: String, allowed: Vec<Destination>, pool: Pool) -> Self {
+        Self {
+            name,
+            allowed: allowed.into(),
+            pool,
+            listener: None,
+            accepting: None,
+            spawning: Vec::new(),
+        }
+    }
+
+    fn on_accepted(&mut self, cx: &mut Context, Opened { descriptor, account, .. }: Opened) {
+        let payer = account.unwrap_or_default();
+        let Some(share) = self.pool.take(payer, cx.tenants.users.quota) else {
+            complain!(
+                user = payer.0,
+                "the door `{}` has no room for another connection",
+                self.name
+            );
+            return turn_away(cx, descriptor, libc::EDQUOT);
+        };
+        let traveller =
+            Traveller::Asking { request: Vec::new(), allowed: self.allowed.clone(), share };
+        let command = format!("connection from {} for user {}", self.name, payer.0);
+        let spawn = cx.spawn_pinned(vec![descriptor], command, Box::new(traveller));
+        self.spawning.push((spawn, descriptor));
     }
 
     fn accept(&mut self, cx: &mut Context) {
@@ -62,10 +90,7 @@ impl Program for OutboundDoor {
                 cx.abort();
             }
             (Ok(Reply::Opened(socket)), Some(_)) => {
-                let traveller = Traveller::Asking(Vec::new(), self.allowance.clone());
-                let command = format!("connection from {}", self.name);
-                let spawn = cx.spawn_pinned(vec![socket.descriptor], command, Box::new(traveller));
-                self.spawning.push((spawn, socket.descriptor));
+                self.on_accepted(cx, socket);
                 self.accept(cx);
             }
             (Err(_), Some(_)) if self.accepting == Some(call) => {
@@ -74,8 +99,7 @@ impl Program for OutboundDoor {
             (result, _) => {
                 for (_, socket) in self.spawning.extract_if(.., |(spawn, _)| *spawn == call) {
                     if result.is_err() {
-                        answer_with_error(cx, socket, libc::EAGAIN);
-                        cx.call(Request::Close(socket));
+                        turn_away(cx, socket, libc::EAGAIN);
                     }
                 }
             }
@@ -89,7 +113,7 @@ impl Program for OutboundDoor {
 
 /// One connection to the outside.
 enum Traveller {
-    Asking(Vec<u8>, Allowance),
+    Asking { request: Vec<u8>, allowed: Rc<[Destination]>, share: Share },
     Dialling { outside: (TcpStream, Share), early: Bytes },
     Joined(Bridge),
     Leaving,
@@ -97,7 +121,7 @@ enum Traveller {
 
 impl Traveller {
     fn on_request(&mut self, cx: &mut Context, chunks: &[Bytes]) -> io::Result<()> {
-        let Self::Asking(request, allowance) = self else { return Ok(()) };
+        let Self::Asking { request, allowed, share } = self else { return Ok(()) };
         request.extend(chunks.iter().flatten());
         let invalid = || io::Error::from_raw_os_error(libc::EINVAL);
         let Some(end) = request.iter().position(|&byte| byte == b'\n') else {
@@ -108,13 +132,18 @@ impl Traveller {
             return Ok(());
         };
         let server = String::from_utf8_lossy(&request[..end]).parse().map_err(|_| invalid())?;
-        let share = allowance.share().ok_or(io::Error::from_raw_os_error(libc::EAGAIN))?;
+        if !destination::allows(allowed, server) {
+            complain!(user = share.payer().0, "a door's caller may not reach {server}");
+            return Err(io::Error::from_raw_os_error(libc::EACCES));
+        }
         let socket = TcpStream::connect(server)?;
         bridge::prepare(&socket)?;
         cx.watch(&socket)?;
         cx.set_timer(0, Instant::now() + DIAL_FOR_MAX);
         let early = Bytes::copy_from_slice(&request[end + 1..]);
-        *self = Self::Dialling { outside: (socket, share), early };
+        if let Self::Asking { share, .. } = std::mem::replace(self, Self::Leaving) {
+            *self = Self::Dialling { outside: (socket, share), early };
+        }
         Ok(())
     }
 
@@ -138,12 +167,12 @@ impl Program for Traveller {
         match (&mut *self, result) {
             (Self::Joined(bridge), result) => bridge.completed(cx, call, result),
             // Whatever was passed would count against the door's owner, and not against its sender.
-            (Self::Asking(..), Ok(Reply::Data { chunks, passed })) if passed.is_empty() => {
+            (Self::Asking { .. }, Ok(Reply::Data { chunks, passed })) if passed.is_empty() => {
                 if let Err(error) = self.on_request(cx, &chunks) {
                     self.leave(cx, &error);
                 }
             }
-            (Self::Asking(..), _) => cx.abort(),
+            (Self::Asking { .. }, _) => cx.abort(),
             (Self::Dialling { .. } | Self::Leaving, _) => {}
         }
     }
@@ -177,6 +206,11 @@ impl Program for Traveller {
             self.leave(cx, &io::Error::from_raw_os_error(libc::ETIMEDOUT));
         }
     }
+}
+
+fn turn_away(cx: &mut Context, socket: Descriptor, errno: i32) {
+    answer_with_error(cx, socket, errno);
+    cx.call(Request::Close(socket));
 }
 
 fn answer_with_error(cx: &mut Context, to: Descriptor, errno: i32) {

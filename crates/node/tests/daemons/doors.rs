@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use driftline_core::{CallError, Direction, Framing, MoveOutcome, MoveRefusal, Request as Call};
 use driftline_node::control::{Request, Response};
-use driftline_node::door::{dial_request, dial_result};
+use driftline_node::door::{Destination, dial_request, dial_result};
 use socket2::SockRef;
 
 use crate::cluster::{Cluster, End, PATIENCE, eventually};
@@ -22,6 +22,10 @@ pub fn open_door(cluster: &mut Cluster, name: &str) -> SocketAddr {
         Request::OpenInboundDoor { listen: "127.0.0.1:0".parse().unwrap(), name: name.to_owned() };
     let Response::Door { address, .. } = cluster.ask(DOOR, request) else { panic!() };
     address
+}
+
+fn loopback() -> Vec<Destination> {
+    vec!["127.0.0.1".parse().unwrap()]
 }
 
 fn patient(socket: TcpStream) -> TcpStream {
@@ -47,7 +51,7 @@ fn dial(cluster: &mut Cluster, request: &[u8]) -> io::Result<End> {
 
 /// The two ends of one connection through an outbound door.
 fn outbound(cluster: &mut Cluster) -> (TcpStream, End) {
-    cluster.ask(DOOR, Request::OpenOutboundDoor { name: "out".to_owned() });
+    cluster.ask(DOOR, Request::OpenOutboundDoor { name: "out".to_owned(), allow: loopback() });
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let socket = dial(cluster, &dial_request(server.local_addr().unwrap())).unwrap();
     (patient(server.accept().unwrap().0), socket)
@@ -243,7 +247,7 @@ fn a_connection_that_nobody_can_accept_is_reset() {
 fn a_door_needs_a_free_port_or_name_and_stays_where_it_is() {
     let mut cluster = Cluster::start(2);
     let (listen, name) = (open_door(&mut cluster, "web"), "out".to_owned());
-    let open = Request::OpenOutboundDoor { name: name.clone() };
+    let open = Request::OpenOutboundDoor { name: name.clone(), allow: loopback() };
     let Response::Launched(process) = cluster.ask(DOOR, open.clone()) else { panic!() };
     for request in [open, Request::OpenInboundDoor { listen, name }] {
         assert!(cluster.try_ask(WORKER, request).unwrap_err().to_string().contains("in use"));
@@ -258,7 +262,7 @@ fn a_door_needs_a_free_port_or_name_and_stays_where_it_is() {
 #[test]
 fn an_unreachable_server_gives_the_error_that_connect_would() {
     let mut cluster = Cluster::start(2);
-    cluster.ask(DOOR, Request::OpenOutboundDoor { name: "out".to_owned() });
+    cluster.ask(DOOR, Request::OpenOutboundDoor { name: "out".to_owned(), allow: loopback() });
     let mut error = |request: &[u8]| dial(&mut cluster, request).err().map(|error| error.kind());
     let bound = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
     bound.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();

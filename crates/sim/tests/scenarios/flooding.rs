@@ -68,3 +68,19 @@ fn fill(s: &mut Scenario, from: Machine, to: Machine, bytes: usize) -> (End, End
     s.write(writer, bytes).unwrap();
     (writer, reader)
 }
+
+/// The target reserves room for what the process holds when the move begins, and it writes on.
+#[test]
+fn a_process_that_has_outgrown_its_targets_room_stays() {
+    let mut s = limited(MACHINES, LIMITS);
+    let (writers, _) = hoard(&mut s);
+    let _ballast = fill(&mut s, 2, 3, 3 * WRITE_BYTES);
+    s.hold(frames("ticket"));
+    let tag = s.start_move(writers[0].process, 3);
+    s.run(10 * MS);
+    writers[..3].iter().for_each(|&writer| s.write(writer, WRITE_BYTES).unwrap());
+    s.release_all();
+    let outcome = s.outcome(tag);
+    assert_within_budget(&s);
+    assert!(matches!(outcome, MoveOutcome::Refused(MoveRefusal::TargetFull { .. })), "{outcome:?}");
+}

@@ -9,6 +9,7 @@ crate::tests! {
     a_child_in_a_session_of_its_own_dies_when_its_parent_ends,
     a_shared_mapping_counts_against_a_programs_memory,
     a_stage_that_has_moved_is_in_a_cgroup_of_its_new_node,
+    a_users_stages_share_one_quota_of_tasks,
 }
 
 /// Starts a script whose child leaves its session. Returns the process, and the child in `/proc`.
@@ -85,6 +86,28 @@ fn a_stage_that_has_moved_is_in_a_cgroup_of_its_new_node() {
     assert_ne!(fs::read_to_string(cgroup.join("cgroup.procs")).unwrap(), "");
     drop(run.0.stdin.take());
     run.finish();
+}
+
+/// Each stage has a user namespace of its own, in which `RLIMIT_NPROC` starts again from nothing.
+fn a_users_stages_share_one_quota_of_tasks() {
+    let rig = Rig::with("--users everyone --quota-tasks 40");
+    let user = User { uid: 64_000, group: 64_000 };
+    let script = "import sys, threading, time\n\
+                  def more():\n try: return not threading.Thread(target=time.sleep, args=[99], daemon=True).start()\n \
+                  except RuntimeError: return False\n\
+                  print(sum(more() for _ in range(25)), flush=True)\nsys.stdin.read()";
+    for node in ["n1", "n2"] {
+        ROOT.runs(&rig, &["cordon", node]).unwrap();
+    }
+    let start = || {
+        let mut run = user.command(&rig, &["run", &format!("/usr/bin/python3 -c '{script}'")]);
+        let mut run = rig.run(0, run.stdin(Stdio::piped()));
+        let said = std::io::BufReader::new(run.0.stdout.as_mut().unwrap());
+        let threads: u32 = std::io::BufRead::lines(said).next().unwrap().unwrap().parse().unwrap();
+        (threads, run)
+    };
+    let ((first, _one), (second, _other)) = (start(), start());
+    assert!(first == 25 && second < 15, "{first} and {second}");
 }
 
 fn cgroups_of(rig: &Rig, node: usize) -> Vec<PathBuf> {

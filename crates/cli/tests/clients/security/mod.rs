@@ -4,6 +4,7 @@
 
 pub mod certificates;
 pub mod confinement;
+pub mod doors;
 pub mod floods;
 pub mod hygiene;
 pub mod quotas;

@@ -200,7 +200,7 @@ fn only_administrators_manage_nodes() {
         for request in [
             Request::Launch(launch.clone()),
             Request::Message { process: in_core(witness.relay), message: "".into() },
-            Request::OpenOutboundDoor { name: "out".into() },
+            Request::OpenOutboundDoor { name: "out".into(), allow: Vec::new() },
             door(80, "his"),
             door(0, "~61001/for/everyone/hers"),
             Request::Subscribe,

@@ -1,0 +1,80 @@
+//! The memory and the descriptors that connections at doors share, and each user's part of them.
+//!
+//! The ways in and the ways out have a pool each, so that filling one shuts no door of the other kind.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use driftline_core::{Account, Shares};
+use rustc_hash::FxHashMap;
+
+use super::{CHUNK_BYTES_MAX, CHUNK_BYTES_MIN};
+use crate::users::Quota;
+
+#[derive(Clone)]
+pub(crate) struct Pool(Rc<RefCell<Counts>>);
+
+struct Counts {
+    bytes: usize,
+    connections_max: usize,
+    connections: usize,
+    by_user: FxHashMap<Account, usize>,
+    of_users: usize,
+}
+
+/// One connection's part of a pool.
+pub(super) struct Share {
+    pool: Pool,
+    payer: Account,
+}
+
+impl Pool {
+    pub fn new(bytes: usize, descriptors: usize) -> Self {
+        let connections_max = descriptors.min(bytes / (2 * CHUNK_BYTES_MIN));
+        let (connections, by_user, of_users) = Default::default();
+        Self(Rc::new(Counts { bytes, connections_max, connections, by_user, of_users }.into()))
+    }
+
+    pub(super) fn take(&self, payer: Account, quota: Quota) -> Option<Share> {
+        let mut counts = self.0.borrow_mut();
+        if counts.connections >= counts.connections_max {
+            return None;
+        }
+        if payer != Account::UNLIMITED {
+            let theirs = counts.by_user.get(&payer).copied().unwrap_or(0);
+            // A connection is two of the user's streams, and half are left for its other end.
+            if theirs >= quota.streams / 4
+                || !Shares::of(counts.connections_max as u64).has_one_for(theirs, counts.of_users)
+            {
+                return None;
+            }
+            counts.by_user.insert(payer, theirs + 1);
+            counts.of_users += 1;
+        }
+        counts.connections += 1;
+        Some(Share { pool: self.clone(), payer })
+    }
+}
+
+impl Share {
+    pub fn payer(&self) -> Account {
+        self.payer
+    }
+
+    /// How much the connection may hold in each direction.
+    pub fn chunk_bytes(&self) -> usize {
+        let counts = self.pool.0.borrow();
+        (counts.bytes / 2 / counts.connections).clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        let mut counts = self.pool.0.borrow_mut();
+        counts.connections -= 1;
+        if let Some(theirs) = counts.by_user.remove(&self.payer) {
+            counts.by_user.extend((theirs > 1).then_some((self.payer, theirs - 1)));
+            counts.of_users -= 1;
+        }
+    }
+}
