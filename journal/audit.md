@@ -178,7 +178,7 @@ a load of up to 2,600 on 32 cores.
 | 6 | **On nodes that are short of processor time, a slow move loses its process's streams,** with no fault. It came unprovoked in a flood, to a writer with 4 MiB in its seal. `trickle` (each node runs for 2 ms in 400) then did it in 4 rounds of 4. | Rarer since fe65d06 and 7acba3d, and **not cured**; see below. |
 | 7 | An opening whose caller moved twice was refused after 5.03, 5.08 and 5.14 s. | Fixed; not seen since. |
 | 8 | Under `throttle`, a shared pipe's reader heard of its isolated writer after 5.30 s. | Open; seen once. |
-| 9 | A node with a budget of 16 MiB held 20.1 MiB, though the flag called that the most. The documents now call it soft, and the rule allows one write for each flooder. Twice a node was past that too: 36.8 MiB on 2183910, and **50.6 MiB** on the final code. | Open, and not traced. It rose by 14 MiB in one step, which suggests a seal that had outgrown its reservation. |
+| 9 | A node with a budget of 16 MiB held 20.1 MiB, though the flag called that the most. The documents now call it soft, and the rule allows one write for each flooder. Twice a node was past that too: 36.8 MiB on 2183910, and **50.6 MiB** on the final code. | Traced and cured later, in [budget-overrun.md](budget-overrun.md). The guess here was a seal that had outgrown its reservation. |
 | 10 | A process that is frozen in a move hears nothing until it runs: errors after 5.76, 6.09 and 6.45 s, while interpreters took seconds to start. An accept with a timeout of 0.3 s took 5.05 s. A door's name lapsed in a cut from the arbiter. | Stated limits, and misses of the promises all the same. |
 
 In two rounds at a load near 390, calls also hung for up to 21 s and an echo for 12 s. In those that were looked into, the process or its peer was frozen in a move whose restore took 5 s.
