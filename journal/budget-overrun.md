@@ -6,7 +6,7 @@
 reservation.
 
 **How it was traced.** `Budget::record` was made to print every change of over 200 kB with its caller, and the audit's floods were run on that
-(`scripts/audit --seed 401 --plots flood flood-throttle trickle flood flood-throttle trickle`). Six of twelve nodes passed 29 MiB, and the worst held 32.7. Over
+(`scripts/audit --seed 401 --plots flood flood-throttle trickle flood flood-throttle trickle`). At least six of twelve nodes passed 29 MiB, and the worst held 32.7. Over
 the budget, a seal never added more than 0.7 MiB to an arrival. What grew was outboxes, by writes that were *saved*, one after another, on a node that was
 already full. So the audit's guess was not the main cause, and it was my first guess too.
 

@@ -20,7 +20,7 @@ fn open(rig: &Rig, name: &str, allow: &str) {
 }
 
 fn error_of(node: &Node, door: &str, server: SocketAddr) -> Option<ErrorKind> {
-    node.dial(door, server).err().map(|error| std::io::Error::from(error).kind())
+    node.dial(door, server).err().map(|error| error.kind())
 }
 
 /// It never accepts, but its kernel does.
