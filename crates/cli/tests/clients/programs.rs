@@ -35,9 +35,10 @@ pub fn run(role: &str) -> io::Result<()> {
 async fn forgetful() -> io::Result<()> {
     let (node, _) = asynchronous::Node::connect_movable::<()>().await?;
     let to = asynchronous::Stream::from(node.inherited().remove(0));
-    to.send("0").await?;
+    // It must not wait for these to be saved, as no call completes once a move has been requested.
+    to.write_ahead("0").await?;
     drop(node.move_requested().await);
-    to.send("1").await?;
+    to.write_ahead("1").await?;
     node.move_requested().await.hand_over(&());
     to.send("2").await?;
     Ok(node.exit().await?)
