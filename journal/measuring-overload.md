@@ -34,6 +34,9 @@ On 32 cores, without link-time optimisation, with the first design's core.
 
 So that core, at the peak, lost streams with an error and left callers waiting, and it repeated, reordered or corrupted no byte of 11 million writes.
 
+**A mistake in those counts.** The harness could open 20,000 descriptors, and a client that got none was recorded as refused by its door. That was found later, in
+a run of `tessel-tenth.toml` in which all 196,256 violations of promise 20 were of that kind. Most of the peak's probably were too. Such arrivals now queue.
+
 The first row's two changes were made together, by reading, so which of them ended the nine minutes is not known. Of its 114 s, a profile showed one core building the checker's model and 31 idle.
 The model's tables cannot be shared between threads, but the processes can be divided: families that use no name share no stream. The price is a label, since
 bytes that strayed into another shard's stream are reported as bytes that nobody wrote.

@@ -62,3 +62,23 @@ fn a_run_that_breaks_a_promise_is_reported_and_keeps_its_history_and_logs() {
     let checked = driftline_history::check_files(&files.collect::<Vec<_>>()).unwrap();
     assert_eq!(by_promise["15"], checked.by_promise[&15]);
 }
+
+#[test]
+fn clients_queue_when_the_harness_is_out_of_descriptors() {
+    let workload = r#"
+        nodes = 4
+        warmup_s = 0
+        duration_s = 2
+        group = [{ name = "door", kind = "listener", sinks = 4, rate = 300, exchanges = 2, think_ms = 1500 }]
+    "#;
+    let sandbox = Sandbox::new();
+    sandbox.write("workload.toml", workload);
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", r#"ulimit -n 300 && exec "$0" bench workload.toml --json"#]);
+    command.arg(env!("CARGO_BIN_EXE_driftline")).current_dir(sandbox.path());
+    let output = command.env("TMPDIR", sandbox.path()).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["violations"], 0, "{}", report["evidence"]);
+    assert_eq!(report["connections"]["failed"], 0);
+    assert!(report["connections"]["served"].as_u64() > Some(500));
+}

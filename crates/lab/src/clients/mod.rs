@@ -2,7 +2,7 @@
 
 mod client;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
@@ -11,6 +11,7 @@ use std::thread::{self, JoinHandle};
 use driftline_history::{Nanos, Records};
 use mio::{Token, Waker};
 use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
 
 use self::client::{Client, Errand, Next, Tools};
 use crate::clock::{Agenda, Poller, SECOND, Timeline, nanos, now};
@@ -20,6 +21,9 @@ use crate::workload::{Shape, Slot, Workload, instance_name};
 
 /// Clients have the tokens from 1.
 const WAKER: usize = 0;
+/// The rest of the harness needs so many descriptors for each node, and so many besides.
+const DESCRIPTORS_PER_NODE: u64 = 3;
+const DESCRIPTORS_SPARE: u64 = 64;
 
 /// The harness's hold on the thread.
 pub struct Clients {
@@ -61,6 +65,9 @@ struct Crowd {
     random: Random,
     listeners: BTreeMap<Slot, Listener>,
     clients: FxHashMap<usize, Client>,
+    /// Arrivals that wait for a descriptor. A client that had none would blame its door.
+    queued: VecDeque<Errand>,
+    clients_max: usize,
     clients_made: usize,
     agenda: Agenda<Alarm>,
     visits: Vec<Visit>,
@@ -99,6 +106,8 @@ impl Clients {
             listeners: listeners(workload, &mut random),
             random,
             clients: FxHashMap::default(),
+            queued: VecDeque::new(),
+            clients_max: clients_max(workload),
             clients_made: 0,
             agenda: Agenda::default(),
             visits: Vec::new(),
@@ -124,6 +133,12 @@ impl Clients {
         self.waker.wake()?;
         self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
+}
+
+fn clients_max(workload: &Workload) -> usize {
+    let reserved = DESCRIPTORS_SPARE + DESCRIPTORS_PER_NODE * u64::from(workload.nodes);
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    limit.saturating_sub(reserved).max(1) as usize
 }
 
 fn listeners(workload: &Workload, random: &mut Random) -> BTreeMap<Slot, Listener> {
@@ -157,6 +172,7 @@ impl Crowd {
                     Alarm::Client(token) => self.advance(token),
                 }
             }
+            self.start_queued();
             if self.ending && self.clients.is_empty() && self.agenda.next_at().is_none() {
                 break;
             }
@@ -165,6 +181,9 @@ impl Crowd {
             }
         }
         self.visits.extend(self.clients.values().map(Client::visit));
+        let unserved =
+            |errand: &Errand| Visit { due: errand.due.at, first_reply: None, served: false };
+        self.visits.extend(self.queued.iter().map(unserved));
         Ok(self.visits)
     }
 
@@ -203,7 +222,7 @@ impl Crowd {
         }
     }
 
-    /// Makes a client for each arrival that is due. `rearm` is set when the listener's alarm rang.
+    /// Queues a client for each arrival that is due. `rearm` is set when the listener's alarm rang.
     fn admit(&mut self, slot: Slot, rearm: bool) {
         let time = now();
         while let Some(listener) = self.listeners.get_mut(&slot) {
@@ -219,7 +238,15 @@ impl Crowd {
             let mut doors: Vec<_> = listener.doors.values().copied().collect();
             self.random.shuffle(&mut doors);
             let Listener { label, think, .. } = *listener;
-            let errand = Errand { name: listener.name.clone(), label, due, think, sizes, doors };
+            let name = listener.name.clone();
+            self.queued.push_back(Errand { name, label, due, think, sizes, doors });
+        }
+    }
+
+    fn start_queued(&mut self) {
+        while self.clients.len() < self.clients_max
+            && let Some(errand) = self.queued.pop_front()
+        {
             self.clients_made += 1;
             let token = self.clients_made;
             self.clients.insert(token, Client::new(token, errand, &mut self.tools));
