@@ -151,7 +151,7 @@ fn asking_in_calm(hindrances: &mut Hindrances, stream: &Stream) -> Timeline<Aske
             && is_alone
             && model.holds[read.hold].opened < lately.from
             && model.holds[read.hold].closing > lately.to
-            && owner.stays_in(lately).len() == 1
+            && !model.processes.is_moving(read.process, lately)
         {
             asking.push((lately, (read.hold, true)));
         }

@@ -6,7 +6,7 @@
 //! asserted to fail in just this way. So an entry cannot outlive its defect.
 
 use super::{Breach, PROMISED};
-use crate::model::{Call, Duty, Model, Stream};
+use crate::model::{Call, Duty, Model, Stream, Tenure};
 use crate::report::Broken::{self, *};
 use crate::span::Span;
 
@@ -20,11 +20,12 @@ pub struct KnownFailure {
 }
 
 pub const KNOWN_FAILURES: &[KnownFailure] = &[KnownFailure {
-    name: "a_standbys_failure_delays_another_loss",
-    defect: "A holder tells nothing that its standby lacks. If that fails while a loss is due, \
-                 the loss is reported only once the holder has a verdict, or has given up.",
+    name: "a_holder_awaits_a_verdict_before_it_reports_a_loss",
+    defect: "A holder ends no read until its standby agrees. If it has lost the standby while another \
+             loss is due, or wakes from a pause to find it gone, that loss is reported only once the \
+             arbiter has answered or has failed to.",
     breaks: &[LateError],
-    fits: |it| it.has_lost_standby(),
+    fits: |it| it.has_parted_from_standby(),
 }];
 
 /// What a rule was applied to.
@@ -48,12 +49,19 @@ impl Finding<'_> {
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
     }
 
-    fn has_lost_standby(&self) -> bool {
+    /// Around when the error was due, a standby was struck, or the holder woke without the arbiter.
+    fn has_parted_from_standby(&self) -> bool {
         let Subject::Stream(stream) = self.subject else { return false };
-        let due = Span::at(self.breach.at).widened(PROMISED, 0);
-        stream.tenures_as(Duty::Standby).any(|standby| {
-            let mut strikes = self.model.faults.of(standby.node, due.within(standby.during));
-            standby.during.meets(due) && strikes.any(|strike| strike.strikes(standby.node))
-        })
+        let (faults, due) = (&self.model.faults, Span::at(self.breach.at).widened(PROMISED, 0));
+        let is_struck = |it: &Tenure| {
+            faults.of(it.node, due.within(it.during)).any(|strike| strike.strikes(it.node))
+        };
+        let has_woken = |it: &Tenure| {
+            faults.pauses(it.node, due).next().is_some()
+                && faults.arbiter_shaken(it.node).meets(due)
+        };
+        let then = |duty| stream.tenures_as(duty).filter(|it| it.during.meets(due));
+        then(Duty::Standby).any(is_struck)
+            || stream.is_shared() && then(Duty::Holder).any(has_woken)
     }
 }

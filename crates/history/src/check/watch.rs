@@ -91,17 +91,26 @@ impl Watch<'_> {
             caller: write.process,
             denied: write.failure().is_some_and(waits),
         });
-        let reads = self.reads.iter().filter(|read| read.asks != Asks::SetAside);
-        let reads = reads.map(move |read| Chance {
-            during: read.during,
-            since,
-            what: "read",
-            caller: read.process,
-            // On a shared stream the ending waits for the last bytes, which another may be reading.
-            denied: matches!(read.got, Got::Failed(failure) if waits(failure))
-                && !(is_shared
-                    && (read.asks == Asks::Readiness
-                        || read.during.from < self.last_bytes + PROMPT)),
+        let mut busy_until = 0;
+        let reads = self.reads.iter().filter_map(move |read| {
+            let is_queued = read.during.from < busy_until;
+            busy_until = read.during.to.max(busy_until);
+            // A sharer has to ask the holder. It cannot while its last read or its own move is in the
+            // way, and the ending waits for the last bytes, which another may be reading.
+            let may_not_know = || {
+                is_queued
+                    || read.asks == Asks::Readiness
+                    || read.during.from < self.last_bytes + PROMPT
+                    || model.processes.is_moving(read.process, read.during)
+            };
+            (read.asks != Asks::SetAside).then(|| Chance {
+                during: read.during,
+                since,
+                what: "read",
+                caller: read.process,
+                denied: matches!(read.got, Got::Failed(failure) if waits(failure))
+                    && !(is_shared && may_not_know()),
+            })
         });
         let looks = hold.looks.iter().map(move |look| {
             let showed_close = hold.direction == Direction::Write

@@ -245,6 +245,11 @@ impl Processes {
         process.attempts[first..last].iter().map(|&row| &self.attempts[row])
     }
 
+    /// Whether a move of the process was under way at some time in `window`.
+    pub fn is_moving(&self, row: usize, window: Span) -> bool {
+        self.attempts_in(&self.all[row], window).any(|it| span(it.begun, it.ended).meets(window))
+    }
+
     /// The requests to move the process that were made in `window`, and the last few before it. One
     /// can be open on the process's old node and one on its new, and refusals are brief.
     pub fn asks_in<'a>(

@@ -9,8 +9,10 @@ use crate::support::*;
 
 type Story = fn() -> Scenario;
 
-const SCENARIOS: &[(&str, Story)] =
-    &[("a_standbys_failure_delays_another_loss", a_standbys_failure_delays_another_loss)];
+const SCENARIOS: &[(&str, Story)] = &[(
+    "a_holder_awaits_a_verdict_before_it_reports_a_loss",
+    a_holder_awaits_a_verdict_before_it_reports_a_loss,
+)];
 
 #[test]
 fn each_known_failure_still_fails() {
@@ -31,7 +33,7 @@ fn no_known_failure_harms_a_byte() {
     }
 }
 
-fn a_standbys_failure_delays_another_loss() -> Scenario {
+fn a_holder_awaits_a_verdict_before_it_reports_a_loss() -> Scenario {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
     let read = s.start_read(pipe.at_holder, 8);
