@@ -108,12 +108,14 @@ pub fn maybe_cut_from(faults: &Faults, process: &Process, node: Node, window: Sp
 /// give each other up, and take with them a process that `arrives` meanwhile.
 fn cut_off(faults: &Faults, [a, b]: [Node; 2], during: Span, arrives: bool) -> Spans {
     let cut_off = faults.maybe_cut_off(a, b, during);
+    if !arrives {
+        return cut_off;
+    }
     let arrival = Span::at(during.from);
-    let earlier = if arrives {
-        faults.maybe_cut_off(a, b, arrival.widened(2 * PROMISED, 0))
-    } else {
-        Spans::NONE
-    };
+    let before = arrival.widened(2 * PROMISED, 0);
+    let pauses = faults.pauses(a, before).chain(faults.pauses(b, before)).filter(|_| a != b);
+    let earlier =
+        faults.maybe_cut_off(a, b, before).or(&pauses.map(|it| it.maybe.within(before)).collect());
     if earlier.meets(arrival.widened(RECOVERY, 0)) && lasts(&earlier) {
         return cut_off.or(&Spans::of(arrival.widened(0, SHORT_FAULT)));
     }

@@ -10,6 +10,8 @@ pub struct Strike {
     pub fault: Fault,
     pub maybe: Span,
     pub surely: Span,
+    /// It cuts some nodes from all the rest.
+    is_partition: bool,
 }
 
 impl Strike {
@@ -29,7 +31,17 @@ impl Strike {
                 list.sort_unstable();
             }
         }
-        Self { fault, maybe: span(began.min(at), NEVER), surely: span(at, NEVER) }
+        let mut strike = Self {
+            fault,
+            maybe: span(began.min(at), NEVER),
+            surely: span(at, NEVER),
+            is_partition: false,
+        };
+        strike.is_partition = matches!(
+            strike.sides(),
+            Some((Nodes::Only(inside), Nodes::AllBut(outside)) | (Nodes::AllBut(outside), Nodes::Only(inside))) if inside == outside
+        );
+        strike
     }
 
     /// The nodes that it names as its victims.
@@ -75,6 +87,9 @@ impl Strike {
     /// Whether it loses traffic between the two, in either direction.
     pub fn cuts(&self, a: Node, b: Node) -> bool {
         self.sides().is_some_and(|(from, to)| {
+            if self.is_partition {
+                return has(from, a) != has(from, b) && a != Node::OUTSIDE && b != Node::OUTSIDE;
+            }
             a != b && (has(from, a) && has(to, b) || has(from, b) && has(to, a))
         })
     }
@@ -92,16 +107,7 @@ impl Strike {
 
     /// Whether it parts the two and leaves no way round, whatever nodes the cluster has.
     pub fn separates(&self, a: Node, b: Node) -> bool {
-        let covers_all = |one: &Nodes, other: &Nodes| match (one, other) {
-            (Nodes::Only(inside), Nodes::AllBut(outside)) => inside == outside,
-            _ => false,
-        };
-        self.cuts(a, b)
-            && (self.isolates(a)
-                || self.isolates(b)
-                || self
-                    .sides()
-                    .is_some_and(|(from, to)| covers_all(from, to) || covers_all(to, from)))
+        (self.is_partition || self.isolates(a) || self.isolates(b)) && self.cuts(a, b)
     }
 
     /// Whether it leaves `node` unable to exchange anything with any other.
@@ -112,7 +118,7 @@ impl Strike {
             Nodes::Only(_) => false,
         };
         self.sides().is_some_and(|(from, to)| {
-            has(from, node) && all_others(to) || has(to, node) && all_others(from)
+            all_others(to) && has(from, node) || all_others(from) && has(to, node)
         })
     }
 

@@ -209,12 +209,14 @@ fn a_door_that_dies() {
 }
 
 #[test]
-fn a_process_moves_to_a_node_that_was_cut_off_from_its_peer_until_just_now() {
-    planted(ErrorWithoutCause, |s, bug| {
-        let (writer, _) = s.pipe(0, 1);
-        s.suffer(isolate(2), 4_300);
-        s.wait(if bug { 2_300 } else { 100 });
-        s.migrate(writer.process, 2);
-        s.try_write(writer, Some(Failure::Lost));
-    });
+fn a_process_moves_to_a_node_that_was_out_of_touch_with_its_peer_until_just_now() {
+    for fault in [isolate(2), Fault::Pause(Node(2))] {
+        planted(ErrorWithoutCause, |s, bug| {
+            let (writer, _) = s.pipe(0, 1);
+            s.suffer(fault.clone(), 4_300);
+            s.wait(if bug { 2_300 } else { 100 });
+            s.migrate(writer.process, 2);
+            s.try_write(writer, Some(Failure::Lost));
+        });
+    }
 }
