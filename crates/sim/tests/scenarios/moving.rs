@@ -75,6 +75,8 @@ fn the_seal_of_a_move_that_was_called_off_cannot_be_used_again() {
         s.run(PROMPT);
     }
     s.run(2 * SECOND);
+    let prepares = |it: &&Notice| matches!(it, Notice::MoveStep { step: MoveStep::Prepared, .. });
+    assert_eq!(s.log.iter().filter(prepares).count(), 1, "the target took the old seal");
     assert_eq!(s.machine_of(reader.process), SOURCE);
     assert_eq!(s.read(reader, 64), Ok(40));
     // Only a broken link makes up for the frames that were dropped from it.

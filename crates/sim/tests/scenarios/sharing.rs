@@ -35,6 +35,13 @@ fn a_blocked_reader_claims_again_when_it_attaches() {
     assert_eq!(s.move_to(pipe.elsewhere.process, 1), MoveOutcome::Completed);
     s.write(pipe.writer, 24).unwrap();
     assert_eq!(bytes(s.within(PROMPT, read)), 24);
+
+    // The inbox also forgets who was waiting when their link breaks.
+    let read = s.start_read(pipe.elsewhere, 64);
+    s.run(PROMPT);
+    s.strike(Fault::BreakLink(0, 1));
+    s.write(pipe.writer, 16).unwrap();
+    assert_eq!(bytes(s.within(PROMPT, read)), 16);
     s.finish();
 }
 
