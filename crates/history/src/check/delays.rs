@@ -18,7 +18,9 @@ pub fn of_call(model: &Model, call: &Call, peerless: impl Fn(usize) -> Nanos) ->
     let awaited =
         call.holds.iter().filter(|&&row| !closes || model.holds[row].direction == Direction::Write);
     let sure = awaited.map(|&hold| peerless(hold)).filter(|&since| since <= call.during.to);
-    let since = sure.max().unwrap_or(NEVER);
+    // No fault need be looked for if the process had been told already.
+    let is_known = model.holds_of(&call.holds).any(|hold| hold.told_lost < call.during.from);
+    let since = sure.max().unwrap_or(if is_known && !closes { call.during.from } else { NEVER });
     // A TCP client is told by its door, which may have stood paused.
     let door = model.holds_of(&call.holds).find(|hold| hold.outside).map(|hold| hold.process);
     let needs = || {

@@ -122,25 +122,32 @@ impl<'a> Dependencies<'a> {
 
     pub fn troubles(&self) -> Vec<Trouble<'a>> {
         let faults = &self.model.faults;
-        let mut found = FxHashMap::<*const Strike, (&Strike, Vec<Span>)>::default();
-        for (&node, needed) in &self.nodes {
-            for strike in faults.of(node, self.window) {
-                let stops = strike.stops();
-                if !stops && strike.sides().is_none() {
-                    continue;
-                }
-                let struck = needed.iter().map(|it| it.within(strike.disturbance()));
-                let mut struck: Spans = struck.collect();
-                if !stops && !struck.is_empty() {
-                    let beyond = self.nodes.iter().filter(|&(&other, _)| strike.cuts(node, other));
-                    struck = struck.and(&beyond.flat_map(|(_, it)| it).copied().collect());
-                }
-                found.entry(strike).or_insert((strike, Vec::new())).1.extend(struck.iter());
+        let mut struck = FxHashMap::<*const Strike, (&Strike, Vec<Node>)>::default();
+        for &node in self.nodes.keys() {
+            for strike in
+                faults.of(node, self.window).filter(|it| it.stops() || it.sides().is_some())
+            {
+                struck.entry(strike).or_insert((strike, Vec::new())).1.push(node);
             }
         }
         let mut troubles = Vec::new();
-        for (strike, spans) in found.into_values() {
-            let spans: Spans = spans.into_iter().collect();
+        for (strike, victims) in struck.into_values() {
+            let needed = |nodes: &mut dyn Iterator<Item = &Node>| -> Spans {
+                nodes
+                    .flat_map(|node| &self.nodes[node])
+                    .map(|it| it.within(strike.disturbance()))
+                    .collect()
+            };
+            // All the victims of a partition are cut from the same nodes.
+            let groups = victims.chunks(if strike.is_partition { victims.len() } else { 1 });
+            let spans = groups.fold(Spans::NONE, |all, group| {
+                let own = needed(&mut group.iter());
+                if strike.stops() || own.is_empty() {
+                    return all.or(&own);
+                }
+                all.or(&own
+                    .and(&needed(&mut self.nodes.keys().filter(|&&it| strike.cuts(group[0], it)))))
+            });
             troubles.extend(spans.meeting(self.window).map(|during| Trouble { strike, during }));
         }
         troubles.sort_by_key(|trouble| (trouble.during, trouble.strike.maybe));

@@ -11,7 +11,7 @@ pub struct Strike {
     pub maybe: Span,
     pub surely: Span,
     /// It cuts some nodes from all the rest.
-    is_partition: bool,
+    pub is_partition: bool,
 }
 
 impl Strike {

@@ -70,13 +70,14 @@ fn the_seal_of_a_move_that_was_called_off_cannot_be_used_again() {
     s.heal(outage);
     s.write(writer, 16).unwrap();
     s.lose(frames("abort"));
+    let before = s.log.len();
     for kind in ["reserve", "state", "seal"] {
         s.replay(frames(kind).to(TARGET));
         s.run(PROMPT);
     }
     s.run(2 * SECOND);
-    let prepares = |it: &&Notice| matches!(it, Notice::MoveStep { step: MoveStep::Prepared, .. });
-    assert_eq!(s.log.iter().filter(prepares).count(), 1, "the target took the old seal");
+    let prepares = |it: &Notice| matches!(it, Notice::MoveStep { step: MoveStep::Prepared, .. });
+    assert!(!s.log[before..].iter().any(prepares), "the target took the old seal");
     assert_eq!(s.machine_of(reader.process), SOURCE);
     assert_eq!(s.read(reader, 64), Ok(40));
     // Only a broken link makes up for the frames that were dropped from it.
@@ -92,6 +93,7 @@ fn a_target_that_has_given_way_does_not_run_the_process_if_it_wins() {
         let outage = s.strike(Fault::ArbiterDown);
         prepared_unheard(&mut s, reader.process);
         s.hold(frames("doubt"));
+        s.stop_when_asked_by(TARGET);
         s.run(1500 * MS);
         s.release_all();
         s.stop_after(frames("yield"));

@@ -121,3 +121,22 @@ fn a_target_is_not_drained_while_only_it_can_end_its_sources_doubt() {
         s.until("it is drained", |s| s.node(1).duty() == Duty::Drained);
     }
 }
+
+/// Neither end's cargo knows where the other went, so only the directory can bring them together.
+#[test]
+fn ends_that_leave_one_node_at_once_meet_though_it_dies() {
+    // Among so many nodes, few keep a part of the directory, and so the holder is not asked itself.
+    for reader_to in 2..6 {
+        let mut s = lossless(48);
+        let (writer, reader) = s.pipe(0, 0);
+        s.hold(frames("prepared"));
+        s.start_move(writer.process, 1);
+        s.start_move(reader.process, reader_to);
+        s.stop_at(MoveStep::Prepared);
+        s.stop_at(MoveStep::Prepared);
+        s.strike(Fault::PowerLoss(0));
+        s.release_all();
+        s.write(writer, 24).unwrap();
+        assert_eq!(s.read(reader, 64), Ok(24));
+    }
+}
