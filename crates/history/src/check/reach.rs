@@ -1,6 +1,5 @@
 //! When two processes could not reach each other, following both through their moves.
 
-use super::PROMISED;
 use super::limits::Case;
 use super::verdicts::in_doubt;
 use crate::id::{Nanos, Node};
@@ -83,7 +82,7 @@ pub fn maybe_apart(case: &Case, one: &Process, other: &Process, window: Span) ->
                 // Ends on one node still need a second node.
                 apart.extend(faults.alone(a).within(during).iter());
             }
-            apart.extend(cut_off(faults, [a, b], during, during.from > window.from).iter());
+            apart.extend(faults.maybe_cut_off(a, b, during).iter());
             let pauses = faults.pauses(a, during).chain(faults.pauses(b, during));
             apart.extend(pauses.map(|pause| pause.maybe.within(during)));
         }
@@ -97,29 +96,10 @@ pub fn maybe_cut_from(faults: &Faults, process: &Process, node: Node, window: Sp
     let mut apart = Vec::new();
     for stay in process.stays_in(window).iter().filter(|_| !window.is_empty()) {
         for own in stay.nodes() {
-            let arrives = stay.during.from > window.from;
-            apart.extend(cut_off(faults, [own, node], stay.during.within(window), arrives).iter());
+            apart.extend(faults.maybe_cut_off(own, node, stay.during.within(window)).iter());
         }
     }
     apart.into_iter().collect()
-}
-
-/// When the two nodes may have been cut off. Two that have only just found each other again may yet
-/// give each other up, and take with them a process that `arrives` meanwhile.
-fn cut_off(faults: &Faults, [a, b]: [Node; 2], during: Span, arrives: bool) -> Spans {
-    let cut_off = faults.maybe_cut_off(a, b, during);
-    if !arrives {
-        return cut_off;
-    }
-    let arrival = Span::at(during.from);
-    let before = arrival.widened(2 * PROMISED, 0);
-    let pauses = faults.pauses(a, before).chain(faults.pauses(b, before)).filter(|_| a != b);
-    let earlier =
-        faults.maybe_cut_off(a, b, before).or(&pauses.map(|it| it.maybe.within(before)).collect());
-    if earlier.meets(arrival.widened(RECOVERY, 0)) && lasts(&earlier) {
-        return cut_off.or(&Spans::of(arrival.widened(0, SHORT_FAULT)));
-    }
-    cut_off
 }
 
 /// Each pair of their stays that overlap in `window`.

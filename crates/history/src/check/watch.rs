@@ -67,7 +67,7 @@ impl Watch<'_> {
             // An orderly close is no emergency, and its news may wait as any message does.
             let closed = was_closed(case, hold, chance.since);
             let waited = span(chance.since, chance.during.to.min(watched));
-            if closed && calm(&hindrances::of_hold(case, hold, waited), waited).next().is_none() {
+            if closed && calm(&before_ending(case, hold, waited), waited).next().is_none() {
                 continue;
             }
             let (name, since, Chance { what, during, .. }) =
@@ -163,11 +163,22 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     }
 }
 
-/// Whether all of the hold's peers had closed in good order by `at`.
+/// Whether what left the hold without a peer at `at` was an orderly close.
 fn was_closed(model: &Model, hold: &Hold, at: Nanos) -> bool {
     let stream = &model.streams[hold.stream];
     let peers = if hold.direction == Direction::Read { &stream.writers } else { &stream.readers };
-    model.holds_of(peers).all(|peer| peer.closed <= at && !peer.close_failed)
+    let mut closes =
+        model.holds_of(peers).map(|peer| if peer.close_failed { NEVER } else { peer.closed });
+    closes.clone().all(|closed| closed <= at) || closes.any(|closed| closed == at)
+}
+
+/// What may have held up the news of a close. The ending waits for what other readers were granted.
+fn before_ending(model: &Model, hold: &Hold, waited: Span) -> Spans {
+    let stream = &model.streams[hold.stream];
+    let readers = model.holds_of(&stream.readers).filter(|it| it.closed > waited.from);
+    let readers =
+        readers.fold(Dependencies::new(model, waited), |all, it| all.process(model.owner(it)));
+    hindrances::of_hold(model, hold, waited).or(&readers.hindrances())
 }
 
 /// `deadline`, put off by as long as the process stood still around it.

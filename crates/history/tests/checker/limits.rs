@@ -209,12 +209,11 @@ fn a_door_that_dies() {
 }
 
 #[test]
-fn a_process_moves_to_a_node_that_was_out_of_touch_with_its_peer_until_just_now() {
+fn a_fault_of_a_node_before_the_process_came_there_excuses_nothing() {
     for fault in [isolate(2), Fault::Pause(Node(2))] {
-        planted(ErrorWithoutCause, |s, bug| {
+        fails(ErrorWithoutCause, |s| {
             let (writer, _) = s.pipe(0, 1);
             s.suffer(fault.clone(), 4_300);
-            s.wait(if bug { 2_300 } else { 100 });
             s.migrate(writer.process, 2);
             s.try_write(writer, Some(Failure::Lost));
         });

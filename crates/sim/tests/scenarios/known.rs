@@ -9,10 +9,14 @@ use crate::support::*;
 
 type Story = fn() -> Scenario;
 
-const SCENARIOS: &[(&str, Story)] = &[(
-    "a_holder_awaits_a_verdict_before_it_reports_a_loss",
-    a_holder_awaits_a_verdict_before_it_reports_a_loss,
-)];
+const SCENARIOS: &[(&str, Story)] = &[
+    (
+        "a_holder_awaits_a_verdict_before_it_reports_a_loss",
+        a_holder_awaits_a_verdict_before_it_reports_a_loss,
+    ),
+    ("an_ending_awaits_the_loss_of_a_sharer", an_ending_awaits_the_loss_of_a_sharer),
+    ("an_end_inherits_the_silence_of_its_new_node", an_end_inherits_the_silence_of_its_new_node),
+];
 
 #[test]
 fn each_known_failure_still_fails() {
@@ -42,5 +46,35 @@ fn a_holder_awaits_a_verdict_before_it_reports_a_loss() -> Scenario {
     s.strike(Fault::ArbiterDown);
     s.strike(Fault::PowerLoss(pipe.standby));
     _ = s.result(read);
+    s
+}
+
+fn an_ending_awaits_the_loss_of_a_sharer() -> Scenario {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.strike(Fault::PowerLoss(1));
+    s.run(3 * SECOND);
+    s.start_read(pipe.elsewhere, 64);
+    s.stop_after(frames("claim"));
+    s.strike(Fault::PowerLoss(s.machine_of(pipe.elsewhere.process)));
+    _ = s.read(pipe.at_holder, 64);
+    s
+}
+
+/// The reader's node is not asked to reach the writer's, since the writer has yet to attach from there.
+fn an_end_inherits_the_silence_of_its_new_node() -> Scenario {
+    let mut s = Scenario::new(4);
+    s.pipe(2, 1);
+    let (writer, reader) = s.pipe(3, 0);
+    s.run(2 * SECOND);
+    let cut_off = s.strike(isolation(2, 4));
+    s.run(3_500 * MS);
+    s.start_move(writer.process, 1);
+    s.stop_after(frames("commit"));
+    s.strike(Fault::Pause(1));
+    s.heal(cut_off);
+    s.start_move(reader.process, 2);
+    s.run(BRIEF - PROMPT);
     s
 }
