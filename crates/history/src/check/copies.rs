@@ -48,9 +48,17 @@ pub fn maybe_off_holder(model: &Model, stream: &Stream, user: &Process, window: 
     apart
 }
 
-/// When the holder of the moment crashed, or began to be paused or cut from `user` or its standby.
+/// When the holder of the moment crashed, or began to be paused or cut from the others. It has not
+/// failed just because `user` or its standby is cut off.
 pub fn holder_faults(model: &Model, stream: &Stream, user: &Process, window: Span) -> Vec<Nanos> {
-    let failures = failures(model, stream, user, window);
+    let mut failures = failures(model, stream, user, window);
+    failures.retain(|it| {
+        let is_alone = |node| model.faults.alone(node).meets(it.during);
+        it.crash.is_some()
+            || model.faults.pauses(it.tenure.node, it.during).next().is_some()
+            || is_alone(it.tenure.node)
+            || it.rival.is_some_and(|rival| !is_alone(rival))
+    });
     let of_holder = failures.iter().filter(|failure| {
         failure.tenure.duty == Duty::Holder
             && failure.during.from <= failure.tenure.during.to + COPY_SETTLES

@@ -5,7 +5,7 @@
 //! Each entry has a scenario of the same name in `crates/sim/tests/scenarios/known.rs`, which is
 //! asserted to fail in just this way. So an entry cannot outlive its defect.
 
-use super::reach::lasts;
+use super::reach::{lasts, maybe_cut_from};
 use super::{Breach, PROMISED};
 use crate::model::{Call, Duty, Model, SHORT_FAULT, Stream, Strike, Tenure};
 use crate::report::Broken::{self, *};
@@ -32,6 +32,13 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
              arbiter has answered or has failed to.",
         breaks: &[LateError],
         fits: |it| it.has_parted_from_standby(),
+    },
+    KnownFailure {
+        name: "a_sharer_that_is_cut_off_waits_anew",
+        defect: "Only the holder tells a sharer of a lost writer. A sharer that is cut off from a healthy \
+             holder before that loss is due hears of it only when it gives the holder up.",
+        breaks: &[LateError],
+        fits: |it| it.has_cut_a_sharer_off(),
     },
     KnownFailure {
         name: "an_ending_awaits_the_loss_of_a_sharer",
@@ -78,6 +85,21 @@ impl Finding<'_> {
         };
         own.into_iter()
             .chain(self.model.holds_of(holds).map(|hold| &self.model.streams[hold.stream]))
+    }
+
+    /// Shortly before the error was due, the caller was cut off from the holder.
+    fn has_cut_a_sharer_off(&self) -> bool {
+        let (model, due) = (self.model, Span::at(self.breach.at).widened(PROMISED, 0));
+        let Some(caller) = self.breach.caller.map(|row| &model.processes.all[row]) else {
+            return false;
+        };
+        let shared = self.streams().filter(|it| it.is_shared());
+        let mut holders = shared.flat_map(|it| it.tenures_as(Duty::Holder));
+        holders.any(|holder| {
+            let cut_off =
+                maybe_cut_from(&model.faults, caller, holder.node, due.within(holder.during));
+            cut_off.iter().any(|cut| cut.from > due.from)
+        })
     }
 
     /// Shortly before the error was due, another reader's node was struck.

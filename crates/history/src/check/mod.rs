@@ -76,6 +76,8 @@ struct Breach {
     broken: Broken,
     at: Nanos,
     evidence: String,
+    /// The row of the process that was told late.
+    caller: Option<usize>,
     /// What failed was a watch for a loss, and not a read or a write.
     of_watch: bool,
 }
@@ -84,7 +86,7 @@ struct Breach {
 type Verdict = Result<(), Breach>;
 
 fn breach<T>(broken: Broken, at: Nanos, evidence: String) -> Result<T, Breach> {
-    Err(Breach { broken, at, evidence, of_watch: false })
+    Err(Breach { broken, at, evidence, caller: None, of_watch: false })
 }
 
 /// What was found in some of the streams, calls or moves.

@@ -162,7 +162,13 @@ fn is_parted(case: &Case, caller: &Process, sharer: &Process, during: Span) -> b
     } else {
         maybe_apart(case, caller, sharer, earlier)
     };
-    apart.meets(during.widened(PROMISED, 0)) && lasts(&apart)
+    // A cut that is in force may be older than the caller.
+    let is_in_old_cut = |node| {
+        let cut_off = maybe_cut_from(&case.faults, sharer, node, earlier);
+        cut_off.meeting(during).any(|cut| lasts(&Spans::of(cut)))
+    };
+    apart.meets(during.widened(PROMISED, 0))
+        && (lasts(&apart) || caller.nodes_in(during).any(is_in_old_cut))
 }
 
 /// The node cannot tell whether the process had heard of the refusal, only that it was still writing.

@@ -70,12 +70,13 @@ impl Watch<'_> {
             if closed && calm(&before_ending(case, hold, waited), waited).next().is_none() {
                 continue;
             }
-            let (name, since, Chance { what, during, .. }) =
+            let (name, since, Chance { what, during, caller, .. }) =
                 (case.name(hold), Seconds(chance.since), chance);
             let evidence =
                 format!("{name} had no peer from {since}, but its {what} {during} {how}");
             let broken = if closed { Broken::Hang } else { Broken::LateError };
-            return Err(Breach { broken, at: due, evidence, of_watch: what == WATCH });
+            let (caller, of_watch) = (Some(caller), what == WATCH);
+            return Err(Breach { broken, at: due, evidence, caller, of_watch });
         }
         Ok(())
     }

@@ -89,6 +89,22 @@ fn a_connection_is_refused_while_a_sharer_lives() {
 }
 
 #[test]
+fn a_new_process_is_refused_only_while_an_older_cut_is_in_force() {
+    planted(RefusalWithoutCause, |s, bug| {
+        listener(s, "api");
+        s.wait(1_000);
+        let cut_off = s.strike(isolate(0));
+        s.wait(3_000);
+        if bug {
+            s.heal(cut_off);
+        }
+        s.wait(100);
+        let caller = s.process(0);
+        s.call(caller, connect(), Err(Failure::ConnectionRefused));
+    });
+}
+
+#[test]
 fn a_connection_waits_beside_an_idle_sharer() {
     for outside in [false, true] {
         planted(Hang, |s, bug| {

@@ -178,6 +178,23 @@ fn only_the_holders_fault_puts_a_watch_off() {
 }
 
 #[test]
+fn a_holder_has_not_failed_because_a_sharer_or_its_standby_is_cut_off() {
+    for healthy in [1, 3] {
+        planted(LateError, |s, bug| {
+            s.cluster(6);
+            let [_, reader, _] = shared(s);
+            let interest = vec![(reader.descriptor, Interest::Loss)];
+            let watch = s.begin(reader.process, Request::Wait(interest.clone()));
+            s.crash(0);
+            s.wait(2_900);
+            s.strike(isolate(if bug { healthy } else { 2 }));
+            s.wait(2_500);
+            s.end(watch, Ok(Reply::Ready(interest)));
+        });
+    }
+}
+
+#[test]
 fn a_sharer_that_polls_is_not_told_of_the_loss_though_all_has_been_read() {
     planted(LateError, |s, bug| {
         let [writer, one, other] = shared(s);

@@ -14,6 +14,7 @@ const SCENARIOS: &[(&str, Story)] = &[
         "a_holder_awaits_a_verdict_before_it_reports_a_loss",
         a_holder_awaits_a_verdict_before_it_reports_a_loss,
     ),
+    ("a_sharer_that_is_cut_off_waits_anew", a_sharer_that_is_cut_off_waits_anew),
     ("an_ending_awaits_the_loss_of_a_sharer", an_ending_awaits_the_loss_of_a_sharer),
     ("an_end_inherits_the_silence_of_its_new_node", an_end_inherits_the_silence_of_its_new_node),
 ];
@@ -46,6 +47,19 @@ fn a_holder_awaits_a_verdict_before_it_reports_a_loss() -> Scenario {
     s.strike(Fault::ArbiterDown);
     s.strike(Fault::PowerLoss(pipe.standby));
     _ = s.result(read);
+    s
+}
+
+fn a_sharer_that_is_cut_off_waits_anew() -> Scenario {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    let loss = s.watch_for_loss(pipe.elsewhere);
+    s.strike(Fault::PowerLoss(1));
+    s.run(3 * SECOND);
+    let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+    assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
+    s.strike(isolation(target, 6));
+    s.within(PROMISED, loss).unwrap();
     s
 }
 
