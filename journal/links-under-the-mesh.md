@@ -11,7 +11,8 @@ also fires on a link that is only slow, or whose reader is busy.
 **Chosen, by reasoning.** A direct link has stalled when bytes are outstanding and the kernel's count of acknowledged bytes stands still. A closed window whose
 probes are answered is no stall. Selective acknowledgements do not count as progress: where only large packets are dropped, small ones behind the hole are
 acknowledged for as long as the window lasts. On a detour the kernel sees only the relay, and a paused relay's kernel goes on acknowledging, so the far end sends receipts.
-A handshake with a known node's address gets a minute. Only strangers, and addresses with more connections than their nodes could need, are crowded out.
+A handshake with a known node's address gets a quarter of an hour: a minute proved too short with 200 nodes on one core.
+Only strangers, and addresses with more connections than their nodes could need, are crowded out.
 
 `cargo test -p driftline --test clients networks` gave, in its last run:
 

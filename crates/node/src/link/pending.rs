@@ -33,8 +33,9 @@ const CALLERS_OF_A_NODE_MAX: usize = 4;
 const STRANGERS_AT_ONCE: u32 = 64;
 const STRANGER_GAP: Duration = Duration::from_millis(5);
 const STRANGER_WAITS_MAX: Duration = Duration::from_secs(4);
-/// Far longer than a node that is merely slow can take. This is for those that have vanished.
-const HANDSHAKE_MAX: Duration = Duration::from_secs(60);
+/// This is for callers that have vanished. Starved nodes that are all dialling each other can need
+/// over a minute, and to drop their handshakes would only make them start again.
+const HANDSHAKE_MAX: Duration = Duration::from_secs(15 * 60);
 const ACCEPTS_PER_TURN: usize = 16;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
