@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::ptr;
 use std::time::Duration;
 
+use rustix::process::Pid;
 use socket2::SockAddr;
 
 /// By default glibc gives every large buffer back to the kernel, and faults the next one in again.
@@ -75,6 +76,24 @@ pub(crate) fn limit_backoff(socket: &impl AsRawFd, most: Duration) -> io::Result
 pub(crate) fn let_buffers_grow(socket: &impl AsRawFd) {
     const SO_BUF_LOCK: i32 = 72;
     set_option(socket, libc::SOL_SOCKET, SO_BUF_LOCK, 0).ok();
+}
+
+/// Returns `None` in the child. The process must have one thread.
+pub(crate) fn fork() -> io::Result<Option<Pid>> {
+    // SAFETY: with one thread, the child may do anything.
+    check(unsafe { libc::fork() }).map(|pid| Pid::from_raw(pid as i32))
+}
+
+/// As `fork`, with the child in this cgroup from its birth.
+pub(crate) fn fork_into_cgroup(cgroup: &impl AsRawFd) -> io::Result<Option<Pid>> {
+    const CLONE_INTO_CGROUP: u64 = 1 << 33;
+    // The fields of `struct clone_args`.
+    let (signal, cgroup) = (libc::SIGCHLD as u64, cgroup.as_raw_fd() as u64);
+    let arguments = [CLONE_INTO_CGROUP, 0, 0, 0, signal, 0, 0, 0, 0, 0, cgroup];
+    // SAFETY: without a stack this is `fork`, and the kernel only reads the arguments.
+    let pid =
+        unsafe { libc::syscall(libc::SYS_clone3, arguments.as_ptr(), size_of_val(&arguments)) };
+    check(pid as libc::c_int).map(|pid| Pid::from_raw(pid as i32))
 }
 
 fn set_option(socket: &impl AsRawFd, level: i32, name: i32, value: libc::c_int) -> io::Result<()> {

@@ -11,14 +11,18 @@ mod reaper;
 use std::cell::{Cell, OnceCell};
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use driftline_core::NodeId;
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 use self::parents::Parents;
+use crate::sys;
 use crate::users::Quota;
 
 /// Starts the name of every cgroup that a node makes.
@@ -124,7 +128,29 @@ impl Cgroup {
     /// Moves this process, which must have one thread, into it. Fails only if a limit would otherwise
     /// go unenforced.
     pub fn join(&self) -> io::Result<()> {
-        for branch in &self.0 {
+        self.settle(false)
+    }
+
+    /// Runs `command` in it, as a child of this process, which must have one thread. Moving into a
+    /// cgroup waits for every processor, for tens of milliseconds, and being born in one does not.
+    /// A child that cannot run its program says why on its stderr, and exits with 127.
+    pub fn spawn(&self, command: &mut Command) -> io::Result<Pid> {
+        let unified = self.0.iter().find(|branch| branch.is_unified);
+        let directory = unified.and_then(|branch| {
+            branch.make().ok()?;
+            fs::File::open(&branch.directories.last()?.path).ok()
+        });
+        let born = directory.and_then(|it| sys::fork_into_cgroup(&it).ok());
+        let is_born_in_it = born.is_some();
+        Ok(born.map_or_else(sys::fork, Ok)?.unwrap_or_else(|| {
+            let error = self.settle(is_born_in_it).map_or_else(|error| error, |()| command.exec());
+            eprintln!("cannot run {}: {error}", command.get_program().display());
+            std::process::exit(127)
+        }))
+    }
+
+    fn settle(&self, is_born_in_it: bool) -> io::Result<()> {
+        for branch in self.0.iter().filter(|branch| !(branch.is_unified && is_born_in_it)) {
             let joined =
                 (1..JOIN_TRIES).fold(branch.join(), |joined, _| joined.or_else(|_| branch.join()));
             if branch.directories.iter().any(|it| !it.settings.is_empty()) {
@@ -155,7 +181,7 @@ impl Drop for Lease {
 }
 
 impl Branch {
-    fn join(&self) -> io::Result<()> {
+    fn make(&self) -> io::Result<()> {
         for Directory { path, settings, .. } in &self.directories {
             match fs::create_dir(path) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
@@ -165,6 +191,11 @@ impl Branch {
                 fs::write(path.join(file), value)?;
             }
         }
+        Ok(())
+    }
+
+    fn join(&self) -> io::Result<()> {
+        self.make()?;
         // Moving one thread does not wait for every processor, as moving a process does.
         let members = if self.is_unified { "cgroup.procs" } else { "tasks" };
         self.directories.last().map_or(Ok(()), |it| fs::write(it.path.join(members), "0"))

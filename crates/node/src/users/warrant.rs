@@ -1,8 +1,9 @@
 //! Turning a new process of the operating system into its user's.
 
 use std::io;
+use std::process::Command;
 
-use rustix::process::{Gid, Resource, Rlimit, Uid, geteuid, getrlimit, setrlimit};
+use rustix::process::{Gid, Pid, Resource, Rlimit, Uid, geteuid, getrlimit, setrlimit};
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,11 @@ impl Warrant {
     /// whatever is to become or to restore the program, while that still has the node's rights.
     pub fn join_cgroup(&self) -> io::Result<()> {
         self.cgroup.join()
+    }
+
+    /// Starts `command` in the program's cgroup, faster than it could join. See `Cgroup::spawn`.
+    pub fn spawn_in_cgroup(&self, command: &mut Command) -> io::Result<Pid> {
+        self.cgroup.spawn(command)
     }
 
     /// The most memory that the program may have.

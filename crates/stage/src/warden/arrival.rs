@@ -4,11 +4,11 @@
 //! move as restored only after that. From then on the program needs nothing of the source.
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::process::{Child, Stdio};
+use std::process::Command;
 use std::{fs, io};
 
 use rustix::event::PollFlags;
-use rustix::pipe::fcntl_setpipe_size;
+use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
 use rustix::process::Pid;
 
 use super::clocks::Clocks;
@@ -51,8 +51,8 @@ impl Warden {
             }
             _ => error,
         })?;
-        let restorer = self.spawn(&mut criu.restore(tree, &given)?)?;
-        let is_restored = self.await_tool(&restorer)?;
+        let restorer = self.spawn_in_cgroup(criu.restore(tree, &given)?)?;
+        let is_restored = self.await_tool(restorer)?;
         self.learn_from(&criu)?;
         if !is_restored {
             return Err(criu.complaint());
@@ -79,7 +79,7 @@ impl Warden {
     }
 
     fn fetch(&mut self, criu: &Criu, mut tunnel: Tunnel) -> io::Result<()> {
-        let mut unpacker: Option<Child> = None;
+        let mut unpacker: Option<(Pid, OwnedFd)> = None;
         let not_unpacked = || io::Error::other("its $TMPDIR does not fit on the target");
         loop {
             match tunnel.receive(self)? {
@@ -87,12 +87,11 @@ impl Warden {
                     tunnel.receive_into(criu.images.append(&name)?.as_fd(), count, self)?;
                 }
                 Part::Bytes(Destination::Scratch, count) => {
-                    let tar = match &unpacker {
+                    let (_, input) = match &unpacker {
                         Some(tar) => tar,
                         None => unpacker.insert(self.spawn_unpacker()?),
                     };
-                    let input = tar.stdin.as_ref().expect("it is piped").as_fd();
-                    tunnel.receive_into(input, count, self).map_err(|error| {
+                    tunnel.receive_into(input.as_fd(), count, self).map_err(|error| {
                         if error.kind() == io::ErrorKind::BrokenPipe {
                             not_unpacked()
                         } else {
@@ -103,22 +102,31 @@ impl Warden {
                 Part::End(result) => break result.map_err(io::Error::other)?,
             }
         }
-        let Some(mut tar) = unpacker else { return Ok(()) };
-        tar.stdin = None;
-        self.await_tool(&tar)?.then_some(()).ok_or_else(not_unpacked)
+        let Some((tar, input)) = unpacker else { return Ok(()) };
+        drop(input);
+        self.await_tool(tar)?.then_some(()).ok_or_else(not_unpacked)
     }
 
-    fn spawn_unpacker(&mut self) -> io::Result<Child> {
+    fn spawn_unpacker(&mut self) -> io::Result<(Pid, OwnedFd)> {
         let scratch = self.scratch.as_ref().ok_or_else(|| io::Error::other("it has no $TMPDIR"))?;
-        let tar = self.spawn(scratch.unpack(&self.user).stdin(Stdio::piped()))?;
-        tar.stdin.iter().for_each(|input| _ = fcntl_setpipe_size(input, PIPE_BYTES));
-        Ok(tar)
+        let ((reader, writer), mut tar) =
+            (pipe_with(PipeFlags::CLOEXEC)?, scratch.unpack(&self.user));
+        fcntl_setpipe_size(&writer, PIPE_BYTES).ok();
+        tar.stdin(reader);
+        Ok((self.spawn_in_cgroup(tar)?, writer))
+    }
+
+    /// What these tools make is the program's, and counts against its quota.
+    fn spawn_in_cgroup(&mut self, mut tool: Command) -> io::Result<Pid> {
+        let pid = self.user.warrant.spawn_in_cgroup(&mut tool)?;
+        self.tools.insert(pid, None);
+        Ok(pid)
     }
 
     /// Says whether it succeeded.
-    fn await_tool(&mut self, tool: &Child) -> io::Result<bool> {
+    fn await_tool(&mut self, tool: Pid) -> io::Result<bool> {
         loop {
-            match self.has_succeeded(Pid::from_child(tool)) {
+            match self.has_succeeded(tool) {
                 Some(verdict) => return Ok(verdict),
                 None => self.watch(&[], None)?,
             };

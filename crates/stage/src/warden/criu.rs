@@ -16,7 +16,7 @@ use rustix::process::Pid;
 use rustix::thread::CapabilitySet;
 
 use super::images::Images;
-use super::user::{Role, User};
+use super::user::User;
 use crate::leash::Tree;
 
 /// In the node's environment, the path of CRIU.
@@ -66,7 +66,8 @@ impl Criu {
         external: &[String],
         deleted: &BTreeMap<String, OwnedFd>,
     ) -> io::Result<Command> {
-        let mut command = self.command(Role::Reads, deleted.values())?;
+        // Some systems let only this capability trace what is not a descendant.
+        let mut command = self.command("dump", CapabilitySet::SYS_PTRACE, deleted.values())?;
         command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1");
         for (identity, file) in deleted {
             command.env(format!("DRIFTLINE_MAPPED_{identity}"), file.as_raw_fd().to_string());
@@ -84,7 +85,7 @@ impl Criu {
         File::from(self.images.open("files.img", OFlags::RDONLY)?).read_to_end(&mut table)?;
         let mut file = File::from(self.images.open("files.img", OFlags::WRONLY)?);
         file.write_all(&mend_externals(&table, &tree.locked_names())?)?;
-        let mut command = self.command(Role::Restores, given.iter())?;
+        let mut command = self.command("restore", CapabilitySet::empty(), given.iter())?;
         command.args(["--restore-detached", "--leave-stopped", "--auto-dedup"]);
         for (file, name) in given.iter().zip(tree.external_names()) {
             command.args(["--inherit-fd", &format!("fd[{}]:{name}", file.as_raw_fd())]);
@@ -107,7 +108,10 @@ impl Criu {
         let errors = log.lines().filter_map(|line| line.split_once("Error (")?.1.split_once("): "));
         // It says this of its own limit wherever that cannot be raised, and carries on.
         let first = errors.map(|(_, why)| why).find(|why| !why.contains("RLIMIT_NOFILE for self"));
-        let clauses = first.unwrap_or("it gave no reason").split_inclusive([',', '.', '(']);
+        let clauses = first
+            .or(log.lines().last())
+            .unwrap_or("it gave no reason")
+            .split_inclusive([',', '.', '(']);
         let why: String = clauses.take_while(|clause| !clause.contains(" --")).collect();
         let why = why.trim().trim_end_matches([',', '.', '(', ' ']);
         io::Error::other(format!("CRIU failed: {why}"))
@@ -115,16 +119,11 @@ impl Criu {
 
     fn command<'a>(
         &self,
-        role: Role,
+        action: &str,
+        more: CapabilitySet,
         given: impl Iterator<Item = &'a OwnedFd>,
     ) -> io::Result<Command> {
-        let (action, more) = match role {
-            // Some systems let only this capability trace what is not a descendant.
-            Role::Reads => ("dump", CapabilitySet::SYS_PTRACE),
-            Role::Restores => ("restore", CapabilitySet::empty()),
-        };
-        let mut command =
-            self.user.tool(&self.program, CapabilitySet::CHECKPOINT_RESTORE | more, role);
+        let mut command = self.user.tool(&self.program, CapabilitySet::CHECKPOINT_RESTORE | more);
         let images = self.images.as_fd().as_raw_fd();
         let directory = format!("/proc/self/fd/{images}");
         command.args([action, "--unprivileged", "--no-default-config", "--manage-cgroups=ignore"]);

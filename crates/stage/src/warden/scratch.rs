@@ -11,7 +11,7 @@ use rustix::mount::{MountFlags, mount};
 use rustix::process::geteuid;
 use rustix::thread::CapabilitySet;
 
-use super::user::{Role, User};
+use super::user::User;
 
 /// In blocks of 512 bytes: how much `tar` reads or writes at a time.
 const TAR_BLOCKS: &str = "--blocking-factor=512";
@@ -68,7 +68,7 @@ impl Scratch {
 
     /// Writes an archive to its standard output. `None` if there is nothing to put in one.
     pub fn pack(&self, user: &User) -> io::Result<Option<Command>> {
-        let mut tar = self.tar(user, Role::Reads);
+        let mut tar = self.tar(user);
         // This format keeps times to the nanosecond, which `make` compares.
         tar.args(["--create", "--format=posix", "--sparse", "--warning=none", "."]);
         Ok(fs::read_dir(self.tmpdir())?.next().map(|_| tar))
@@ -76,13 +76,13 @@ impl Scratch {
 
     /// Reads such an archive from its standard input.
     pub fn unpack(&self, user: &User) -> Command {
-        let mut tar = self.tar(user, Role::Restores);
+        let mut tar = self.tar(user);
         tar.args(["--extract", "--same-permissions", "--read-full-records", "--warning=none"]);
         tar
     }
 
-    fn tar(&self, user: &User, role: Role) -> Command {
-        let mut tar = user.tool("tar", CapabilitySet::empty(), role);
+    fn tar(&self, user: &User) -> Command {
+        let mut tar = user.tool("tar", CapabilitySet::empty());
         tar.args(["--file=-", "--numeric-owner", "--xattrs", TAR_BLOCKS, "--directory"]);
         tar.arg(self.tmpdir());
         tar

@@ -20,14 +20,6 @@ use rustix::thread::{
 
 const TOOLS: &str = "/usr/local/bin:/usr/bin:/bin";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Role {
-    /// It only reads, and a program that is at its quota must not make it fail.
-    Reads,
-    /// What it makes is the program's, and counts against that quota.
-    Restores,
-}
-
 #[derive(Clone)]
 pub(super) struct User {
     pub warrant: Warrant,
@@ -90,18 +82,8 @@ impl User {
     }
 
     /// It gets nothing of the node's environment, nor of the user's.
-    pub fn tool(
-        &self,
-        program: impl AsRef<OsStr>,
-        capabilities: CapabilitySet,
-        role: Role,
-    ) -> Command {
+    pub fn tool(&self, program: impl AsRef<OsStr>, capabilities: CapabilitySet) -> Command {
         let (mut command, user) = (Command::new(program), self.clone());
-        if role == Role::Restores {
-            let warrant = self.warrant.clone();
-            // SAFETY: the warden has one thread, so its child may do anything.
-            unsafe { command.pre_exec(move || warrant.join_cgroup()) };
-        }
         command.env_clear().env("PATH", TOOLS).current_dir("/");
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
         // SAFETY: the warden has one thread, so its child may do anything.

@@ -17,7 +17,7 @@ use bytes::Buf;
 use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
-use super::user::{Role, User};
+use super::user::User;
 use crate::Paths;
 
 const MADE: u64 = libc::FAN_CREATE;
@@ -122,7 +122,7 @@ impl Writes {
             if is_known || self.is_portable(&point) || paths.is_everywhere(&point) {
                 continue;
             }
-            let mut test = user.tool("test", CapabilitySet::empty(), Role::Reads);
+            let mut test = user.tool("test", CapabilitySet::empty());
             if test.arg("-x").arg(&point).status()?.success() {
                 return Err(io::Error::other(format!(
                     "this node cannot tell what it has written under {}, which was mounted since \
