@@ -149,6 +149,8 @@ pub(crate) struct Tree {
     pub memory_bytes: u64,
     /// A digest of each file that it uses and of which the target has only a copy.
     pub copies: BTreeMap<PathBuf, u64>,
+    /// The files in its `TMPDIR` that it has open, by inode number.
+    pub temporary: BTreeMap<u64, PathBuf>,
     pub locks: Option<Locks>,
 }
 

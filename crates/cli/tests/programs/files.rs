@@ -181,3 +181,22 @@ fn a_programs_monotonic_clock_goes_on_from_where_it_was() {
     job.await_moves(8);
     job.finish().expect(0, &[]);
 }
+
+#[test]
+fn a_database_in_tmpdir_can_be_written_after_moves() {
+    const CLERK: &str = "
+import os, sqlite3, sys, tempfile
+for _ in range(50): tempfile.TemporaryFile().close()
+base = sqlite3.connect(tempfile.mkdtemp() + '/data.db')
+base.execute('create table t(a)'); base.commit()
+print('ready'); sys.stdin.read()
+base.execute('insert into t values (7)'); base.commit()
+print(*base.execute('select a from t').fetchone())
+";
+    let apart = Apart::new();
+    apart.write("shared/clerk.py", CLERK);
+    let mut job = apart.start("--churn 20", "/usr/bin/python3 -u shared/clerk.py");
+    assert_eq!(job.read_line(), "ready");
+    job.await_moves(job.said(&["moved from"]).len() + 3);
+    assert_eq!(job.finish().expect(0, &[]), "7\n");
+}

@@ -44,6 +44,7 @@ impl Warden {
             self.handed_over = locks.files.clone();
             given.extend(files);
         }
+        self.scratch.iter().try_for_each(|it| it.reserve(&tree.temporary, &self.user))?;
         self.clocks = Clocks::resume(tree.clocks)?;
         self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull => {
@@ -51,6 +52,7 @@ impl Warden {
             }
             _ => error,
         })?;
+        self.scratch.iter().try_for_each(|it| it.check_reserved(&tree.temporary))?;
         let restorer = self.spawn_in_cgroup(criu.restore(tree, &given)?)?;
         let is_restored = self.await_tool(restorer)?;
         self.learn_from(&criu)?;

@@ -97,6 +97,7 @@ impl Warden {
             scratch: self.scratch.as_ref().map(|it| it.path().into()),
             memory_bytes: holdings.memory_bytes,
             copies: copies::digests(holdings.copies.iter(), &self.user),
+            temporary: holdings.temporary.clone(),
             locks,
         };
         self.flush_shared_files()?;

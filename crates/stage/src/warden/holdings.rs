@@ -46,6 +46,8 @@ pub(super) struct Holdings {
     pub memory_bytes: u64,
     /// Files that are open or mapped, and of which each node has a copy.
     pub copies: BTreeSet<PathBuf>,
+    /// Open files in `TMPDIR`, by inode number.
+    pub temporary: BTreeMap<u64, PathBuf>,
     /// Open files that the target opens by their paths.
     pub files: Vec<OpenFile>,
     /// One of those on which it has a lock.
@@ -199,6 +201,10 @@ impl Rules<'_> {
             // A file without a name is carried in the image.
             FileType::RegularFile if file.stx_nlink == 0 => {
                 held.memory_bytes += if is_own { 0 } else { file.stx_blocks * 512 };
+                None
+            }
+            FileType::RegularFile if is_own && path.parent() != self.scratch => {
+                held.temporary.insert(file.stx_ino, path);
                 None
             }
             _ if is_own => None,
