@@ -47,7 +47,11 @@ Four hundred daemons with 20,000 pipelines on four cores show the same:
 | every kind rationed; witnesses from four rows only | 14,000 | 118 s |
 | and sweeps every 200 ms, not 50, while the main loop lags | 15,000 | 74 s |
 
-Each is one run on a busy machine, and the core and the links changed between them too. The lesson is that anything which slowness can set off needs a bound that does not grow with the number of peers.
+Two hundred daemons on a single core (tessel-tenth.toml) still lost some 6,000 peers a minute with the rations alone. The likely cause was the last call of 350 ms for a
+new peer whose evidence was stale. Now a node that has lagged for a second probes at a quarter of the rate and waits 2 s for an answer. With that and the cheaper sweeps, one run lost
+no peer in its first six minutes, though the heartbeat threads still took 47% of the core while it opened.
+
+Each row of the table is one run on a busy machine, and the core and the links changed between them too. The lesson is that anything which slowness can set off needs a bound that does not grow with the number of peers.
 
 ## At scale
 

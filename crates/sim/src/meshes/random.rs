@@ -191,7 +191,8 @@ impl Run {
         let mut pair = self.pairs[rng.usize(..self.pairs.len())];
         rng.shuffle(&mut pair);
         let ([victim, other], one_way) = (pair, rng.bool());
-        let traffic = [Traffic::All, Traffic::All, Traffic::Links, Traffic::Signs, Traffic::Large];
+        let traffic =
+            [Traffic::All, Traffic::All, Traffic::Links, Traffic::Datagrams, Traffic::Large];
         let traffic = traffic[rng.usize(..traffic.len())];
         let cut = |from, to| Fault::Cut { from, to, one_way, traffic };
         let rest: Vec<_> = machines.clone().filter(|&it| it != victim).collect();

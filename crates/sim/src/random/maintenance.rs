@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use driftline_core::{Duty, Limits};
 use fastrand::Rng;
 
+use super::nemesis::Hazard;
 use super::profile::{Profile, Weather};
 use crate::failure::{Checked, ensure};
 use crate::time::{MS, Micros, SECOND, spread};
@@ -34,6 +35,10 @@ impl Operator {
     pub fn new(seed: u64, profile: &Profile) -> Self {
         let mut rng = Rng::with_seed(!seed).fork();
         let drains_left = if rng.u8(..4) == 0 { rng.u32(1..=4) } else { 0 };
+        // Switching a drained node off could take away the only way round, on which such a run counts.
+        let needs_relays =
+            profile.weather == Weather::Slow && profile.hazards.contains(&Hazard::Detour);
+        let drains_left = if needs_relays { 0 } else { drains_left };
         let (limits, ample) = (profile.setup.limits, Limits::default());
         let unhindered = matches!(profile.weather, Weather::Calm | Weather::Brief)
             && (limits.budget_bytes, limits.references_max)

@@ -109,7 +109,7 @@ impl Hazard {
             Self::HalfCut => cut(
                 vec![victim],
                 vec![other],
-                if rng.bool() { Traffic::Links } else { Traffic::Signs },
+                if rng.bool() { Traffic::Links } else { Traffic::Datagrams },
             ),
             Self::SlowLink => {
                 let (delay, loss_percent) = (100 * MS * rng.u64(..2), 5 * rng.u8(..2));

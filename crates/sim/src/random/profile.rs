@@ -162,7 +162,7 @@ fn draw_conditions(rng: &mut Rng, weather: Weather) -> Conditions {
         latency: rng.u64(1..=latency)..=latency,
         hiccups: [0.0, 0.01, 0.1][rng.usize(..3)],
         hiccup: latency..=slowest,
-        sign_loss: [0.0, 0.0, 0.02, 0.1][rng.usize(..4)],
+        datagram_loss: [0.0, 0.0, 0.02, 0.1][rng.usize(..4)],
         large_bytes: [0, 64, 1024, 64 << 10][rng.usize(..4)],
         large_delay: 1..=spread(rng, 100..=slowest),
         encode: rng.u8(..8) == 0,

@@ -18,7 +18,7 @@ pub(crate) type HostId = usize;
 pub enum Traffic {
     All,
     Links,
-    Signs,
+    Datagrams,
     /// Packets with more than [`SMALL_PACKET_BYTES_MAX`] bytes of payload, as a wrong MTU does.
     Large,
 }
@@ -165,7 +165,8 @@ impl Env {
     pub fn cut(&mut self, from: Machine, to: Machine, traffic: Traffic, change: i32) {
         self.cuts.resize(self.machines * self.machines, [0; 3]);
         let cuts = &mut self.cuts[from * self.machines + to];
-        for (cut, kind) in cuts.iter_mut().zip([Traffic::Links, Traffic::Signs, Traffic::Large]) {
+        for (cut, kind) in cuts.iter_mut().zip([Traffic::Links, Traffic::Datagrams, Traffic::Large])
+        {
             *cut += if traffic == kind || traffic == Traffic::All { change } else { 0 };
         }
     }

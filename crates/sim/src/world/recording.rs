@@ -335,7 +335,7 @@ fn translate(fault: &Fault, machines: usize) -> Vec<history::Fault> {
                 |side: &[Machine]| if isolates && side.len() > 1 { Nodes::All } else { only(side) };
             vec![Cut { from: side(from), to: side(to), one_way: *one_way }]
         }
-        Fault::Cut { from, to, traffic: Traffic::Signs, .. } => {
+        Fault::Cut { from, to, traffic: Traffic::Datagrams, .. } => {
             vec![Flaky { from: only(from), to: only(to) }]
         }
         Fault::Cut { from, to, one_way, traffic } => {

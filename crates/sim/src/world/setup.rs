@@ -26,8 +26,8 @@ pub struct Conditions {
     /// The share of packets that take a `hiccup` instead.
     pub hiccups: f32,
     pub hiccup: RangeInclusive<Micros>,
-    /// The share of signs of life that are lost. Two in a row between one pair never are: that is a cut.
-    pub sign_loss: f32,
+    /// The share of datagrams that are lost.
+    pub datagram_loss: f32,
     /// A frame with more payload than this is large, and may be overtaken.
     pub large_bytes: usize,
     /// How much longer a large frame takes.
@@ -68,7 +68,7 @@ impl Default for Conditions {
             latency: MS..=MS,
             hiccups: 0.0,
             hiccup: MS..=MS,
-            sign_loss: 0.0,
+            datagram_loss: 0.0,
             large_bytes: 64 << 10,
             large_delay: MS..=MS,
             encode: true,

@@ -211,7 +211,7 @@ fn a_handshake_that_waits_for_a_starved_main_loop_is_not_stuck() {
 fn two_nodes_whose_datagrams_are_blocked_stay_in_touch_over_their_link() {
     let mut m = cluster(3);
     m.watch(0, 1).unwrap();
-    m.strike(confine(&m, 0, &[], Traffic::Signs));
+    m.strike(confine(&m, 0, &[], Traffic::Datagrams));
     run(&mut m, 20 * SECOND);
     flows(&mut m);
     assert!(!told(&m, 0, 1).contains(&Lost));

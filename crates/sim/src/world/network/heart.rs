@@ -118,7 +118,8 @@ impl Heart {
             datagram.encode(&mut bytes);
             datagram = Datagram::decode(&bytes).expect("a datagram decodes");
         }
-        let is_lost = env.conditions.sign_loss > 0.0 && env.rng.f32() < env.conditions.sign_loss;
+        let is_lost =
+            env.conditions.datagram_loss > 0.0 && env.rng.f32() < env.conditions.datagram_loss;
         if env.passes(from, to, Packet::Datagram) && !is_lost && !env.loses(from, to) {
             let at = env.now + env.latency_between(from, to);
             env.plan(at, Step::Datagram { from, to, datagram });

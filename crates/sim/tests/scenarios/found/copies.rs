@@ -38,7 +38,8 @@ fn one_lost_sign_does_not_cost_an_inbox_its_mirror() {
     let (writer, _) = s.pipe(0, 0);
     s.write(writer, 24).unwrap();
     s.run(3 * SECOND);
-    let signs = Fault::Cut { from: vec![1], to: vec![0], one_way: true, traffic: Traffic::Signs };
+    let signs =
+        Fault::Cut { from: vec![1], to: vec![0], one_way: true, traffic: Traffic::Datagrams };
     s.endure(signs, SECOND);
     s.run(PROMISED);
     assert_eq!(s.marks().count(Mark::MirrorReplaced), 0);

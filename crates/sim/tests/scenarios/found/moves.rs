@@ -94,7 +94,7 @@ fn a_sign_that_sat_out_a_pause_does_not_put_off_the_countdown_of_what_arrives() 
     let pause = s.strike(Fault::Pause(2));
     s.start_move(writer.process, 2);
     let (from, to) = (vec![0], vec![2]);
-    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Signs });
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Datagrams });
     s.run(1_200 * MS);
     s.heal(pause);
     s.within(due - s.now(), write).unwrap_err();
