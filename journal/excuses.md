@@ -20,6 +20,10 @@ understood are in `known.rs`, each with a scenario that is asserted to fail, so 
 | asking, as first written | 0 to 9,999 | 38 seeds failed. In 17, a move restarted a deadline, and the core was cured. Others were the checker's mistakes |
 | asking, after those cures | 25,000 from 30,000,000 | 16 failed |
 | the same | 12,000 from 1,000,000,000 | 7 failed, two of them by the checker's mistake, and 3 matched known failures |
+| with the list of known failures | 0 to 9,999 | none failed, and 5 violations matched the list |
+| the same | 8,000 from 40,000,000 | 3 failed (40000294, 40004796, 40006024), and 6 violations matched the list |
+
+On real nodes, `handoff-crashes.toml` cut to 32 nodes showed 115 violations with failover removed from the core, and none with it. That is one run of each.
 
 No sweep misdelivered a byte or lost one silently. Fresh seeds still fail now and then, mostly with a late error after overlapping faults, and not all of those are traced.
 
