@@ -69,3 +69,12 @@ Each row of the table is one run on a busy machine, and the core and the links c
 
 A witness's own work is counted apart, because it grows with √N and not with peers: a survivor that takes a dead witness's place sends up to 459 a second at 2,000 nodes, and
 1,420 at 10,000. These runs watch peers and open no links, so they leave out TCP's retransmissions.
+
+## Still open
+
+Of the last 140,000 fresh seeds of `cargo xtask mesh`, five failed, all under overlapping faults, and none by the order of frames or a one-sided reset. Seeds replay only at the
+commit that ran them, and the causes below are read from traces and not proven.
+
+- Two were losses although a way round existed (2061319, 3035292). In one, word of an old loss came 5 s after the healing, because a silent peer is told only directly. In the
+  other a new watch had no fresh evidence, and its last call did not find the one relay.
+- Three were losses that came after more than 5 s (2086939, 3029413, 3039278), each across two partitions in a row, or a partition and another fault. They were not traced.
