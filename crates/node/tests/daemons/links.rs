@@ -88,7 +88,12 @@ fn broken_links_cost_only_time() {
         let resets = cluster.usage(0).links.resets;
         eventually("a link to break", || {
             cluster.break_links(round % 2, 1 - round % 2);
-            (cluster.usage(0).links.resets > resets).then_some(())
+            let links = cluster.usage(0).links;
+            // Breaking its handshakes sends the link round by node 2, and it must not hide there.
+            if links.resets == resets && !links.detours.is_empty() {
+                cluster.break_links(round % 2, 2);
+            }
+            (links.resets > resets).then_some(())
         });
         std::thread::sleep(std::time::Duration::from_millis(round as u64));
     }
