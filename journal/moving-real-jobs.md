@@ -45,3 +45,49 @@ itself can be passed, and POSIX write locks never. The first try hung in the res
 
 A network namespace with its own TCP table would spare CRIU the listing of the machine's sockets, but until a program's own sockets are carried it would
 also cut `curl` and `cargo fetch` off. The warden has already made sure that there is no such socket, so the CRIU that we build is told to skip that listing.
+
+## What real jobs showed
+
+`scripts/real-programs --in DIR`, as an ordinary user with strict writes and `--churn 3`, on three virtual machines of four cores that share no file system.
+Each job gave bash's output.
+
+| job | in bash | moving | moves | frozen: median, most |
+| --- | --: | --: | --: | --: |
+| gcc | 15.6 s | 37.0 s | 12 | 1.5, 2.3 s |
+| g++ | 6.1 | 8.1 | 4 | 0.7, 2.1 |
+| cargo | 3.3 | 7.9 | 5 | 0.7, 1.3 |
+| make -j4 | 5.2 | 10.4 | 4 | 1.2, 1.6 |
+| zstd -T4 | 13.1 | 50.9 | 14 | 1.0, 3.5 |
+| sqlite | 18.3 | 33.6 | 28 | 0.4, 1.3 |
+| ffmpeg | 4.8 | 11.5 | 3 | 2.3, 3.1 |
+| java | 6.3 | 16.0 | 4 | 1.9, 5.1 |
+| node | 5.2 | 9.1 | 6 | 0.7, 0.9 |
+| numpy, 2 GiB | 12.6 | 39.9 | 4 | 4.0, 18.4 |
+| multiprocessing | 3.5 | 4.8 | 5 | 0.35, 0.39 |
+| an orphan | 12.3 | 24.1 | 19 | 0.46, 1.2 |
+
+**SQLite first failed there,** with "attempt to write a readonly database". It compares the inode number of its open database with that of the path, and
+`tar` had given the file a new one. Open files in `TMPDIR` now keep theirs. The device number still changes.
+
+Two did not finish in the time that we had those machines. `xz -9` was stopped after 110 s. `sort` of 1 GB was stopped after four minutes, while it was writing
+its result with a round trip for each small write; as `{ sort | sha256sum; }`, with `--churn 1`, it gave bash's sum after 11 moves of up to 14 s, nearly all of
+that for its temporary files. On one machine both passed, with 49 and 32 moves. A cut of a machine's power in a large move has not been tried;
+`crates/cli/tests/programs/large.rs` kills either node halfway.
+
+## How long a program is frozen
+
+`scripts/bench-freeze 0 100 1024` on one such machine, with a build that also logged the time of each step. Each figure is a median.
+
+| | Driftline | CRIU's dump and restore on a tmpfs | through its page server | another stream's p99 |
+| --- | --: | --: | --: | --: |
+| `sleep` | 33.2 ms | 29.2 ms | | 1.04 ms |
+| 100 MiB | 231 | 207 | 507 | 1.34 |
+| 1 GiB | 1,961 | 2,589 | 3,656 | 1.66 |
+
+The page server is known to wait 200 ms on a corked socket, and that is in its figures. The large ones vary much: eight moves of 1 GiB on the next machine, with and
+without huge pages for the image, took from 1.7 to 5.9 s with no pattern, so huge pages were not kept. 2 GiB was not timed. Of the 200 longest writes in 200 moves of their reader, the
+median waited 1.2 ms and the 99th percentile 4.2 ms. A writer that moves waits for as long as it is frozen.
+
+**Rare moves were slower than frequent ones:** 48 to 78 ms at four a second, of which the restore took 25 to 49. We put that down to joining a cgroup, which
+waits for every processor, so CRIU is now born in it. At two moves a second, on another of the machines, the median was then 35.5 ms; the script gave 36.7 ms beside CRIU's 32.0.
+Starting CRIU before it is needed, and pre-copy, have not been tried.
