@@ -9,7 +9,7 @@ import shutil
 import sys
 import tempfile
 
-from . import planted, record, rules
+from . import planted, record, rules, stranger
 from .machines import Machines
 from .model import DEADLINE, PROMPTLY, Round
 from .rounds import PLOTS, play
@@ -35,6 +35,8 @@ def main():
     parser.add_argument("--keep", metavar="DIR", help="keep records and logs here, even of a run that passes")
     parser.add_argument("--check", nargs="+", metavar="ROUND", help="only check these kept rounds again")
     options = parser.parse_args()
+    if options.user == stranger.UID:
+        parser.error(f"user {stranger.UID} plays the stranger; choose another for the cast")
     # A record is a great many small objects that all stay in use, which the collector only slows down.
     gc.set_threshold(1_000_000)
     if options.check:

@@ -53,6 +53,8 @@ class Machines:
         #: The name of every daemon that was ever started, by its pid.
         self.daemons = {}
         self._stopped, self._cuts = {}, itertools.count()
+        # A node refuses a directory in which every user may write, and under --user the umask is 0.
+        os.makedirs(directory, 0o755)
         os.makedirs(f"{directory}/logs")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         _nft("add table ip audit")
@@ -83,7 +85,8 @@ class Machines:
         """A cluster's directory as a machine with just these nodes would have it."""
         view = f"{self._directory}/view"
         shutil.rmtree(view, ignore_errors=True)
-        os.makedirs(f"{view}/sockets")
+        os.makedirs(view, 0o755)
+        os.makedirs(f"{view}/sockets", 0o755)
         for name in (node + suffix for node in nodes for suffix in ("", ".clients")):
             os.symlink(f"{self._directory}/sockets/{name}", f"{view}/sockets/{name}")
         return view
@@ -124,7 +127,7 @@ class Machines:
                     shutil.rmtree(f"{self._directory}/{name}", ignore_errors=True)
                 with open(self.log(name), "a") as log:
                     self._running[name] = subprocess.Popen(
-                        self._command(name), stdout=log, stderr=log, process_group=0
+                        self._command(name), stdout=log, stderr=log, process_group=0, umask=0o022
                     )
                 self.daemons[self._running[name].pid] = name
 

@@ -14,7 +14,7 @@ from .machines import NODES
 from .record import Record, now
 
 _SECONDS = 9
-_NOBODY = 65534
+UID = 65534
 #: They would hold more than a node's budget.
 _PIPES_A_NODE = 80
 
@@ -23,8 +23,8 @@ def main(directory, sockets, *names):
     record = Record(directory)
     os.chdir(sockets)
     os.setgroups([])
-    os.setgid(_NOBODY)
-    os.setuid(_NOBODY)
+    os.setgid(UID)
+    os.setuid(UID)
     nodes = [driftline.connect(f"{node}.clients") for node in NODES[::4]]
     ends = [node.pipe() for _ in range(_PIPES_A_NODE) for node in nodes]
     for _, writer in ends:

@@ -160,7 +160,8 @@ class Stream:
         return None
 
     def _endings(self):
-        writers = {write.hold for write in self.writes.values() if write.fate == "saved"}
+        # A TCP client's writes are not saved, but its door's loss must not look like its close either.
+        writers = {write.hold for write in self.writes.values() if write.call.outcome == "OK"}
         for reads in self.reads.values():
             for call, after in zip(reads, reads[1:]):
                 follows = {"OK": after.outcome, "WRITER_LOST": "END"}.get(call.outcome, call.outcome)
