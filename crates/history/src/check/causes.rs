@@ -128,7 +128,10 @@ fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
     let known = case.ends(&case.streams[hold.stream]).filter(|_| hold.carrier.is_none());
     let near = readers.chain(known).filter(|end| exposure(end).widened(0, PROMISED).meets(during));
     let near = near.chain(senders).chain([hold]).flat_map(|end| [case.owner(end), case.place(end)]);
-    let processes: Vec<&Process> = near.chain(claimants(case, hold)).collect();
+    let mut processes: Vec<&Process> = near.chain(claimants(case, hold)).collect();
+    // One process may stand behind thousands of these ends, and each is searched at length.
+    processes.sort_unstable_by_key(|&process| std::ptr::from_ref(process));
+    processes.dedup_by_key(|process| std::ptr::from_ref(*process));
     let places = processes.iter().fold(Dependencies::new(case, during), |all, it| all.process(it));
     let troubles = places.troubles();
     let troubles = troubles.iter().filter(|trouble| trouble.during.meets(during));
