@@ -4,7 +4,7 @@
 //! inboxes are freed that nobody can ever read, because their readers lie in each other's messages.
 //! An inbox's depth is that of its shallowest reader, and a reader in a message lies one deeper than
 //! the inbox that carries it. Where some process can reach them, depths stay small. In a cycle they
-//! count up without end, and at the limit the readers are closed.
+//! count up without end, and at the limit the readers go as the last reachable one did: closed or lost.
 
 use super::holder::Holder;
 use super::replication::Sequel;
@@ -73,10 +73,11 @@ impl Holder {
         }
         if self.depth() > NESTING_MAX {
             cx.mark(Mark::CycleCollected);
+            let lost = self.ledger.lost_latest_reader;
             for id in self.ledger.seats.keys() {
                 if self.ledger.seats.get(id).is_some_and(|seat| seat.reading().is_some()) {
                     self.tell(cx, id, ToReference::Gone);
-                    self.remove(cx, id, false);
+                    self.remove(cx, id, lost);
                 }
             }
         } else if self.depth() != before {

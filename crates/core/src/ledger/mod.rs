@@ -41,6 +41,8 @@ pub(crate) struct Ledger {
     losses: Losses,
     /// How many writers it has had.
     writers: u64,
+    /// The latest reader to go was lost, and did not close.
+    pub lost_latest_reader: bool,
     /// Set when the last reader has gone.
     ending: Option<Ending>,
     /// A reader has been given the end of the stream, so no writer may join.
@@ -147,6 +149,7 @@ impl Ledger {
             writers: 0,
             ending: None,
             finished: false,
+            lost_latest_reader: false,
             rare: name.map(|name| Box::new(Rare { name: Some(name), ..Rare::default() })),
         }
     }
@@ -425,7 +428,7 @@ impl Ledger {
                 self.rare.iter_mut().for_each(|rare| rare.set_aside.clear());
                 (self.bytes, self.queued_bytes, self.orphans) = (0, 0, 0);
             }
-            Role::Reader(_) => {}
+            Role::Reader(_) => self.lost_latest_reader = lost,
         }
     }
 

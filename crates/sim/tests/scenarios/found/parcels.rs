@@ -135,3 +135,20 @@ fn two_inboxes_that_carry_each_others_readers_stop_changing_places_and_are_freed
     assert_eq!(s.write(to_far, 8), Err(CallError::BrokenPipe));
     s.finish();
 }
+
+/// The only other reader lies in the pipe's own queue, so it is collected. Nobody closed anything.
+#[test]
+fn a_cycle_that_a_lost_reader_leaves_behind_is_no_clean_close() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn(0);
+    let Ok(Reply::Pair(reader, writer)) = s.call(process, Request::Pipe) else { panic!("no pipe") };
+    let [reader, writer] = [reader, writer].map(|it| End { process, descriptor: it.descriptor });
+    let passing = s.start_pass(writer, 8, vec![reader.descriptor]);
+    s.result(passing).expect("saved");
+    let reader = s.hand_over(reader, 1);
+    s.strike(Fault::Kill(reader.process));
+    s.stop_on(Mark::CycleCollected);
+    s.run(SECOND);
+    assert_eq!(s.write(writer, 8), Err(CallError::Lost));
+    s.finish();
+}
