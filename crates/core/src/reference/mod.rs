@@ -82,8 +82,10 @@ impl References {
     /// Adds a reference and attaches it from here.
     pub fn insert(&mut self, cx: &mut Context, mut reference: Reference) {
         let id = reference.tether.id;
-        // Two keepers of a passed reference can meet on one node. The later speaks for it.
+        // Two keepers of a passed reference can meet on one node. The later speaks for it, with the
+        // better address of the two: the earlier may have brought the inbox along.
         if self.get(id).is_some_and(|known| known.tether.epoch() >= reference.tether.epoch()) {
+            self.update(cx, id, |later, cx| later.follow(cx, reference.tether.hint()));
             return;
         }
         let earlier = self.remove(cx, id).map(|earlier| earlier.tether.hint());

@@ -152,3 +152,29 @@ fn a_cycle_that_a_lost_reader_leaves_behind_is_no_clean_close() {
     assert_eq!(s.write(writer, 8), Err(CallError::Lost));
     s.finish();
 }
+
+/// The carrier, on the move's target, still names the inbox's old node. That has no word of the writer.
+#[test]
+fn a_passed_writer_finds_an_inbox_that_its_sender_brings_along() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn(0);
+    let mut pipe = || {
+        let Ok(Reply::Pair(reader, writer)) = s.call(process, Request::Pipe) else { panic!() };
+        [reader, writer].map(|it| End { process, descriptor: it.descriptor })
+    };
+    let ([reader, writer], [taker, carrier]) = (pipe(), pipe());
+    s.hand_over(taker, 1);
+    s.run(PROMPT);
+    // The sender keeps its reference until the receipt, and the carrier's attach is under way.
+    s.lose(frames("attach"));
+    s.lose(frames("receipt"));
+    s.start_pass(carrier, 8, vec![writer.descriptor]);
+    s.run(PROMPT);
+    s.close(writer).expect("closed");
+    s.start_move(process, 1);
+    s.run(SECOND);
+    s.release_and_reset();
+    let read = s.start_read(reader, 8);
+    s.assert_waits(SECOND, read);
+    s.finish();
+}
