@@ -19,6 +19,8 @@ const PATIENCE: Micros = 60 * SECOND;
 pub(super) struct Operator {
     rng: Rng,
     drains_left: u32,
+    /// So many nodes stay open. With fewer than two, nothing could be saved.
+    open_min: usize,
     /// No fault and no limit could keep a drain from ending.
     unhindered: bool,
     /// When each drain is to be given up, and whether it must have ended by then.
@@ -35,28 +37,26 @@ impl Operator {
     pub fn new(seed: u64, profile: &Profile) -> Self {
         let mut rng = Rng::with_seed(!seed).fork();
         let drains_left = if rng.u8(..4) == 0 { rng.u32(1..=4) } else { 0 };
-        // Switching a drained node off could take away the only way round, on which such a run counts.
+        // Such a run counts on a way round its cuts, so a third node must stay.
         let needs_relays =
             profile.weather == Weather::Slow && profile.hazards.contains(&Hazard::Detour);
-        let drains_left = if needs_relays { 0 } else { drains_left };
+        let open_min = if needs_relays { 3 } else { 2 };
         let (limits, ample) = (profile.setup.limits, Limits::default());
         let unhindered = matches!(profile.weather, Weather::Calm | Weather::Brief)
             && (limits.budget_bytes, limits.references_max)
                 == (ample.budget_bytes, ample.references_max);
-        Self { rng, drains_left, unhindered, draining: BTreeMap::new() }
+        Self { rng, drains_left, open_min, unhindered, draining: BTreeMap::new() }
     }
 
-    /// Spreads the drains over the run. Two nodes stay open, or nothing could be saved.
+    /// Spreads the drains over the run.
     pub fn perhaps_drain(&mut self, world: &mut World, actions: u32) -> Checked<Option<Machine>> {
         if self.drains_left == 0 || self.rng.u32(..actions + 10) >= 2 * self.drains_left {
             return Ok(None);
         }
         let open: Vec<_> = (0..world.machines()).filter(|&it| world.is_open(it)).collect();
-        let machine = self
-            .rng
-            .choice(&open)
-            .copied()
-            .filter(|it| open.len() > 2 && world.is_up(*it) && !self.draining.contains_key(it));
+        let machine = self.rng.choice(&open).copied().filter(|it| {
+            open.len() > self.open_min && world.is_up(*it) && !self.draining.contains_key(it)
+        });
         let Some(machine) = machine else { return Ok(None) };
         self.drains_left -= 1;
         let patient = self.rng.u8(..6) > 0;
