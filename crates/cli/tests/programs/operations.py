@@ -141,11 +141,9 @@ def full_output():
     """Fills its output, says on stderr how far it got, and then writes as much again."""
     os.set_blocking(1, False)
     block, total = bytes(4096), 0
-    is_ready, outcome = True, "done"
-    while is_ready or outcome == "done":
-        is_ready, outcome = polled(1, select.POLLOUT, 1000), attempt(os.write, 1, block)
-        total += 4096 * (outcome == "done")
-    print("full", outcome, 2 * total, file=sys.stderr, flush=True)
+    while polled(1, select.POLLOUT, 1000):
+        total += 4096 * (attempt(os.write, 1, block) == "done")
+    print("full", attempt(os.write, 1, block), 2 * total, file=sys.stderr, flush=True)
     while total:
         polled(1, select.POLLOUT)
         total -= 4096 * (attempt(os.write, 1, block) == "done")
