@@ -209,3 +209,75 @@ No wrong byte, and every kind of planted violation was caught. **These runs did 
 | The audit's own mistake | none | 1 round: it expected an outbound door to outlive its node |
 
 That last rule was corrected after the run. A developer read the correction, and agrees: it excuses only a door whose node was killed.
+
+# The third audit
+
+2027-01-05, by someone who wrote none of the system, while the mesh and the asking core replaced the countdowns.
+
+## What changed in the audit
+
+It had excused any error in a storm, any error across a pairwise cut, 6 s across a leaky cut, an error on a starved node, and any stage that was "lost while it moved".
+All of that is gone; [Method](#method) says what is left. Nine plots are new: three faults that overlap, a relay that dies, a node whose data is walled in, a fault
+without the arbiter, slow links (alone, flooded, and with a fault) and 5% loss (alone, and with a fault).
+
+## The verdict, on 8d023c7
+
+`scripts/audit --seed N --plots ...`, seeds 501 to 506, each run once with half of the plots, so that every plot was played three times. The build was the
+development one, with its assertions. The six ran at once, on two or three cores each.
+
+| rounds | writes | accepts | moves | moves of stages | nodes drained | deaths | errors that were owed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 126 | 612,044 | 32,632 | 13,845 | 4,040 | 30 | 269 | 229 |
+
+**No byte was lost, repeated, reordered or misrouted, no write or move was applied in part, and no process ran twice or died without its node.** No planted violation
+was missed, and all 53 kinds were caught. Limit A was needed 17 times, C 13 times and F 14 times. Five of the six runs had every owed error within 4.50 s.
+
+**Four of the six runs failed,** with ten findings in eight rounds. None was fixed, and none is on the list of known failures.
+
+| seed, plot | promise | what was seen |
+| --- | --- | --- |
+| 504 `walled-in` | 10, 13 | A shared pipe's holder could pass only small packets, with no way round. Its standby never took over. So both writers lost the pipe, though a second reader was in their reach, and the reader on the holder's node heard after **6.95 s**. Three findings. |
+| 501 `slow-flood` | 15 | On links of 1 or 10 Mbit/s under a flood, with no fault, a node **gave two others up**, and the opening of a FIFO failed as lost. |
+| 501 `slow-fault` | 20 | On a slow link, a move between two healthy nodes was refused because its target seemed silent. |
+| 502, 506 `black-hole` | 14 | Across a cut of large packets that had a way round, one echo of `serve` took 5.54 s, and one 6.28 s. Neither failed. An echo crosses several links. |
+| 502 `mid-move-cut` | 9 | On an isolated node, a connection to a door on the same node was neither made nor refused for 6.46 s, until the healing. |
+| 501 `throttle-fault` | 9 or 13 | A TCP client waited 6.2 s, and was then served by a worker that had been isolated all that time. The nodes ran in turns, so this may be a delay that overload allows. |
+| 504 `trickle` | 20 | A move was refused after 21.6 s, 11 s after the overload had ended, because the new process never became ready. Not traced. The audit's own `SIGSTOP` may have caught that process as it left its node's process group. |
+
+The three plots that `scripts/test` plays had no finding in their nine rounds.
+
+## On the way there
+
+123 rounds and 507,450 writes on seven earlier commits, at a load of up to 1,400 on 32 cores. No byte was harmed in those either.
+
+| commit | what was seen | outcome |
+| --- | --- | --- |
+| 0db63aa | 13 moves refused as silent, in two rounds on slow links. | Rarer since; see above. |
+| ed6cf0f, 502da3d | **Streams lost across a cut with a way round,** in 3 rounds of 9 (and in none of one round before), when two of ten nodes could relay and one of them died. | Fixed by 7fbdcfb, which searches all the relays. None in 15 rounds since; one echo took 5.25 s. |
+| e2633f2 | A sharer that was cut off 3.2 s after its writer's node was paused heard after 7.11 s. | The known failure `a_sharer_that_is_cut_off_waits_anew`. |
+| e2633f2, e744684 | Under `--user`, three floods filled no node, and so fail as plots that tested too little. Users now share only part of a node's budget. | Open. `--user` was not run on the final commit. |
+
+**The audit's own mistakes.** It dated a descriptor in a message from when it was taken, and not from when it was sent. It did not count a cut from the arbiter as a reason
+to refuse a move to that node. Both accused the system wrongly, and a developer read each correction. It took a program that slept on without its daemon for one that lived.
+It did not judge a clean end after a TCP client's door had died, which a planted violation showed; that rule is now stricter. One run of 12 rounds was thrown away: it had been started
+without Python's cache, and its writes stalled for up to 11 s. One gave the cast the stranger's own uid, and so saw 34 intrusions that were none.
+
+## Changes to tests and to the checker, e78706f to 8d023c7
+
+Read as diffs, but for the new scenarios of the mesh and the other new tests, which were read only in part. The checker was also given planted histories. No seed was replayed.
+
+| verdict | change |
+| --- | --- |
+| **Weaker, and left so** | `a_caller_that_its_worker_cannot_reach...` allows 5 s and not 3. The limit followed the code: a dead caller now ties up an accept until it is lost. That is within promise 9. |
+| **Weaker, and left so** | Forewarnings were removed. `a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before`, and the checker, now count from the holder's fault, which limit D allows. A sharer that is cut off from a healthy holder used to hear in time, and is now a known failure. |
+| **Weaker, and left so** | After five seeds failed, random runs that count on a relay drain no node. The test was wrong to switch off the only relay, but sparing that one would have done. It also shows that switching off a drained node loses streams if it was their only way round. |
+| **Weaker, and left so;** no fault test | `full_output` in `operations.py` writes on until `poll` and `write` agree, so it misses a `poll` that says "full" too early (76b9d04, with no reason given). |
+| **Too lax, put right** | The checker allowed a loss under limit C or B when one copy, or one node of a move, was partitioned alone; B for a cut with a way round or a pause of 1 ms; and a lost descriptor after one crash of a copy (d1a7667). |
+| **Too lax, put right** | It excused a stream that was lost by moving onto a node just out of a fault, and applied limit D to a healthy holder. Both are now known failures. |
+| **Weaker, put right** | Every scenario went on past known failures (d1a7667). Six scenarios tested nothing once their pairwise cut had a way round; busy nodes were no longer busy; a second crash was skipped; a reset removed the case under test; and a twin had two accepts for one (6dcf49e). The three tests that the second audit called weaker are restored. |
+| Rightly dropped with its mechanism | The rule that a reference is attached or counting down, `a_large_seal_waits_for_a_node_that_is_behind`, the stops at signs and forewarnings, and the refusals of large, untrusted and rootless stages. |
+| The test was wrong; as strict | Releases of idle peers only (ec88205), `broken_links_cost_only_time`, the rolling restart with a `run`, the quota of memory, and the program on tokio that declines a move. |
+| The rule accused what the promises allow | A sharer's poll during its own move or read, an orderly end that waits for another reader's fault, and a connection refused in a cut that is older than its caller. |
+
+**What the checker still allows,** each time for a named fault and a bounded time, though promise 20 says 5 s: a wait of 7.5 s from a fault that lasts, also from a cut with a way round, and
+a name that leads nowhere for 15 s after its keeper's crash. Under overload it lets a move be refused as silent, or as a failed save or restore, which does not say why. Real runs in the tests go on past known failures.
