@@ -190,3 +190,22 @@ fn a_reference_in_a_message_moves_with_the_inbox_that_carries_it() {
     assert_eq!(s.drain(reader), "24 bytes, end");
     s.finish();
 }
+
+/// An open defect, asserted to fail: a holder must follow its readers before it can save again, and
+/// does not while any end's node is suspected. `journal/campaigns-with-the-mesh.md` has a cure that was tried.
+#[test]
+#[should_panic(expected = "did not end within 1000000 us")]
+fn a_dead_writer_does_not_keep_a_holder_from_following_its_readers() {
+    let mut s = Scenario::new(7);
+    let pipe = s.shared_pipe();
+    let used = [0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)];
+    let doomed_on = s.other_than(&used);
+    s.share(pipe.writer, doomed_on);
+    s.run(2 * SECOND);
+    s.strike(Fault::Crash(doomed_on));
+    s.run(SECOND);
+    assert_eq!(s.move_to(pipe.at_holder.process, 1), MoveOutcome::Completed);
+    let write = s.start_write(pipe.writer, 8);
+    s.within(SECOND, write).expect("saved");
+    s.finish();
+}
