@@ -270,8 +270,8 @@ Read as diffs, but for the new scenarios of the mesh and the other new tests, wh
 | --- | --- |
 | **Weaker, and left so** | `a_caller_that_its_worker_cannot_reach...` allows 5 s and not 3. The limit followed the code: a dead caller now ties up an accept until it is lost. That is within promise 9. |
 | **Weaker, and left so** | Forewarnings were removed. `a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before`, and the checker, now count from the holder's fault, which limit D allows. A sharer that is cut off from a healthy holder used to hear in time, and is now a known failure. |
-| **Weaker, and left so** | After five seeds failed, random runs that count on a relay drain no node. The test was wrong to switch off the only relay, but sparing that one would have done. It also shows that switching off a drained node loses streams if it was their only way round. |
-| **Weaker, and left so;** no fault test | `full_output` in `operations.py` writes on until `poll` and `write` agree, so it misses a `poll` that says "full" too early (76b9d04, with no reason given). |
+| **Weaker; they drain nodes again since** | After five seeds failed, random runs that count on a relay drain no node. The test was wrong to switch off the only relay, but sparing that one would have done. It also shows that switching off a drained node loses streams if it was their only way round. |
+| **Weaker; restored since.** No fault test | `full_output` in `operations.py` writes on until `poll` and `write` agree, so it misses a `poll` that says "full" too early (76b9d04, with no reason given). |
 | **Too lax, put right** | The checker allowed a loss under limit C or B when one copy, or one node of a move, was partitioned alone; B for a cut with a way round or a pause of 1 ms; and a lost descriptor after one crash of a copy (d1a7667). |
 | **Too lax, put right** | It excused a stream that was lost by moving onto a node just out of a fault, and applied limit D to a healthy holder. Both are now known failures. |
 | **Weaker, put right** | Every scenario went on past known failures (d1a7667). Six scenarios tested nothing once their pairwise cut had a way round; busy nodes were no longer busy; a second crash was skipped; a reset removed the case under test; and a twin had two accepts for one (6dcf49e). The three tests that the second audit called weaker are restored. |

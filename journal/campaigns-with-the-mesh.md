@@ -12,12 +12,12 @@
 | Cuts with none | 8 violations, all of that same known failure. |
 | 1 Mbit/s, 5% loss, 200 ms, a move in a slow write | No write failed. But [the audit](audit.md) lost a peer on a slow link that was flooded. |
 | Brief faults, a minute without the arbiter, loss of the witnesses, loss of a zone | Pass. |
-| Overload, 12 runs | No write failed in any, and no budget was filled beyond 3% where that was read. 9 pass. In 3, some pipelines made no progress for 15 to 60 s while others did; two of those also lost a stream or two at its close. |
+| Overload, 12 runs | No write failed in any, and no budget was filled beyond 3% where that was read. 9 pass. In 3, some pipelines made no progress for tens of seconds while others did; two of those also lost a stream or two at its close. |
 
 Under overload, waits reach minutes. The harness offers its load regardless, and the nodes queue it and refuse no write.
 
 The full peak, once, on 32 cores at `8d023c7`: no violation, and all 11,486,220 writes saved. It took 31.1 cores, and writes that met a move waited 5.6 s at the median and **112 s** at
-the 99th percentile. With countdowns, the same workload lost streams by the hundred thousand. So overload now delays, and the peak still does not fit.
+the 99th percentile. With countdowns, the same workload lost streams. So overload now delays, and the peak still does not fit.
 
 ## One dead end stalls a shared pipe
 

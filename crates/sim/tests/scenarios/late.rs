@@ -146,8 +146,19 @@ fn a_descriptor_whose_message_may_have_arrived_is_lost_with_the_receiver() {
     assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
 }
 
+/// An open defect, asserted to fail: a claim waits for its caller's loss, and other callers with it.
+#[test]
+#[should_panic(expected = "did not end within 3000000 us")]
+fn a_caller_that_its_worker_cannot_reach_keeps_no_other_waiting() {
+    connect_behind_an_unreachable_caller_within(3 * SECOND);
+}
+
 #[test]
 fn a_caller_that_its_worker_cannot_reach_keeps_another_waiting_only_until_it_is_lost() {
+    connect_behind_an_unreachable_caller_within(PROMISED);
+}
+
+fn connect_behind_an_unreachable_caller_within(limit: Micros) {
     let mut s = Scenario::new(4);
     let worker = s.listen(0, 8);
     let accept = s.start_accept(worker);
@@ -157,7 +168,7 @@ fn a_caller_that_its_worker_cannot_reach_keeps_another_waiting_only_until_it_is_
     s.strike(isolation(1, 4));
     s.release_all();
     let (_, connect) = s.start_connect(2);
-    s.within(PROMISED, connect).unwrap();
+    s.within(limit, connect).unwrap();
     s.result(accept).unwrap();
     s.finish();
 }
