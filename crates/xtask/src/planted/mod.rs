@@ -20,9 +20,8 @@ use self::plot::{Plot, Sweep};
 pub struct Planted {
     /// The bugs to plant, by name [default: all of crates/xtask/planted.toml]
     names: Vec<String>,
-    /// How many seeds the random simulator gets to catch a bug that names no scenario. They must
-    /// all pass without the bug, or their failure shows nothing. `scripts/test` keeps these passing.
-    #[arg(long, default_value_t = 10_000)]
+    /// How many seeds the random simulator gets to catch a bug that names no scenario.
+    #[arg(long, default_value_t = 100_000)]
     seeds: u64,
     /// Also let the random simulator try the bugs that name a scenario. It may miss those.
     #[arg(long)]
