@@ -1,6 +1,6 @@
 //! Feeds events, in order, into the model's tables.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::calls::Calls;
 use super::placements::{Placements, Subject};
@@ -18,6 +18,8 @@ pub struct Builder {
     placements: Placements,
     found: Docket,
     labels: FxHashMap<ProcessId, u32>,
+    /// Those that have moved off the record, and have since acted where it does not have them.
+    misplaced: FxHashSet<ProcessId>,
     events: u64,
     finished: bool,
 }
@@ -136,8 +138,13 @@ impl Builder {
 
     fn actor(&mut self, process: ProcessId, at: Nanos, node: Node) -> usize {
         let row = self.model.processes.row(process, at, node);
-        let found = self.found.of(self.model.gaps.has_moved_unseen(process));
-        self.model.processes.acts(row, at, node, &self.model.faults, found);
+        let is_obscured = self.model.gaps.has_moved_unseen(process);
+        // One move that the record lacks is one doubt, however many calls follow it.
+        let is_misplaced = is_obscured && self.model.processes.all[row].node() != node;
+        if !is_misplaced || self.misplaced.insert(process) {
+            let found = self.found.of(is_obscured);
+            self.model.processes.acts(row, at, node, &self.model.faults, found);
+        }
         row
     }
 
