@@ -23,7 +23,8 @@ the 99th percentile. With countdowns, the same workload lost streams. So overloa
 
 A holder saves nothing while it has no reader on its node. When its last one moves away, it changes places with a standby. But `may_swap` refuses while any end's node is suspected, so that
 an inbox cannot hop for ever ahead of a loss. In seed 1106 a writer's node died, a second later the holder's reader left, and then a sharer's node died too. Every healthy writer waited 5 s.
-One crash is enough for a wait of 4 s.
+One crash is enough for a wait of 4 s. The test `crashes_during_handoffs_on_a_slow_network` then failed once in the same way, with a wait of 8 s.
+It is now the known failure `a_holder_stays_behind_for_a_dead_end`, which the table below predates.
 
 Tried: let a holder swap anyway once it has been on its node for a second (`cx.now.since(self.arrived) >= SWEEP ||` before the test of the seats).
 

@@ -54,6 +54,13 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
         breaks: &[ErrorWithoutCause],
         fits: |it| it.streams().any(|stream| it.has_met_old_silence(stream)),
     },
+    KnownFailure {
+        name: "a_holder_stays_behind_for_a_dead_end",
+        defect: "A holder saves nothing while it has no reader, and does not follow its readers while any \
+             end's node is suspected. If ends die one after another, the others wait for each loss.",
+        breaks: &[Hang],
+        fits: |it| it.has_stayed_behind(),
+    },
 ];
 
 /// What a rule was applied to.
@@ -113,6 +120,23 @@ impl Finding<'_> {
         !self.breach.of_watch
             && nodes
                 .any(|node| model.faults.of(node, due).any(|it| is_further(it) && it.strikes(node)))
+    }
+
+    /// One node held the stream all through the wait, with no reader at its end, and an end's node crashed.
+    fn has_stayed_behind(&self) -> bool {
+        let Subject::Stream(stream) = self.subject else { return false };
+        let (model, now) = (self.model, Span::at(self.breach.at));
+        let wait = now.widened(PROMISED, 0);
+        let is_stranded = |holder: &Tenure| {
+            let readers = model.holds_of(&stream.readers).filter(|it| it.closed > now.from);
+            let mut nodes = readers.flat_map(|it| model.owner(it).nodes_in(now));
+            holder.during.from <= wait.from
+                && holder.during.meets(now)
+                && nodes.all(|node| node != holder.node)
+        };
+        let mut nodes = model.ends(stream).flat_map(|end| model.owner(end).nodes_in(wait));
+        stream.tenures_as(Duty::Holder).any(is_stranded)
+            && nodes.any(|node| model.faults.of(node, wait).any(|strike| strike.is_crash()))
     }
 
     /// An end came to a node that had been paused, or cut off from another end's, until just before.
