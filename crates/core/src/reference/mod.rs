@@ -85,7 +85,10 @@ impl References {
         // Two keepers of a passed reference can meet on one node. The later speaks for it, with the
         // better address of the two: the earlier may have brought the inbox along.
         if self.get(id).is_some_and(|known| known.tether.epoch() >= reference.tether.epoch()) {
-            self.update(cx, id, |later, cx| later.follow(cx, reference.tether.hint()));
+            let hint = reference.tether.hint();
+            self.update(cx, id, |later, cx| {
+                hint.rank() > later.tether.hint().rank() && later.follow(cx, hint)
+            });
             return;
         }
         let earlier = self.remove(cx, id).map(|earlier| earlier.tether.hint());

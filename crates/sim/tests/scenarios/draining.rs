@@ -238,3 +238,18 @@ fn a_drained_node_that_is_uncordoned_serves_again() {
     assert_eq!((keepers(&s), s.read(reader, 64)), (vec![0, 1], Ok(24)));
     s.finish();
 }
+
+/// An open defect, asserted to fail: a drain does not wait for the detours through its node.
+#[test]
+#[should_panic(expected = "switching off a drained node lost a stream")]
+fn the_only_relay_is_not_drained() {
+    let mut s = Scenario::new(3);
+    let (writer, _reader) = s.pipe(0, 1);
+    s.strike(Fault::cut(0, 1));
+    s.write(writer, 8).expect("saved by a detour");
+    s.set_duty(2, Duty::Draining);
+    if s.drains_within(LONG, &[2]) {
+        s.strike(Fault::PowerLoss(2));
+    }
+    assert_eq!(s.write(writer, 8), Ok(()), "switching off a drained node lost a stream");
+}

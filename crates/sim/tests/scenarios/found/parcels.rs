@@ -178,3 +178,29 @@ fn a_passed_writer_finds_an_inbox_that_its_sender_brings_along() {
     s.assert_waits(SECOND, read);
     s.finish();
 }
+
+/// Whichever inbox is collected first drops the last reader of the next, and so on round the cycle.
+#[test]
+fn nor_is_a_cycle_of_several_inboxes() {
+    for length in 2..=5 {
+        let mut s = Scenario::new(3);
+        let process = s.spawn(0);
+        let pipe = |_| {
+            let Ok(Reply::Pair(reader, writer)) = s.call(process, Request::Pipe) else { panic!() };
+            [reader, writer].map(|it| End { process, descriptor: it.descriptor })
+        };
+        let pipes: Vec<_> = (0..length).map(pipe).collect();
+        for (at, &[reader, _]) in pipes.iter().enumerate() {
+            let passing = s.start_pass(pipes[(at + 1) % length][1], 8, vec![reader.descriptor]);
+            s.result(passing).expect("saved");
+        }
+        let [lost, writer] = pipes[0];
+        let lost = s.hand_over(lost, 1);
+        pipes[1..].iter().for_each(|&[reader, _]| s.close(reader).expect("closed"));
+        s.strike(Fault::Kill(lost.process));
+        s.stop_on(Mark::CycleCollected);
+        s.run(SECOND);
+        assert_eq!(s.write(writer, 8), Err(CallError::Lost), "in a cycle of {length}");
+        s.finish();
+    }
+}
