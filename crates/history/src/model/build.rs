@@ -139,7 +139,7 @@ impl Builder {
     fn actor(&mut self, process: ProcessId, at: Nanos, node: Node) -> usize {
         let row = self.model.processes.row(process, at, node);
         let is_obscured = self.model.gaps.has_moved_unseen(process);
-        // One move that the record lacks is one doubt, however many calls follow it.
+        // A process that the record has lost is one doubt, however many calls it then makes.
         let is_misplaced = is_obscured && self.model.processes.all[row].node() != node;
         if !is_misplaced || self.misplaced.insert(process) {
             let found = self.found.of(is_obscured);
