@@ -97,7 +97,7 @@ impl Clients {
         let owner = Owner::of_peer(&socket).ok()?;
         let uid = owner.uid;
         let guest = self.welcome(socket, owner, tenants, draining);
-        tenants.busy.note(uid, Work::ClientConnections, began);
+        tenants.busy.note(uid, Work::Calls, began);
         guest
     }
 

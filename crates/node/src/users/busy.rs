@@ -17,12 +17,13 @@ const USERS_KEPT: usize = 4096;
 pub(crate) enum Work {
     ControlConnections,
     ControlRequests,
-    ClientConnections,
-    /// Of clients, stages and doors.
+    /// Of clients, stages and doors. Accepting a client counts too: its greeting is a call, and if the
+    /// two were told apart, chance would decide which of them a flood of connections is blamed on.
     Calls,
 }
 
-const NAMES: [&str; 4] = ["control connections", "control requests", "client connections", "calls"];
+const NAMES: [&str; 3] =
+    ["control connections", "control requests", "client connections and calls"];
 
 #[derive(Default)]
 pub(crate) struct Busy(RefCell<FxHashMap<u32, Tally>>);
