@@ -14,7 +14,7 @@ use crate::id::NodeId;
 use crate::ledger::{Command, Seat};
 use crate::marks::Mark;
 use crate::stream::{Address, Ending, Keeper};
-use crate::timing::{CRASH_ELECTION, HOLDER_ELECTION, TICK};
+use crate::timing::{CRASH_ELECTION, HOLDER_ELECTION, SWEEP, TICK};
 use crate::wire::*;
 
 /// What has become of a holder.
@@ -241,14 +241,16 @@ impl Holder {
     /// The new holder goes on from where all the standbys are, so nothing may be in flight.
     ///
     /// And each holder takes a moment to find a seat's node lost, so the inbox must not hop for ever.
+    /// It does not wait for that loss, though: no write is saved until it is with a reader.
     fn may_swap(&self, cx: &Context) -> bool {
         let replication = &self.replication;
+        let is_in_reach = |seat: &Seat| seat.is_attached() || !cx.suspects(seat.node);
         replication
             .standbys()
             .all(|member| member.is_dependable() && member.standing == Standing::Standby)
             && replication.agreed() == replication.index()
             && !replication.owes()
-            && self.ledger.seats.values().all(|seat| seat.is_attached() || !cx.suspects(seat.node))
+            && (cx.now.since(self.arrived) >= SWEEP || self.ledger.seats.values().all(is_in_reach))
             && !replication.election.is_open(self.ledger.questions())
     }
 

@@ -10,7 +10,7 @@ use super::delivery::Delivery;
 use super::dependencies::Dependencies;
 use super::hindrances::{self, calm};
 use super::reach::maybe_cut_from;
-use super::{Breach, PROMISED, Verdict, breach};
+use super::{PROMISED, Verdict, breach};
 use crate::call::{Direction, Failure, Request};
 use crate::event::Seconds;
 use crate::id::Nanos;
@@ -74,9 +74,7 @@ pub fn check_stream(delivery: &Delivery) -> Verdict {
                 let reader = model.name(&model.holds[reader]);
                 let evidence =
                     format!("{reader} waited to read {during}, unhindered, beside {write}");
-                let unsaved = (waiting != unread).then_some(waiting);
-                return breach(Broken::Hang, during.from + PROMISED, evidence)
-                    .map_err(|breach| Breach { unsaved, ..breach });
+                return breach(Broken::Hang, during.from + PROMISED, evidence);
             }
         }
         // With all its earlier writes read, a writer must not be passed over for long.

@@ -54,13 +54,6 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
         breaks: &[ErrorWithoutCause],
         fits: |it| it.streams().any(|stream| it.has_met_old_silence(stream)),
     },
-    KnownFailure {
-        name: "a_holder_stays_behind_for_a_dead_end",
-        defect: "A holder saves nothing while it has no reader, and does not follow its readers while any \
-             end's node is suspected. If ends die one after another, the others wait for each loss.",
-        breaks: &[Hang],
-        fits: |it| it.has_stayed_behind(),
-    },
 ];
 
 /// What a rule was applied to.
@@ -120,34 +113,6 @@ impl Finding<'_> {
         !self.breach.of_watch
             && nodes
                 .any(|node| model.faults.of(node, due).any(|it| is_further(it) && it.strikes(node)))
-    }
-
-    /// A write to a shared stream went unsaved while one node held that, with no reader. And from the
-    /// wait's start to its end, some end's node had crashed less than five seconds before.
-    fn has_stayed_behind(&self) -> bool {
-        let (Subject::Stream(stream), Some(wait)) = (self.subject, self.breach.unsaved) else {
-            return false;
-        };
-        let (model, overdue) = (self.model, span(wait.from, self.breach.at));
-        let is_stranded = |holder: &Tenure| {
-            let readers = model.holds_of(&stream.readers).filter(|it| it.closed > overdue.to);
-            let mut nodes = readers.flat_map(|it| model.owner(it).nodes_in(Span::at(overdue.to)));
-            holder.during.from <= overdue.from
-                && holder.during.to >= overdue.to
-                && nodes.all(|node| node != holder.node)
-        };
-        let before = wait.widened(PROMISED, 0);
-        let ends = model.ends(stream).filter(|end| end.closed > before.from);
-        let nodes = ends.flat_map(|end| model.owner(end).nodes_in(before));
-        let strikes = nodes.flat_map(|node| model.faults.of(node, before));
-        let mut crashes =
-            Vec::from_iter(strikes.filter(|it| it.is_crash()).map(|it| it.maybe.from));
-        crashes.sort_unstable();
-        let extend = |until, crash| if crash <= until { crash + PROMISED } else { until };
-        stream.is_shared()
-            && stream.tenures_as(Duty::Holder).any(is_stranded)
-            && crashes.into_iter().fold(wait.from, |until, crash| extend(until, crash).max(until))
-                >= wait.to
     }
 
     /// An end came to a node that had been paused, or cut off from another end's, until just before.

@@ -37,7 +37,6 @@ use crate::id::Nanos;
 use crate::model::{Builder, Call, Kind, Model, Stream};
 use crate::report::{Broken, Docket, ErrorFact, Report, Violation, WriteFact};
 use crate::shards::{Files, Shard};
-use crate::span::Span;
 use crate::span::{NEVER, SECOND};
 
 /// A loss must show, and service must be back, within this.
@@ -81,15 +80,13 @@ struct Breach {
     caller: Option<usize>,
     /// What failed was a watch for a loss, and not a read or a write.
     of_watch: bool,
-    /// What hung was a write that had yet to be saved, for this time.
-    unsaved: Option<Span>,
 }
 
 /// A rule stops at its first breach on a stream, since the rest would mostly be echoes.
 type Verdict = Result<(), Breach>;
 
 fn breach<T>(broken: Broken, at: Nanos, evidence: String) -> Result<T, Breach> {
-    Err(Breach { broken, at, evidence, caller: None, of_watch: false, unsaved: None })
+    Err(Breach { broken, at, evidence, caller: None, of_watch: false })
 }
 
 /// What was found in some of the streams, calls or moves.

@@ -76,7 +76,7 @@ impl Watch<'_> {
                 format!("{name} had no peer from {since}, but its {what} {during} {how}");
             let broken = if closed { Broken::Hang } else { Broken::LateError };
             let (caller, of_watch) = (Some(caller), what == WATCH);
-            return Err(Breach { broken, at: due, evidence, caller, of_watch, unsaved: None });
+            return Err(Breach { broken, at: due, evidence, caller, of_watch });
         }
         Ok(())
     }

@@ -17,7 +17,6 @@ const SCENARIOS: &[(&str, Story)] = &[
     ("a_sharer_that_is_cut_off_waits_anew", a_sharer_that_is_cut_off_waits_anew),
     ("an_ending_awaits_the_loss_of_a_sharer", an_ending_awaits_the_loss_of_a_sharer),
     ("an_end_inherits_the_silence_of_its_new_node", an_end_inherits_the_silence_of_its_new_node),
-    ("a_holder_stays_behind_for_a_dead_end", a_holder_stays_behind_for_a_dead_end),
 ];
 
 #[test]
@@ -91,27 +90,5 @@ fn an_end_inherits_the_silence_of_its_new_node() -> Scenario {
     s.heal(cut_off);
     s.start_move(reader.process, 2);
     s.run(BRIEF - PROMPT);
-    s
-}
-
-fn a_holder_stays_behind_for_a_dead_end() -> Scenario {
-    let mut s = Scenario::new(9);
-    let pipe = s.shared_pipe();
-    let mut used = vec![0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)];
-    let [first, second] = [(); 2].map(|()| {
-        let machine = s.other_than(&used);
-        used.push(machine);
-        s.share(pipe.writer, machine);
-        machine
-    });
-    s.run(2 * SECOND);
-    s.strike(Fault::Crash(first));
-    s.run(SECOND);
-    assert_eq!(s.move_to(pipe.at_holder.process, 1), MoveOutcome::Completed);
-    s.start_read(pipe.elsewhere, 8);
-    let write = s.start_write(pipe.writer, 8);
-    s.run(5 * SECOND / 2);
-    s.strike(Fault::Crash(second));
-    _ = s.result(write);
     s
 }

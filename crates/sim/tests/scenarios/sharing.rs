@@ -191,10 +191,8 @@ fn a_reference_in_a_message_moves_with_the_inbox_that_carries_it() {
     s.finish();
 }
 
-/// An open defect, asserted to fail: a holder must follow its readers before it can save again, and
-/// does not while any end's node is suspected. `journal/campaigns-with-the-mesh.md` has a cure that was tried.
+/// The holder must follow its readers before it can save again, and need not wait for a loss to do so.
 #[test]
-#[should_panic(expected = "did not end within 1000000 us")]
 fn a_dead_writer_does_not_keep_a_holder_from_following_its_readers() {
     let mut s = Scenario::new(7);
     let pipe = s.shared_pipe();
