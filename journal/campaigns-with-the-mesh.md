@@ -21,20 +21,27 @@ the 99th percentile. With countdowns, the same workload lost streams. So overloa
 
 ## One dead end stalls a shared pipe
 
-A holder saves nothing while it has no reader on its node. When its last one moves away, it changes places with a standby. But `may_swap` refuses while any end's node is suspected, so that
+A holder saves nothing while it has no reader on its node. When its last one moves away, it changes places with a standby. But `may_swap` refused while any end's node is suspected, so that
 an inbox cannot hop for ever ahead of a loss. In seed 1106 a writer's node died, a second later the holder's reader left, and then a sharer's node died too. Every healthy writer waited 5 s.
-One crash is enough for a wait of 4 s. The test `crashes_during_handoffs_on_a_slow_network` then failed once in the same way, with a wait of 8 s.
-It is now the known failure `a_holder_stays_behind_for_a_dead_end`, which the table below predates.
+One crash is enough for a wait of 4 s.
 
 Tried: let a holder swap anyway once it has been on its node for a second (`cx.now.since(self.arrived) >= SWEEP ||` before the test of the seats).
 
-| 15,000 seeds each | as it is | with that |
+| 15,000 seeds each | without it | with it |
 | --- | --- | --- |
 | The scenario `a_dead_writer_does_not_keep_a_holder…` | fails | passes |
 | From 20,000,000: failures | 4 | 2 |
 | Vigils from 1,020,000,000: late errors | 1 | 9, and 3 more that are known failures |
 
-The late errors come after about 8 s, so it seems that a successor which did not know of the silence counts it afresh. That trades one broken promise for another, and it was not kept.
+The late errors come after about 8 s, so it seems that a successor which did not know of the silence counts it afresh. That trades one broken promise for another, so at first the stall was only listed as a known failure.
+That was the wrong guess about which is rarer. The short tests of crashes during handoffs then stalled for 8 s in two runs of the suite in a row, so **the change was kept.**
+With it, 18 runs of those tests, all at once, had no stall. The campaigns above have not been repeated.
+
+Two of the 18 failed in other ways, which are open and match no known failure, so those tests can still fail now and then:
+
+- A reader moved to the restarted machine of its dead writer, and the move's source crashed before it could pass the loss on. The error came after 6.6 s.
+- A shared pipe lost its standby while the arbiter's members were being killed in turn, and its holder gave up. The checker holds that a verdict could have been had. Which is right was not traced.
+
 A swap should carry the age of each suspicion, as a move carries its losses. The inherited silence above is the same lack the other way round: age belongs to a pair of nodes, and ought to belong to the end.
 
 ## Every run
