@@ -14,6 +14,16 @@ pub struct Benched {
 }
 
 impl Benched {
+    /// Every violation must match an entry of the list of known failures. Prints how many did.
+    #[track_caller]
+    pub fn assert_only_known_failures(&self, status: std::process::ExitStatus, said: &str) {
+        let by_known_failure = self["violations_by_known_failure"].as_object().expect(said);
+        let known: u64 = by_known_failure.values().filter_map(Value::as_u64).sum();
+        println!("{known} violations are known failures: {by_known_failure:?}");
+        assert_eq!(self["violations"], known, "{said}");
+        assert_eq!(status.code(), Some(i32::from(known > 0)), "{said}");
+    }
+
     /// For a run that is yet to be made.
     pub fn new() -> Self {
         let test = thread::current().name().unwrap_or_default().replace("::", "-");

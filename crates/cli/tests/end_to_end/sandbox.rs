@@ -89,11 +89,7 @@ impl Sandbox {
             self.run(&format!("bench workload.toml --quiet --history history {flags} --json"));
         let said = format!("{}{}", text(&output.stdout), text(&output.stderr));
         run.report = serde_json::from_slice(&output.stdout).expect(&said);
-        let by_known_failure = run["violations_by_known_failure"].as_object().expect(&said);
-        let known: u64 = by_known_failure.values().filter_map(Value::as_u64).sum();
-        println!("{known} violations are known failures: {by_known_failure:?}");
-        assert_eq!(run["violations"], known, "{said}");
-        assert_eq!(output.status.code(), Some(i32::from(known > 0)), "{said}");
+        run.assert_only_known_failures(output.status, &said);
         run
     }
 

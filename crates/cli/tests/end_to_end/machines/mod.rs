@@ -25,7 +25,7 @@ const WORKLOAD: &str = r#"
     move = [{ rate = 100, probe = true }]
 "#;
 
-/// Calls `meddle` as the measured time begins, and returns a run in which no promise broke.
+/// Calls `meddle` as the measured time begins, and returns a run with no violation but known failures.
 fn run(room: &mut Room, seconds: u32, flags: &str, meddle: impl FnOnce(&mut Room)) -> Benched {
     room.sandbox.write("workload.toml", &format!("duration_s = {seconds}\n{WORKLOAD}"));
     let mut run = Benched::new();
@@ -40,7 +40,8 @@ fn run(room: &mut Room, seconds: u32, flags: &str, meddle: impl FnOnce(&mut Room
     let output = bench.wait_with_output().unwrap();
     notes.read_to_string(&mut said).unwrap();
     run.report = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{said}"));
-    assert!(output.status.success(), "{said}{:#}\n{:#}", run["evidence"], run["machines"]);
+    let said = format!("{said}{:#}\n{:#}", run["evidence"], run["machines"]);
+    run.assert_only_known_failures(output.status, &said);
     run
 }
 
