@@ -73,7 +73,8 @@ pub fn line_if_read(text: impl Display) -> Result<bool> {
 }
 
 pub fn note(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    // In one write, so that commands which share a stderr do not tear each other's lines.
+    let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
 }
 
 pub fn warning(text: impl Display) {
