@@ -30,7 +30,13 @@ def main():
         type=int,
         default=0,
         metavar="UID",
-        help="run the cast as this user, under the least quota of memory; he must be able to run this Python and read this tree",
+        help="run the cast, `run` and `serve` as this user, under the least quota of memory; "
+        "he must be able to run this Python and read this tree",
+    )
+    parser.add_argument("--carry-sockets", action="store_true", help="add a program with a socket of its own")
+    parser.add_argument("--serve-port", action="store_true", help="let the service's workers listen themselves")
+    parser.add_argument(
+        "--state-bytes", type=int, default=0, metavar="N", help="add this much to the state of a few programs"
     )
     parser.add_argument("--keep", metavar="DIR", help="keep records and logs here, even of a run that passes")
     parser.add_argument("--check", nargs="+", metavar="ROUND", help="only check these kept rounds again")
@@ -66,7 +72,7 @@ def _play_all(options, directory):
         random.Random(options.seed),
     )
     for number, plot in enumerate(dice.sample(options.plots, len(options.plots))):
-        play(machines, f"{directory}/{number:02}-{plot}", plot, dice.getrandbits(64))
+        play(machines, f"{directory}/{number:02}-{plot}", plot, dice.getrandbits(64), options)
         yield f"{directory}/{number:02}-{plot}"
 
 

@@ -19,10 +19,15 @@ _part = json.loads(sys.argv[1])
 _record = Record(_part["directory"])
 
 
+def _ballast():
+    return random.Random(_part["seed"]).randbytes(_part["ballast"])
+
+
 class Actor(driftline.Movable):
     def __init__(self, node):
         self.name, self.steps, self.lanes = _part["name"], 0, 0
         self.stopping = self.closing = self.flooding = self.ebbing = False
+        self.ballast = _ballast()
         self.todo = tasks.ROLES[_part["role"]](self, *node.inherited(), **_part["details"])
         _record.add("born", actor=self.name, process=node.process, node=node.name)
         _record.raise_flag(f"born-{self.name}")
@@ -49,7 +54,10 @@ class Actor(driftline.Movable):
             _record.raise_flag(f"waiting-{_part['name']}")
             wait_until(lambda: not _record.flag("gate"), 15, 0.002)
         _record.add("restored", actor=_part["name"], daemon=os.environ["DRIFTLINE_STARTED_BY"])
-        return super().restore(saved)
+        actor = super().restore(saved)
+        # The move is then refused with no cause, which is a finding.
+        assert actor.ballast == _ballast(), "the state has changed on its way"
+        return actor
 
     def dice(self):
         """The same on every run of this step."""

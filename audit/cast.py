@@ -4,14 +4,15 @@ import json
 import os
 import sys
 
+from . import doors, overload
 from .machines import NODES, ip
 from .outside import Client, Server
-from .pipeline import Pipeline
+from .pipeline import Caller, Pipeline
 from .record import wait_until
 from .service import Service
 
 _PROGRAM = [sys.executable, "-S", "-c", "import audit.actor; audit.actor.main()"]
-#: The roles that crates/audit can play too.
+#: The roles that lab/audit can play too.
 _IN_RUST = {
     "writer",
     "idle writer",
@@ -23,13 +24,16 @@ _IN_RUST = {
     "caller",
     "worker",
 }
+#: Python saves its state before every step, and these take few.
+_CAN_BE_LARGE = {"idle writer", "stalled reader", "caller"}
 #: Each has more room for unread bytes than a node with a small budget has in all.
 _HOARDS, _PIPES_IN_A_HOARD = 4, 24
 
 
 class Cast:
-    def __init__(self, machines, record, dice, tag, floods):
+    def __init__(self, machines, record, dice, tag, plot, options):
         self._machines, self._record, self._dice = machines, record, dice
+        self._state_bytes = options.state_bytes
         #: Each actor's process, and the actors that cannot move.
         self.processes, self.anchored = {}, set()
         #: What cannot move keeps off these, so that they can be drained. One has a door, which a drain closes.
@@ -38,9 +42,13 @@ class Cast:
         self.outsiders, self.doors = [], []
         #: Those that others come to, and that so leave last.
         self.workers = []
-        self.service = Service(machines, record, sorted(dice.sample(self._moorings, 2), key=NODES.index))
+        homes = sorted(dice.sample(self._moorings, 2), key=NODES.index)
+        afar = self.unanchored[1:2] if plot in doors.PLOTS else []
+        self.service = Service(machines, record, homes, afar, options.serve_port)
         homes = dice.sample(self._moorings, 3)
         self.pipelines = [Pipeline(machines, record, *it) for it in enumerate(homes)]
+        if options.carry_sockets:
+            self.pipelines.append(Caller(machines, record, len(homes), dice.choice(self._moorings)))
         for pipeline in self.pipelines:
             pipeline.start()
         self.names = fifo, listener, mailbox, door = [
@@ -53,7 +61,7 @@ class Cast:
             self._listener(listener)
             self._datagrams(mailbox)
             self._outbound_door(door)
-            for number in range(_HOARDS if floods else 0):
+            for number in range(_HOARDS if plot in overload.FLOODS else 0):
                 self._hoard(f"hoard{number}")
         everyone = [*self.processes, *(it.name for it in self.pipelines)]
         wait_until(lambda: all(record.flag(f"born-{name}") for name in everyone), 30)
@@ -140,6 +148,7 @@ class Cast:
         library = self._dice.choices(["python", "rust", "tokio"], [4, 4 * in_rust, in_rust and not on])[0]
         part = {"directory": self._record.directory, "seed": self._dice.getrandbits(32)}
         part |= {"name": name, "number": number, "role": role, "details": details, "library": library}
+        part["ballast"] = self._state_bytes if role in _CAN_BE_LARGE else 0
         environment = {key: it for key, it in os.environ.items() if key.startswith("PYTHON")}
         program = _PROGRAM if library == "python" else [self._machines.helper, "act"]
         if library == "tokio":

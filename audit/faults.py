@@ -105,9 +105,13 @@ def _leaky_cut(*kinds):
     return plot
 
 
-def _walled_in(it):
+def _walled_in(*kinds):
     """One node's data reaches nobody, though its heartbeats do, and there is no way round."""
-    it.hold(LONG + 2, only=it.dice.choice(["tcp", "large"]), **it.harm("isolate", it.victim()))
+
+    def plot(it):
+        it.hold(LONG + 2, only=it.dice.choice(kinds), **it.harm("isolate", it.victim()))
+
+    return plot
 
 
 def _one_relay(it):
@@ -119,7 +123,7 @@ def _one_relay(it):
         it.hold(LONG, **it.harm(it.dice.choice(["kill", "power", "pause"]), relay))
 
 
-def _overlap(it):
+def overlap(it):
     """Three nodes are taken out, each for long, and each before the last has been noticed."""
     ways = ["kill", "power", "pause", "isolate", "mute", "deafen"]
     threads = []
@@ -275,8 +279,10 @@ PLOTS = {
     "arbiter": _arbiter,
     "node-and-member": _node_and_member,
     "storm": _storm,
-    "walled-in": _walled_in,
+    "walled-in": _walled_in("tcp", "large"),
+    "sealed-in": _walled_in("frames", "full"),
+    "sealed-cut": _leaky_cut("frames", "full"),
     "one-relay": _one_relay,
-    "overlap": _overlap,
+    "overlap": overlap,
     "without-arbiter": _without_arbiter,
 }

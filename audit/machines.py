@@ -22,14 +22,19 @@ MEMBERS = [f"a{index}" for index in range(3)]
 EVERYONE = NODES + MEMBERS
 #: Lets every user in, with the least quota that a node accepts.
 QUOTAS = ["--users=everyone", "--quota-memory=16MiB"]
+#: A link's datagram is told from a heartbeat by its first byte.
+_SEALED = "ip protocol udp @th,64,8 { 0xd0, 0xd1 }"
 #: Which packets a cut drops: all, or what a wrong firewall, a wrong MTU or a bad cable would.
 _PACKETS = {
-    None: "",
-    "tcp": "ip protocol tcp",
-    "udp": "ip protocol udp",
-    "large": "ip length > 1500",
-    "some": "numgen random mod 100 < 30",
-    "few": "numgen random mod 100 < 5",
+    None: [""],
+    "tcp": ["ip protocol tcp"],
+    "udp": ["ip protocol udp"],
+    "large": ["ip length > 1500"],
+    "some": ["numgen random mod 100 < 30"],
+    "few": ["numgen random mod 100 < 5"],
+    # A link on sealed datagrams passes a cut of `tcp` or of `large`. These two stop it as well.
+    "frames": ["ip protocol tcp", _SEALED],
+    "full": ["ip length > 1500", f"{_SEALED} ip length > 1200"],
 }
 #: On x86-64, which CRIU needs anyway.
 _SETRESUID = 117
@@ -47,6 +52,8 @@ class Machines:
     def __init__(self, binary, directory, user):
         #: Whose the cast is.
         self.user = user
+        #: The arguments with which `subprocess` runs a command as that user.
+        self.as_user = {"user": user, "group": user, "extra_groups": []} if user else {}
         self.binary, self._directory = binary, directory
         self.helper = f"{binary}-audit"
         self._running, self._flags = {}, sorted(QUOTAS) if user else []
@@ -91,9 +98,10 @@ class Machines:
             os.symlink(f"{self._directory}/sockets/{name}", f"{view}/sockets/{name}")
         return view
 
-    def command(self, *words):
+    def command(self, *words, **who):
         """The exit status of a `driftline` command, and what it said."""
-        done = subprocess.run([self.binary, *words, "--dir", self._directory], capture_output=True, text=True)
+        command = [self.binary, *words, "--dir", self._directory]
+        done = subprocess.run(command, capture_output=True, text=True, **who)
         return done.returncode, done.stderr + done.stdout
 
     def set_flags(self, flags):
@@ -173,7 +181,9 @@ class Machines:
     def drop(self, pairs, only=None):
         """Drops packets from the first to the second of each pair of lists, all at once. Returns what to `heal`."""
         rules = [
-            f"ip saddr {_group(one)} ip daddr {_group(other)} {_PACKETS[only]} drop" for one, other in pairs
+            f"ip saddr {_group(one)} ip daddr {_group(other)} {packets} drop"
+            for one, other in pairs
+            for packets in _PACKETS[only]
         ]
         return self._add_chain("input", rules)
 

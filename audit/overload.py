@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 
-from .faults import LONG
+from .faults import LONG, overlap
 from .machines import EVERYONE, NODES, QUOTAS
 from .record import now
 
@@ -27,7 +27,9 @@ def _strain(it, kind):
 @contextlib.contextmanager
 def _flood(it):
     """The cast's hoarders write what nobody reads, until their nodes are full."""
-    with _strain(it, "memory"), _repeating(lambda: _sample_memory(it, _LEAST)):
+    # Users have five eighths of a budget between them, and one is held back from half of what he may have.
+    full = _LEAST * 5 // 16 if it.machines.user else _LEAST
+    with _strain(it, "memory"), _repeating(lambda: _sample_memory(it, full)):
         it.record.raise_flag("flood")
         time.sleep(3)
         yield
@@ -119,7 +121,7 @@ def _flood_and_throttle(it):
 
 @contextlib.contextmanager
 def _trickle(it):
-    """With half a percent of a core, signs of life still flow, but a large seal takes many seconds."""
+    """With half a percent of a core, heartbeats still flow, but a large seal takes many seconds."""
     with _flood(it), _throttle(it, turn=0.002, rest=0.03):
         yield
 
@@ -164,6 +166,15 @@ def _with(strain, *ways):
     return plot
 
 
+def _with_overlap(strain):
+    def plot(it):
+        with strain(it):
+            time.sleep(1)
+            overlap(it)
+
+    return plot
+
+
 FLOODS = {
     "flood-throttle": _alone(_flood_and_throttle, 12),
     "flood": _alone(_flood, LONG),
@@ -180,6 +191,8 @@ PLOTS = FLOODS | {
     "slow-fault": _with(_slow_links, "kill", "power", "isolate"),
     "loss": _alone(_packet_loss, 12),
     "loss-fault": _with(_packet_loss, "kill", "power", "isolate"),
+    "loss-overlap": _with_overlap(_packet_loss),
+    "slow-overlap": _with_overlap(_slow_links),
     "throttle": _alone(_throttle, 10),
     "throttle-fault": _with(_throttle, "power", "isolate"),
     "crowd": _alone(_crowd, 9),

@@ -195,8 +195,10 @@ def _delay_an_error(overlapping):
 def _fail_beside_a_fault(site):
     for outage in site.played.timeline.outages[:1]:
         for stream in filter(site.is_unharmed, ("plain", "behind", "local")):
-            if during := [it for it in site.calls("write", "OK", stream) if it.began > outage.struck + 2]:
-                return site.change(during[0], outcome="UNKNOWN")
+            call = next((it for it in site.calls("write", "OK", stream) if it.began > outage.struck + 2), None)
+            # A stream may outlive an outage of its own nodes, which is then no bystander's.
+            if call and not any(site.harm.blow_to(it, call.ended) for it in site.played.streams[stream]):
+                return site.change(call, outcome="UNKNOWN")
     return None
 
 
@@ -274,9 +276,13 @@ def _run_on_after_leaving(site):
 
 
 def _misreport_a_move(site):
-    moved = [
-        it for it in site.played.moves if it.outcome == "Completed" and it.actor.startswith("listener.worker")
-    ]
+    def shows(move):
+        """A process that moves on before it has made a call leaves no sign of where it was."""
+        actor = site.played.actors[move.actor]
+        following = min((it.began for it in actor.moves if it.began > move.began), default=site.played.over)
+        return any(move.ended < t < following for t, _ in actor.seen)
+
+    moved = [it for it in site.played.moves if it.outcome == "Completed" and shows(it)]
     refuse = lambda it: it | {"outcome": "Refused", "why": "TargetSilent"}
     return moved and [
         refuse(it) if it["event"] == "move" and it["t"] == moved[0].t else it for it in site.events
@@ -429,7 +435,7 @@ _PLANTS = {
     ),
     "a worker that is not replaced": (
         "needless-error",
-        _spoil_event("said", lambda site, it: not site.played.severe and it["name"] == "serve", line=""),
+        _spoil_event("service", lambda _, it: "workers" in it, workers=lambda it: it["workers"] - 1),
     ),
     "a node far past its budget": (
         "over-budget",

@@ -7,14 +7,14 @@ import random
 import threading
 import time
 
-from . import drains, faults, overload
+from . import doors, drains, faults, overload
 from .cast import Cast
 from .logs import Logs
 from .machines import NODES
 from .mover import Mover
 from .record import Record, now, wait_until
 
-PLOTS = faults.PLOTS | overload.PLOTS | drains.PLOTS
+PLOTS = faults.PLOTS | overload.PLOTS | drains.PLOTS | doors.PLOTS
 _WARM_UP = 1.5
 #: Service is promised again this long after healing, so the next round begins no later.
 _RECOVERY = 5
@@ -22,7 +22,7 @@ _DRAIN_MAX = 15
 _LOAD_PERIOD = 0.25
 
 
-def play(machines, directory, plot, seed):
+def play(machines, directory, plot, seed, options):
     os.makedirs(directory)
     record, dice = Record(directory), random.Random(seed)
     machines.set_flags(overload.FLAGS.get(plot, []))
@@ -31,7 +31,7 @@ def play(machines, directory, plot, seed):
         raise SystemExit(f"the nodes do not agree on a roster; see the logs beside {directory}")
     logs = Logs(machines)
     threading.Thread(target=_watch_load, args=(machines, record), daemon=True).start()
-    cast = Cast(machines, record, dice, os.path.basename(directory), plot in overload.FLOODS)
+    cast = Cast(machines, record, dice, os.path.basename(directory), plot, options)
     mover = Mover(machines, record, random.Random(dice.random()), cast, ids)
     mover.start()
     threading.Thread(target=_look, args=(machines, record), daemon=True).start()

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import json
 import os
 import random
 import socket
@@ -13,30 +14,40 @@ from .machines import ip
 from .record import now, wait_until
 
 WORKERS = 4
+_NAME = "echo"
 #: It notes each connection that it gets, by the first line.
 _WORKER = "read -r first && echo $first >> served && echo $first && exec cat"
 #: Longer than any fault, so that only a hang reaches it.
 _PATIENCE = 20
+#: A new leader waits this long for the workers to report, which may come on top of the promised five seconds.
+_TAKING_OVER = 2.4
 
 
 class Service:
-    def __init__(self, machines, record, homes):
-        self._record, self._homes = record, homes
+    def __init__(self, machines, record, homes, afar, listens):
+        """It has a door on each of these nodes. The command is given on the first of `homes`.
+
+        If it `listens`, each worker is a TCP server, and otherwise a shell for one connection.
+        """
+        self._machines, self._record, self.doors, self._afar = machines, record, homes + afar, afar
         command = [machines.binary, "serve", "--churn", "2", "--verbose", f"--workers={WORKERS}"]
+        command += [f"--name={_NAME}"]
         command += [f"--listen={ip(node)}:0" for node in homes]
-        command += ["--dir", machines.view_of(homes), "--", "sh", "-c", _WORKER]
+        command += [f"--listen={node}={ip(node)}:0" for node in afar]
+        command += ["--dir", machines.view_of(homes)]
+        command += ["--port=80", "--", machines.helper, "echo", "80"] if listens else ["--", "sh", "-c", _WORKER]
         streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        record.add("service", homes=homes)
+        record.add("service", homes=self.doors)
         self._process = subprocess.Popen(
-            command, cwd=record.directory, env={"PATH": os.defpath}, text=True, **streams
+            command, cwd=record.directory, env={"PATH": os.defpath}, text=True, **streams, **machines.as_user
         )
         threading.Thread(target=self._listen, daemon=True).start()
         self._customers = []
 
     def open(self):
-        for node in self._homes:
+        for node in self.doors:
             port = int(self._process.stdout.readline().split(":")[1])
-            self._customers.append(Customer(self._record, node, port))
+            self._customers.append(Customer(self._record, node, port, 60 if node in self._afar else 6))
             self._customers[-1].start()
 
     def close(self):
@@ -45,10 +56,19 @@ class Service:
             customer.join(_PATIENCE)
             customer.converse(last=True)
         status = self._process.poll()
+        workers = WORKERS
+        if not wait_until(lambda: self._count_workers() == WORKERS, _TAKING_OVER):
+            workers = self._count_workers()
+        self._machines.command("service", "remove", _NAME, **self._machines.as_user)
         self._process.terminate()
         wait_until(lambda: self._process.poll() is not None, 5)
         with open(f"{self._record.directory}/served") as served:
-            self._record.add("service", status=status, served=served.read().split())
+            self._record.add("service", status=status, workers=workers, served=served.read().split())
+
+    def _count_workers(self):
+        """Those that take connections."""
+        status, said = self._machines.command("service", "show", _NAME, "--json", **self._machines.as_user)
+        return json.loads(said[said.index("{") :])["ready"] if status == 0 else 0
 
     def _listen(self):
         for line in self._process.stderr:
@@ -56,8 +76,9 @@ class Service:
 
 
 class Customer(threading.Thread):
-    def __init__(self, record, node, port):
+    def __init__(self, record, node, port, lines):
         super().__init__(daemon=True)
+        self._lines = lines
         self._record, self._node, self._address = record, node, (ip(node), port)
         self._dice, self._visits = random.Random(port), 0
 
@@ -71,7 +92,8 @@ class Customer(threading.Thread):
         self._visits += 1
         name = f"{self._node}.{self._visits}"
         lines = [f"{name}\n"]
-        lines += [f"{name} {at} " * self._dice.choice([1, 30, 900]) + "\n" for at in range(1 if last else 6)]
+        count = 1 if last else self._lines
+        lines += [f"{name} {at} " * self._dice.choice([1, 30, 900]) + "\n" for at in range(count)]
         visit = {"name": name, "door": self._node, "last": last, "began": now(), "outcome": "END"}
         sent, got, waits = b"", b"", []
         try:

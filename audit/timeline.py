@@ -7,6 +7,8 @@ from .machines import MEMBERS, NODES
 
 #: A pause or a cut that is shorter than this must cause no error.
 HARMLESS = 1.5
+#: The size from which a cut of that kind may stop a write.
+STOPPED_BYTES = {"tcp": 0, "large": 1500, "frames": 0, "full": 1200}
 #: Two faults with less than this between them count as one, since no heartbeat need have crossed.
 _RESPITE = 1.0
 
@@ -21,9 +23,8 @@ class Timeline:
         self._maybe = _stretches(faults, lambda it: (it.began, it.ended))
         whole = [it for it in faults if it.only is None]
         self._sure = _stretches(whole, lambda it: (it.struck, it.healing))
-        self._sure_for_data = _stretches(
-            [it for it in faults if it.only in (None, "tcp", "large")], lambda it: (it.struck, it.healing)
-        )
+        of_data = [it for it in faults if it.only in (None, *STOPPED_BYTES)]
+        self._sure_for_data = _stretches(of_data, lambda it: (it.struck, it.healing))
         #: All that may cost a stream. A cut with a way round is not among them.
         self.outages = [
             Outage({node}, it.began, it.struck, it.ended, True)

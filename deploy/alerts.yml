@@ -31,6 +31,11 @@ groups:
         for: 15m
         annotations:
           summary: "{{ $labels.instance }} keeps turning connections away. See 'A node that does not join'."
+      - alert: DriftlineServiceLacksWorkers
+        expr: driftline_service_workers_lacking > 0
+        for: 5m
+        annotations:
+          summary: "A service that {{ $labels.instance }} leads is short of workers. See 'A service that lacks workers'."
       - alert: DriftlineCertificateExpires
         expr: driftline_certificate_left_seconds < 30 * 24 * 3600
         annotations:

@@ -24,20 +24,20 @@ WEIGHTS = {
 # Rates are those of the last few seconds, so they say little just after a move.
 SETTLE_S = 4
 # A process that was refused, as a door always is, stays where it is for this long.
-SHUN_S = 60
+BACK_OFF_S = 60
 
 
 def ask(*command):
     return json.loads(subprocess.check_output([DRIFTLINE, *command, "--json"]))
 
 
-def plan(nodes, processes, weigh, tolerance, shunned):
+def plan(nodes, processes, weigh, tolerance, backed_off):
     """Moves from the busiest node to the idlest, for as long as one narrows a gap that matters."""
     load = dict.fromkeys(nodes, 0)
     movable = {node: [] for node in nodes}
     for process in (it for it in processes if it["node"] in load):
         load[process["node"]] += weigh(process)
-        if process["state"] == "running" and process["id"] not in shunned:
+        if process["state"] == "running" and process["id"] not in backed_off:
             movable[process["node"]].append(process)
     slack = tolerance * sum(load.values()) / max(len(load), 1)
     while movable:
@@ -69,17 +69,17 @@ def watch(feed, changed):
 
 
 def balance(options, changed):
-    shunned = {}
+    backed_off = {}
     while True:
         changed.clear()
-        shunned = {id: since for id, since in shunned.items() if time.monotonic() - since < SHUN_S}
+        backed_off = {id: since for id, since in backed_off.items() if time.monotonic() - since < BACK_OFF_S}
         # A cordoned node takes nothing, and a draining one empties itself.
         nodes = [it["name"] for it in ask("nodes") if (it["state"], it["duty"]) == ("up", "open")]
-        moves = list(plan(nodes, ask("ps"), WEIGHTS[options.by], options.tolerance, shunned))
+        moves = list(plan(nodes, ask("ps"), WEIGHTS[options.by], options.tolerance, backed_off))
         for ended in move(moves) if moves else []:
             print(json.dumps(ended), flush=True)
             if ended["outcome"] != "completed":
-                shunned[ended["id"]] = time.monotonic()
+                backed_off[ended["id"]] = time.monotonic()
         time.sleep(SETTLE_S)
         if not moves:
             changed.wait(options.every)

@@ -1,5 +1,7 @@
 # The arbiter never trusts a disk
 
+Date: 2027-01-04. Commits: `f442fa2`; entry in `689dd6d`. Numbers: `cargo bench -p driftline-arbiter`. That of the first experiments was not recorded.
+
 **Problem.** Our first experiments with etcd 3.4.23 showed that a member restarted with a wiped disk, or an old copy of
 its disk, votes before it has caught up: with the leader down, all of 20 acknowledged writes were lost and the cluster
 carried on. For us that is a second verdict, and a process that runs twice. A member cannot tell that its disk is an old copy.

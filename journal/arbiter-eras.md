@@ -1,5 +1,7 @@
 # Verdicts are forgotten by era
 
+Date: 2027-01-04. Commits: `5ecd968`; entry in `689dd6d`. Numbers: the command was not recorded.
+
 **Problem.** A verdict must never change, and verdicts must not pile up for ever. Forgetting one is safe only if its question
 is refused from then on, and remembering each refusal would save nothing.
 

@@ -1,5 +1,7 @@
 # etcd orders the commands; nodes never talk to it
 
+Date: 2027-01-04. Commits: `f442fa2`, `76c6c24`; entry in `689dd6d`. Numbers: `cargo bench -p driftline-arbiter`. That of the first experiments was not recorded.
+
 **Problem.** Our first experiments gave each of 2,000 clients its own etcd lease and watch. Joining cost etcd 18 to 27 core-seconds and 440 to
 650 MiB a member, and each later change to the roster 118 to 140 ms. Each daemon would also have carried a gRPC stack, and the embedded arbiter
 would have been a second implementation of names, leases and eras.

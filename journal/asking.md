@@ -1,6 +1,8 @@
 # Asking in place of counting down
 
-2027-01-05. Replaces the countdowns of [signs-of-life.md](signs-of-life.md) and [late-errors.md](late-errors.md). The layer below is in [../docs/mesh.md](../docs/mesh.md).
+Date: 2027-01-05. Commits: `62af9d4`; entry in `0798d09`. Numbers: `cargo xtask sim --seeds 20000`.
+
+Replaces the countdowns of [signs-of-life.md](signs-of-life.md) and [late-errors.md](late-errors.md). The layer below is in [../docs/mesh.md](../docs/mesh.md).
 
 **Problem.** Every reference and seat had a countdown, and a countdown cannot tell a slow answer from none. The full peak on that core (seed 601, 120 s) gave
 247,397 violations, all lost streams, hangs and refusals, and none a wrong byte. One pipe over 10 Mbit/s was lost ten times of ten when its writer moved. The core had 72 named

@@ -1,8 +1,10 @@
 # An audit from the outside
 
+Date: 2027-01-04. Commits: `d0c16bb`, `ed6cf0f`; entry in `fe537f5`. Numbers: `scripts/audit`.
+
 **Problem.** The simulator and `bench` share one checker, and some forty commits changed it or a test after a failure. A rule that was
 bent to fit the code would be invisible to both. So `audit/` was written from the promises and the guides, before reading that checker,
-and shares no code or format with it. The first two sections describe it as it is now; [the latest verdicts](#the-third-audit) are at the end.
+and shares no code or format with it. The first two sections describe it as it is now; [the latest verdicts](#the-fifth-audit) are at the end.
 
 ## What is promised
 
@@ -22,6 +24,9 @@ and shares no code or format with it. The first two sections describe it as it i
 | No daemon ends by itself | `crash` |
 | A datagram is read whole and alone | `torn` |
 | `run` and `serve`: output is what was written, a loss is never status 0 or a clean close, a connection is served once, a lost worker is replaced, a door stays open | the rules above |
+| A service outlives its command's node: its other doors serve 5 s after a death, and it has all its workers in the end | `needless-error`, `stall` |
+| A restart of a door's daemon fails no connection, and holds none up for over 5 s after its return | `needless-error`, `stall` |
+| A program's own TCP connection moves with it; a large state arrives unchanged | the rules of `run`, `needless-refusal` |
 | Overload, slow links and 5% loss only delay, or refuse whole and say why; service is back 5 s after them | `needless-error`, `needless-refusal`, `refused-but-delivered`, `stall` |
 | A node holds no more than its budget and the writes in progress | `over-budget` |
 | `status`, `ps`, `streams` and `nodes` end well during any fault, and disturb no stream | `listing-failed` |
@@ -30,12 +35,14 @@ and shares no code or format with it. The first two sections describe it as it i
 
 ## Method
 
-`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 42
+`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 48
 rounds has a fresh cast of 48 programs. Dice give each a library: Python, blocking Rust, or tokio, whose actors drop their futures all the
-time and cannot move (`crates/audit`). They use pipes (idle, stalled, local, with many writers, with many readers), half-closed sockets,
+time and cannot move (`lab/audit`). They use pipes (idle, stalled, local, with many writers, with many readers), half-closed sockets,
 descriptors in messages, a FIFO, a datagram socket, a shared listener and an outbound door, under about 12 moves a second. Beside them run
 plain TCP clients and a server, 3 shell pipelines under `driftline run`, and a shell echo service under `driftline serve`. Each call is
-appended to a file before and after it is made. `--user` runs the cast under a quota. `scripts/test` plays three rounds. The seed fixes the faults and the placement, but not the timing.
+appended to a file before and after it is made. `--user` runs the cast, `run` and `serve` as an ordinary user under a quota. With `--serve-port` each worker is a TCP server of its own.
+`--carry-sockets` adds a shell that talks to a server over its own socket, `--state-bytes` enlarges up to six programs, and the nodes inherit `DRIFTLINE_TRANSPORT`.
+`scripts/test` plays three rounds. The seed fixes the faults and the placement, but not the timing.
 
 **Excuses.** The faults are in `audit/faults.py`. From them `audit/timeline.py` works out the *outages*: a node that was dead or reached no other,
 or two that had no path, direct or through a third, for 1.5 s. An error or a wait is excused only by an outage of a node that the stream
@@ -45,7 +52,7 @@ judged like single ones. Where holders, standbys and names were is taken from th
 
 **Overload and drains are no faults,** so they excuse no error (`audit/overload.py`, `audit/drains.py`). Memory is flooded at the smallest budget.
 Processor time is cut by letting the nodes run in turns, and by putting everything on one core. Links are slowed to 1 or 10 Mbit/s for each node, or lose 5% of their packets. A drained node's power is cut the moment that
-the command returns. Each comes alone, and with a fault.
+the command returns. Each comes alone, and with a fault. Slow and lossy links also come with three faults that overlap.
 
 **Faults in the middle of a move.** The steps after the seal take under a millisecond, so a random strike misses them. The audit holds five
 programs in their restore, then lets source and target run in turns with `SIGSTOP`, and strikes at one of five phases.
@@ -56,9 +63,11 @@ programs in their restore, then lets source and target run in turns with `SIGSTO
 that it depended on, was half a second longer than the answer was late. Those are printed, but do not fail the run. Such a wait excuses no error.
 
 **Not covered:** clocks that differ, long round trips, more than 12 nodes, descriptors passed from Rust, `--buffered-writes`, `run` on FIFOs, the quotas
-of streams and processes, a second user's attempts on processes, certificates, a cordon alone, and the number of copies except by killing one.
+of streams and processes, a second user's attempts on processes, certificates, a cordon alone, declared Unix sockets, the restart of a program's door,
+scaling a service, a crash of every machine, states above 3 MB, and the number of copies except by killing one.
 
-**Where it is laxer than the promises.** A client never learns its inbox's id, so a shared stream is taken to depend on the copies of every inbox
+**Where it is laxer than the promises.** The count of a service's workers is the service's own, and may come 2.4 s late, for a new leader.
+A client never learns its inbox's id, so a shared stream is taken to depend on the copies of every inbox
 that was held where one of its readers was. A client of `serve` does not know its worker, so an outage of any worker excuses its reset. A call's
 time is not judged while a node is stopped by turns, flooded or on a slow link, except for an error that is owed.
 
@@ -242,7 +251,7 @@ was missed, and all 53 kinds were caught. Limit A was needed 17 times, C 13 time
 | 502, 506 `black-hole` | 14 | Across a cut of large packets that had a way round, one echo of `serve` took 5.54 s, and one 6.28 s. Neither failed. An echo crosses several links. |
 | 502 `mid-move-cut` | 9 | On an isolated node, a connection to a door on the same node was neither made nor refused for 6.46 s, until the healing. |
 | 501 `throttle-fault` | 9 or 13 | A TCP client waited 6.2 s, and was then served by a worker that had been isolated all that time. The nodes ran in turns, so this may be a delay that overload allows. |
-| 504 `trickle` | 20 | A move was refused after 21.6 s, 11 s after the overload had ended, because the new process never became ready. Not traced. The audit's own `SIGSTOP` may have caught that process as it left its node's process group. |
+| 504 `trickle` | 20 | A move was refused after 21.6 s, 11 s after the overload had ended, because the new process never became ready. A `SIGSTOP` for a node's process group can catch a new process as it leaves that group, and the `SIGCONT` then misses it. With the two signals sent without pause, 92 of 1,999 starts stayed stopped. The node now continues such a process: 0 of 2,113. That this round met the same race is likely, and not proven. |
 
 The three plots that `scripts/test` plays had no finding in their nine rounds.
 
@@ -281,3 +290,141 @@ Read as diffs, but for the new scenarios of the mesh and the other new tests, wh
 
 **What the checker still allows,** each time for a named fault and a bounded time, though promise 20 says 5 s: a wait of 7.5 s from a fault that lasts, also from a cut with a way round, and
 a name that leads nowhere for 15 s after its keeper's crash. Under overload it lets a move be refused as silent, or as a failed save or restore, which does not say why. Real runs in the tests go on past known failures.
+
+# The fourth audit
+
+2027-01-05, by someone who wrote none of the system, after services, programs' own sockets, states in pieces and links on datagrams had been added.
+New in the audit are the plots `door-restart` and `door-crash`, and the options `--carry-sockets` and `--state-bytes`.
+
+## The verdict, on 21b07cc
+
+`scripts/audit --seed N --plots ...`, each seed once, on the development build with its assertions. Each of the first three pairs of seeds played all 44 plots between them.
+Those six ran at once, on two or three cores each. The last four, on four cores each, played ten rounds each of plots that had had findings, and `door-restart`.
+
+| seeds | options | rounds | writes | moves | deaths | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 701, 702 | none | 44 | 188,244 | 4,529 | 74 | 0 |
+| 703, 704 | `--user 61005 --carry-sockets --state-bytes 3000000` | 44 | 217,716 | 4,567 | 89 | 3 |
+| 705, 706 | `--carry-sockets`, with `DRIFTLINE_TRANSPORT=datagrams` | 44 | 182,717 | 4,491 | 92 | 7 |
+| 711 to 714 | `--carry-sockets` | 40 | 277,011 | 4,637 | 0 | 5 |
+
+**No byte was lost, repeated, reordered or misrouted, no write or move was applied in part, no process ran twice or died without its node, and no stream was lost without
+a fault.** The latest of 388 owed errors to a running process came after 4.87 s. No planted violation was missed, and all 53 kinds were caught. Limit A was needed
+16 times, C 15 times and F 19 times.
+
+**Five of the ten runs failed,** with 15 findings in 7 of the 172 rounds. None was fixed, and none is on the list of known failures.
+
+| seed, plot | promise | what was seen |
+| --- | --- | --- |
+| 703, 713 `walled-in` | 10, 15 | A shared pipe's holder could pass only small packets, with no way round, and kept the queue. **A writer lost the pipe** after 4.4 s, though another reader was in its reach. The third audit found the same. |
+| 713 `walled-in` | 10, 14, 15, 20 | Under the same fault, a FIFO's queue was twice **moved onto** the walled-in node, which had none of its ends. A writer lost the FIFO, an opening took 8.5 s, and a move between two healthy nodes 7.9 s. In the round before, an opening took 8.0 s. In all, 3 of 15 rounds of this plot failed. |
+| 703 `out` | 9, 13 | A TCP client came to a service's door on a node that could send but not receive. It was neither served nor reset for **6.87 s**, until the healing. One round of 15. |
+| 704 `slow-fault`, 705 `slow`, 706 `slow-flood` | 20 | On slow links, a move between healthy nodes was refused as `TargetSilent`: once in 14 rounds on TCP, and 7 times in 3 rounds on datagrams. Each process stayed whole. The message now names overload as one possible cause; the audit still counts it. |
+
+The third audit's findings in `black-hole`, `mid-move-cut`, `throttle-fault` and `trickle`, and its lost FIFO in `slow-flood`, did not recur. With 3 to 7 rounds of each, that does not show them cured.
+Before this, 38 rounds and 180,330 writes on 07ef806 and 8ae462a had no finding. One more run did not start, since its user could not run the Python that it was given.
+
+## Changes to tests and to the checker, ea31892 to 21b07cc
+
+Changes to the checker, the simulator's rules, the audit and existing tests were read as diffs; most new tests were not. The looser rules were given planted histories.
+After each correction, seeds 0 to 9,999, the vigils and the scenarios passed.
+
+| verdict | change |
+| --- | --- |
+| **Too lax, put right** | A reader could get `Lost` for `WriterLost` if a copy had just been silent. That also excused **saved bytes that were never delivered,** after a pause of 1 ms, a cut with a way round, or overload. Now each saved byte must be accounted for (a28eae2). No seed needed the excuse. |
+| **Too lax, put right** | Real runs now record that the arbiter forgot. That excused a move in doubt for 60 s, even under a sound arbiter. It is now 10 s, unless the source's arbiter was shaken (ff97ec9). |
+| **Weaker, put right** | The audit waited 20 s more for a service's workers. It now waits 2.4 s (8ae462a). |
+| **Weaker, put right** | For a while, many tests of real networks ran only on datagrams, though TCP is the default (9f572b2). They run on TCP again, and some on both. |
+| **Weaker, and left so** | The checker lets overload explain a move that is refused as silent, unreachable or not quiet. That is less than it allowed before, and the messages name overload, but only as one of several causes. |
+| **Weaker, and left so** | A write that is saved under a cut of data no longer starts limit E's clock. That is right on datagrams. But a history does not name its transport, so a write that could not have crossed passes too. |
+| **As wide as before, and now too wide** | The known failure `a_sharer_that_is_cut_off_waits_anew` still matches a cut that comes after the forewarning. So only scenarios, and no seed, would show that forewarnings had broken. |
+| The rule accused what the promises allow | A shared read that returns bytes is judged as a hang. A move has 5 s from a healing. An orderly end may wait for a further fault. A holder may join two ends that have no path. A pause may be older than the caller that it refuses. A matchmaker may have left the roster. A poll may lose to another sharer's read. |
+| The test was wrong, or the behaviour changed; as strict | The two scenarios that waited for `connect`; the four tests in which a service died with its command; a toggle for each stage in the CRIU that fails by turns; the parser that a spawn copies; the watch that begins at an event; the switching off of the only relay; a user's flood. |
+| Stricter | Five seconds, and not 7.5 or 15, for a lasting fault and for a stale name. No longer wait for a crash without the arbiter. Two late errors count from the writer's fault again. Three known failures are gone, and one is new. Two tests that were asserted to fail must pass. No drained node may relay. The campaigns need a pace and a recovery. The audit's two standing excuses for `serve` are gone. |
+
+# The fifth audit
+
+2027-01-05, by someone who wrote none of the system, on the day that sealed datagrams were the default for half an hour. They pass the audit's cuts of TCP and of packets over
+1,500 bytes, so the new plots `sealed-in` and `sealed-cut` stop them too. Also new are `--serve-port`, `slow-overlap` and `loss-overlap`, and that `run` and `serve` are the user's under `--user`.
+
+## The first pass, on datagrams
+
+`scripts/audit --seed N --carry-sockets --plots ...`, each seed once, on a release build without link-time optimisation. Seeds 810 to 821 had four cores each of six virtual machines,
+and each four of them played all 46 plots of the time between them. Seeds 801 and 802 had two cores of a machine at a load of up to 2,550.
+
+| commit | seeds | further options | rounds | writes | findings |
+| --- | --- | --- | --- | --- | --- |
+| `98aa94a` | 801 | `--user 61005 --serve-port` | 17 | 107,234 | 6 |
+| `b397cec` | 810 to 813 | none | 46 | 345,558 | 4 |
+| `b397cec` | 814 to 817 | `--user 61005 --serve-port` | 46 | 333,780 | 3 |
+| `b397cec` | 818 to 821 | `--serve-port --state-bytes 3000000` | 46 | 306,511 | 2 |
+| `b397cec` | 802 | `--user 61005 --serve-port` | 8 | 46,976 | 0 |
+
+**No byte was lost, repeated, reordered or misrouted. One process acted in two places.** Seven of the 14 runs failed, with 15 findings in 11 of the 163 rounds.
+
+| seed, plot | promise | what was seen | outcome |
+| --- | --- | --- | --- |
+| 801 `overlap` | 19 | A source's daemon died after a program's state had left, and **the old process ran its handlers** while its copy ran on the target. The library meant to say why and exit. But an ordinary user's standard error is a pipe to the daemon, so the saying failed, and raised. | Fixed in both libraries by `5f6b65e`. |
+| 816 `mid-move-cut`, 818 `out` | 9 | A TCP client came to a service's door on a node that was cut off, and was neither served nor reset until the healing: 6.4 and 6.6 s. The fourth audit saw it too. | Traced, and a known defect in [services.md](../docs/services.md). |
+| 817 `sealed-in` | 10, 15 | A writer and a reader lost a FIFO when a third node could pass only small packets. | It fits the known failure `a_half_cut_holder_is_not_replaced`. |
+| 810 `flood-fault` | the budget | A node with a budget of 16 MiB held 33 to 37 MB for 2.5 s. One flooder had moved there with 16 MB, and then had eight more writes saved. | Open. |
+| 813, 801 `sealed-in` | limit E | A reader was told 5.002 s after the first byte that could not cross. A client of `serve --port` was reset after 6.4 s. | Open. |
+| 821 `lossy` | 20 | A move with 3 MB of state took 8.9 s, until the healing, over a hop that lost 30% and had a way round. | Open. |
+| 801, three rounds | 14 | Four calls took 5.3 to 10.8 s with no fault. The auditor was running seeds on the same two cores, and the callers' nodes waited for a core for two thirds of that time or more. | Overload, which the audit had not been told of. |
+
+## The second pass
+
+After the day's fixes, with TCP the default again, new seeds and the same command. Seeds 830 to 833 had three or four cores each of one machine, and the others four cores each of eight virtual machines.
+Each four seeds up to 915 played all 48 plots between them. Those from 920 on played only `walled-in walled-in walled-in sealed-in sealed-in`, to see how often those fail; their options are those of the seed 20 lower.
+
+| commit | seeds | further options | rounds | writes | findings | in rounds |
+| --- | --- | --- | --- | --- | --- | --- |
+| `77055b6` | 830 to 833 | `--user 61005 --serve-port` | 48 | 309,682 | 4 | 3 |
+| `935f6dc` | 900 to 903 | none | 48 | 353,282 | 6 | 2 |
+| `935f6dc` | 904 to 907 | `--user 61005 --serve-port` | 48 | 348,925 | 0 | 0 |
+| `935f6dc` | 908 to 911 | `--serve-port --state-bytes 3000000` | 48 | 323,321 | 4 | 3 |
+| `935f6dc` | 912 to 915 | `--user 61005 --serve-port`, with `DRIFTLINE_TRANSPORT=datagrams` | 48 | 374,002 | 1 | 1 |
+| `935f6dc` | 920 to 931 | one node walled in, on TCP | 60 | 480,887 | 34 | 15 |
+| `935f6dc` | 932 to 935 | one node walled in, on datagrams | 20 | 168,769 | 4 | 1 |
+
+**In four rounds, saved bytes never reached readers that lived.** Each time those got an error. No byte was repeated, reordered, misrouted or lost silently, and no process ran twice.
+None of these findings was fixed. But for the last five rows, they need a node that passes no large packets, or no frames, and has no way round.
+
+| seeds | promise | what was seen |
+| --- | --- | --- |
+| 832, 924, 930 | 1, 10, 15 | **A walled-in standby took over from a healthy holder,** 3.3 to 3.4 s into the fault, and the stream was lost with its saved bytes. In two of them the holder had a newer standby by then. The time fits `STANDBY_ELECTION` plus `ISOLATED_HANDICAP`. Why the holder did not win first is not known, and 54 scripts in the simulator did not bring it about. |
+| 923 | 1, 10, 15 | **A walled-in holder kept two streams** until they were lost, one with saved bytes. That is the known failure `a_half_cut_holder_is_not_replaced`. |
+| 903, 923, 924, 927, 931, 935 | 10, 15 | In seven more rounds, ends of a shared stream on healthy nodes got errors. They fit one of those two, and were not traced. In one, a move between healthy nodes was refused, and another took 5.7 s. |
+| 903, 910, 928, 929, 931 | limit E | A write on the walled-in node ended 5.1 to 7.9 s after it began, in six rounds. |
+| 921, 926, 930, 935 | 14 | Other writes on the walled-in node waited 6.7 to 8.5 s, and one on a healthy node 7.7 s. |
+| 830, 913, 930 | 9 | The client at a service's door on a node that is cut off, as in the first pass: 6.6 to 8.4 s, in four rounds. In 913 it was one of four nodes in a partition. |
+| 909 `drain-several` | 11, 15 | A TCP connection that was made 22 ms after a drain began, as the door closed, was reset and not refused or served. |
+| 909 `throttle-fault` | 13 | An error came 5.026 s after the fault, while the nodes ran in turns. |
+| 902 `black-hole` | 20 | A move took 5.24 s across a cut of large packets that had a way round. |
+| 833 `lossy` | none | A write waited 6.3 s for a reader that took 7 s to start on a crowded machine. That is back-pressure. |
+
+**The audit's own mistakes.** Seeds 833 and 901 each missed one planted violation. One was a false outcome for a process that moved on before it had made a call. The other was an error on a stream whose
+own two nodes had just been paused in turn for over 1.5 s. Plants now avoid both places; no rule changed.
+
+## The third pass
+
+The core changed once more, in `a9719c7`, so all 48 plots were played twice on that, in the same way: by seeds 940 to 947, and by 948 to 955 with `--user 61005 --serve-port`. That was 96 rounds and 717,143 writes.
+There was one finding: in 953 `one-relay`, a move took 5.6 s when one of the two relays across a cut was paused. No planted violation was missed. Only four of the rounds walled a node in, and that change was not aimed at what the second pass found.
+
+## Changes to tests and to the checker, from b8e29c7
+
+Changes to the checker, the simulator's rules and models, the harness and existing tests were read as diffs; most new tests were not. Each rule that looked too wide was given a planted history, and let it through.
+Those histories are now `lab/history/tests/checker/known.rs`. After the first correction, seeds 0 to 9,999 and 3,000 of those with cuts of large packets passed.
+
+| verdict | change |
+| --- | --- |
+| **A defect written in as a limit; undone** | The checker let a writer lose a shared stream whose holder passed only small packets, or no heartbeats, though the standby and the arbiter were in reach. Limit C needs both copies to fail, and limit E says only when. It is now a known failure. |
+| **Too wide, narrowed** | `a_further_fault_puts_the_error_off` took an error 3.4 s late for its own after a pause of 1 ms, or after the crash of the very node that was out of reach. A fault under 1.5 s now counts for its own length. |
+| **Too wide, narrowed** | `a_starved_node_tells_late` matched a node that starved only when the error was 2 s late already. `a_stream_shares_the_silence_from_before_it_came` matched a pair that had been healed for 2 s. |
+| **Too wide, narrowed in part** | `a_move_or_an_opening_waits_out_one_fault_after_another` matched any two faults anywhere. For a move they must now be on its own nodes. For an opening they still need not, since a history does not show which desks it asks. |
+| **Too wide, narrowed in part** | `writers_take_turns_a_round_trip_at_a_time` matched any hang on a busy shared pipe. It now needs a dozen ends, and its 19 seeds still match. It would still hide a lost wake in a real crowd. |
+| **Weaker, and left so** | With real processes, `bench` counts a node as overloaded when one of its programs waits for a core half the time. That excuses delays on all of the node's streams, but no loss. |
+| Known failures that are no wider than their defects | Four more, which were read and not given histories. One of them loses a shared stream, with an error, though a copy of it lived. |
+| The rule accused what the promises allow | A close behind a fault that heals in time; a stream that comes late into a long cut; a write that crosses as a cut heals; what the arbiter forgets in an outage; a dead sharer's last claim; more of the nodes that a move depends on; a sharer that closes in its read; a deposed holder's queue. |
+| The test or the model was wrong; as strict | The simulated roster now doubts as the real one does. Six scenarios tell the cores that a link is stuck. The tests that follow the new encoding, and the shared port. |
+| Stricter | The lab's cuts stop sealed datagrams too. Two scenarios of the mesh try many timings. A lone node no longer excuses a writer's wait after a close. |

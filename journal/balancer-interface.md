@@ -1,5 +1,7 @@
 # The interface for a balancer
 
+Date: 2027-01-04. Commits: `1bee504`, `3df88cc`. Numbers: the command was not recorded.
+
 **Problem.** A balancer outside Driftline needs loads, events and many moves at once, in whatever language its authors use.
 
 - *The control socket.* It is fast, but its encoding is positional and changes with the protocol's version.

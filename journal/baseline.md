@@ -1,5 +1,7 @@
 # The baseline
 
+Date: 2027-01-04. Commits: `243738d`; entry in `459d7aa`. Numbers: `driftline bench workloads/pipelines.toml --seed N --json`.
+
 Later versions are timed against commit **`243738d`**.
 
 ```sh

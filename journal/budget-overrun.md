@@ -1,6 +1,6 @@
 # Why a flooded node held three times its budget
 
-2027-01-05
+Date: 2027-01-05. Commits: `b2c50be`; entry in `1dea41e`. Numbers: `scripts/audit --seed 401 --plots flood flood-throttle trickle flood flood-throttle trickle`.
 
 **Problem.** The audit saw a node with a budget of 16 MiB hold 50.6 MiB ([audit.md](audit.md), finding 9). It guessed at a seal that had outgrown its
 reservation.
@@ -24,5 +24,9 @@ and the write that comes can still be larger. Checking again when the write come
 says with `Ready` how much room it has, and the source calls the move off if its seal would not fit. A refusal of the seal itself would be exact, but a
 source that has sealed cannot resume without a doubt.
 
-**Left open.** Several arrivals at once can each count the same free bytes for their growth. A program's own state is checked against its user's quota,
-and not against the budget. The audit's floods were not run again with the trace after the cure; `crates/sim/tests/scenarios/flooding.rs` has both cases.
+**Arrivals that come together** each counted the same free bytes for their growth: three took a target to 1.4 times its budget in a scenario. A target now offers only
+what it has reserved, which is up to 256 KiB more than it was asked for. A source that needs more asks with `Enlarge`, at the price of a round trip while its process is frozen.
+Offering each arrival a part of the free bytes would need no message, but would refuse moves that fit.
+
+**Left open.** A program's own state is checked against its user's quota,
+and not against the budget. The audit's floods were not run again with the trace after the cure; `lab/sim/tests/scenarios/flooding.rs` has the three cases.

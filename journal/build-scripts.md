@@ -1,6 +1,8 @@
 # Lists, make's jobserver, and a `run` whose node is drained
 
-2027-01-04. `run` refused `cd d && a | b; c`, closed every pipe but three, and kept its node's drain waiting until it exited. So it could not be
+Date: 2027-01-04. Commits: `c69ad0b`, `34dc806`. Numbers: `cargo test -p driftline --test programs -- builds:: drains::`.
+
+`run` refused `cd d && a | b; c`, closed every pipe but three, and kept its node's drain waiting until it exited. So it could not be
 make's shell. Only the chosen options were built; `cargo test -p driftline --test programs -- builds:: drains::` tries them.
 
 ## A list is one stage
@@ -10,6 +12,12 @@ carried from step to step, and stages started ahead that wait for their turn. Ea
 and takes the input of the next; `exec >log`, traps and background jobs cannot be carried; and a file that one command leaves in `/tmp` is on another
 machine than the command that reads it. One shell in one stage has none of these faults, and still moves. A leading `cd WORD &&` is the exception, since
 each stage can repeat it.
+
+**2027-01-05: most lists need not be.** A list whose pipelines are not streams gets none of their promises, so `run` is now the sequencer after all, for
+the lists that have none of those faults. It reads its stdin into one stream, of which each step is a sharer that takes only what it reads. Asking `run` for each read, as
+recipes do, would lose the byte that a `poll` had asked for. Files are the one thing that cannot be seen in the text, so each stage says at its end whether it left one on
+its node, and the rest of the list then stays there. A shell's state is not carried: before the last pipeline only commands that have none are allowed. We first meant to
+allow any program there, but one may start a server, or leave a file in `TMPDIR`, for the next.
 
 ## Tokens are borrowed one at a time
 

@@ -1,5 +1,7 @@
 # What travels in a move, and what the move waits for
 
+Date: 2027-01-04. Commits: `6698d43`; entry in `e73d6b9`. Numbers: none were measured.
+
 **Problem.** A process is nearly always blocked in some call when it is moved. Each kind of call has to end up either done or not done.
 
 **Options.** Compared by reasoning.

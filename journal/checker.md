@@ -1,5 +1,7 @@
 # The checker: names for bytes, and faults that must be relevant
 
+Date: 2027-01-04. Commits: `d3bb1d6`; entry in `0dce378`. Numbers: `cargo bench -p driftline-history`.
+
 **Problem.** One checker has to serve a million small simulated histories and a real run of some 55 million
 events. It must know nothing of the protocol, and it must not be lenient: with a kill every four seconds, "some
 fault was near" would excuse every error. `docs/history.md` has the resulting rules.

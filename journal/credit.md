@@ -1,5 +1,7 @@
 # Credit: send first, decline when full
 
+Date: 2027-01-04. Commits: `6698d43`; entry in `e73d6b9`. Numbers: none were measured.
+
 **Problem.** A node must never stop reading a link, and must stay within one budget, with up to hundreds of thousands of
 streams of which nearly all are idle. The first design had the inbox grant credit out of the budget before a write is sent.
 

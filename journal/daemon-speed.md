@@ -1,5 +1,7 @@
 # What the daemon's time goes on
 
+Date: 2027-01-04. Commits: `cf39865`; entry in `600fcc6`. Numbers: `cargo bench -p driftline --bench peers`, among others that were not recorded.
+
 All figures are from a shared 32-core virtual machine with a load average of 20 to 130. So variants
 ran side by side or back to back, and only their ratios mean much.
 

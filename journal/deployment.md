@@ -1,5 +1,7 @@
 # The configuration file, and a guide that is run
 
+Date: 2027-01-04. Commits: `a6ef659`, `bf954fb`; entry in `b41d61b`. Numbers: the command was not recorded.
+
 ## A file with no schema of its own
 
 The usual way is a struct for the file beside the struct for the flags, and code to merge them. Every setting is then written three times, and the

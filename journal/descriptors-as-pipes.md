@@ -1,6 +1,8 @@
 # Making a FUSE file pass for a pipe
 
-2027-01-04. `cp` of a sparse file to a stage's stdout delivered 1 MiB of 5 and exited 0, and `tail -f f | head -1` never ended. A differential test
+Date: 2027-01-04. Commits: `b59d488`. Numbers: `cargo test -p driftline --test programs descriptors::`.
+
+`cp` of a sparse file to a stage's stdout delivered 1 MiB of 5 and exited 0, and `tail -f f | head -1` never ended. A differential test
 against kernel pipes (`cargo test -p driftline --test programs descriptors::`) then found more of the kind: `git hash-object --stdin` printed the
 hash of an empty file for a shared input, and exited 0. All have one cause. `fstat` says "regular file", and programs believe it.
 

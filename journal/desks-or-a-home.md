@@ -1,5 +1,7 @@
 # The listener: desks, against one home node
 
+Date: 2027-01-04. Commits: `874c6f9`, `505b827`; entry in `a99596c`. Numbers: `scripts/compare-designs` on `rebalance.toml`, and `lab/sim/examples/tradeoffs.rs`.
+
 **Problem.** [listener.md](listener.md) chose 32 desks by reasoning. One node that knows every idle worker and every waiting connection is simpler, and
 never guesses. It was built as 874c6f9, on 505b827; the commit is in the history, merged without its changes.
 
@@ -26,7 +28,7 @@ The home's bad run is unexplained, and slowed the writes too. The busiest node i
 
 ## Hops and losses
 
-In the simulator (`crates/sim/examples/tradeoffs.rs`): 48 nodes and 12 workers. Each node in turn loses power, and ten connections a second follow for 20 s.
+In the simulator (`lab/sim/examples/tradeoffs.rs`): 48 nodes and 12 workers. Each node in turn loses power, and ten connections a second follow for 20 s.
 
 | | desks | home |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # The directory is told only when somebody is looking
 
+Date: 2027-01-04. Commits: `6698d43`; entry in `e73d6b9`. Numbers: none were measured.
+
 **Problem.** The directory serves a reference whose inbox has moved and whose old node is dead or has forgotten. The first design had holders
 publish after every move and again whenever a shard changes hands. At 500 moves a second that is steady load on √N nodes, an entry for
 each stream that ever moved, withdrawals, and a storm of republishing when a shard dies: the hotspot that we were warned of.

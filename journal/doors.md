@@ -1,5 +1,7 @@
 # Doors
 
+Date: 2027-01-04. Commits: `e102127`; entry in `4f21f63`. Numbers: none were measured.
+
 ## The problem
 
 An ordinary TCP peer must keep its connection while the process at the other end moves, and must never
@@ -27,8 +29,8 @@ lets an operator list and kill connections like anything else. It costs a spawn 
 
 ## Back-pressure
 
-Each direction holds one chunk, and takes the next when that is saved or sent. Several writes in
-flight would suit a long round trip, but would need retries of refused chains. Chunks shrink from
+Each direction holds one chunk, and takes the next when that is saved or sent. A bulk transfer
+inward has since been given a second write in flight ([own-sockets.md](own-sockets.md#speed)). Chunks shrink from
 128 KiB to 2 KiB as connections multiply, so that doors stay near a quarter of the budget; past that,
 new connections wait in the kernel's backlog.
 

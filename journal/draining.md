@@ -1,5 +1,7 @@
 # Draining a node
 
+Date: 2027-01-04. Commits: `840c677`, `626e433`; entry in `3df88cc`. Numbers: the command was not recorded.
+
 **Problem.** Moving a node's processes does not empty it. Reading the core for all that a node keeps for others gave: mirrors and standbys; the outbox of a writer
 that has exited, which is the second copy until its bytes are read; shared inboxes with no reader; ends that lie in messages; desks, directory entries, names
 and tombstones; and a commit that its target has not confirmed. Killing the node costs a second copy for the first two, and an error or a stall for the others.

@@ -1,5 +1,7 @@
 # What may excuse an error
 
+Date: 2027-01-05. Commits: `35d4f13`, `c772894`. Numbers: `cargo bench -p driftline-history --bench collapse`.
+
 **Problem.** The checker had learnt the defects of the core. Each time a sweep failed, an excuse was easier to add than a cure, and a fault on any node that *might*
 have held a copy excused the loss of a shared stream. So a clean sweep said little about [the guarantees](../docs/guarantees.md).
 

@@ -1,5 +1,7 @@
 # Fault campaigns
 
+Date: 2027-01-04. Commits: `10e96b3`; entry in `ac5737b`. Numbers: `driftline bench`, on the workloads that it names.
+
 The simulator runs the core. These runs put the whole system under the same faults: daemons, TLS links, the kernel's
 TCP, etcd, real signals and real packet drops. Each is one `driftline bench` on an 8-core virtual machine of its own
 (AMD EPYC, Linux 7.3), since on a shared machine starved nodes had looked like dead ones. The machines differed in

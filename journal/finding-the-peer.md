@@ -1,5 +1,7 @@
 # Finding the peer: push and redirect, against chains, a home and a relay
 
+Date: 2027-01-04. Commits: `4eac9fc`, `505b827`; entry in `a99596c`. Numbers: `scripts/compare-designs`, and `lab/sim/examples/tradeoffs.rs`.
+
 **Problem.** When a reader moves, its writers must find it. Push and redirect was chosen by reasoning. So the three known rivals were built, each as one
 commit on 505b827. They are in the history, merged without their changes: `git show 4eac9fc`.
 
@@ -34,7 +36,7 @@ The `rebalance` row decides nothing: on three other seeds push itself gave 37, 1
 
 ## Hops and losses
 
-In the simulator, by `crates/sim/examples/tradeoffs.rs` (copy it into a checkout of the commit). A pipe's ends are both away from its birth node.
+In the simulator, by `lab/sim/examples/tradeoffs.rs` (copy it into a checkout of the commit). A pipe's ends are both away from its birth node.
 
 | | push | chains | home | relay |
 | --- | --- | --- | --- | --- |

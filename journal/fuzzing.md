@@ -1,5 +1,7 @@
 # Fuzzing: lie inside real conversations
 
+Date: 2027-01-04. Commits: `f1125f9`, `1428bdc`; entry in `8252f92`. Numbers: `scripts/fuzz TARGET`.
+
 **Problem.** Peers and clients must never be able to stop a node. Decoders are easy to fuzz, but a random frame
 that does decode names no inbox that exists, and the core ignores it. The risk is in frames that are almost right,
 above all seals and seeds, which carry whole data structures that the receiver then trusts.
@@ -9,7 +11,7 @@ changes one number in a frame that a node is about to receive. It may also drop,
 The other targets feed parsers directly, past TLS. Those that read a stream must give the same messages however it is
 cut up.
 
-The targets are plain functions in `crates/fuzzing`, so `cargo test` replays the corpus with no C++ compiler.
+The targets are plain functions in `lab/fuzzing`, so `cargo test` replays the corpus with no C++ compiler.
 `scripts/fuzz TARGET` runs libFuzzer and packs the corpus again. Each corpus is one archive, since thousands of tiny
 files would swamp the repository.
 

@@ -1,5 +1,7 @@
 # The load generator: sources draw their own arrivals
 
+Date: 2027-01-04. Commits: `0504df3`; entry in `e85c869`. Numbers: `driftline bench` on `pipelines.toml`, `storm.toml`; the flags were not recorded.
+
 **Problem.** The peak is about 40,000 arrivals a second over 123,000 sources on 2,000 nodes, and the target is a
 p99 of 5 ms from when a write was *due*. So the generator has to be open loop, late by far less than 5 ms, and
 unable to hide its lateness. It shares the machine with what it measures, and the sources move.

@@ -1,5 +1,7 @@
 # Attacking a node as one of its users
 
+Date: 2027-01-04. Commits: `358e625`, `7a33709`; entry in `4b7b35a`. Numbers: the command was not recorded.
+
 A node is one thread. Once users could not touch each other's things, the question was what else one of them could make that thread do.
 
 ## Ways to stop it

@@ -1,5 +1,7 @@
 # Making the five seconds true
 
+Date: 2027-01-04. Commits: `42b7996`, `e2e1937`; entry in `4f7df97`. Numbers: `driftline bench` on `overlapping.toml`, `rebalance.toml`, and `cargo xtask sim`; the flags were not recorded.
+
 **Problem.** Real nodes had told a reader of its writer's death after 11.2 s, and others after 6.93 and 5.11 s. No history had been kept, and a
 million seeds showed nothing like it. The checker excused all but the first, so nobody knew how late errors really were.
 

@@ -1,6 +1,8 @@
 # A `fileno()` for Python, and moves for tokio
 
-2027-01-05. `select`, asyncio, `ssl` and `subprocess` all refused Python's streams, and no program on tokio could move.
+Date: 2027-01-05. Commits: `714e7ad`; entry in `76b9d04`. Numbers: the command was not recorded.
+
+`select`, asyncio, `ssl` and `subprocess` all refused Python's streams, and no program on tokio could move.
 
 ## `fileno()`
 

@@ -1,6 +1,8 @@
 # Links under the mesh
 
-2027-01-05. The mesh decides, and the daemon measures and carries. This is the daemon's side. All figures are from one 32-core machine that was busy with other
+Date: 2027-01-05. Commits: `86843b6`, `2d0a535`, `f761f06`; entry in `6a1aff4`. Numbers: `cargo test -p driftline --test clients networks`, and `driftline bench workloads/faults/narrow-links.toml --arbiter etcd`.
+
+The mesh decides, and the daemon measures and carries. This is the daemon's side. All figures are from one 32-core machine that was busy with other
 work throughout (a load average of 40 and far more), on four pinned cores, so the costs in CPU are upper bounds.
 
 ## What counts as a stall
@@ -67,6 +69,40 @@ On loopback BBR has a cost. Two bulk pipes of 64 KiB writes between four nodes, 
 
 That is about a tenth, within a wide spread. Starting with CUBIC and turning to BBR under loss was not tried.
 
+## Many links on one narrow path
+
+2027-01-05. That margin was not enough: in the audit's `slow-flood` a node gave two others up. `many_large_writes_share_a_narrow_link` makes it happen at will. Sixteen
+large writes leave one node and sixteen converge on another, and both nodes' links drop at once from loopback's speed to 1 Mbit/s. Each row is three runs of 20 s, side by side on four cores.
+
+| | losses logged | tests of other routes | resets logged |
+| --- | --- | --- | --- |
+| as above | 32 in the one run that ended | | |
+| a window of our own after heavy loss, which may be less than a packet | 18, 10, 12 | 620 to 814 | 108 to 120 |
+| and other routes are tried late and seldom while probes stand in a queue | 0, 0, 4; 0, 1, 0 | 91 to 153 | 22 to 56 |
+| the window follows delay, and not loss | 20, 14, 12 | 159 to 164 | 28 to 41 |
+| it follows both | 0, 0, 0 | 117 to 152 | 46 to 52 |
+| and a new link starts as gently as its node's others, and a link's own pace is no stall | 0, 0, 0; later 2 in one run of seven | 8 to 32 | 2 to 8 |
+| and a path stays congested for 4.4 s after two slow probes | 2 in one run of six | 11 to 27 | 4 to 14 |
+| and selective acknowledgements count, and the pace allows for the round trip's variation | 0, 0, 0 | 2 to 7 | 0 to 2 |
+
+The last was kept, and the turn to CUBIC went. The wrong guess was that the large writes were what filled the queue. Once they had yielded it was the mesh's own tests, at five handshakes
+a second for each stalled link. Each test that passed then replaced a link that had learnt to give way by one that had not. Delay alone fails because a link that is born in a full queue
+takes that for its shortest round trip. In the first seconds a link still stalled for up to 3 s of the 4.4 s allowed.
+
+A first version gave way after three excess losses on any path. At 5% random loss that throttled a healthy link until a move was refused, so three are now enough only while packets stand in a queue.
+
+That version had a cost that the test did not show. A link that had given way stayed slow for its whole 10 s, also under random loss and after the path had cleared. `lossy-links.toml` and `narrow-links.toml`
+then broke promise 14, with 2 and 17 violations. Now the window grows fifteen times as fast while the round trip is under 50 ms, and loss does not count then. `lossy-links.toml` carries three times as much, with no
+violation. **`narrow-links.toml` is not cured:** in one run of three, service came back 5.9 s after the healing, and the p99 of all writes is 15 to 25 s. The likely cause is that a link at the least pace has to
+send what its kernel already holds before any small frame. Letting only losses shrink a window below three packets did not help: two runs of three broke the promise.
+
+The logs also showed `Connection timed out` on links that were making progress. With the backoff bounded at 1 s, the kernel gives up after about 13 s of recovery. `TCP_USER_TIMEOUT` now leaves that to the mesh.
+
+## One cut, many searches
+
+The audit's `black-hole` saw echoes of over 5 s across a cut of large packets. Each link on the echo's way took 1.3 to 2.2 s to find its own detour, one after another, and tried relays
+that had just failed for its neighbour. Now a node that has opened a detour gives its other links half a second, and tries the same relay first.
+
 ## The heartbeat thread
 
 It shares the mesh with the main loop behind a lock that no frame takes, and under which nobody makes a system call. It runs at a niceness of -10 where that is allowed.
@@ -87,3 +123,18 @@ set off at first: that took the mesh's rations.
 
 The watchdog found a real hang on its first day, in a build of the core that was an hour old. It then aborted daemons that had a sixtieth of a core, so time spent waiting
 for a core no longer counts.
+
+## Few links on a narrow path
+
+That yielded too much. `a_large_write_and_a_move_share_a_narrow_link` has two links at 1 Mbit/s, and its move once took more than the two minutes that a command waits. Six cures were run side by side, each
+twice on that test and six times on the one with many links, which all of them passed.
+
+| from a window of about two packets on | the whole test |
+| --- | --- |
+| as it was | over 125 s |
+| **it yields to loss alone** | 114 and 115 s, of which both transfers take 68 s, the path's full speed |
+| delay takes a sixth off the window and not half, at any size | 119 and 123 s |
+| the pace leaves out the round trip's variation | over 125 s; with the first 118 and 120 s; with the second 121 and 123 s; with a longer queue allowed, over 125 s |
+
+The first was kept. The rest of that test's time is waste: the moved writer sends its 4 MiB again, though the reader has them. And `narrow-links.toml` is still worse than before links yielded. In three
+runs (seeds 4201 to 4203) the longest wait was 23, 38 and 36 s, where it had been under 4 s, and the last run broke promise 14 forty times. No write failed.

@@ -1,5 +1,7 @@
 # The listener: connections wait where they were made
 
+Date: 2027-01-04. Commits: `6698d43`; entry in `e73d6b9`. Numbers: `driftline bench` on `rebalance.toml`; the flags were not recorded.
+
 **Problem.** One listener has 500 sharers on 200 nodes, all of which can move at once. Each connection must go to exactly one, none may wait while a
 sharer is idle, and no node may get over 10% of the lookups and updates.
 

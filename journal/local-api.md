@@ -1,5 +1,7 @@
 # The local API, and how the library waits
 
+Date: 2027-01-04. Commits: `5811cd1`, `f2648e2`; entry in `1cdf6f5`. Numbers: `cargo bench -p driftline --bench peers`.
+
 **Problem.** One protocol has to serve Rust and Python, add as little as possible to a write's round trip, and let no client hurt the node.
 
 **Frames.** The control API's postcard would have made the order of the core's enums a public protocol, and pyo3 would have made `pip install`

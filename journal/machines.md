@@ -1,5 +1,7 @@
 # A bench on real machines: one clock, lost records, and faults that others make
 
+Date: 2027-01-04. Commits: `c3d9a76`; entry in `c9e39bf`. Numbers: `driftline bench --machines`; the other flags were not recorded.
+
 **Problem.** The checker's rules compare times, so a history needs one clock. Its records lived in a memory-mapped file, which a loss
 of power takes. And its faults were the harness's own, so it knew their times exactly. On real machines none of that holds.
 [`docs/machines.md`](../docs/machines.md) describes the result.

@@ -1,6 +1,6 @@
 # Telling when a node is overloaded, and reporting on a run that was
 
-4 January 2027.
+Date: 2027-01-04. Commits: `0717290`; entry in `1ddd12d`. Numbers: `driftline bench workloads/tessel-peak.toml --arbiter etcd --seed N --drain-limit 30s --json`.
 
 **Problem.** Only an overloaded node may delay a write or refuse it, so the history must say when each was. And the full peak had never given a report:
 nine minutes after its end there was none, so nobody knew whether its bytes had been harmed.

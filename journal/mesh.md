@@ -1,6 +1,8 @@
 # The mesh
 
-2027-01-04. [docs/mesh.md](../docs/mesh.md) says how it works. This says why, and what was wrong on the way.
+Date: 2027-01-04. Commits: `69a6303`, `4e43b05`; entry in `9976bb6`. Numbers: `cargo xtask mesh`, and `cargo xtask mesh-scale --nodes 2000 --peers 500`.
+
+[docs/mesh.md](../docs/mesh.md) says how it works. This says why, and what was wrong on the way.
 
 ## The problem
 
@@ -70,11 +72,12 @@ Each row of the table is one run on a busy machine, and the core and the links c
 A witness's own work is counted apart, because it grows with √N and not with peers: a survivor that takes a dead witness's place sends up to 459 a second at 2,000 nodes, and
 1,420 at 10,000. These runs watch peers and open no links, so they leave out TCP's retransmissions.
 
-## Still open
+## The last five seeds
 
-Of the last 140,000 fresh seeds of `cargo xtask mesh`, five failed, all under overlapping faults, and none by the order of frames or a one-sided reset. Seeds replay only at the
-commit that ran them, and the causes below are read from traces and not proven.
+Of 140,000 fresh seeds of `cargo xtask mesh`, five failed, all under overlapping faults. They were traced on 2027-01-05, and are now among the seeds that the tests run.
 
-- Two were losses although a way round existed (2061319, 3035292). In one, word of an old loss came 5 s after the healing, because a silent peer is told only directly. In the
-  other a new watch had no fresh evidence, and its last call did not find the one relay.
-- Three were losses that came after more than 5 s (2086939, 3029413, 3039278), each across two partitions in a row, or a partition and another fault. They were not traced.
+| seeds | cause | cure |
+| --- | --- | --- |
+| 2061319 | Word of an old loss came 5 s after the healing, and ended a new watch. A silent peer was told only directly, and that one was in reach only of a relay. | Every third notice goes through a relay. |
+| 3035292 | A new watch had no fresh evidence. The three rounds of its last call tried three of six relays, and missed the one that worked. | Each of those rounds tries four. |
+| 2086939, 3029413, 3039278 | Losses that came after more than 5 s. The roster changed during a partition, and a new witness from beyond it inherited the hop of the old ones. After the healing its proofs of a dead node counted. | Only a witness whose own evidence is fresh inherits a hop. |

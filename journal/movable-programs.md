@@ -1,5 +1,7 @@
 # Moving a program that is blocked in a call
 
+Date: 2027-01-04. Commits: `1da008e`, `f2648e2`; entry in `1cdf6f5`. Numbers: the command was not recorded.
+
 **Problem.** A program that supplies save and restore is nearly always inside a read, a write or an accept when its move comes. Its progress is
 then in its stack, which no hook can save. A relay that has read a record and is blocked writing it is the test: the record must be neither lost
 nor written twice, and the programmer should not have to think about it.
@@ -35,4 +37,4 @@ a load average of about 110, so these are upper bounds:
 | Python 3.11 | 107 ms | 182 ms |
 
 That is far from the 5 ms that processes inside a node aim for. Starting the program when the move is reserved, before the freeze, would take the
-start out of it. The core tells its driver nothing at that point, and this was not tried.
+start out of it. The core tells its driver nothing at that point, and this was not tried. [It was later.](starting-before-the-freeze.md)

@@ -1,6 +1,8 @@
 # Moving real jobs: any user, any size, and no silent harm
 
-2027-01-05. Tried from outside, only root's programs moved, none above 192 MiB, and on machines with disks of their own a move could report success and harm
+Date: 2027-01-05. Commits: `efce945`, `0c269f3`. Numbers: `scripts/real-programs --in DIR`, and `scripts/bench-freeze 0 100 1024`.
+
+Tried from outside, only root's programs moved, none above 192 MiB, and on machines with disks of their own a move could report success and harm
 the program: `sort` lost its temporary files, a loop that appended 300 lines to a local file counted 72, and a Unix listener lost the callers that waited.
 
 ## Whose rights
@@ -90,4 +92,4 @@ median waited 1.2 ms and the 99th percentile 4.2 ms. A writer that moves waits f
 
 **Rare moves were slower than frequent ones:** 48 to 78 ms at four a second, of which the restore took 25 to 49. We put that down to joining a cgroup, which
 waits for every processor, so CRIU is now born in it. At two moves a second, on another of the machines, the median was then 35.5 ms; the script gave 36.7 ms beside CRIU's 32.0.
-Starting CRIU before it is needed, and pre-copy, have not been tried.
+[freeze.md](freeze.md) goes on from here, and [more-real-jobs.md](more-real-jobs.md) has the jobs that were missing above.

@@ -1,5 +1,7 @@
 # A node that is short of CPU must not look dead
 
+Date: 2027-01-04. Commits: `46d1b4a`; entry in `d16a794`. Numbers: `driftline bench` on `rebalance.toml` and on a smaller workload; the flags were not recorded.
+
 **Problem.** `rebalance.toml` collapsed twice when its 400 nodes got 7 cores and needed 10: streams were lost with no fault. A smaller workload on two
 cores did the same (60 nodes, a front door at 600 connections a second, pipelines, and every worker moved at once). The kernel gives each node an equal
 share, so the nodes with doors fell behind. Their signs of life were on time, but attaches waited in their links for up to 4.8 s and ran out of time.

@@ -1,5 +1,7 @@
 # Overload: memory, and time
 
+Date: 2027-01-04. Commits: `4d4a7a6`, `b28d609`; entry in `4f21f63`. Numbers: the tests in `crates/node/tests/daemons/overload.rs`.
+
 Past its limits a node must delay or refuse, stay within its memory, and recover by itself. The first
 daemon did none of the three. The figures come from `crates/node/tests/daemons/overload.rs`, which
 counts each daemon's heap, with a budget of 16 MiB; each is one run.

@@ -1,5 +1,7 @@
 # Why the peak does not fit one machine
 
+Date: 2027-01-04. Commits: `8c67c5e`, `67ca841`, `f4da910`; entry in `459d7aa`. Numbers: `driftline bench` on `tessel-peak.toml`, and `perf record -a -F 99`.
+
 **Problem.** The first run of `tessel-peak.toml` (`8c67c5e`, etcd, cut to 30 s) collapsed: 32 cores full, 2,000 runnable
 processes, 3,481 of 14,125 moves, none of 15,133 connections, 716,257 violations. The profile was flat, 54% in the kernel, with
 no function above 3.4%. So the load was taken apart, with `--write-rate` and `--move-rate`.
@@ -60,7 +62,7 @@ the bytes are read, would not notice. But every `write` would return 10 ms later
 
 ## The outcome
 
-[The performance page](../docs/performance.md#the-peak) has every run. The 27 cores that carry 60% of the writes are little more than the 23.6 that carried a fifth. But the peak still does not fit:
+[The performance page of that time](earlier-performance.md#the-peak) has every run. The 27 cores that carry 60% of the writes are little more than the 23.6 that carried a fifth. But the peak still does not fit:
 at 80% the machine is full and waits are seconds, and the full rate gave no report in 370 s.
 
 Five seconds of the full rate at `67ca841`, by `perf record -a -F 99`: the kernel 49%, the binary 40%, libc 10.5%, etcd 0.1%. It is flat. The top symbols are `_raw_spin_unlock_irqrestore` 4.1%,

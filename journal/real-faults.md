@@ -1,5 +1,7 @@
 # Real faults on one machine
 
+Date: 2027-01-04. Commits: `eecf723`, `ade2290`; entry in `13a60b4`. Numbers: `driftline bench` on `handoff-crashes.toml`, `partitions.toml` and smaller forms of them.
+
 The lab must kill, pause and cut off real node processes under load, with no switch in the daemon, and
 must often do so inside a move that lasts a millisecond or two. The checker then judges five-second
 deadlines, so it needs to know when each fault really began.

@@ -1,5 +1,7 @@
 # A review of what the simulator cannot see
 
+Date: 2027-01-04. Commits: `7fdcec5`; entry in `f4da910`. Numbers: the tests that it names.
+
 **Problem.** The simulator runs the core with a few streams, in virtual time, on a model of the links. So it cannot see the daemon, the real arbiter, or
 work that grows with a count. Those parts were read by someone who had written none of them, and each suspicion was put to a test where one could be made.
 

@@ -1,5 +1,7 @@
 # What one more stream and one more node cost
 
+Date: 2027-01-04. Commits: `57efd2a`; entry in `db3b344`. Numbers: `cargo bench -p driftline --bench idle`, and `cargo xtask crowd`.
+
 **Problem.** The design claims that an idle stream is cheap and that no node's work grows with the cluster. Neither had a command that measured it.
 
 ## An idle stream
@@ -21,7 +23,7 @@ that are idle, with a conversion on every first use. That was not built.
 
 ## The busiest of 10,000 nodes
 
-`cargo xtask crowd` runs the real cores in the simulator with the same load on each node, and all connections to one listener. [The figures](../docs/performance.md#ten-thousand-nodes-simulated)
+`cargo xtask crowd` runs the real cores in the simulator with the same load on each node, and all connections to one listener. [The figures](earlier-performance.md#ten-thousand-nodes-simulated)
 show that the mean node's messages do not grow. The busiest node's do: 56, 126 and 347 frames a second at 200, 2,000 and 10,000 nodes. That fits the listener's 32 desks sharing
 50, 500 and 2,500 connections a second, though the busiest node was not shown to be a desk.
 

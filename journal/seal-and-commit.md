@@ -1,5 +1,7 @@
 # The move: seal and commit, against a seal that is the commit
 
+Date: 2027-01-04. Commits: `6873ae8`, `505b827`; entry in `a99596c`. Numbers: `lab/sim/examples/tradeoffs.rs`, and `driftline bench workloads/faults/kills-in-moves.toml --delay 5ms --seed 5`.
+
 **Problem.** Between the seal and the commit lies a round trip in which the process's streams stall. It buys this: at no instant do two nodes' crashes each lose the
 process. Is that worth it? The rival is 6873ae8, on 505b827; the commit is in the history, merged without its changes.
 
@@ -25,7 +27,7 @@ more is known of them. Why `rebalance` is worse was not found, and seal and comm
 
 ## What it costs
 
-In the simulator (`crates/sim/examples/tradeoffs.rs`), with a fault between each two hops of a move. `x` is a lost process, and the seal is sent just before the fifth place.
+In the simulator (`lab/sim/examples/tradeoffs.rs`), with a fault between each two hops of a move. `x` is a lost process, and the seal is sent just before the fifth place.
 
 | from the freeze on | seal and commit | seal alone |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Seeing a whole cluster from one machine
 
+Date: 2027-01-04. Commits: `ded84a6`; entry in `b41d61b`. Numbers: `cargo bench -p driftline --bench listings -- 2000 400000`.
+
 ## The problem
 
 `nodes`, `ps` and `streams` listed the sockets in a directory. On a local cluster that is everything, so no test noticed that on real machines it is

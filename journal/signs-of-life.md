@@ -1,5 +1,7 @@
 # Signs of life, sessions and the 4.4-second deadline
 
+Date: 2027-01-04. Commits: `6698d43`; entry in `e73d6b9`. Numbers: the command was not recorded.
+
 **Problem.** An error must come within 5 s of a fault, a fault under 1.5 s must cause none, and there can be no timer or heartbeat for each
 stream. One datagram a second between two nodes has to vouch for all their streams.
 

@@ -1,5 +1,7 @@
 # The simulator: a network as unkind as TCP, and seeds cheap enough to run by the million
 
+Date: 2027-01-04. Commits: `3e30c6e`; entry in `c84fb99`. Numbers: `cargo xtask sim`; the flags were not recorded.
+
 **Problem.** The protocol's bugs need two or three rare things at once, and real clusters can neither find
 them fast nor repeat them. The core takes inputs and returns effects, so many cores can run in one thread
 under a seeded clock. What had to be decided was how true the world around them must be, and how a run is

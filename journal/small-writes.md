@@ -1,6 +1,8 @@
 # What a small strict write costs beyond its round trip
 
-2027-01-05. `seq 100000 | rev | wc -l` took 45 s across real machines. `strace -c` shows that `rev` makes 36,806 writes of 16 bytes, on a kernel pipe too, so
+Date: 2027-01-05. Commits: `ef7903f`; entry in `76b9d04`. Numbers: `strace -c`, on the pipeline that it names.
+
+`seq 100000 | rev | wc -l` took 45 s across real machines. `strace -c` shows that `rev` makes 36,806 writes of 16 bytes, on a kernel pipe too, so
 that is 1.2 ms a write, and nearly all of it must be the network's round trip.
 
 `strace` of the writer's node showed 14 system calls a write, of which 9 were reads that found nothing: the stage looked at all its descriptors after
@@ -16,3 +18,6 @@ tells the user once. `{ rev | cat; }` took 0.08 s, and `--buffered-writes` 0.06 
 
 A stage cannot tell a round trip from a wait for a slow reader, so it counts each wait as at most eight times the shortest. It speaks up when those come
 to a quarter of two seconds. We began with half, but on loopback the node saw only 32 µs of a write that took 68.
+
+**Measured again across real machines,** later the same day: the pipeline took 54.3 s, which is 1.48 ms a write. A bare TCP round trip between the same two machines took 1.12 ms, so
+three quarters of the time is the network's, and nothing that we did has shortened the rest. With `{ rev | cat; }` it took 0.15 s.

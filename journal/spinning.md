@@ -1,5 +1,7 @@
 # Whether a daemon stays awake for a busy program
 
+Date: 2027-01-04. Commits: `f4da910`, `67ca841`; entry in `dba4e35`. Numbers: `cargo bench -p driftline --bench peers`, with and without `DRIFTLINE_SPIN=0s`.
+
 **Problem.** At `f4da910` a 64 B write through the client library took 261 µs, level with Redis, and seven cases of eight missed 1.2 times the bare path.
 A program that writes and waits costs four wake-ups a write, and two of them are its daemons'.
 

@@ -1,5 +1,7 @@
 # A shared inbox swaps with its standby, and never makes the five-step move
 
+Date: 2027-01-04. Commits: `6698d43`; entry in `e73d6b9`. Numbers: `driftline bench workloads/shared-pipes.toml --delay 1ms`.
+
 **Problem.** A shared inbox must be on a reader's node, so it has to follow its readers, and it has to survive its holder. The
 first design moved it with the five steps, changed terms with every mirror, and swapped with the mirror as a special case that was not
 modelled. `models/failover.pml` shows two holes where move and failover meet (`SEAL_WHILE_ASKING`, `TARGET_PICKS_MIRROR`).

@@ -1,5 +1,7 @@
 # Links and signs of life
 
+Date: 2027-01-04. Commits: `e102127`; entry in `4f21f63`. Numbers: the command was not recorded.
+
 This is the first design. The mesh has since taken over the choice of links and the signs of life: see [links-under-the-mesh.md](links-under-the-mesh.md).
 
 ## The problem

@@ -1,6 +1,6 @@
 # What users and nodes may do to each other
 
-2027-01-05
+Date: 2027-01-05. Commits: `be78122`, `f013aa1`, `e05da18`, `b2c50be`; entry in `1dea41e`. Numbers: the tests in `crates/cli/tests/clients/security`, and `scripts/test-cgroup2`.
 
 A review from outside, as a hostile user, found the faults that head each section. Each has a test in `crates/cli/tests/clients/security`, and the figures
 are from running those before the cure.
@@ -26,7 +26,7 @@ kernel, so the daemon's thread only chooses names: the new process makes and joi
 median of 26.5 ms before and 26.6 ms after, in 21 runs each with the unified hierarchy alone. A stage's warden stays outside, or the images of a dump
 would count against the program.
 
-The tests ran on a machine whose memory and pids controllers are of version 1. Killing through the unified hierarchy is tested; **limits in it are not.**
+The tests ran on a machine whose memory and pids controllers are of version 1. Limits in the unified hierarchy were tested later, by `scripts/test-cgroup2`.
 
 ## Reserves
 

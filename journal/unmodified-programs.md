@@ -1,5 +1,7 @@
 # Running and moving unmodified programs
 
+Date: 2027-01-04. Commits: `cf8f40f`; entry in `cfbd473`. Numbers: `scripts/bench-run`.
+
 `grep` must get a `write(2)` that returns only when saved, and must be movable while it sits inside one. FUSE gives the first and CRIU the second,
 but each breaks the other: a thread cannot be dumped inside a FUSE request, and the only way out of one is an error.
 

@@ -1,5 +1,7 @@
 # Keeping users apart
 
+Date: 2027-01-04. Commits: `51fba3b`, `bdf9756`; entry in `4b7b35a`. Numbers: the command was not recorded.
+
 **Problem.** The node knew each client's user and ran its programs as that user, and that was all. Names were one flat space that anyone could open. The
 control socket was root's alone, so a user could neither list nor move their own processes. One user could fill a node. Tessel has 600 users.
 

@@ -62,11 +62,14 @@ class Harm:
         # The audit kills only the daemon, and a program can go on sleeping without one.
         served = (it.ended for it in actor.calls if it.outcome and it.op != "sleep" and not actor.outside)
         last = max(served, default=0)
+        # Only a living node saves a write, so one that was made after a crash shows that it got away.
+        saves = (it.began for it in actor.calls if it.op == "write" and it.outcome == "OK")
+        saved = 0 if actor.outside else max(saves, default=0)
         faults = [
             it
             for it in self._played.faults
             if (name in it.killed and not by_crash)
-            or (it.ended > last and actor.places(it.began, it.struck) & set(it.dead))
+            or (it.ended > last and it.struck > saved and actor.places(it.began, it.struck) & set(it.dead))
         ]
         return (
             min((it.began for it in faults), default=math.inf),

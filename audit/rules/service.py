@@ -7,8 +7,7 @@ from ..model import DEADLINE, Finding
 from ..service import WORKERS
 from .pipelines import outages_of
 
-_STARTED = re.compile(r"worker (\d+) .* started on")
-_ENDED = re.compile(r"error: worker (\d+) .* was lost")
+_STARTED = re.compile(r"worker (\d+) .* (?:started|is) on")
 
 
 def check(played, harm):
@@ -18,15 +17,10 @@ def check(played, harm):
             yield Finding("accepted-twice", played.over, f"serve: {count} workers had connection {name}")
     for visit in service.visits:
         yield from _visit(played, harm, visit)
-    if not _is_out(played, service.homes[0], played.over):
-        workers = [
-            {it[1] for _, line in service.said if (it := kind.search(line))} for kind in (_STARTED, _ENDED)
-        ]
-        if service.status is not None or len(workers[0] - workers[1]) != WORKERS:
-            text = (
-                f"serve had the status {service.status} and the workers {workers[0] - workers[1]} at the end"
-            )
-            yield Finding("needless-error", played.over, text)
+    if service.workers != WORKERS:
+        yield Finding("needless-error", played.over, f"serve had {service.workers} workers at the end")
+    if service.status is not None and not _is_out(played, service.homes[0], played.over):
+        yield Finding("needless-error", played.over, f"serve had the status {service.status} at the end")
 
 
 def _visit(played, harm, visit):
@@ -43,6 +37,10 @@ def _visit(played, harm, visit):
     if visit.outcome == "ETIMEDOUT" or ended > began + DEADLINE:
         nodes = {visit.door}.union(*(it.nodes for it in _outages(played, visit)))
         due = harm.due(nodes, began, {node for it in played.faults for node in it.paused} & {visit.door})
+        # Its own door's restart holds a connection up, and the five seconds run from the daemon's return.
+        for it in played.drains:
+            if it.how == "restart" and visit.door in it.nodes and it.began < due:
+                due = max(due, it.t + DEADLINE)
         if ended > due:
             text = f"{text}, with a wait of {ended - began:.3f} s"
             yield Finding("stall", due, text, None, ended - due, nodes)
@@ -56,11 +54,9 @@ def _outages(played, visit):
 
 
 def _may_fail(played, visit):
-    # All goes with the command's node, and a door does not come back with its own.
-    door_died = any(visit.door in it.dead and it.began < visit.t for it in played.faults)
-    if door_died or _is_out(played, played.service.homes[0], visit.t):
-        return True
-    return not visit.last and any(visit.began < it.ended + DEADLINE for it in _outages(played, visit))
+    # The other doors are back in service while a dead node is still away.
+    since = lambda it: it.struck if it.dead and visit.door not in it.nodes else it.ended
+    return not visit.last and any(visit.began < since(it) + DEADLINE for it in _outages(played, visit))
 
 
 def _is_out(played, node, until):

@@ -199,12 +199,16 @@ class _MovableSession(Session):
         if Kind.DEPARTED in self._notices or (orphaned and self.arriving):
             _vanish(0)
         if orphaned and kind == Kind.STATE:
-            print(_ORPHANED, file=sys.stderr)
-            _vanish(1)
+            _vanish(1, _ORPHANED + "\n")
         self.arriving = False
 
 
-def _vanish(status):
-    sys.stdout.flush()
-    sys.stderr.flush()
-    os._exit(status)
+def _vanish(status, last_words=""):
+    """Never returns or raises, even if its output was a pipe to a node that has died."""
+    try:
+        try:
+            sys.stdout.flush()
+        finally:
+            print(last_words, end="", file=sys.stderr, flush=True)
+    finally:
+        os._exit(status)

@@ -93,6 +93,26 @@ class Node:
             raise failure(Cause.WRONG_KIND, f"`{door}` is not an outbound door")
         raise OSError(answer[0], os.strerror(answer[0]))
 
+    def open_door(self, name, address, *, proxy=False):
+        """Opens a TCP port at this node, a `(host, port)`, and joins its connections to the listener `name`.
+
+        Returns the address, and a stream that holds the door open until it is closed or lost. With
+        `proxy`, each connection starts with a header of version 2 of the PROXY protocol.
+        """
+        host, port = socket.getaddrinfo(address[0] or "0.0.0.0", address[1], type=socket.SOCK_STREAM)[0][4][:2]
+        words = [f"[{host}]:{port}" if ":" in host else f"{host}:{port}", "proxy" if proxy else "plain", name]
+        ours, theirs = self.socketpair(messages=True)
+        _, (here, *_), _ = self._session.call(Kind.NODES)
+        numbers = (here, theirs._number(self._session))
+        self._session.call(Kind.LAUNCH, numbers, b"door\0door\0" + " ".join(words).encode())
+        theirs._disown()
+        cause, _, rest = ours.recv(4096).decode().partition(" ")
+        if cause != "0":
+            ours.abort()
+            raise failure(Cause(int(cause)) if cause else Cause.LOST, rest or "the door gave no answer")
+        host, _, port = rest.rpartition(":")
+        return (host.strip("[]"), int(port)), ours
+
     def spawn(self, argv, give=(), *, on=None, cwd=".", env=None):
         """Starts a program as this user, hands it the endpoints `give`, and returns its identifier.
 

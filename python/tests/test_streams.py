@@ -43,6 +43,21 @@ class Streams(unittest.TestCase):
         self.assertEqual(list(io.TextIOWrapper(gzip.GzipFile(fileobj=far, mode="rb"))), lines)
         written.result()
 
+    def test_a_door_leads_to_a_listener_until_it_is_closed(self):
+        with self.far.listen("web") as listener:
+            address, door = self.near.open_door("web", ("127.0.0.1", 0))
+            with self.assertRaises(OSError) as refusal:
+                self.near.open_door("web", address)
+            self.assertEqual(refusal.exception.errno, errno.EADDRINUSE)
+            with door, socket.create_connection(address) as client, listener.accept()[0] as accepted:
+                client.sendall(b"ping")
+                accepted.sendall(accepted.read(4).upper())
+                self.assertEqual(client.recv(4, socket.MSG_WAITALL), b"PING")
+            with self.assertRaises(ConnectionError):
+                for _ in range(600):
+                    socket.create_connection(address).close()
+                    self.near.sleep(0.1)
+
     def test_a_stream_is_a_socket_to_the_standard_library(self):
         client = http.client.HTTPConnection("anywhere")
         client.sock, server = self.connected()

@@ -127,6 +127,7 @@ fn crowd() {
                 sign_key: [0; 32],
                 certificate: Default::default(),
                 duty: Default::default(),
+                protocol: driftline_codec::Version::NEWEST.number(),
             };
             ClientConfig { arbiter: rig.addresses.clone(), me, credentials }
         };

@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
+use driftline_codec::Version;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWrite;
@@ -17,7 +18,7 @@ use crate::keys::Standing;
 
 /// What the arbiter accepts in one message: a query, or a node's entry.
 pub const REQUEST_BYTES_MAX: usize = 16 << 10;
-/// What it may send in one, and may have unsent: the whole roster, or the whole ledger.
+/// What it may send in one, and may have unsent: the whole roster, or the whole state.
 pub const REPLY_BYTES_MAX: usize = 256 << 20;
 
 const HEADER_BYTES: usize = size_of::<u32>();
@@ -27,6 +28,8 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 pub struct Channel {
     stream: TlsStream<TcpStream>,
     pub standing: Standing,
+    /// Set on a connection to a member that we follow: the version in which it last wrote.
+    pub version: Option<Version>,
     incoming: BytesMut,
     incoming_bytes_max: usize,
     outgoing: BytesMut,
@@ -40,12 +43,13 @@ impl Channel {
     ) -> io::Result<Self> {
         let (standing, (incoming, outgoing)) =
             (standing.of(stream.get_ref().1)?, Default::default());
-        Ok(Self { stream, standing, incoming, incoming_bytes_max, outgoing })
+        Ok(Self { stream, standing, version: None, incoming, incoming_bytes_max, outgoing })
     }
 
     /// Only queues the message. It leaves during `receive` or `flush`.
     pub fn send(&mut self, message: &impl Serialize) {
-        let body = postcard::to_stdvec(message).expect("every message can be encoded");
+        let (version, mut body) = (self.version.unwrap_or_else(Version::spoken), Vec::new());
+        driftline_codec::append_in(version, message, &mut body).expect("a message can be encoded");
         self.outgoing.extend_from_slice(&(body.len() as u32).to_be_bytes());
         self.outgoing.extend_from_slice(&body);
     }
@@ -61,7 +65,10 @@ impl Channel {
                 return Poll::Ready(Err(error));
             }
             loop {
-                if let Some(message) = take_message(&mut self.incoming, self.incoming_bytes_max)? {
+                if let Some((message, theirs)) =
+                    take_message(&mut self.incoming, self.incoming_bytes_max)?
+                {
+                    self.version = self.version.and(Some(theirs));
                     return Poll::Ready(Ok(message));
                 }
                 self.incoming.reserve(IDLE_BUFFER_BYTES / 2);
@@ -100,11 +107,11 @@ impl Channel {
     }
 }
 
-/// Removes the first message from `incoming`, once all of it is there.
+/// Removes the first message from `incoming`, once all of it is there. It comes with its version.
 pub fn take_message<T: DeserializeOwned>(
     incoming: &mut BytesMut,
     bytes_max: usize,
-) -> io::Result<Option<T>> {
+) -> io::Result<Option<(T, Version)>> {
     let Some(&header) = incoming.first_chunk() else { return Ok(None) };
     let length = u32::from_be_bytes(header) as usize;
     if length > bytes_max {
@@ -114,11 +121,12 @@ pub fn take_message<T: DeserializeOwned>(
     let Some(body) = incoming.get(HEADER_BYTES..HEADER_BYTES + length) else {
         return Ok(None);
     };
-    let message = postcard::from_bytes(body)
+    let message = driftline_codec::decode(body)
         .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+    let version = Version::new(body[0].into()).expect("it has been decoded");
     incoming.advance(HEADER_BYTES + length);
     if length > IDLE_BUFFER_BYTES {
         *incoming = BytesMut::from(&incoming[..]);
     }
-    Ok(Some(message))
+    Ok(Some((message, version)))
 }

@@ -61,13 +61,13 @@ pub enum Event {
 /// Dropping it takes the node out of the roster, which may block for a fraction of a second.
 pub struct Client {
     // Dropped in this order: the first ends the thread, and the second waits for it.
-    errands: UnboundedSender<Errand>,
+    orders: UnboundedSender<Order>,
     _thread: Background,
     roll: Arc<Notify>,
     keys: Keys,
 }
 
-enum Errand {
+enum Order {
     Ask(QueryId, Query),
     Announce(Duty),
 }
@@ -84,7 +84,7 @@ impl Client {
         }
         require_name(&config.credentials, &config.me.name)?;
         let dialer = Dialer::new(&config.credentials, Some(config.me.address.ip()))?;
-        let (errands, asked) = unbounded_channel();
+        let (orders, asked) = unbounded_channel();
         let keys = dialer.keys.clone();
         let (sender, events) = mpsc::channel();
         let outlet = Outlet { sender, wake: Arc::new(wake) };
@@ -99,7 +99,7 @@ impl Client {
             }
         };
         let thread = Background::spawn("arbiter-client", client_runtime()?, work)?;
-        Ok((Self { errands, _thread: thread, keys, roll }, events))
+        Ok((Self { orders, _thread: thread, keys, roll }, events))
     }
 
     /// The credentials must be for the same name as before.
@@ -112,18 +112,19 @@ impl Client {
         self.roll.notify_one();
     }
 
-    /// Never blocks. Exactly one `Event::Answer` follows, within a little over a second.
+    /// Never blocks. Exactly one `Event::Answer` follows: within five seconds for a proposal, and
+    /// otherwise within a little over one.
     pub fn query(&self, id: QueryId, query: Query) {
-        self.send(Errand::Ask(id, query));
+        self.send(Order::Ask(id, query));
     }
 
     /// Never blocks. An `Event::Roster` shows it, once the arbiter has heard.
     pub fn announce(&self, duty: Duty) {
-        self.send(Errand::Announce(duty));
+        self.send(Order::Announce(duty));
     }
 
-    fn send(&self, errand: Errand) {
-        self.errands.send(errand).expect("the arbiter's client has stopped");
+    fn send(&self, order: Order) {
+        self.orders.send(order).expect("the arbiter's client has stopped");
     }
 }
 

@@ -1,4 +1,4 @@
-//! The arbiter of a cluster on one machine: one ledger, in the memory of whoever starts it.
+//! The arbiter of a cluster on one machine: one state machine, in the memory of whoever starts it.
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -9,8 +9,8 @@ use tokio::sync::oneshot;
 
 use crate::background::{Background, server_runtime};
 use crate::keys::Keys;
-use crate::ledger::Ledger;
 use crate::service::Service;
+use crate::state_machine::StateMachine;
 use crate::tls::{Listener, require_name};
 use crate::wire::Hello;
 use crate::{CERTIFICATE_NAME, Error, nonce, session};
@@ -58,7 +58,7 @@ impl Embedded {
 }
 
 async fn serve(listener: Listener, stopped: oneshot::Receiver<()>) {
-    let (service, mut queue) = Service::start(Ledger::new(nonce()));
+    let (service, mut queue) = Service::start(StateMachine::new(nonce()));
     let served = Arc::clone(&service);
     let accept = listener.serve(move |channel, hello| async move {
         match hello {

@@ -1,7 +1,7 @@
 //! The arbiter: write-once verdicts, names, and the roster of nodes.
 //!
-//! All that it knows is one deterministic state machine, the *ledger*. The two kinds of arbiter
-//! differ only in who puts the ledger's commands in order: `Embedded` does so itself, and the members
+//! All that it knows is one deterministic state machine. The two kinds of arbiter
+//! differ only in who puts the state machine's commands in order: `Embedded` does so itself, and the members
 //! of a replicated arbiter leave it to etcd. A node's [`Client`] cannot tell them apart.
 //!
 //! Every public call is blocking or immediate; the asynchronous parts run on threads of their own.
@@ -13,11 +13,12 @@ mod embedded;
 #[doc(hidden)]
 pub mod fuzzing;
 mod keys;
-mod ledger;
 mod member;
-mod ration;
+mod protocol;
+mod rate_limiter;
 mod service;
 mod session;
+mod state_machine;
 mod survey;
 mod tls;
 mod wire;
@@ -26,30 +27,25 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use driftline_codec::Mismatch;
+
 pub use client::{Client, ClientConfig, Event};
 pub use embedded::Embedded;
 pub use member::{MemberConfig, run_member};
-pub use ration::Ration;
+pub use rate_limiter::RateLimiter;
 pub use survey::{MemberHealth, survey};
 pub use wire::{Entry, Survey};
 
 /// The name for which the certificate of every arbiter, and of every member of one, is issued.
 pub const CERTIFICATE_NAME: &str = "arbiter";
 
-/// The other end of a connection is of another release.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "it speaks protocol {theirs} and this program {}; run one release of Driftline on both",
-    driftline_core::PROTOCOL_VERSION
-)]
-pub struct Mismatch {
-    pub theirs: u32,
-}
-
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use the arbiter: {0}")]
     Mismatch(Mismatch),
+    #[error("this release does not know protocol {}; leave `protocol` out, or give one from {} to {}",
+        .0.theirs, driftline_codec::Version::OLDEST, driftline_codec::Version::NEWEST)]
+    UnknownProtocol(Mismatch),
     #[error(transparent)]
     Credentials(#[from] driftline_pki::Error),
     #[error("the certificate was not issued for `{0}`; issue one under that name")]

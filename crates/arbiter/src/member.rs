@@ -1,4 +1,4 @@
-//! One member of the arbiter on etcd: a supervisor, its etcd child, and a copy of the ledger.
+//! One member of the arbiter on etcd: a supervisor, its etcd child, and a copy of the state machine.
 //!
 //! etcd lets a member with an old or empty disk vote before it has caught up, so no disk is ever
 //! trusted. Every start of etcd is a new *incarnation*, with a new name and an empty directory, and
@@ -26,6 +26,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftline_codec::Version;
 use driftline_pki::{CredentialPaths, Credentials};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -36,9 +37,9 @@ use crate::channel::Channel;
 use crate::keys::Keys;
 use crate::service::Service;
 use crate::tls::{Dialer, Listener, require_name};
-use crate::wire::Hello;
 use crate::wire::member::{Founding, Request, Status};
-use crate::{CERTIFICATE_NAME, Error, session};
+use crate::wire::{Hello, Survey};
+use crate::{CERTIFICATE_NAME, Error, protocol, session};
 use etcd::Installation;
 use peers::Peers;
 use supervisor::Supervisor;
@@ -58,13 +59,20 @@ pub struct MemberConfig {
     pub etcd: PathBuf,
     /// Issued for [`CERTIFICATE_NAME`], and read again at each SIGHUP.
     pub credentials: CredentialPaths,
+    /// Holds the cluster to this version of the protocol, during an upgrade.
+    pub protocol: Option<u32>,
 }
 
 impl MemberConfig {
-    /// Finds what is wrong with the credentials or the list of members.
+    /// Finds what is wrong with the credentials, the protocol or the list of members.
     pub fn check(&self) -> Result<(), Error> {
         load(&self.credentials)?;
+        self.allowed()?;
         self.seating().map(drop)
+    }
+
+    fn allowed(&self) -> Result<Version, Error> {
+        self.protocol.map_or(Ok(Version::NEWEST), Version::new).map_err(Error::UnknownProtocol)
     }
 
     /// The members in the order that all of them agree on, and this one's place among them.
@@ -84,6 +92,7 @@ impl MemberConfig {
 /// Runs one member until SIGTERM or SIGINT. Its etcd dies with the calling thread, however that ends.
 pub fn run_member(config: MemberConfig) -> Result<(), Error> {
     let (members, seat) = config.seating()?;
+    protocol::allow(config.allowed()?);
     let MemberConfig { listen, data_dir, etcd, credentials: paths, .. } = config;
     let credentials = load(&paths)?;
     server_runtime()?.block_on(async {
@@ -98,6 +107,7 @@ pub fn run_member(config: MemberConfig) -> Result<(), Error> {
         let member = Arc::new(Member {
             status: watch::Sender::new(Status::vacant(seat)),
             tenure: watch::Sender::new(None),
+            obstacle: watch::Sender::new(None),
             peers: Peers::start(members, seat, dialer),
             offers,
         });
@@ -130,6 +140,8 @@ async fn reload_at_each(mut hangups: Signal, paths: CredentialPaths, keys: Keys)
 struct Member {
     status: watch::Sender<Status>,
     tenure: watch::Sender<Option<Arc<Tenure>>>,
+    /// What on its own machine keeps it from starting an etcd.
+    obstacle: watch::Sender<Option<String>>,
     peers: Arc<Peers>,
     offers: mpsc::Sender<Founding>,
 }
@@ -140,7 +152,7 @@ impl Member {
             Hello::Node { entry, seen } => {
                 session::serve_node(&*self.service().await?, channel, entry, seen).await
             }
-            Hello::Survey => session::serve_survey(&*self.service().await?, channel).await,
+            Hello::Survey => self.answer_survey(channel).await,
             Hello::Member { .. } if !channel.is_with(CERTIFICATE_NAME) => {
                 Err(io::Error::new(ErrorKind::PermissionDenied, "it is not a member"))
             }
@@ -151,6 +163,16 @@ impl Member {
             }
             Hello::Member { request, .. } => self.answer_member(channel, request).await,
         }
+    }
+
+    /// The caller's patience is no longer than ours, so it is told in half that time why it waits.
+    async fn answer_survey(&self, mut channel: Channel) -> io::Result<()> {
+        if let Ok(Ok(service)) = timeout(SERVICE_PATIENCE / 2, self.service()).await {
+            return session::serve_survey(&service, channel).await;
+        }
+        let unseated = || "it has yet to join the other members; do most of them run?".to_owned();
+        channel.send(&Err::<Survey, _>(self.obstacle.borrow().clone().unwrap_or_else(unseated)));
+        timeout(SERVICE_PATIENCE, channel.flush()).await?
     }
 
     async fn answer_member(&self, mut channel: Channel, request: Request) -> io::Result<()> {

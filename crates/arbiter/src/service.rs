@@ -1,4 +1,4 @@
-//! One generation's ledger as one server sees it, and the queue of commands on their way into it.
+//! One generation's state machine as one server sees it, and the queue of commands on their way into it.
 //!
 //! Whoever holds the `Queue` puts the commands in order and applies them. Nothing is answered in any
 //! other way, reads included, so every answer is linearizable however far this copy lags.
@@ -9,7 +9,8 @@ use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::ledger::{Command, Ledger, TICK};
+use crate::protocol;
+use crate::state_machine::{Command, StateMachine, TICK};
 use crate::wire::ToNode;
 
 /// Past this, commands are dropped, and their senders give up on them in time.
@@ -21,7 +22,7 @@ const RENEWAL_DELAY: Duration = Duration::from_millis(100);
 pub type ReplyTo = mpsc::UnboundedSender<ToNode>;
 
 pub struct Service {
-    ledger: Mutex<Ledger>,
+    state_machine: Mutex<StateMachine>,
     queue: mpsc::Sender<(Command, ReplyTo)>,
     news: watch::Sender<()>,
 }
@@ -38,15 +39,20 @@ pub struct Askers(Vec<ReplyTo>);
 
 impl Service {
     /// Must be called within a runtime.
-    pub fn start(ledger: Ledger) -> (Arc<Self>, Queue) {
+    pub fn start(state_machine: StateMachine) -> (Arc<Self>, Queue) {
+        protocol::suit(&state_machine);
         let (queue, receiver) = mpsc::channel(QUEUED_MAX);
-        let service = Arc::new(Self { ledger: ledger.into(), queue, news: watch::Sender::new(()) });
+        let service = Arc::new(Self {
+            state_machine: state_machine.into(),
+            queue,
+            news: watch::Sender::new(()),
+        });
         tokio::spawn(Arc::clone(&service).keep_time());
         (service, Queue { receiver, gathered: Vec::new(), due: Instant::now() })
     }
 
-    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.ledger.lock().expect("the ledger was left half changed")
+    pub fn state_machine(&self) -> MutexGuard<'_, StateMachine> {
+        self.state_machine.lock().expect("the state machine was left half changed")
     }
 
     pub fn submit(&self, command: Command, reply_to: &ReplyTo) {
@@ -69,10 +75,11 @@ impl Service {
     }
 
     pub fn apply(&self, commands: Vec<Command>) -> Vec<ToNode> {
-        let mut ledger = self.ledger();
-        let before = (ledger.era(), ledger.version());
-        let replies = ledger.apply(commands);
-        if before != (ledger.era(), ledger.version()) {
+        let mut state_machine = self.state_machine();
+        let before = (state_machine.era(), state_machine.version());
+        let replies = state_machine.apply(commands);
+        if before != (state_machine.era(), state_machine.version()) {
+            protocol::suit(&state_machine);
             self.news.send_replace(());
         }
         replies
@@ -81,7 +88,7 @@ impl Service {
     async fn keep_time(self: Arc<Self>) {
         loop {
             // Read before the sleep, so that a tick lasts its time however many members end it.
-            let tick = self.ledger().tick();
+            let tick = self.state_machine().tick();
             sleep(TICK).await;
             if !self.commit(Command::Tick(tick)).await {
                 return;

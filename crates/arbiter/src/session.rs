@@ -7,8 +7,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::channel::Channel;
-use crate::ledger::{Command, LEASE_TICKS, TICK};
 use crate::service::Service;
+use crate::state_machine::{Command, LEASE_TICKS, TICK};
 use crate::wire::{Entry, ToArbiter, ToNode, Version};
 
 const SILENCE_MAX: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
@@ -18,8 +18,8 @@ const NEWS_GAP_PER_NODE: Duration = Duration::from_micros(250);
 
 pub async fn serve_survey(service: &Service, mut channel: Channel) -> io::Result<()> {
     if timeout(SILENCE_MAX, service.commit(Command::Barrier)).await? {
-        let survey = service.ledger().survey();
-        channel.send(&survey);
+        let survey = service.state_machine().survey();
+        channel.send(&Ok::<_, String>(survey));
     }
     timeout(SILENCE_MAX, channel.flush()).await?
 }
@@ -40,7 +40,7 @@ pub async fn serve_node(
     let mut revocations = channel.standing.revocations();
     let mut told = Told { version: seen, quiet_until: Instant::now() };
     let mut heard = Instant::now();
-    // Until the node's registration has been applied, this ledger may be behind what the node has
+    // Until the node's registration has been applied, this state machine may be behind what the node has
     // seen, or belong to a generation that is over; and the node must hear its standing first.
     let mut current = false;
     let mut has_news = true;
@@ -60,7 +60,7 @@ pub async fn serve_node(
             message = channel.receive() => {
                 heard = Instant::now();
                 // A certificate vouches for a name, and commands are given in the name of an id.
-                if service.ledger().is_impostor(&entry) {
+                if service.state_machine().is_impostor(&entry) {
                     let reason = format!("`{}` claims the id of another node", entry.name);
                     return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
                 }
@@ -80,11 +80,11 @@ struct Told {
 
 impl Told {
     fn catch_up(&mut self, service: &Service) -> ToNode {
-        let ledger = service.ledger();
-        let (version, roster) = (ledger.version(), ledger.update_since(self.version));
+        let state_machine = service.state_machine();
+        let (version, roster) = (state_machine.version(), state_machine.update_since(self.version));
         self.version = Some(version);
-        self.quiet_until = Instant::now() + NEWS_GAP_PER_NODE * ledger.node_count() as u32;
-        ToNode::News { era: ledger.era(), version, roster }
+        self.quiet_until = Instant::now() + NEWS_GAP_PER_NODE * state_machine.node_count() as u32;
+        ToNode::News { era: state_machine.era(), version, roster }
     }
 }
 

@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::time::Duration;
 
+pub use driftline_api::control::MemberHealth;
 use driftline_pki::Credentials;
 use futures_util::future::{join_all, select_ok};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -18,13 +18,6 @@ use crate::wire::{Hello, Survey};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const ROLL_GAP: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberHealth {
-    pub address: SocketAddr,
-    /// `None` if it serves.
-    pub trouble: Option<String>,
-}
 
 /// Asks every address at once, and blocks for up to two seconds. Success proves that the arbiter was
 /// able to decide something during the call. Any certificate of the cluster will do.
@@ -68,5 +61,5 @@ pub(crate) async fn take_rolls(
 async fn ask(dialer: Dialer, address: SocketAddr) -> io::Result<Survey> {
     let mut channel = dialer.dial(address).await?;
     channel.send(&Hello::Survey);
-    channel.receive().await
+    channel.receive::<Result<Survey, String>>().await?.map_err(io::Error::other)
 }

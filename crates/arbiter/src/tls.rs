@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use driftline_core::PROTOCOL_VERSION;
+use driftline_codec::Version;
 use driftline_pki::Credentials;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,7 +17,7 @@ use tokio_rustls::TlsStream;
 use crate::channel::{Channel, REPLY_BYTES_MAX, REQUEST_BYTES_MAX};
 use crate::keys::Keys;
 use crate::wire::Hello;
-use crate::{CERTIFICATE_NAME, Error, Mismatch, complain};
+use crate::{CERTIFICATE_NAME, Error, complain};
 
 const PROTOCOL: &[u8] = b"driftline-arbiter";
 const HELLO_PATIENCE: Duration = Duration::from_secs(10);
@@ -44,7 +44,17 @@ impl Dialer {
         Ok(Self { keys, arbiter: driftline_pki::server_name(CERTIFICATE_NAME)?, source })
     }
 
+    /// For a node or a command, which speaks whatever the member does.
     pub async fn dial(&self, address: SocketAddr) -> io::Result<Channel> {
+        self.open(address, true).await
+    }
+
+    /// For a member. All read what each writes to the log, so each must know the others' versions.
+    pub async fn dial_as_member(&self, address: SocketAddr) -> io::Result<Channel> {
+        self.open(address, false).await
+    }
+
+    async fn open(&self, address: SocketAddr, follows: bool) -> io::Result<Channel> {
         let socket = socket_for(address)?;
         if let Some(source) = self.source.filter(|source| source.is_ipv4() == address.is_ipv4()) {
             socket.bind((source, 0).into())?;
@@ -52,8 +62,11 @@ impl Dialer {
         let stream = socket.connect(address).await?;
         stream.set_nodelay(true)?;
         let standing = self.keys.standing();
-        let stream = self.keys.connector().connect(self.arbiter.clone(), stream).await?;
-        Channel::new(compare_versions(stream.into()).await?, standing, REPLY_BYTES_MAX)
+        let mut stream = self.keys.connector().connect(self.arbiter.clone(), stream).await?.into();
+        let theirs = read_version(&mut stream).await?;
+        let mut channel = Channel::new(stream, standing, REPLY_BYTES_MAX)?;
+        channel.version = follows.then_some(theirs);
+        Ok(channel)
     }
 }
 
@@ -84,7 +97,7 @@ impl Listener {
         H: FnOnce(Channel, Hello) -> F + Clone + Send + 'static,
         F: Future<Output = io::Result<()>> + Send,
     {
-        let mut porch = VecDeque::new();
+        let mut pending = VecDeque::new();
         loop {
             let (stream, caller) = match self.socket.accept().await {
                 Ok(accepted) => accepted,
@@ -96,8 +109,8 @@ impl Listener {
             };
             // Making room, where refusing would let idle connections lock the real ones out.
             let (place, evicted) = oneshot::channel::<()>();
-            porch.push_front(place);
-            porch.truncate(CALLERS_MAX);
+            pending.push_front(place);
+            pending.truncate(CALLERS_MAX);
             let (keys, handle) = (self.keys.clone(), handle.clone());
             tokio::spawn(async move {
                 let outcome = async {
@@ -129,20 +142,17 @@ pub fn require_name(credentials: &Credentials, name: &str) -> Result<(), Error> 
 async fn greet(keys: &Keys, stream: TcpStream) -> io::Result<(Channel, Hello)> {
     let (standing, acceptor) = (keys.standing(), keys.acceptor()?);
     stream.set_nodelay(true)?;
-    let stream = compare_versions(acceptor.accept(stream).await?.into()).await?;
+    let mut stream = TlsStream::from(acceptor.accept(stream).await?);
+    stream.write_u32(Version::spoken().number().into()).await?;
     let mut channel = Channel::new(stream, standing, REQUEST_BYTES_MAX)?;
     let hello = channel.receive().await?;
     Ok((channel, hello))
 }
 
-/// Both sides start with their version, which is all that different releases need agree on.
-async fn compare_versions(mut stream: TlsStream<TcpStream>) -> io::Result<TlsStream<TcpStream>> {
-    stream.write_u32(PROTOCOL_VERSION).await?;
-    stream.flush().await?;
-    match stream.read_u32().await? {
-        PROTOCOL_VERSION => Ok(stream),
-        theirs => Err(io::Error::new(ErrorKind::InvalidData, Mismatch { theirs })),
-    }
+/// A member starts with its version, which is all that different releases need agree on.
+async fn read_version(stream: &mut TlsStream<TcpStream>) -> io::Result<Version> {
+    let number = stream.read_u32().await?;
+    Version::new(number).map_err(|mismatch| io::Error::new(ErrorKind::InvalidData, mismatch))
 }
 
 fn is_misconduct(error: &io::Error) -> bool {

@@ -1,10 +1,10 @@
-//! What nodes and the arbiter say to each other. The encoding is positional: any change here needs
-//! a new `PROTOCOL_VERSION`.
+//! What nodes and the arbiter say to each other.
 
 pub mod member;
 
 use std::net::SocketAddr;
 
+use driftline_api::control::Identity;
 use driftline_core::{Answer, Duty, Era, NodeId, Query};
 use driftline_pki::{Certificate, Revoked};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,15 @@ pub struct Entry {
     pub certificate: Certificate,
     /// Like the certificate, it can change by a new registration.
     pub duty: Duty,
+    /// The newest version of the protocol that the node reads.
+    pub protocol: u8,
+}
+
+impl From<&Entry> for Identity {
+    fn from(entry: &Entry) -> Self {
+        let (name, zone) = (entry.name.clone(), entry.zone.clone());
+        Self { id: entry.id, name, zone, address: entry.address, duty: entry.duty }
+    }
 }
 
 /// What the arbiter knew at some instant after it was asked.
@@ -42,7 +51,7 @@ pub struct Survey {
 pub enum Hello {
     /// `ToArbiter` and `ToNode` follow. The node has followed the roster as far as `seen`.
     Node { entry: Entry, seen: Option<Version> },
-    /// Answered by one `Survey`.
+    /// Answered by one `Result<Survey, String>`, whose error says why this member does not serve.
     Survey,
     /// From another member, which takes these to be all the members.
     Member { members: Vec<SocketAddr>, request: member::Request },
@@ -55,7 +64,7 @@ pub struct Version {
     pub changes: u64,
 }
 
-/// Numbers what a node sends, over all its connections. The ledger lets no message change a name
+/// Numbers what a node sends, over all its connections. The state machine lets no message change a name
 /// after a later one, so what an abandoned connection still held can do no harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial(pub u64);
@@ -103,7 +112,7 @@ pub enum Update {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Or has changed its duty.
+    /// The node has entered the roster, or has changed its duty.
     Joined(Entry),
     Left(NodeId),
 }

@@ -54,7 +54,7 @@ fn main() -> Result<()> {
 }
 
 async fn measure(cluster: &Cluster, case: Case) -> Result<[f64; 2]> {
-    let socket = |node| driftline_local::socket_beside(&cluster.node(node).socket);
+    let socket = |node| driftline_api::local::socket_beside(&cluster.node(node).socket);
     let (writers, readers) =
         (Node::connect_at(socket(0)).await?, Node::connect_at(socket(1)).await?);
     let listener = readers.listen("idle", Framing::Messages, 1).await?;

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
+use driftline::sample::{PipelinePlan, spawn_pipeline};
 use driftline_cluster::{Cluster, ClusterDir, Plan};
-use driftline_lab::{PipelinePlan, spawn_pipeline};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_driftline");
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -66,7 +66,7 @@ fn populate(cluster: &Cluster, streams: usize) -> Result<()> {
         spawn_pipeline(
             &places,
             clients,
-            PipelinePlan { rate: 0.0, record_bytes: 64, state_bytes: 0 },
+            PipelinePlan { rate: 0, record_bytes: 64, state_bytes: 0 },
         )?;
         Ok(())
     };

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use driftline_api::control::{Incoming, Request, Response, Straggler};
 use driftline_core::{Duty, MoveOutcome, MoveRefusal, NodeId, ProcessId};
-use driftline_node::control::{Incoming, Request, Response, Straggler};
 
 use crate::maintenance::Subject;
 use crate::survey::TIMEOUT;

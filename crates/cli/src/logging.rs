@@ -51,9 +51,7 @@ struct OneLine;
 
 impl Write for OneLine {
     fn write(&mut self, event: &[u8]) -> io::Result<usize> {
-        let is_a_break = |it: char| it.is_whitespace() && !matches!(it, ' ' | '\t');
-        let line = String::from_utf8_lossy(event).trim_end().replace(is_a_break, " ") + "\n";
-        io::stderr().write_all(line.as_bytes()).map(|()| event.len())
+        io::stderr().write_all(one_line(event).as_bytes()).map(|()| event.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -63,4 +61,18 @@ impl Write for OneLine {
 
 fn filter(text: &str) -> Result<String, String> {
     EnvFilter::try_new(text).map(|_| text.to_owned()).map_err(|error| error.to_string())
+}
+
+fn one_line(event: &[u8]) -> String {
+    let is_a_break = |it: char| it.is_whitespace() && !matches!(it, ' ' | '\t');
+    String::from_utf8_lossy(event).trim_end().replace(is_a_break, " ") + "\n"
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_kind_of_line_break_in_an_event_begins_another() {
+        let event = "a\nb\rc\x0bd\u{85}e\u{2028}f\tg\n";
+        assert_eq!(super::one_line(event.as_bytes()), "a b c d e f\tg\n");
+    }
 }

@@ -1,6 +1,6 @@
 //! Flags that several commands share.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -22,7 +22,8 @@ impl WhichCluster {
 
     /// For commands that need a cluster to be there: the user's own, or else the machine's.
     pub fn running(&self) -> Result<ClusterDir> {
-        let (own, system) = (self.dir(), ClusterDir::new(driftline_local::SYSTEM_DIR.as_ref()));
+        let (own, system) =
+            (self.dir(), ClusterDir::new(driftline_api::local::SYSTEM_DIR.as_ref()));
         let has_nodes = |dir: &ClusterDir| !dir.names().is_empty();
         if self.dir.is_some() {
             return Ok(own);
@@ -75,14 +76,6 @@ impl Certificates {
     pub fn paths(self) -> CredentialPaths {
         CredentialPaths { cacert: self.cacert, cert: self.cert, key: self.key }
     }
-}
-
-/// What `bench` and `machine` show each other.
-pub fn bench_credentials(pki: &Path) -> Result<Credentials> {
-    let paths = CredentialPaths::in_directory(pki, driftline_lab::BENCH_CERTIFICATE_NAME);
-    let advice =
-        || format!("`driftline certs --out {} bench` makes what is missing", pki.display());
-    Credentials::load(&paths).with_context(advice)
 }
 
 /// The binary that runs now, from which a local cluster's nodes start too.

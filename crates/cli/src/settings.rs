@@ -4,8 +4,8 @@
 //! parsed and documented once, on its flag. The file only supplies the flags that are still missing.
 
 use std::ffi::OsString;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::parser::ValueSource;
@@ -42,13 +42,8 @@ struct Setting {
     arguments: Vec<OsString>,
 }
 
-/// This process's arguments, and what its file adds to them. The file is read afresh each time.
-pub fn arguments() -> Result<Vec<OsString>> {
-    let mut arguments: Vec<_> = env::args_os().collect();
-    // That is how make runs its SHELL.
-    if arguments.get(1).is_some_and(|first| crate::commands::is_for_a_shell(first)) {
-        arguments.splice(1..1, ["sh".into(), "--".into()]);
-    }
+/// Adds to a command line what its file says. The file is read afresh each time.
+pub fn complete(mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
     // What is wrong with the arguments themselves is left for the real parse to say.
     let matches = Cli::command().ignore_errors(true).try_get_matches_from(&arguments).ok();
     if let Some((command, given)) = matches.as_ref().and_then(ArgMatches::subcommand)

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftline_local::DATA_BYTES_MAX;
+use driftline_api::local::DATA_BYTES_MAX;
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::is_an_endpoint;
@@ -96,6 +96,15 @@ impl Node {
 
     pub fn dial(&self, door: &str, server: SocketAddr) -> io::Result<Stream> {
         self.block_on(self.0.dial(door, server)).map(stream)
+    }
+
+    pub fn open_door(&self, name: &str, listen: SocketAddr) -> Result<(SocketAddr, Stream)> {
+        self.block_on(self.0.open_door(name, listen)).map(|(address, it)| (address, stream(it)))
+    }
+
+    pub fn open_proxy_door(&self, name: &str, listen: SocketAddr) -> Result<(SocketAddr, Stream)> {
+        let opened = self.block_on(self.0.open_proxy_door(name, listen));
+        opened.map(|(address, it)| (address, stream(it)))
     }
 
     pub fn spawn(

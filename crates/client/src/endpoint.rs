@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{fmt, thread};
 
-use driftline_local::{Cause, Kind};
+use bytes::Bytes;
+use driftline_api::local::{Cause, Kind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::session::{Mode, Reply, Session};
@@ -43,7 +44,7 @@ pub(crate) fn restoring<T>(session: &Arc<Session>, restore: impl FnOnce() -> T) 
 impl Endpoint {
     pub(crate) fn new(session: &Arc<Session>, descriptor: u64) -> Self {
         if let Mode::Tokio(_) = session.mode {
-            session.with(|books| books.held.insert(descriptor));
+            session.with(|pending| pending.held.insert(descriptor));
         }
         Self { session: session.clone(), descriptor, owned: true }
     }
@@ -80,7 +81,7 @@ impl Endpoint {
         match &self.session.mode {
             // As a task, so that it is done even if this future is dropped.
             Mode::Tokio(runtime) => {
-                session.with(|books| books.doom(descriptor));
+                session.with(|pending| pending.doom(descriptor));
                 runtime.spawn(async move { session.abandon(descriptor).await }).await.ok();
             }
             Mode::Blocking | Mode::Movable => session.abandon(descriptor).await,
@@ -89,7 +90,7 @@ impl Endpoint {
 
     pub(crate) fn disown(&mut self) {
         self.owned = false;
-        self.session.with(|books| books.strike(self.descriptor));
+        self.session.with(|pending| pending.strike(self.descriptor));
     }
 }
 
@@ -110,15 +111,15 @@ impl Drop for Endpoint {
             (Mode::Blocking, true) => session.block_on(session.abandon(descriptor)),
             (Mode::Blocking, false) => session.block_on(session.release(descriptor)),
             (Mode::Tokio(runtime), true) => {
-                session.with(|books| books.doom(descriptor));
+                session.with(|pending| pending.doom(descriptor));
                 runtime.spawn(async move { session.abandon(descriptor).await });
             }
             (Mode::Tokio(runtime), false) if session.with(|it| it.has_writes_ahead(descriptor)) => {
                 runtime.spawn(async move { session.release(descriptor).await });
             }
-            (Mode::Tokio(_), false) => session.with(|books| {
-                books.strike(descriptor);
-                books.fire(Kind::Close, &[descriptor]);
+            (Mode::Tokio(_), false) => session.with(|pending| {
+                pending.strike(descriptor);
+                pending.fire(Kind::Close, &[descriptor]);
             }),
         }
     }
@@ -176,3 +177,10 @@ macro_rules! is_an_endpoint {
     };
 }
 pub(crate) use is_an_endpoint;
+
+#[derive(Debug)]
+pub struct Message {
+    pub data: Bytes,
+    /// What the writer sent along with the first byte.
+    pub passed: Vec<Endpoint>,
+}

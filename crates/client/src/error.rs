@@ -2,7 +2,7 @@
 
 use std::io;
 
-use driftline_local::Cause;
+use driftline_api::local::Cause;
 use serde::{Deserialize, Serialize};
 
 pub type Result<T> = std::result::Result<T, Error>;

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, process};
 
 use bytes::Bytes;
-use driftline_local::{
+use driftline_api::local::{
     Cause, Command, Decoder, Frame, Kind, SOCKET_SUFFIX, SOCKET_VARIABLE, STARTED_VARIABLE, VERSION,
 };
 use rustix::event::{PollFd, PollFlags, poll};
@@ -66,7 +66,7 @@ impl Greeting {
         let (mut data, mut hello) = (Vec::new(), Vec::new());
         command.encode(&mut data).map_err(io::Error::other)?;
         let numbers = [VERSION, movable.into(), command.arguments.len() as u64];
-        driftline_local::head(Kind::Hello, &numbers, data.len(), &mut hello);
+        driftline_api::local::head(Kind::Hello, &numbers, data.len(), &mut hello);
         // A node that has hung up has left its reason to be read.
         socket.write_all(&[hello, data].concat()).ok();
 
@@ -141,13 +141,15 @@ fn dial_in_directory(name: Option<&str>) -> Result<UnixStream> {
         names.filter_map(|name| Some(name.strip_suffix(SOCKET_SUFFIX)?.to_owned())).min()
     };
     let in_use = || {
-        [ours(), driftline_local::SYSTEM_DIR.into()].into_iter().find(|dir| first_in(dir).is_some())
+        [ours(), driftline_api::local::SYSTEM_DIR.into()]
+            .into_iter()
+            .find(|dir| first_in(dir).is_some())
     };
     let dir = given.clone().or_else(in_use).unwrap_or_else(ours);
     let name =
         name.map(str::to_owned).or_else(|| first_in(&dir)).unwrap_or_else(|| "n0".to_owned());
     let sockets = dir.join("sockets");
-    let socket = dial(&driftline_local::socket_beside(&sockets.join(name)))?;
+    let socket = dial(&driftline_api::local::socket_beside(&sockets.join(name)))?;
     // Under a shared `/tmp`, someone else may have made the directory first.
     if given.is_none() && !socket_peercred(&socket).is_ok_and(|it| it.uid == us || it.uid.is_root())
     {

@@ -4,13 +4,38 @@
 //! [`Listener`]s, which block; [`asynchronous`] has the same for tokio. A program that implements
 //! [`Movable`], or answers [`asynchronous::Node::move_requested`], can be moved. `docs/client.md` is the guide.
 //!
-//! ```no_run
-//! use std::io::Write;
+//! A named pipe between two nodes:
 //!
-//! let node = driftline_client::Node::connect()?;
-//! let mut log = node.open_fifo("log", driftline_client::Direction::Write)?;
-//! log.write_all(b"on two machines when this returns\n")?;
+//! ```
+//! use std::io::{Write, read_to_string};
+//!
+//! use driftline_client::{Direction, Node};
+//! # let _cluster = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/cluster.rs"));
+//!
+//! let (here, there) = (Node::connect()?, Node::connect_named("n1")?);
+//! let reader = there.open_fifo("log", Direction::Read)?;
+//! let mut log = here.open_fifo("log", Direction::Write)?;
+//! log.write_all(b"on two machines when this returns")?;
 //! log.close()?;
+//! assert_eq!(read_to_string(reader)?, "on two machines when this returns");
+//! # Ok::<(), std::io::Error>(())
+//! ```
+//!
+//! A listener behind a real TCP port:
+//!
+//! ```
+//! use driftline_client::{Framing, Node};
+//! # let _cluster = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/cluster.rs"));
+//!
+//! let node = Node::connect()?;
+//! let listener = node.listen("greeter", Framing::Bytes, 128)?;
+//! let (address, _door) = node.open_door("greeter", ([127, 0, 0, 1], 0).into())?;
+//!
+//! let visitor = std::net::TcpStream::connect(address)?;
+//! let connection = listener.accept()?;
+//! connection.send(b"hello")?;
+//! connection.close()?;
+//! assert_eq!(std::io::read_to_string(visitor)?, "hello");
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
@@ -27,8 +52,8 @@ mod types;
 
 pub use blocking::{Listener, Node, Stream};
 pub use bytes::Bytes;
-pub use driftline_local::{Cause, DATA_BYTES_MAX};
-pub use endpoint::Endpoint;
+pub use driftline_api::local::{Cause, DATA_BYTES_MAX};
+pub use endpoint::{Endpoint, Message};
 pub use error::{Error, Result};
 pub use movable::{Movable, run};
-pub use types::{Direction, Framing, Interest, Message, ProcessId, SetAside, Status};
+pub use types::{Direction, Framing, Interest, ProcessId, SetAside, Status};

@@ -5,8 +5,6 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Endpoint;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
     Read = 0,
@@ -47,18 +45,11 @@ impl fmt::Display for ProcessId {
     }
 }
 
-#[derive(Debug)]
-pub struct Message {
-    pub data: Bytes,
-    /// What the writer sent along with the first byte.
-    pub passed: Vec<Endpoint>,
-}
-
 /// Bytes that were granted to a reader that was then lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SetAside {
     pub data: Bytes,
-    /// That reader may have had them.
+    /// The reader that was lost may have received these bytes.
     pub maybe_delivered: bool,
 }
 

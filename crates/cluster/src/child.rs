@@ -103,11 +103,13 @@ impl Child {
         }
     }
 
-    /// Waits until the process has stopped or ended.
-    pub fn await_stop(&self) {
+    /// Stops the process alone, and waits until it has stopped or ended. If a child that it is just
+    /// starting were stopped too, the thread that waits for that child's `exec` would never stop.
+    pub fn stop(&self) {
         let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
         let pid = Pid::from_child(&self.process);
         if !self.reaped {
+            let _ = rustix::process::kill_process(pid, Signal::STOP);
             let _ =
                 rustix::io::retry_on_intr(|| rustix::process::waitid(WaitId::Pid(pid), options));
         }

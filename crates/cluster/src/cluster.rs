@@ -4,12 +4,12 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use driftline_api::control::Client;
 use driftline_arbiter::{CERTIFICATE_NAME, Embedded, survey};
-use driftline_node::control::Client;
 use driftline_pki::{CredentialPaths, Credentials};
 use rustix::process::{Resource, Rlimit, Signal};
 
@@ -17,6 +17,7 @@ use crate::block::{Block, NODES_MAX};
 use crate::child::{Child, Launcher, cpu_time, family, log_tail};
 use crate::dir::{ClusterDir, Tenancy};
 use crate::error::{ClusterError, Doing};
+use crate::lock;
 use crate::network::{Cut, Impairment, Traffic, Wiring};
 use crate::plan::{ArbiterKind, Layout, Plan};
 use crate::starvation::Starvation;
@@ -173,8 +174,19 @@ impl Cluster {
 
     /// Starts a killed node again, empty. Returns once it is in the cluster.
     pub fn restart(&self, node: usize) -> Result<(), ClusterError> {
+        self.reboot(node)?;
+        self.await_rejoining(node)
+    }
+
+    /// The first half of `restart`. Returns once the node's etcd member votes, if it has one.
+    pub fn reboot(&self, node: usize) -> Result<(), ClusterError> {
         self.boot(node)?;
-        self.await_ready(node, 1)
+        if self.member_nodes().contains(&node) { self.await_member(node) } else { Ok(()) }
+    }
+
+    /// The second half of `restart`.
+    pub fn await_rejoining(&self, node: usize) -> Result<(), ClusterError> {
+        self.await_daemon(node, 1)
     }
 
     /// Starts a new node, or one whose daemon has ended. Returns its name once it is in the cluster.
@@ -218,6 +230,12 @@ impl Cluster {
         survey(&self.layout.arbiter_addresses(), &self.credentials).ok().map(|it| it.verdicts)
     }
 
+    /// Changes whenever the arbiter loses its memory. `None` if it does not answer within two seconds.
+    pub fn generation(&self) -> Option<u64> {
+        let survey = survey(&self.layout.arbiter_addresses(), &self.credentials);
+        survey.ok().map(|it| it.era.generation)
+    }
+
     /// Has every node and the arbiter read their certificates again.
     pub fn reload(&self) -> Result<(), ClusterError> {
         (0..self.size()).for_each(|node| self.machine(node).daemon.iter().for_each(Child::hang_up));
@@ -236,8 +254,8 @@ impl Cluster {
     /// Sends SIGSTOP, and returns once the daemon stands still.
     pub fn pause(&self, node: usize) {
         let machine = self.machine(node);
+        machine.daemon.iter().for_each(Child::stop);
         machine.signal(Signal::STOP);
-        machine.daemon.iter().for_each(Child::await_stop);
     }
 
     pub fn resume(&self, node: usize) {
@@ -357,9 +375,4 @@ pub(crate) fn roster_size(dir: &ClusterDir, node: usize) -> Option<usize> {
 pub fn allow_many_files() {
     let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-}
-
-/// A panic elsewhere must not keep us from ending our processes.
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -5,6 +5,7 @@
 //! supervisor.socket where it is asked for more nodes
 //! pki/              the authority, and each node's certificate and key
 //! sockets/NAME      a node's control socket, and beside it NAME.clients, its socket for programs
+//! state/NAME/       a node's copies of services, unless it was given another place
 //! logs/NAME.log
 //! arbiter/NAME/     an etcd member's data
 //! ```
@@ -25,6 +26,7 @@ use crate::error::{ClusterError, Doing};
 const LOCK: &str = "supervisor.lock";
 const PKI: &str = "pki";
 const SOCKETS: &str = "sockets";
+const STATE: &str = "state";
 const LOGS: &str = "logs";
 const ARBITER: &str = "arbiter";
 
@@ -53,6 +55,10 @@ impl ClusterDir {
 
     pub fn socket(&self, name: &str) -> PathBuf {
         self.0.join(SOCKETS).join(name)
+    }
+
+    pub fn state(&self, name: &str) -> PathBuf {
+        self.0.join(STATE).join(name)
     }
 
     /// Whether `up` made it, so that every node of the cluster has a socket here.
@@ -103,7 +109,9 @@ impl ClusterDir {
     pub fn names(&self) -> Vec<String> {
         let entries = fs::read_dir(self.0.join(SOCKETS)).into_iter().flatten().flatten();
         let mut names: Vec<_> = entries.filter_map(|e| e.file_name().into_string().ok()).collect();
-        names.retain(|name| !name.ends_with(driftline_local::SOCKET_SUFFIX));
+        let others =
+            [driftline_api::local::SOCKET_SUFFIX, driftline_api::control::DOORS_SOCKET_SUFFIX];
+        names.retain(|name| !others.iter().any(|suffix| name.ends_with(suffix)));
         names.sort_by_cached_key(|name| rank(name));
         names
     }
@@ -144,7 +152,7 @@ impl ClusterDir {
     /// Another user's link would turn what we write, remove and open up on a place of their choice.
     /// The kernel refuses to follow one only if `fs.protected_symlinks` is set, and only in `/tmp`.
     fn check_links(&self) -> Result<(), ClusterError> {
-        let parts = [LOCK, PKI, SOCKETS, LOGS, ARBITER].map(|part| self.0.join(part));
+        let parts = [LOCK, PKI, SOCKETS, STATE, LOGS, ARBITER].map(|part| self.0.join(part));
         if parts.iter().any(|path| passes_foreign_link(path, &mut { LINKS_MAX })) {
             return Err(self.bad("another user has put a symbolic link in it, or on the way to it"));
         }
@@ -190,7 +198,7 @@ impl Tenancy {
         }
         let pid = std::process::id().to_string();
         lock.set_len(0).and_then(|()| lock.write_all(pid.as_bytes())).doing("write the lock")?;
-        for part in [PKI, SOCKETS, LOGS, ARBITER] {
+        for part in [PKI, SOCKETS, STATE, LOGS, ARBITER] {
             let _ = fs::remove_dir_all(dir.0.join(part));
             make_private(&dir.0.join(part))?;
         }
@@ -221,7 +229,7 @@ impl Tenancy {
 
 impl Drop for Tenancy {
     fn drop(&mut self) {
-        for part in [PKI, SOCKETS, ARBITER] {
+        for part in [PKI, SOCKETS, STATE, ARBITER] {
             let _ = fs::remove_dir_all(self.dir.0.join(part));
         }
         if let Some(janitor) = &mut self.janitor {

@@ -27,7 +27,7 @@ pub enum ClusterError {
     #[error("{0} is running already")]
     NodeRunning(String),
     #[error("{0}; a node answers once it has reached the arbiter, and its log says if it cannot")]
-    NoAnswer(driftline_node::control::ClientError),
+    NoAnswer(driftline_api::control::ClientError),
     #[error("cannot keep a cluster in {dir}: {why}; choose another --dir")]
     BadDirectory { dir: PathBuf, why: &'static str },
     #[error(

@@ -16,6 +16,8 @@ mod reception;
 mod starvation;
 mod zone;
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 pub use child::{cpu_time, die_with_supervisor, pss_bytes};
 pub use cluster::{Cluster, NodeInfo, allow_many_files};
 pub use dir::ClusterDir;
@@ -26,3 +28,8 @@ pub use reach::{Asked, Member};
 pub use reception::Reception;
 pub use starvation::Starvation;
 pub use zone::{Span, Zone};
+
+/// A panic elsewhere must not keep us from ending our processes.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -8,8 +8,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
-use driftline_node::Identity;
-use driftline_node::control::{Client, ClientError, Request, Response};
+use driftline_api::control::Identity;
+use driftline_api::control::{Client, ClientError, Request, Response};
 use driftline_pki::AdminKey;
 
 use crate::dir::{ClusterDir, rank};
@@ -147,7 +147,7 @@ fn admin_key() -> Result<Option<AdminKey>, driftline_pki::Error> {
     directory.map_or(Ok(None), |directory| AdminKey::load(&directory))
 }
 
-/// Those that have departed come first.
+/// Nodes that have departed come first.
 fn members_known_to(client: &mut Client, timeout: Duration) -> Result<Vec<Member>, ClientError> {
     let mut members = Vec::new();
     for (request, departed) in [(Request::Departed, true), (Request::Roster, false)] {

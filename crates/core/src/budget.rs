@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{Limits, WRITE_BYTES_MAX};
 use crate::shares::Shares;
 
-/// So that an account which is full can still pass an order or a report.
+/// A write this small is taken past a quota, so that an account which is full can still pass an order or a report.
 const SMALL_WRITE_BYTES: u64 = 1 << 10;
 /// Enough for the largest write to be queued.
 const FLOOR_BYTES_MIN: u64 = WRITE_BYTES_MAX as u64 * 3 / 2;
@@ -40,7 +40,7 @@ pub struct Quota {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Held {
     pub bytes: u64,
-    /// Those of the bytes that are in inboxes and mirrors, and so are freed by reading alone.
+    /// The part of the bytes that is in inboxes and mirrors, and so is freed by reading alone.
     pub queued_bytes: u64,
     pub references: u64,
 }

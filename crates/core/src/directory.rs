@@ -1,14 +1,14 @@
 //! The directory: hints for a reference that cannot be asked after, and whose own question goes to
 //! a node that is suspected.
 //!
-//! That happens when a reference and its inbox both leave a node as it dies, and to one that joins
-//! by name. A holder knows when either may be so, and publishes only then. An undisturbed move costs
-//! the directory nothing, and entries are so short-lived that nothing is ever withdrawn.
+//! That happens when a reference and its inbox both leave a node as it dies. A holder knows when
+//! that may be so, and publishes only then. An undisturbed move costs the directory nothing, and
+//! entries are so short-lived that nothing is ever withdrawn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use crate::context::{Context, Reach};
+use crate::context::Context;
 use crate::id::{Id, InboxId, NodeId};
 use crate::marks::Mark;
 use crate::roster::{Roster, Zone, affinity};
@@ -19,15 +19,14 @@ use crate::wire::Message;
 
 const ENTRIES_MAX: usize = 1 << 20;
 /// Each entry is on this many shards, in different zones if there are that many.
-const COPIES: usize = 3;
-const COPIES_WIDE: usize = 8;
+const COPIES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Directory {
     shards: Vec<(NodeId, Option<Zone>)>,
     /// This node's part, if it is a shard.
     entries: BTreeMap<InboxId, (Address, Time)>,
-    to_publish: BTreeMap<InboxId, (Address, Reach)>,
+    to_publish: BTreeMap<InboxId, Address>,
     to_look_up: BTreeSet<InboxId>,
 }
 
@@ -37,14 +36,13 @@ impl Directory {
     }
 
     pub fn choose_shards(&mut self, roster: &Roster) {
-        let count = roster.nodes().len().isqrt().max(COPIES_WIDE);
+        let count = roster.nodes().len().isqrt().max(COPIES);
         let shards = roster.top(Id { birth: NodeId(0), serial: 0 }, count);
         self.shards = shards.into_iter().map(|node| (node, roster.zone(node))).collect();
     }
 
-    pub fn publish(&mut self, inbox: InboxId, address: Address, reach: Reach) {
-        let earlier = self.to_publish.get(&inbox).map_or(reach, |&(_, earlier)| earlier);
-        self.to_publish.insert(inbox, (address, reach.max(earlier)));
+    pub fn publish(&mut self, inbox: InboxId, address: Address) {
+        self.to_publish.insert(inbox, address);
     }
 
     pub fn look_up(&mut self, inbox: InboxId) {
@@ -57,8 +55,8 @@ impl Directory {
             return;
         }
         let mut entries = BTreeMap::<_, Vec<_>>::new();
-        for (inbox, (address, reach)) in take(&mut self.to_publish) {
-            for shard in self.shards_of(inbox, reach) {
+        for (inbox, address) in take(&mut self.to_publish) {
+            for shard in self.shards_of(inbox) {
                 entries.entry(shard).or_default().push((inbox, address));
             }
         }
@@ -66,11 +64,11 @@ impl Directory {
         let mut lookups = BTreeMap::<_, Vec<_>>::new();
         for inbox in take(&mut self.to_look_up) {
             cx.mark(Mark::DirectoryLookup);
-            let mut asked = self.shards_of(inbox, Reach::Wide);
+            let mut asked = self.shards_of(inbox);
             // The inbox may have come to this very node, and no shard be within reach to say so.
             asked.insert(cx.id);
             // The holder may choose its shards from a roster that this node has lost.
-            asked.extend(cx.buddies.former());
+            asked.extend(cx.candidates.former());
             asked.into_iter().for_each(|node| lookups.entry(node).or_default().push(inbox));
         }
         lookups.into_iter().for_each(|(node, batch)| cx.send(node, Message::Lookup(batch)));
@@ -115,9 +113,9 @@ impl Directory {
         self.entries.retain(|_, (_, published)| now.since(*published) < DIRECTORY_LIFE);
     }
 
-    fn shards_of(&self, inbox: InboxId, reach: Reach) -> BTreeSet<NodeId> {
+    fn shards_of(&self, inbox: InboxId) -> BTreeSet<NodeId> {
         let mut chosen: Vec<(NodeId, Option<Zone>)> = Vec::new();
-        for _ in 0..if reach == Reach::Wide { COPIES_WIDE } else { COPIES } {
+        for _ in 0..COPIES {
             let left = self.shards.iter().filter(|shard| !chosen.contains(shard));
             let best = left.max_by_key(|(node, zone)| {
                 (chosen.iter().all(|(_, taken)| taken != zone), affinity(inbox.0, *node))

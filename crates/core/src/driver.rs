@@ -16,8 +16,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use driftline_mesh::PeerEvent;
+
 use crate::arbiter::{Answer, Era, Query, QueryId};
 use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
+use crate::drain::Relaying;
 use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId};
 use crate::roster::{Duty, Roster};
 use crate::wire::Frame;
@@ -46,6 +49,8 @@ pub enum Input {
     /// The operator's wish. While the node drains, its driver is to move its processes away and
     /// start no more.
     Duty(Duty),
+    /// Due before each tick of a draining node.
+    Relaying(Relaying),
     /// Every `Effect::Query` gets exactly one.
     Answer {
         query: QueryId,
@@ -64,36 +69,24 @@ pub enum Input {
     /// The process died. Its references are lost, not closed, and it gets no more completions.
     Kill(ProcessId),
 
-    /// Answered by exactly one `Effect::MoveEnded` with the same `tag`.
+    /// Answered by exactly one `Effect::MoveEnded` with the same `tag`. A `notice` that is not empty
+    /// goes to the target's driver, in `Effect::Expect`.
     Move {
         process: ProcessId,
         target: NodeId,
         tag: u64,
+        notice: Bytes,
     },
     /// Answers `Effect::Freeze` with the process's state, or the reason that there is none.
     Frozen {
         id: MoveId,
         state: Result<Bytes, String>,
     },
-    /// Answers `Effect::Restore`.
+    /// Answers `Effect::Restore`, or `Effect::Expect`, whose failure does not end the move.
     Restored {
         id: MoveId,
         result: Result<(), String>,
     },
-}
-
-/// The mesh's findings about a watched node. They come in order with that node's frames.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PeerEvent {
-    /// The node is overdue. This is advice: it may start questions, and never a loss.
-    Suspected,
-    /// The node that was suspected has answered.
-    Cleared,
-    /// Frames may have been lost in either direction. The node is told the same.
-    Reset,
-    /// The session is over, and with it the watch. If the node lives, it is told the same before
-    /// any frame of a later session.
-    Lost,
 }
 
 #[derive(Clone, Debug)]
@@ -137,6 +130,12 @@ pub enum Effect {
         id: MoveId,
         process: ProcessId,
     },
+    /// On the target: do what can be done while the process still runs. It is frozen only afterwards.
+    Expect {
+        id: MoveId,
+        process: ProcessId,
+        notice: Bytes,
+    },
     /// On the target: get ready to run the process, but do not let it act.
     Restore {
         id: MoveId,
@@ -148,7 +147,7 @@ pub enum Effect {
         id: MoveId,
         process: ProcessId,
     },
-    /// On the target: destroy the restored process, even if it is still being restored.
+    /// On the target: destroy the expected or restored process, even if it is not ready yet.
     Discard {
         id: MoveId,
         process: ProcessId,

@@ -77,11 +77,11 @@ impl Id {
 }
 
 /// Makes this node's identifiers.
-pub(crate) struct Mint {
+pub(crate) struct IdGenerator {
     next: Id,
 }
 
-impl Mint {
+impl IdGenerator {
     pub fn new(birth: NodeId) -> Self {
         Self { next: Id { birth, serial: 1 } }
     }

@@ -21,6 +21,10 @@ pub struct Limits {
     pub window_bytes: u64,
     /// An inbox takes no more while it holds this much.
     pub inbox_bytes: u64,
+    /// An inbox with several readers, and so many references in all, stays where it is when its
+    /// readers leave, since they would all have to attach again. Only its standby follows them.
+    /// And a process that takes so many inboxes along does not call all their writers at once.
+    pub crowd: usize,
 }
 
 impl Default for Limits {
@@ -30,13 +34,14 @@ impl Default for Limits {
             references_max: 100_000,
             window_bytes: 256 << 10,
             inbox_bytes: 1 << 20,
+            crowd: 32,
         }
     }
 }
 
 /// Charged for each write on top of its bytes, so that tiny writes are bounded too.
 pub(crate) const WRITE_OVERHEAD_BYTES: u64 = 64;
-/// And for each endpoint that it passes.
+/// What a write is charged for each endpoint that it passes.
 pub(crate) const PARCEL_BYTES: u64 = 512;
 pub(crate) const OUTBOX_BYTES_MAX: u64 = 4 * WRITE_BYTES_MAX as u64;
 pub(crate) const CALLS_MAX: usize = 1 << 16;
@@ -45,4 +50,4 @@ pub(crate) const PARCELS_MAX: usize = 253;
 pub(crate) const NESTING_MAX: u8 = 32;
 pub(crate) const NAME_BYTES_MAX: usize = 255;
 pub(crate) const SET_ASIDE_MAX: usize = 256;
-pub(crate) const DESKS: usize = 32;
+pub(crate) const MATCHMAKERS: usize = 32;

@@ -26,21 +26,30 @@ struct Keeping {
     users: u32,
     /// The nodes that users have left for. This node keeps the name until those do, or are lost.
     successors: Vec<NodeId>,
-    /// Whether the arbiter counts this node as a keeper, if that is known.
-    counted: Option<bool>,
-    /// What the query in flight would make of `counted`.
-    asking: Option<bool>,
+    standing: Standing,
     /// A query that went unanswered may yet take effect, and undo a later one. So the later one is
     /// made again at every sweep until then.
     recheck: Option<Time>,
     /// When last kept, the name stood for something else.
     taken: bool,
-    /// Processes to stir at the next answer.
+    /// Processes to notify at the next answer.
     watchers: Vec<ProcessId>,
     /// Nodes that linger until this one is counted.
     predecessors: Vec<NodeId>,
     /// The history has been told that this node is a keeper.
     recorded: bool,
+}
+
+/// Whether the arbiter counts this node as a keeper.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Standing {
+    #[default]
+    Out,
+    In,
+    Unknown,
+    /// A `Keep` is in flight, or a `Release`. Only its answer ends either.
+    Entering,
+    Leaving,
 }
 
 impl Names {
@@ -86,7 +95,7 @@ impl Names {
     pub fn proposed(&mut self, now: Time, name: Name, answer: &Answer) {
         match answer {
             Answer::Bound { binding, .. } if *binding == name.binding => {
-                self.entry(name).counted = Some(true);
+                self.entry(name).note(Standing::In)
             }
             Answer::Unavailable => self.entry(name).doubt(now),
             _ => {}
@@ -95,14 +104,14 @@ impl Names {
 
     /// For a name that this node may have released after it was last counted.
     pub fn keep_anew(&mut self, name: Name) {
-        self.entry(name).counted = Some(false);
+        self.entry(name).note(Standing::Out);
     }
 
     /// Whether the name still stands for its binding, as far as the arbiter can be had to say. If
-    /// that is yet to be heard, `process` is stirred when it has been.
+    /// that is yet to be heard, `process` is notified when it has been.
     pub fn is_held(&mut self, name: Name, process: ProcessId) -> Option<bool> {
         let keeping = self.entry(name);
-        if keeping.asking.is_none() && keeping.counted != Some(false) {
+        if matches!(keeping.standing, Standing::In | Standing::Unknown) {
             return Some(!keeping.taken);
         }
         if !keeping.watchers.contains(&process) {
@@ -126,18 +135,18 @@ impl Names {
     pub fn on_answer(&mut self, cx: &mut Context, name: Name, answer: &Answer) {
         let stands = matches!(answer, Answer::Bound { binding, .. } if *binding == name.binding);
         let Some(keeping) = self.names.get_mut(&name) else { return };
-        cx.events.extend(keeping.watchers.drain(..).map(Event::Stirred));
-        match (keeping.asking.take(), answer) {
-            // The next sweep asks again; at once, it could spin.
-            (None, _) | (_, Answer::Unavailable) => return keeping.doubt(cx.now),
-            (Some(keep), _) => {
-                keeping.counted = Some(keep);
-                // Another took the name while this node was out of the roster; it may yet let go.
-                keeping.taken = keep && !stands;
-                if keeping.taken {
-                    keeping.recheck = Some(cx.now + NAME_DOUBT);
-                }
-            }
+        cx.events.extend(keeping.watchers.drain(..).map(Event::Notified));
+        let entered = replace(&mut keeping.standing, Standing::Out) == Standing::Entering;
+        if let Answer::Unavailable = answer {
+            return keeping.doubt(cx.now); // The next sweep asks again; at once, it could spin.
+        }
+        if entered {
+            keeping.standing = Standing::In;
+        }
+        // Another took the name while this node was out of the roster; it may yet let go.
+        keeping.taken = entered && !stands;
+        if keeping.taken {
+            keeping.recheck = Some(cx.now + NAME_DOUBT);
         }
         self.changed.push(name);
     }
@@ -150,14 +159,10 @@ impl Names {
     }
 
     pub fn sweep(&mut self, now: Time) {
-        for (name, keeping) in &mut self.names {
-            if keeping.recheck.is_some() {
-                keeping.counted = None;
-                keeping.recheck.take_if(|time| *time <= now);
-            }
-            if keeping.counted.is_none() {
-                self.changed.push(name.clone());
-            }
+        for (name, keeping) in self.names.iter_mut().filter(|(_, it)| it.recheck.is_some()) {
+            keeping.note(Standing::Unknown);
+            keeping.recheck.take_if(|time| *time <= now);
+            self.changed.push(name.clone());
         }
     }
 
@@ -168,9 +173,7 @@ impl Names {
     /// Brings the arbiter into line with what has changed.
     pub fn flush(&mut self, cx: &mut Context) {
         for name in take(&mut self.changed) {
-            let Some(keeping) =
-                self.names.get_mut(&name).filter(|keeping| keeping.asking.is_none())
-            else {
+            let Some(keeping) = self.names.get_mut(&name).filter(|it| !it.is_asking()) else {
                 continue;
             };
             let role = || Role::Keeper(name.text.clone());
@@ -178,11 +181,11 @@ impl Names {
                 cx.effects.push(Effect::Placement(Placement::Took(role())));
             }
             let wanted = keeping.users > 0 || !keeping.successors.is_empty();
-            if keeping.counted != Some(wanted) {
-                keeping.asking = Some(wanted);
+            if keeping.standing != if wanted { Standing::In } else { Standing::Out } {
+                keeping.standing = if wanted { Standing::Entering } else { Standing::Leaving };
                 let Name { text, binding } = name.clone();
                 let query = match wanted {
-                    true => Query::Keep { name: text, binding },
+                    true => Query::Keep { name: text, binding, lost: Vec::new() },
                     false => Query::Release { name: text, binding },
                 };
                 cx.ask(Asker::Name(name), query);
@@ -200,13 +203,23 @@ impl Names {
 
     fn entry(&mut self, name: Name) -> &mut Keeping {
         self.changed.push(name.clone());
-        self.names.entry(name).or_insert(Keeping { counted: Some(false), ..Keeping::default() })
+        self.names.entry(name).or_default()
     }
 }
 
 impl Keeping {
+    fn is_asking(&self) -> bool {
+        matches!(self.standing, Standing::Entering | Standing::Leaving)
+    }
+
+    fn note(&mut self, standing: Standing) {
+        if !self.is_asking() {
+            self.standing = standing;
+        }
+    }
+
     fn doubt(&mut self, now: Time) {
-        self.counted = None;
+        self.note(Standing::Unknown);
         self.recheck = Some(now + NAME_DOUBT);
     }
 }

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::arbiter::{Binding, KEEPERS_NAMED, QueryId};
 use crate::budget::{Account, Held};
 use crate::call::{Call, CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
-use crate::id::{ListenerId, ReferenceId};
+use crate::id::{ListenerId, NodeId, ReferenceId};
 use crate::stream::Listener;
 use crate::time::Time;
 use crate::vec_map::VecMap;
@@ -95,6 +96,12 @@ pub(crate) struct Pending {
     pub expiry: Option<Box<CallError>>,
 }
 
+impl Pending {
+    pub fn opening(&mut self) -> Option<&mut Opening> {
+        if let Task::Opening(opening) = &mut self.task { Some(opening) } else { None }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Task {
     /// A read or a write.
@@ -117,24 +124,57 @@ pub(crate) struct Opening {
     pub request: Request,
     pub stage: Stage,
     pub started: Time,
-    /// When it last asked a node for a seat.
-    #[serde(skip)]
-    pub asked: Option<Time>,
     /// The arbiter has failed to answer it, so the names there may be out of date.
     pub unanswered: bool,
     /// What a connection last found its name to stand for. Its next node may not be able to ask.
     pub known: Option<Listener>,
-    /// What it proposed in the tries that went unanswered, and from where. Each may have taken effect.
-    pub strays: Vec<(crate::arbiter::Binding, crate::id::NodeId)>,
+    /// What it proposed in the tries that went unanswered. Each may have taken effect.
+    pub strays: Vec<Binding>,
+    /// The keepers that the arbiter last named, and whose turn it is to be asked.
+    pub keepers: Vec<NodeId>,
+    pub turn: u8,
+    /// Nodes that were lost while it waited, on this node or on an earlier one.
+    pub lost: Vec<NodeId>,
+    /// How many of those its latest query told the arbiter of.
+    pub reported: usize,
+}
+
+impl Opening {
+    pub fn new(now: Time, request: Request) -> Self {
+        let (unanswered, known, strays, keepers, turn, lost, reported) = Default::default();
+        let stage = Stage::Due(now);
+        Self {
+            request,
+            stage,
+            started: now,
+            unanswered,
+            known,
+            strays,
+            keepers,
+            turn,
+            lost,
+            reported,
+        }
+    }
+
+    pub fn on_lost(&mut self, node: NodeId) {
+        // A keeper may send it on to a holder that the arbiter did not name.
+        let matters = self.keepers.contains(&node) || self.lost.len() < KEEPERS_NAMED;
+        if matters && !self.lost.contains(&node) {
+            self.lost.push(node);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stage {
     /// It starts, or starts again, at this time.
     Due(Time),
-    Asking(crate::arbiter::QueryId),
-    /// Waits for a seat at a named inbox, or to be counted among the keepers of a listener's name.
+    Asking(QueryId),
+    /// Waits for a seat at a named inbox.
     Joining(Descriptor),
+    /// Waits until the arbiter counts this node among a listener's keepers, and a matchmaker knows of it.
+    Sharing(Descriptor),
     /// Waits in a listener's backlog.
     Connecting(ListenerId),
 }
@@ -174,7 +214,7 @@ impl Process {
         self.parked.iter_mut().for_each(|parked| parked.made = parked.made.rebased(from, to));
         for pending in self.calls.values_mut() {
             pending.deadline.iter_mut().for_each(|(time, _)| *time = time.rebased(from, to));
-            if let Task::Opening(opening) = &mut pending.task {
+            if let Some(opening) = pending.opening() {
                 (opening.stage, opening.started) =
                     (Stage::Due(to), opening.started.rebased(from, to));
             }

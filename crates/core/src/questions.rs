@@ -13,7 +13,7 @@ use crate::moving::Moves;
 use crate::stream::{Address, Party};
 use crate::wire::{Message, ToInbox};
 
-/// Those that are held. They are put again on every tick, since no write waits for one.
+/// The questions that cannot be answered yet. They are put again on every tick, since no write waits for one.
 #[derive(Default)]
 pub(crate) struct Questions(Vec<Question>);
 
@@ -22,8 +22,6 @@ pub(crate) struct Question {
     pub party: Party,
     /// The asker's.
     pub address: Address,
-    /// A serial number from when it came.
-    pub serial: u64,
 }
 
 impl Questions {
@@ -38,19 +36,20 @@ impl Questions {
         moves: &Moves,
         question: Question,
     ) {
-        let Question { inbox, party, address, serial } = question;
+        let Question { inbox, party, address } = question;
         if endpoints.references.on_question(cx, inbox, party, address) {
             return;
         }
         if moves.may_bring(party.reference)
             || endpoints.inboxes.may_carry(party.reference, party.epoch.keeper)
-            || endpoints.listeners.may_open(party.reference, serial)
+            || endpoints.listeners.may_open(party.reference)
         {
             cx.mark(Mark::QuestionHeld);
             cx.tick_soon();
             return self.0.push(question);
         }
-        cx.send(address.node, Message::ToInbox { inbox, from: party, body: ToInbox::Gone });
+        let body = endpoints.inboxes.true_keeper(party).map_or(ToInbox::Gone, ToInbox::Left);
+        cx.send(address.node, Message::ToInbox { inbox, from: party, body });
     }
 
     pub fn tick(&mut self, cx: &mut Context, endpoints: &mut Endpoints, moves: &Moves) {

@@ -20,7 +20,7 @@ pub enum Duty {
     Open,
     /// No process may move to it.
     Cordoned,
-    /// It is handing everything over, and is a mirror, a desk or a shard only if no other can be.
+    /// It is handing everything over, and is a mirror, a matchmaker or a shard only if no other can be.
     Draining,
     /// It has nothing and takes nothing, so it can be switched off.
     Drained,

@@ -92,7 +92,7 @@ pub enum Place {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub buffered_bytes: u64,
-    /// Those with a quota that hold anything here.
+    /// The accounts with a quota that hold anything here.
     pub accounts: u64,
     pub processes: u64,
     pub references: u64,

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::driver::{Epoch, NodeId};
+use crate::id::{Epoch, NodeId};
 use crate::limits::DATAGRAM_BYTES_MAX;
 use crate::time::Time;
 
@@ -19,7 +19,7 @@ pub struct Datagram(pub(crate) Body);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a malformed datagram: {0}")]
-pub struct Malformed(&'static str);
+pub struct Malformed(pub(crate) &'static str);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
@@ -33,8 +33,9 @@ pub(crate) enum Body {
     Probe { path: Path, stamp: Time, epoch: Epoch },
     /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop.
     Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool },
-    /// A witness's answer to a first heartbeat, beside the evidence: the ages of nodes that have just
-    /// died and left the roster. A node that has just started may yet inherit their peers.
+    /// Goes with the answer to a first heartbeat, and answers a newcomer's evidence or probe: the ages of nodes that have
+    /// just died. A node that has just started may yet inherit their peers.
+    /// It also answers a heartbeat that names an old roster, about the nodes that have left that.
     Obituaries { echo: Time, ages: Vec<(NodeId, u8)> },
 }
 
@@ -99,6 +100,11 @@ impl Datagram {
             Body::Probe { path, .. } | Body::Answer { path, .. } => path.validate()?,
         }
         Ok(Self(body))
+    }
+
+    /// Whether it is the regular traffic of witnesses, and not a probe or its answer.
+    pub fn is_evidence(&self) -> bool {
+        !matches!(self.0, Body::Probe { .. } | Body::Answer { .. })
     }
 
     /// For traces and counters.

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use crate::datagram::{Body, Datagram};
-use crate::driver::{NodeId, Order};
+use crate::driver::Order;
+use crate::id::NodeId;
 
 #[derive(Default)]
 pub(crate) struct Output {
@@ -30,7 +31,9 @@ impl Output {
                 true
             }
             Order::Refuse { .. } => true,
-            Order::Dial { peer, .. }
+            Order::Begin { peer, .. }
+            | Order::StopDialling { peer }
+            | Order::Dial { peer, .. }
             | Order::Close { peer, .. }
             | Order::Report { peer, .. }
             | Order::Test { peer, .. }

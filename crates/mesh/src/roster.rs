@@ -5,7 +5,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::Table;
-use crate::driver::NodeId;
+use crate::id::NodeId;
 use crate::limits::{WITNESS_ROWS_MAX, WITNESSES_PER_NODE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,8 +19,8 @@ pub struct Member {
 
 /// One version of the roster.
 ///
-/// Those who can serve are laid out in rows of about √N columns. The witness of a column is its
-/// first node in reach. Neighbours in a row are in different zones, if there are several.
+/// The nodes that can serve as witnesses are laid out in rows of about √N columns. The witness of a column is
+/// its first node in reach. Neighbours in a row are in different zones, if there are several.
 pub struct Roster {
     listing: Listing,
     places: Table<u32>,
@@ -77,6 +77,11 @@ impl Roster {
 
     pub(crate) fn place(&self, node: NodeId) -> Option<usize> {
         self.places.get(&node).map(|&place| place as usize)
+    }
+
+    /// Whether the node is draining, and others can serve in its place.
+    pub(crate) fn is_draining(&self, node: NodeId) -> bool {
+        self.draining.contains(&node)
     }
 
     pub(crate) fn columns(&self) -> usize {

@@ -8,13 +8,19 @@ use serde::{Deserialize, Serialize};
 /// Microseconds on one node's monotonic clock, which must go on while the node is paused. Two nodes'
 /// clocks may have any offset.
 ///
-/// Arithmetic saturates, because peers echo times.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Arithmetic saturates, because peers echo times, and a process brings its timeouts from its last node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time(pub i64);
 
 impl Time {
-    pub(crate) const LONG_AGO: Self = Self(i64::MIN / 2);
+    pub const ZERO: Self = Self(0);
+    pub const LONG_AGO: Self = Self(i64::MIN / 2);
     pub(crate) const NEVER: Self = Self(i64::MAX);
+
+    /// This instant on a clock that shows `to` when this one shows `from`.
+    pub fn rebased(self, from: Self, to: Self) -> Self {
+        Self(self.0.saturating_sub(from.0).saturating_add(to.0))
+    }
 
     /// How long after `earlier` this is; zero if it is not after.
     pub fn since(self, earlier: Self) -> Duration {

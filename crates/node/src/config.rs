@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use driftline_core::{Duty, NodeId, WRITE_BYTES_MAX};
+use driftline_core::WRITE_BYTES_MAX;
 use driftline_pki::{ADMINISTRATOR, Credentials};
-use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::users::Users;
@@ -22,6 +21,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where to make the control socket. The socket for clients is made beside it.
     pub control: PathBuf,
+    /// Where it keeps its copies of services. It is made when the first comes.
+    pub state_dir: PathBuf,
     /// The embedded arbiter, or every member.
     pub arbiter: Vec<SocketAddr>,
     pub credentials: Credentials,
@@ -32,6 +33,15 @@ pub struct Config {
     pub drain_timeout: Duration,
     /// How long it may stay awake for a busy program's next call.
     pub spin: Duration,
+    pub transport: Transport,
+}
+
+/// What carries the links to other nodes. All the nodes of a cluster should have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// Sealed datagrams, and TCP for a link that carries bulk or whose datagrams do not pass.
+    Datagrams,
+    Tcp,
 }
 
 impl Config {
@@ -61,8 +71,10 @@ impl Config {
             ("zone", self.zone != new.zone),
             ("listen", self.listen != new.listen),
             ("dir", self.control != new.control),
+            ("state-dir", self.state_dir != new.state_dir),
             ("arbiter", self.arbiter != new.arbiter),
             ("drain-timeout", self.drain_timeout != new.drain_timeout),
+            ("transport", self.transport != new.transport),
             ("budget", self.budget_bytes != new.budget_bytes),
         ];
         settings.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect()
@@ -101,14 +113,4 @@ impl Bounds {
     pub fn door_connections(&self) -> usize {
         self.door_bytes / PROCESS_BYTES
     }
-}
-
-/// One run of a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Identity {
-    pub id: NodeId,
-    pub name: String,
-    pub zone: String,
-    pub address: SocketAddr,
-    pub duty: Duty,
 }

@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
 use driftline_core::{Duty, NodeId, Roster, Zone};
+use driftline_mesh::{self as mesh};
 use driftline_pki::{Certificate, Revoked};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Identity;
-use crate::liveness::to_mesh;
 
 /// Longer than the core remembers anything about a silent node.
 const UNLISTED_FOR_MAX: Duration = Duration::from_secs(15 * 60);
@@ -48,7 +48,7 @@ struct Listing {
 }
 
 impl Names {
-    /// Those to which a process can move.
+    /// The nodes to which a process can move.
     pub fn open(&self) -> Vec<NodeId> {
         let Listing { nodes, duties } = &*self.0.borrow();
         nodes.iter().map(|it| it.1).filter(|node| !duties.contains_key(node)).collect()
@@ -170,7 +170,7 @@ impl Peers {
         self.listed.values().map(|entry| Identity::from(&**entry))
     }
 
-    /// Those that have lately left the roster, and whose names nobody has taken since.
+    /// The nodes that have lately left the roster, and whose names nobody has taken since.
     pub fn departed(&self) -> impl Iterator<Item = &Entry> {
         let names: FxHashSet<_> = self.listed.values().map(|entry| &entry.name).collect();
         let recent =
@@ -208,7 +208,7 @@ pub fn witnesses<'a>(members: impl Iterator<Item = &'a Identity>) -> Vec<NodeId>
         zone: zone_named(&member.zone).0,
         draining: member.duty.is_leaving(),
     }));
-    roster.witnesses().iter().copied().map(crate::liveness::from_mesh).collect()
+    roster.witnesses().iter().copied().map(from_mesh).collect()
 }
 
 fn zone(entry: &Entry) -> Zone {
@@ -219,11 +219,12 @@ fn zone_named(name: &str) -> Zone {
     Zone(xxh3_64(name.as_bytes()) as u32)
 }
 
-impl From<&Entry> for Identity {
-    fn from(entry: &Entry) -> Self {
-        let (name, zone) = (entry.name.clone(), entry.zone.clone());
-        Self { id: entry.id, name, zone, address: entry.address, duty: entry.duty }
-    }
+pub(crate) fn to_mesh(node: NodeId) -> mesh::NodeId {
+    mesh::NodeId(node.0)
+}
+
+pub(crate) fn from_mesh(node: mesh::NodeId) -> NodeId {
+    NodeId(node.0)
 }
 
 #[cfg(test)]
@@ -243,6 +244,7 @@ mod tests {
             sign_key: [0; 32],
             certificate: authority.issue(name, &[]).unwrap().certificate().unwrap(),
             duty: Duty::Open,
+            protocol: 0,
         };
         let stolen = entry(&authority, 1, "stolen");
         peers.update(vec![stolen.clone(), entry(&authority, 2, "honest")], &[]);

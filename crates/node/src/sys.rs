@@ -1,4 +1,6 @@
-//! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
+//! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here, or in `heap.rs`.
+
+pub(crate) mod udp;
 
 use std::io;
 use std::mem::zeroed;
@@ -8,25 +10,6 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 use socket2::SockAddr;
-
-/// By default glibc gives every large buffer back to the kernel, and faults the next one in again.
-pub(crate) fn keep_freed_memory(bytes: i32) {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: these calls take and return only numbers.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, bytes / 2);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, bytes);
-    }
-}
-
-/// Gives the kernel back what `keep_freed_memory` has kept, and the holes that a burst has left.
-pub(crate) fn return_freed_memory() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: this call takes and returns only numbers.
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
 
 /// Asks to run sooner on waking, and for less long at a time. It gains no share of the CPU, needs no
 /// privilege, and is not inherited. Linux before 6.12 ignores it.
@@ -46,10 +29,16 @@ pub(crate) fn prefer_short_slices(slice: Duration) -> io::Result<()> {
     Ok(())
 }
 
-/// So that descriptors which the node inherited do not reach another user's program.
+/// Keeps descriptors which the node inherited from reaching another user's program.
 pub(crate) fn close_inherited_on_exec() {
     // SAFETY: the call takes only numbers, and closes nothing now.
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+}
+
+/// Descriptor 3. Only for when systemd has said that it passed one, and only once.
+pub(crate) fn first_inherited() -> std::os::fd::OwnedFd {
+    // SAFETY: it has been open since the process started, so nothing else has been given its number.
+    unsafe { std::os::fd::FromRawFd::from_raw_fd(3) }
 }
 
 /// Whoever drops a passed socket waits out its `SO_LINGER`, which the sender chose. A listener's
@@ -71,6 +60,12 @@ pub(crate) fn limit_backoff(socket: &impl AsRawFd, most: Duration) -> io::Result
     set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, most.as_millis() as libc::c_int)
 }
 
+/// Bounds the rate at which TCP sends, repeats included.
+pub(crate) fn limit_pace(socket: &impl AsRawFd, bytes_per_second: Option<u32>) -> io::Result<()> {
+    let rate = bytes_per_second.unwrap_or(u32::MAX).cast_signed();
+    set_option(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate)
+}
+
 /// Lets the kernel size a socket's buffers for its path again, after a size was set. Before Linux 5.14
 /// they stay as they are.
 pub(crate) fn let_buffers_grow(socket: &impl AsRawFd) {
@@ -84,12 +79,27 @@ pub(crate) fn fork() -> io::Result<Option<Pid>> {
     check(unsafe { libc::fork() }).map(|pid| Pid::from_raw(pid as i32))
 }
 
-/// As `fork`, with the child in this cgroup from its birth.
-pub(crate) fn fork_into_cgroup(cgroup: &impl AsRawFd) -> io::Result<Option<Pid>> {
+/// Whose child a new process is.
+#[derive(Clone, Copy)]
+pub(crate) enum Parentage {
+    Child,
+    /// The new process is a child of the caller's parent.
+    Sibling,
+}
+
+/// As `fork`, with the new process in this cgroup from its birth.
+pub(crate) fn fork_into_cgroup(
+    cgroup: &impl AsRawFd,
+    parentage: Parentage,
+) -> io::Result<Option<Pid>> {
     const CLONE_INTO_CGROUP: u64 = 1 << 33;
+    let (flags, signal) = match parentage {
+        Parentage::Child => (CLONE_INTO_CGROUP, libc::SIGCHLD as u64),
+        // A sibling tells of its end as the caller would.
+        Parentage::Sibling => (CLONE_INTO_CGROUP | libc::CLONE_PARENT as u64, 0),
+    };
     // The fields of `struct clone_args`.
-    let (signal, cgroup) = (libc::SIGCHLD as u64, cgroup.as_raw_fd() as u64);
-    let arguments = [CLONE_INTO_CGROUP, 0, 0, 0, signal, 0, 0, 0, 0, 0, cgroup];
+    let arguments = [flags, 0, 0, 0, signal, 0, 0, 0, 0, 0, cgroup.as_raw_fd() as u64];
     // SAFETY: without a stack this is `fork`, and the kernel only reads the arguments.
     let pid =
         unsafe { libc::syscall(libc::SYS_clone3, arguments.as_ptr(), size_of_val(&arguments)) };
@@ -199,4 +209,10 @@ fn header(vector: &mut libc::iovec) -> libc::mmsghdr {
 
 fn check(result: libc::c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+/// Sets the user and group as whom this thread opens and makes files, and returns those before.
+pub(crate) fn swap_file_ids((uid, gid): (u32, u32)) -> (u32, u32) {
+    // SAFETY: each call takes a number.
+    unsafe { (libc::setfsuid(uid).cast_unsigned(), libc::setfsgid(gid).cast_unsigned()) }
 }

@@ -1,5 +1,6 @@
 //! Non-blocking TCP, as links and doors both use it.
 
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -52,4 +53,11 @@ pub(crate) fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> 
         Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
         other => other.map(Some),
     }
+}
+
+/// The node may be root, so it must itself keep a user from the ports that the kernel would.
+pub(crate) fn is_privileged(port: u16) -> bool {
+    let setting = fs::read_to_string("/proc/sys/net/ipv4/ip_unprivileged_port_start");
+    let first_free = setting.ok().and_then(|it| it.trim().parse::<u32>().ok()).unwrap_or(1024);
+    (1..first_free).contains(&port.into())
 }

@@ -12,10 +12,10 @@ use rcgen::{
 };
 use time::OffsetDateTime;
 
+use crate::credentials::CERTIFICATE_FILE;
 use crate::register::{Register, Which};
 use crate::{Credentials, Error, PUBLIC, SECRET, read, server_name, write};
 
-pub(crate) const CERTIFICATE_FILE: &str = "ca.pem";
 const KEY_FILE: &str = "ca.key";
 const REGISTER_FILE: &str = "ca.register";
 const LIST_START: &str = "-----BEGIN X509 CRL-----";

@@ -29,12 +29,12 @@ pub(crate) struct StandIn {
 
 impl StandIn {
     pub fn launch(arguments: Bytes) -> Result<Box<dyn Program>, String> {
-        let streams = postcard::from_bytes(&arguments).map_err(|it| it.to_string())?;
+        let streams = driftline_codec::decode(&arguments).map_err(|it| it.to_string())?;
         Ok(Box::new(Self { streams, passed: 0, client: None, is_calling: false }))
     }
 
     pub fn restore(state: Bytes) -> Result<Box<dyn Program>, String> {
-        Ok(Box::new(postcard::from_bytes::<Self>(&state).map_err(|it| it.to_string())?))
+        Ok(Box::new(driftline_codec::decode::<Self>(&state).map_err(|it| it.to_string())?))
     }
 
     fn next_batch(&self) -> impl Iterator<Item = Descriptor> + use<> {
@@ -88,6 +88,6 @@ impl Program for StandIn {
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
-        postcard::to_io(self, into).map(drop).map_err(|error| error.to_string())
+        driftline_codec::append(self, into).map(drop).map_err(|error| error.to_string())
     }
 }

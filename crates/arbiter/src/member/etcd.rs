@@ -9,14 +9,19 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{
+    Signal, getpid, getppid, set_parent_process_death_signal, setpriority_process,
+};
 
 use crate::Error;
+use crate::background::NICENESS;
 use crate::channel::REQUEST_BYTES_MAX;
 use crate::service::BATCH_MAX;
 use crate::wire::member::Incarnation;
 
 const CLIENT_SOCKET: &str = "client:0";
+/// As it starts, etcd sets 64 MB aside for its log, and as much for the next.
+const ROOM_MIB: u64 = 160;
 
 const FLAGS: &[&str] = &[
     "--data-dir=data",
@@ -28,7 +33,7 @@ const FLAGS: &[&str] = &[
     "--unsafe-no-fsync",
     // It would keep a member out for as long as another is down. `sponsor` has its own rule.
     "--strict-reconfig-check=false",
-    // The state is the ledger; the log is only for members that lag.
+    // The state is in the state machine; the log is only for members that lag.
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=30s",
     "--snapshot-count=10000",
@@ -87,6 +92,15 @@ impl Installation {
         Ok(Self { program, homes, _lock: lock })
     }
 
+    /// Says why a new etcd would only end again, if its disk is the reason.
+    pub fn lack_of_room(&self) -> Option<String> {
+        let directory = self.homes.parent()?;
+        let disk = rustix::fs::statvfs(directory).ok()?;
+        let (free, directory) = ((disk.f_bavail * disk.f_frsize) >> 20, directory.display());
+        (free < ROOM_MIB)
+            .then(|| format!("{directory} has {free} MiB free, and etcd needs {ROOM_MIB}"))
+    }
+
     pub fn make_home(&self, incarnation: Incarnation) -> Result<Arc<Home>, Error> {
         let path = self.homes.join(incarnation.to_string());
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
@@ -122,11 +136,14 @@ impl Installation {
         ]);
         let parent = getpid();
         let die_with_parent = move || {
+            // Every verdict waits for it, and on a full machine it would even lose its leader. Where
+            // this is not allowed, it keeps the member's own priority.
+            let _ = setpriority_process(None, NICENESS);
             set_parent_process_death_signal(Some(Signal::KILL))?;
             // The parent may have died before the line above.
             if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Other.into()) }
         };
-        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        // SAFETY: the closure makes three system calls, none of which allocates or takes a lock.
         unsafe { command.pre_exec(die_with_parent) };
         let child = command.spawn();
         child.map(Etcd).map_err(|source| Error::Etcd { program: self.program.clone(), source })

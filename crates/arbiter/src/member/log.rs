@@ -1,4 +1,4 @@
-//! etcd as the log of the ledger's commands.
+//! etcd as the log of the state machine's commands.
 //!
 //! Each member writes its batches to a key of its own, and all watch all those keys. Every revision
 //! of etcd is exactly one batch, so every member applies the same batches in the same order.
@@ -20,7 +20,7 @@ const FIRST_REVISION: u64 = 2;
 /// A write that was passed to a dead leader is dropped in silence, and etcd would wait for seconds.
 const REWRITE_EVERY: Duration = Duration::from_millis(80);
 
-/// Appends the queue's commands to the log, one batch at a time, and applies the log to the ledger.
+/// Appends the queue's commands to the log, one batch at a time, and applies the log to the state machine.
 pub async fn follow(
     grpc: &Grpc,
     writer: Incarnation,
@@ -29,7 +29,7 @@ pub async fn follow(
     on_applied: impl Fn(),
 ) -> io::Result<Infallible> {
     let key = format!("{PREFIX}{writer}");
-    let mut revision = FIRST_REVISION + service.ledger().batches();
+    let mut revision = FIRST_REVISION + service.state_machine().batches();
     let mut watch = grpc.watch(PREFIX, revision).await?;
     let mut written = 0;
     let mut askers: Option<Askers> = None;
@@ -41,7 +41,7 @@ pub async fn follow(
                     return Err(io::Error::other(format!("the log lacks revision {revision}")));
                 }
                 revision += 1;
-                let commands = postcard::from_bytes(&record.value)
+                let commands = driftline_codec::decode(&record.value)
                     .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
                 let replies = service.apply(commands);
                 on_applied();
@@ -52,7 +52,7 @@ pub async fn follow(
                 }
             },
             (commands, waiting) = queue.next_batch(), if writing.is_none() => {
-                let batch = postcard::to_stdvec(&commands).expect("every command can be encoded");
+                let batch = driftline_codec::encode(&commands).expect("every command can be encoded");
                 askers = Some(waiting);
                 writing = Some(Box::pin(write(grpc, &key, written, batch)));
             }

@@ -53,7 +53,7 @@ impl Peers {
     ) -> io::Result<(T, Channel)> {
         // The seat may be another member's word.
         let address = *self.addresses.get(seat).ok_or(io::ErrorKind::InvalidInput)?;
-        let mut channel = self.dialer.dial(address).await?;
+        let mut channel = self.dialer.dial_as_member(address).await?;
         channel.send(&Hello::Member { members: self.addresses.clone(), request });
         Ok((channel.receive().await?, channel))
     }

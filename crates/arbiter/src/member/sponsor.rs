@@ -13,8 +13,8 @@ use tokio::time::timeout;
 use super::grpc::EtcdMember;
 use super::peers::Peers;
 use super::tenure::Tenure;
-use crate::ledger::{Command, Ledger};
 use crate::service::Service;
+use crate::state_machine::{Command, StateMachine};
 use crate::wire::member::{Applicant, Incarnation};
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ pub async fn admit(
         if members.iter().all(|member| member.incarnation != applicant.incarnation) {
             let statuses = peers.statuses();
             for learner in members.iter().filter(|member| member.is_learner) {
-                // One that died while it caught up would keep all others out.
+                // A learner that died while it caught up would keep all other learners out.
                 let status = statuses.get(learner.incarnation.seat).copied().flatten();
                 if !status.is_some_and(|status| status.claims(learner.incarnation)) {
                     tenure.grpc.remove(learner).await?;
@@ -43,8 +43,12 @@ pub async fn admit(
     timeout(PATIENCE, steps).await?
 }
 
-/// Passes the vote of a dead incarnation to the applicant, and returns the ledger for it to go on from.
-pub async fn promote(tenure: &Tenure, peers: &Peers, applicant: Applicant) -> io::Result<Ledger> {
+/// Passes the vote of a dead incarnation to the applicant, and returns the state for it to go on from.
+pub async fn promote(
+    tenure: &Tenure,
+    peers: &Peers,
+    applicant: Applicant,
+) -> io::Result<StateMachine> {
     let steps = async {
         let (service, members) = current_members(tenure, applicant).await?;
         let listed = members.iter().find(|member| member.incarnation == applicant.incarnation);
@@ -57,7 +61,7 @@ pub async fn promote(tenure: &Tenure, peers: &Peers, applicant: Applicant) -> io
             }
             tenure.grpc.promote(listed).await?;
         }
-        Ok(service.ledger().clone())
+        Ok(service.state_machine().clone())
     };
     timeout(PATIENCE, steps).await?
 }

@@ -46,21 +46,52 @@ impl Supervisor {
     pub async fn run(mut self) -> Result<(), Error> {
         let mut policy = Policy::default();
         loop {
-            tokio::select! {
-                () = sleep(ROUND) => {}
-                Some(founding) = self.offered.recv() => self.consider(founding)?,
-            }
-            if let Some(reason) = self.running.as_mut().and_then(Running::failure) {
-                tracing::warn!(%reason, "this member starts afresh");
-                self.vacate();
-            }
-            let statuses = self.review();
-            match policy.decide(self.next.seat, &statuses) {
-                Some(Step::Join { generation, sponsor }) => self.join(generation, sponsor).await?,
-                Some(Step::Found) => self.found(&statuses).await?,
-                None => {}
-            }
+            let reason = match self.round(&mut policy).await {
+                Ok(None) => continue,
+                Ok(Some(failure)) => failure,
+                Err(Error::DataDir { source, .. })
+                    if self.installation.lack_of_room().is_some() =>
+                {
+                    source
+                }
+                Err(error) => return Err(error),
+            };
+            tracing::warn!(%reason, "this member starts afresh");
+            self.vacate();
+            self.review();
+            self.await_room().await;
         }
+    }
+
+    /// Says why the etcd has failed, if it has.
+    async fn round(&mut self, policy: &mut Policy) -> Result<Option<io::Error>, Error> {
+        tokio::select! {
+            () = sleep(ROUND) => {}
+            Some(founding) = self.offered.recv() => self.consider(founding)?,
+        }
+        if let Some(failure) = self.running.as_mut().and_then(Running::failure) {
+            return Ok(Some(failure));
+        }
+        let statuses = self.review();
+        match policy.decide(self.next.seat, &statuses) {
+            Some(Step::Join { generation, sponsor }) => self.join(generation, sponsor).await?,
+            Some(Step::Found) => self.found(&statuses).await?,
+            None => {}
+        }
+        Ok(None)
+    }
+
+    /// On a full disk each new etcd would end at once, and each would cost the others a change of members.
+    async fn await_room(&mut self) {
+        while let Some(reason) = self.installation.lack_of_room() {
+            if self.member.obstacle.send_replace(Some(reason.clone())).is_none() {
+                tracing::error!("this member waits for room: {reason}");
+            }
+            // A founding that it misses is old news by the time that there is room.
+            while self.offered.try_recv().is_ok() {}
+            sleep(ROUND).await;
+        }
+        self.member.obstacle.send_replace(None);
     }
 
     /// Publishes this member's status, and returns it among the others'.

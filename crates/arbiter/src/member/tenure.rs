@@ -1,4 +1,4 @@
-//! The life of one incarnation: it gets its vote and a ledger, and then follows the log.
+//! The life of one incarnation: it gets its vote and a copy of the state, and then follows the log.
 
 use std::convert::Infallible;
 use std::io;
@@ -12,11 +12,11 @@ use super::etcd::{Home, Origin};
 use super::grpc::Grpc;
 use super::log;
 use super::peers::Peers;
-use crate::ledger::{Command, Ledger, TICK};
 use crate::service::Service;
+use crate::state_machine::{Command, StateMachine, TICK};
 use crate::wire::member::{Applicant, Health, Incarnation, Request};
 
-/// A healthy ledger ticks, so this much quiet is more than one election would explain.
+/// A healthy state machine ticks, so this much quiet is more than one election would explain.
 const STALLED_AFTER: Duration = TICK.saturating_mul(2);
 /// Long, because a learner that is merely slow would only have to start again from nothing.
 pub const JOIN_PATIENCE: Duration = Duration::from_secs(45);
@@ -64,17 +64,17 @@ impl Tenure {
     }
 
     async fn serve(&self, peers: &Peers) -> io::Result<Infallible> {
-        let ledger = match self.origin {
+        let state_machine = match self.origin {
             Origin::Founder => {
                 self.catch_up().await;
-                Ledger::new(self.generation)
+                StateMachine::new(self.generation)
             }
             Origin::Learner { sponsor } => {
                 let joined = timeout(JOIN_PATIENCE, self.graduate(peers, sponsor)).await;
                 joined.map_err(|_| io::Error::other("it could not catch up and be promoted"))?
             }
         };
-        let (service, queue) = Service::start(ledger);
+        let (service, queue) = Service::start(state_machine);
         self.service.get_or_init(|| Arc::clone(&service));
         let on_applied = || {
             self.applied_at.send_replace(Some(Instant::now()));
@@ -92,25 +92,27 @@ impl Tenure {
         }
     }
 
-    async fn graduate(&self, peers: &Peers, sponsor: usize) -> Ledger {
+    async fn graduate(&self, peers: &Peers, sponsor: usize) -> StateMachine {
         self.catch_up().await;
-        let ledger = self.ask_promotion(peers, sponsor).await;
+        let state_machine = self.ask_promotion(peers, sponsor).await;
         // Until this etcd has applied its own promotion, it would refuse the watch.
         while self.grpc.is_learner().await.unwrap_or(true) {
             sleep(RETRY_EVERY).await;
         }
-        ledger
+        state_machine
     }
 
-    async fn ask_promotion(&self, peers: &Peers, sponsor: usize) -> Ledger {
+    async fn ask_promotion(&self, peers: &Peers, sponsor: usize) -> StateMachine {
         let applicant = Applicant { generation: self.generation, incarnation: self.incarnation };
         let mut seat = sponsor;
         loop {
             if peers.statuses()[seat].is_some() {
                 let promotion = peers.request(seat, Request::Promote(applicant));
                 match timeout(PROMOTION_PATIENCE, promotion).await {
-                    Ok(Ok((ledger, _))) if Ledger::is_sound(&ledger) => return ledger,
-                    Ok(Ok(_)) => tracing::warn!(seat, "the sponsor's ledger contradicts itself"),
+                    Ok(Ok((state_machine, _))) if StateMachine::is_sound(&state_machine) => {
+                        return state_machine;
+                    }
+                    Ok(Ok(_)) => tracing::warn!(seat, "the sponsor's state contradicts itself"),
                     Ok(Err(error)) => tracing::debug!(%error, "not promoted yet"),
                     Err(_) => tracing::debug!(seat, "the sponsor is silent"),
                 }

@@ -24,7 +24,7 @@ pub enum Request {
     Found(Founding),
     /// Make this a learner. Answered by the list of etcd's members.
     Admit(Applicant),
-    /// This learner has caught up, so give it its seat's vote. Answered by the ledger.
+    /// This learner has caught up, so give it its seat's vote. Answered with the state.
     Promote(Applicant),
 }
 

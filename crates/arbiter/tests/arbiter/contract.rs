@@ -11,7 +11,7 @@ use driftline_core::{Answer, Binding, Duty, Era, Id, InboxId, NodeId, Query};
 use driftline_pki::Authority;
 
 use crate::named;
-use crate::rig::{Contest, Node, Rig, question};
+use crate::rig::{Contest, Delay, Node, Rig, question};
 
 type Test = fn(Rig);
 
@@ -19,6 +19,7 @@ pub const TESTS: &[(&str, Test)] = named![
     a_lease_runs_out_and_the_node_comes_back,
     a_restart_is_a_new_generation_and_keeps_rosters_whole,
     the_first_proposal_stands,
+    a_slow_arbiter_is_heard,
     other_eras_are_refused,
     a_name_lasts_as_long_as_its_keepers,
     every_node_learns_the_whole_roster,
@@ -33,7 +34,7 @@ fn fifo(serial: u64) -> Binding {
 }
 
 fn keep(serial: u64) -> Query {
-    Query::Keep { name: "jobs".to_owned(), binding: fifo(serial) }
+    Query::Keep { name: "jobs".to_owned(), binding: fifo(serial), lost: vec![] }
 }
 
 fn release(serial: u64) -> Query {
@@ -41,11 +42,11 @@ fn release(serial: u64) -> Query {
 }
 
 fn resolve() -> Query {
-    Query::Resolve { name: "jobs".to_owned() }
+    Query::Resolve { name: "jobs".to_owned(), lost: vec![] }
 }
 
 fn bound(serial: u64, keeper: &Node) -> Answer {
-    Answer::Bound { binding: fifo(serial), keeper: keeper.id() }
+    Answer::Bound { binding: fifo(serial), keepers: vec![keeper.id()] }
 }
 
 fn the_first_proposal_stands(rig: Rig) {
@@ -74,6 +75,18 @@ fn a_change_of_duty_reaches_every_node_and_costs_no_name(rig: Rig) {
     b.wait("it has left", |node| !node.roster.contains_key(&id));
 }
 
+fn a_slow_arbiter_is_heard(rig: Rig) {
+    let delay = Delay::before(&rig.addresses);
+    let mut a = Node::start(&rig.authority, &delay.addresses, "a");
+    a.wait("it is registered", |a| a.era.is_some());
+    // Longer than a client waits before it tries another member.
+    delay.set(Duration::from_millis(500));
+    assert_eq!(a.insist(keep(1)), bound(1, &a));
+    // Longer than it ever waits for one, or for word of a name.
+    delay.set(Duration::from_millis(1500));
+    assert_eq!(a.insist(question(a.era.unwrap(), 1)), Answer::Verdict(a.id()));
+}
+
 fn other_eras_are_refused(rig: Rig) {
     let mut a = rig.node("a");
     let era = a.era.unwrap();
@@ -86,10 +99,11 @@ fn a_name_lasts_as_long_as_its_keepers(rig: Rig) {
     assert_eq!(c.insist(resolve()), Answer::Unbound);
     assert_eq!(a.insist(keep(1)), bound(1, &a));
     assert_eq!(c.insist(keep(2)), bound(1, &a));
-    assert_eq!(b.insist(keep(1)), bound(1, &b));
+    let both = Answer::Bound { binding: fifo(1), keepers: vec![b.id(), a.id()] };
+    assert_eq!(b.insist(keep(1)), both);
     assert_eq!(b.insist(release(2)), Answer::Released);
     assert_eq!(c.insist(release(1)), Answer::Released);
-    assert_eq!(c.insist(resolve()), bound(1, &b));
+    assert_eq!(c.insist(resolve()), both);
     assert_eq!(b.insist(release(1)), Answer::Released);
     assert_eq!(c.insist(resolve()), bound(1, &a));
     let last_keeper = a.id();

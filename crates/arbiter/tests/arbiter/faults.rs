@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, getpriority_process, setpriority_process};
 
 use crate::named;
 use crate::rig::{Contest, Members, Rig, eventually, question};
@@ -13,6 +13,7 @@ pub const TESTS: &[(&str, fn())] = named![
     a_pause_of_everyone_costs_no_lease_and_no_generation,
     a_member_joins_from_a_snapshot,
     an_etcd_that_hangs_or_dies_alone_is_replaced,
+    etcd_runs_ahead_of_ordinary_work_where_that_is_allowed,
     the_leader_is_killed,
     the_leader_is_paused,
     every_member_in_turn_returns_with_a_wiped_disk,
@@ -185,6 +186,13 @@ fn an_etcd_that_hangs_or_dies_alone_is_replaced() {
             rig.await_members(0..3);
         }
     }));
+}
+
+fn etcd_runs_ahead_of_ordinary_work_where_that_is_allowed() {
+    let mut rig = Rig::etcd(1);
+    let raise = || setpriority_process(None, -20).map_or(getpriority_process(None), |()| Ok(-20));
+    let allowed = std::thread::spawn(raise).join().unwrap();
+    assert_eq!(getpriority_process(Some(rig.members().etcd_pid(0).unwrap())), allowed);
 }
 
 /// Strikes without waiting for recovery, so that joins and foundings are interrupted too.

@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Servers;
-use crate::clients::{Job, Reader, Writer};
+use crate::job::{Job, Reader, Writer};
 use crate::process::Process;
 
 const NAME: &str = "relay";

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde_json::{Value, json};
 
 use crate::Servers;
-use crate::clients::{Job, Reader, Writer};
+use crate::job::{Job, Reader, Writer};
 use crate::process::{Process, free_addresses, persist};
 use crate::text::Text;
 

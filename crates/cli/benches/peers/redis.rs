@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 
 use crate::Servers;
-use crate::clients::{Job, Reader, Writer};
+use crate::job::{Job, Reader, Writer};
 use crate::process::{Process, free_addresses, persist};
 use crate::text::Text;
 

@@ -40,6 +40,9 @@ pub struct Args {
     /// The etcd program, from the etcd-server package
     #[arg(long, env = "DRIFTLINE_ETCD", default_value = "etcd", value_name = "PROGRAM")]
     etcd: PathBuf,
+    /// Hold the cluster to this version of the protocol, during an upgrade [default: the newest]
+    #[arg(long, env = "DRIFTLINE_PROTOCOL", value_name = "VERSION")]
+    protocol: Option<u32>,
     #[command(flatten)]
     monitor: monitor::Options,
     #[command(flatten)]
@@ -56,7 +59,14 @@ impl Args {
     }
 
     pub fn config(self) -> Result<MemberConfig> {
-        let Self { listen, members, data_dir, etcd, certificates, .. } = self;
-        Ok(MemberConfig { listen, members, data_dir, etcd, credentials: certificates.paths() })
+        let Self { listen, members, data_dir, etcd, protocol, certificates, .. } = self;
+        Ok(MemberConfig {
+            listen,
+            members,
+            data_dir,
+            etcd,
+            protocol,
+            credentials: certificates.paths(),
+        })
     }
 }

@@ -11,7 +11,7 @@ use crate::{Cli, output};
 
 /// Check a configuration file
 ///
-/// A key under [node] or [arbiter] is a long flag of that command, as its --help lists them. Paths
+/// A key under `[node]` or `[arbiter]` is a long flag of that command, as its --help lists them. Paths
 /// start from the file's own directory. Flags override DRIFTLINE_* variables, which override the file.
 #[derive(clap::Args)]
 #[command(after_help = "Example:

@@ -4,8 +4,8 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::Result;
+use driftline_api::control::Request;
 use driftline_cluster::ClusterDir;
-use driftline_node::control::Request;
 use serde::Serialize;
 
 use crate::maintenance::{POLL, Subject};

@@ -4,9 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use driftline_api::control::Destination;
+use driftline_api::control::{Request, Response};
 use driftline_cluster::ClusterDir;
-use driftline_node::control::{Request, Response};
-use driftline_node::door::Destination;
 use serde::Serialize;
 
 use crate::options::Format;

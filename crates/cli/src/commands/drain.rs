@@ -5,10 +5,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
+use driftline_api::control::Anchor;
+use driftline_api::control::{ClientError, Request};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
-use driftline_node::control::{ClientError, Request};
-use driftline_node::program::Anchor;
 
 use crate::forecast::try_every_move;
 use crate::maintenance::{POLL, Stays, Subject};
@@ -20,7 +20,7 @@ const PROGRESS_GAP: Duration = Duration::from_secs(1);
 
 /// Hand over all that a node has, so that it can be switched off and nothing be harmed
 ///
-/// Its processes move to the open nodes, and so do its inboxes, mirrors, second copies, desks,
+/// Its processes move to the open nodes, and so do its inboxes, mirrors, second copies, listeners' matchmakers,
 /// directory entries and names. What cannot move is named. Exits with 0 only once nothing is left.
 /// The drain goes on if this command is interrupted or gives up; `driftline uncordon` ends it.
 #[derive(clap::Args)]
@@ -57,7 +57,7 @@ struct Plan {
     /// How long to wait for the drain to end
     #[arg(long, default_value = "5m", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Close its doors for good, and wait for the TCP connections that are open at them
+    /// Close for good those of its doors that are no service's, and wait for their TCP connections
     #[arg(long)]
     close_doors: bool,
     #[command(flatten)]

@@ -4,17 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
+use driftline_api::control::Identity;
+use driftline_api::control::{Event, Incoming, Request};
 use driftline_cluster::ClusterDir;
 use driftline_core::{NodeId, ProcessId};
-use driftline_node::Identity;
-use driftline_node::control::{Event, Incoming, Request};
 use serde::Serialize;
 
+use crate::node_connections::{Heard, NodeConnections};
 use crate::options::Format;
 use crate::output;
 use crate::shown_id::ShownId;
 use crate::survey::{self, TIMEOUT};
-use crate::switchboard::{Heard, Switchboard};
 
 /// How often the roster is read, and nodes that have been lost are dialled again.
 const ROSTER_PERIOD: Duration = Duration::from_millis(500);
@@ -52,7 +52,7 @@ struct Line {
 
 struct Feed<'a> {
     only: Vec<String>,
-    board: Switchboard<'a>,
+    connections: NodeConnections<'a>,
     roster: BTreeMap<NodeId, Identity>,
     watched: BTreeSet<String>,
 }
@@ -62,7 +62,7 @@ impl Args {
         survey::members(dir, &self.nodes)?;
         let mut feed = Feed {
             only: self.nodes,
-            board: Switchboard::new(dir)?,
+            connections: NodeConnections::new(dir)?,
             roster: roster(dir)?,
             watched: BTreeSet::new(),
         };
@@ -73,7 +73,7 @@ impl Args {
         loop {
             feed.subscribe();
             let deadline = Instant::now() + ROSTER_PERIOD;
-            while let Some(heard) = feed.board.next(deadline)? {
+            while let Some(heard) = feed.connections.next(deadline)? {
                 if !feed.on_heard(heard)?.map_or(Ok(true), print)? {
                     return Ok(());
                 }
@@ -93,11 +93,11 @@ impl Feed<'_> {
         self.only.is_empty() || self.only.contains(node)
     }
 
-    /// One that cannot be reached is tried again, for as long as it is in the roster.
+    /// A node that cannot be reached is tried again, for as long as it is in the roster.
     fn subscribe(&mut self) {
         for Identity { name, .. } in self.roster.values() {
-            if self.is_wanted(name) && !self.board.is_connected(name) {
-                self.board.send(name, Request::Subscribe).ok();
+            if self.is_wanted(name) && !self.connections.is_connected(name) {
+                self.connections.send(name, Request::Subscribe).ok();
             }
         }
     }
@@ -130,7 +130,7 @@ impl Feed<'_> {
         let mut lines = Vec::new();
         for gone in before.values().filter(|node| !self.roster.contains_key(&node.id)) {
             // A machine that has lost its power closes no connection.
-            self.board.hang_up(&gone.name);
+            self.connections.hang_up(&gone.name);
             let was_watched = self.watched.remove(&gone.name);
             lines.extend(was_watched.then(|| Line::new("lost_touch", &gone.name)));
             lines.push(Line::new("left", &gone.name));

@@ -4,8 +4,8 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use driftline_api::control::{Request, Response};
 use driftline_cluster::ClusterDir;
-use driftline_node::control::{Request, Response};
 
 use super::r#move::TIMEOUT;
 use crate::maintenance::POLL;

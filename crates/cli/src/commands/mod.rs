@@ -1,9 +1,7 @@
 //! The list of commands. Each one's help is the comment on its `Args`.
 
 mod arbiter;
-mod bench;
 mod certs;
-mod check;
 mod config;
 mod cordon;
 mod demo;
@@ -13,16 +11,15 @@ mod drain;
 mod events;
 mod join;
 mod kill;
-mod machine;
 mod manual;
 mod r#move;
 mod node;
 mod nodes;
 mod page;
-mod plot;
 mod ps;
 mod run;
 mod serve;
+mod service;
 mod share;
 mod spawn;
 mod status;
@@ -34,6 +31,7 @@ use anyhow::Result;
 use clap::Subcommand;
 
 pub use self::run::sh::is_for_a_shell;
+use crate::lab::{Lab, Unparsed};
 use crate::options::WhichCluster;
 
 #[derive(Subcommand)]
@@ -51,6 +49,7 @@ pub enum Command {
     Run(run::Args),
     Sh(run::sh::Args),
     Serve(serve::Args),
+    Service(service::Args),
     Spawn(spawn::Args),
     Move(r#move::Args),
     Kill(kill::Args),
@@ -61,29 +60,33 @@ pub enum Command {
     Join(join::Args),
     Leave(drain::Leave),
     Door(door::Args),
-    Bench(bench::Args),
-    Machine(machine::Args),
-    Plot(plot::Args),
-    Check(check::Args),
-    Node(node::Args),
+    /// Run a workload on a cluster of its own, check every byte, and report (needs the lab)
+    Bench(Unparsed),
+    /// Lend this machine to `driftline bench --machines` (needs the lab)
+    Machine(Unparsed),
+    /// Draw the reports of `driftline bench` (needs the lab)
+    Plot(Unparsed),
+    /// Check a recorded history against the promises (needs the lab)
+    Check(Unparsed),
+    Node(Box<node::Args>),
     Arbiter(arbiter::Args),
     Certs(certs::Args),
     Config(config::Args),
     Completions(manual::Completions),
     Manual(manual::Pages),
     /// What a node starts as the parent of each unmodified program
-    #[command(name = driftline_stage::WARDEN_ARGUMENT, hide = true)]
-    Warden,
+    #[command(name = driftline_stage::SUPERVISOR_ARGUMENT, hide = true)]
+    Supervisor,
     /// What a node starts to become a user's program
-    #[command(name = driftline_node::clients::USHER_ARGUMENT, hide = true)]
-    Usher,
-    /// What a node starts as a stage of a workload that asks for real processes
-    #[command(name = driftline_lab::REAL_PROCESS_ARGUMENT, hide = true)]
-    BenchProcess,
+    #[command(name = driftline_node::clients::EXEC_SHIM_ARGUMENT, hide = true)]
+    ExecShim,
+    /// What a node leaves behind to hold its doors' sockets until it is started again
+    #[command(name = driftline_node::door::HOLDER_ARGUMENT, hide = true)]
+    SocketHolder,
 }
 
 impl Command {
-    pub fn run(self, cluster: &WhichCluster) -> Result<()> {
+    pub fn run(self, cluster: &WhichCluster, lab: Lab) -> Result<()> {
         let (own, dir) = (&cluster.dir(), || cluster.running());
         match self {
             Self::Demo(args) => args.run(),
@@ -99,6 +102,7 @@ impl Command {
             Self::Run(args) => args.run(&dir()?),
             Self::Sh(args) => args.run(cluster),
             Self::Serve(args) => args.run(&dir()?),
+            Self::Service(args) => args.run(&dir()?),
             Self::Spawn(args) => args.run(&dir()?),
             Self::Move(args) => args.run(&dir()?),
             Self::Kill(args) => args.run(&dir()?),
@@ -109,19 +113,16 @@ impl Command {
             Self::Join(args) => args.run(&dir()?),
             Self::Leave(args) => args.run(&dir()?),
             Self::Door(args) => args.run(&dir()?),
-            Self::Bench(args) => args.run(),
-            Self::Machine(args) => args.run(own),
-            Self::Plot(args) => args.run(),
-            Self::Check(args) => args.run(),
-            Self::Node(args) => args.run(own),
+            Self::Bench(_) | Self::Machine(_) | Self::Plot(_) | Self::Check(_) => (lab.run)(),
+            Self::Node(args) => args.run(own, lab),
             Self::Arbiter(args) => args.run(),
             Self::Certs(args) => args.run(),
             Self::Config(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::Manual(args) => args.run(),
-            Self::BenchProcess => Ok(driftline_lab::run_real_process()?),
-            Self::Usher => Ok(driftline_node::clients::usher()?),
-            Self::Warden => Ok(driftline_stage::attend()?),
+            Self::ExecShim => Ok(driftline_node::clients::exec_shim()?),
+            Self::SocketHolder => Ok(driftline_node::door::hold()?),
+            Self::Supervisor => Ok(driftline_stage::supervise()?),
         }
     }
 }

@@ -15,13 +15,14 @@ use driftline_stage::Paths;
 use super::Command;
 use crate::options::Certificates;
 use crate::settings::{self, FromFile};
-use crate::{Cli, logging, monitor, users};
+use crate::{Cli, Lab, logging, monitor, sample, users};
 
 /// Run one node in the foreground, for a cluster of real machines
 ///
 /// Commands on this machine find it through --dir. It logs to stderr.
-/// SIGHUP makes it read its file and its certificates again. SIGTERM closes its doors, drains it and
-/// then stops it; a second SIGTERM, or SIGINT, stops it at once.
+/// SIGHUP makes it read its file and its certificates again. SIGTERM drains it and then stops it, and
+/// its doors' TCP connections wait 30 s for it to be started again. A second SIGTERM, or SIGINT,
+/// stops it at once.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   driftline node --name alpha --zone rack1 --listen 10.0.0.1:7400 \\
@@ -48,6 +49,9 @@ pub struct Args {
         value_name = "IP:PORT,..."
     )]
     arbiter: Vec<SocketAddr>,
+    /// Where it keeps its copies of services. Give one that outlives a reboot [default: DIR/state/NAME]
+    #[arg(long, env = "DRIFTLINE_STATE_DIR", value_name = "DIR")]
+    state_dir: Option<PathBuf>,
     /// The memory for bytes in streams. Past it each stream carries one write at a time, so leave
     /// room for that
     #[arg(long, env = "DRIFTLINE_BUDGET", default_value_t = ByteSize(Config::BUDGET_BYTES_DEFAULT), value_name = "SIZE")]
@@ -59,6 +63,9 @@ pub struct Args {
     /// It shortens each write, and shows as CPU time; 0s turns it off
     #[arg(long, env = "DRIFTLINE_SPIN", default_value = "250us", value_name = "TIME", value_parser = humantime::parse_duration)]
     spin: Duration,
+    /// What carries the links to other nodes. Give every node the same
+    #[arg(long, env = "DRIFTLINE_TRANSPORT", value_enum, default_value_t = Transport::Tcp)]
+    transport: Transport,
     /// Let programs run as root. Any node of the cluster can then run anything here
     #[arg(long, env = "DRIFTLINE_ALLOW_ROOT")]
     allow_root: bool,
@@ -83,15 +90,24 @@ pub struct Args {
     certificates: Certificates,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Transport {
+    /// Experimental: sealed datagrams, and TCP for bulk or where they do not pass
+    Datagrams,
+    /// TCP alone, with a TLS handshake for each pair of nodes
+    Tcp,
+}
+
 impl Args {
-    pub fn run(self, dir: &ClusterDir) -> Result<()> {
+    pub fn run(self, dir: &ClusterDir, lab: Lab) -> Result<()> {
         let log = self.logging.start();
         dir.create()?;
         if self.users.names_others() {
             dir.open_to_all()?;
         }
         let mut programs = Programs::default();
-        driftline_lab::register(&mut programs, dir.path());
+        (lab.register)(&mut programs, dir.path());
+        sample::register(&mut programs);
         driftline_stage::register(&mut programs, self.paths());
         if self.simulated_only {
             programs.forbid_real_programs();
@@ -113,6 +129,7 @@ impl Args {
         Ok(Config {
             zone: self.zone.unwrap_or_else(|| self.name.clone()),
             control: dir.socket(&self.name),
+            state_dir: self.state_dir.unwrap_or_else(|| dir.state(&self.name)),
             name: self.name,
             listen: self.listen,
             arbiter: self.arbiter,
@@ -121,6 +138,10 @@ impl Args {
             users: self.users.users(self.allow_root),
             drain_timeout: self.drain_timeout,
             spin: self.spin,
+            transport: match self.transport {
+                Transport::Datagrams => driftline_node::Transport::Datagrams,
+                Transport::Tcp => driftline_node::Transport::Tcp,
+            },
         })
     }
 }
@@ -135,7 +156,7 @@ fn reread(
     fixed: &(monitor::Options, logging::Format, Paths),
     is_open: &mut bool,
 ) -> Result<Config> {
-    let parsed = Cli::try_parse_from(settings::arguments()?);
+    let parsed = Cli::try_parse_from(crate::arguments()?);
     let Cli { cluster, command, .. } = parsed.map_err(|error| anyhow!(settings::gist(&error)))?;
     let Some(Command::Node(args)) = command else { unreachable!("our arguments have not changed") };
     if (args.monitor.clone(), args.logging.log_format, args.paths()) != *fixed {

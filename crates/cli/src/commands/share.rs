@@ -1,9 +1,9 @@
 //! `driftline share`.
 
 use anyhow::Result;
+use driftline_api::control::Request;
+use driftline_api::control::Who;
 use driftline_cluster::ClusterDir;
-use driftline_node::control::Request;
-use driftline_node::users::Who;
 
 use crate::survey::{self, Located};
 use crate::users;

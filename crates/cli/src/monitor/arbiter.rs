@@ -15,13 +15,13 @@ pub fn watch(member: SocketAddr, certificates: Certificates) -> impl FnMut() -> 
         // Read each time, since they may have been rotated.
         let ask = || -> Result<_> { Ok(survey(&[member], &certificates.clone().load()?)?) };
         let ready = ask().map_err(|error| error.to_string()).map(|survey| {
-            metrics.one("arbiter_nodes", "Nodes in the roster.", survey.roster.len());
+            metrics.one("arbiter_nodes", "Nodes in the roster.", survey.roster.len() as u64);
             metrics.one(
                 "arbiter_names",
                 "Names of FIFOs and listeners that are bound.",
-                survey.names,
+                survey.names as u64,
             );
-            metrics.one("arbiter_verdicts", "Verdicts that are kept.", survey.verdicts);
+            metrics.one("arbiter_verdicts", "Verdicts that are kept.", survey.verdicts as u64);
         });
         Reading { live: Ok(()), ready, metrics }
     }

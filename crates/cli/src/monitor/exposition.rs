@@ -1,62 +1,106 @@
-//! Prometheus's text format. A name that ends in `_total` is a counter's.
+//! One reading's metrics, for Prometheus. A name that ends in `_total` is a counter's.
 
-use std::fmt::{Display, Write};
+use std::fmt::{self, Display};
 
-use driftline_node::load::Histogram;
+use driftline_api::control::Histogram;
+use prometheus_client::collector::Collector;
+pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 
-pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+/// The daemon does the counting, so these are only values.
+#[derive(Clone, Debug, Default)]
+pub struct Exposition(Vec<Metric>);
 
-/// Names, labels and help are all our own words, so nothing needs escaping.
-#[derive(Clone, Default)]
-pub struct Exposition {
-    pub text: String,
+#[derive(Clone, Debug)]
+struct Metric {
+    name: &'static str,
+    help: &'static str,
+    value: Value,
+}
+
+#[derive(Clone, Debug)]
+enum Value {
+    Count(u64),
+    Seconds(f64),
+    /// A count for each value of a label.
+    Family(&'static str, Vec<(String, u64)>),
+    Histogram(Box<Histogram>),
 }
 
 impl Exposition {
-    pub fn one(&mut self, name: &str, help: &str, value: impl Display) {
-        self.head(name, help, kind(name));
-        self.sample(name, value);
+    pub fn one(&mut self, name: &'static str, help: &'static str, value: u64) {
+        self.0.push(Metric { name, help, value: Value::Count(value) });
     }
 
-    /// One sample for each value of `label`.
+    pub fn time(&mut self, name: &'static str, help: &'static str, us: u64) {
+        self.0.push(Metric { name, help, value: Value::Seconds(seconds(us)) });
+    }
+
     pub fn family(
         &mut self,
-        name: &str,
-        help: &str,
-        label: &str,
+        name: &'static str,
+        help: &'static str,
+        label: &'static str,
         samples: impl IntoIterator<Item = (impl Display, u64)>,
     ) {
-        self.head(name, help, kind(name));
-        for (which, value) in samples {
-            self.sample(format_args!("{name}{{{label}=\"{which}\"}}"), value);
-        }
+        let samples = samples.into_iter().map(|(which, value)| (which.to_string(), value));
+        self.0.push(Metric { name, help, value: Value::Family(label, samples.collect()) });
     }
 
-    pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
-        self.head(name, help, "histogram");
-        let bounds = Histogram::BOUNDS_US.iter().map(|&us| seconds(us).to_string());
-        let mut count = 0;
-        for (bound, more) in bounds.chain(["+Inf".to_owned()]).zip(histogram.counts) {
-            count += more;
-            self.sample(format_args!("{name}_bucket{{le=\"{bound}\"}}"), count);
-        }
-        self.sample(format_args!("{name}_sum"), seconds(histogram.sum_us));
-        self.sample(format_args!("{name}_count"), count);
+    pub fn histogram(&mut self, name: &'static str, help: &'static str, histogram: &Histogram) {
+        self.0.push(Metric { name, help, value: Value::Histogram(Box::new(*histogram)) });
     }
 
-    fn head(&mut self, name: &str, help: &str, kind: &str) {
-        _ = writeln!(self.text, "# HELP driftline_{name} {help}\n# TYPE driftline_{name} {kind}");
-    }
-
-    fn sample(&mut self, name: impl Display, value: impl Display) {
-        _ = writeln!(self.text, "driftline_{name} {value}");
+    pub fn into_text(self) -> String {
+        let (mut registry, mut text) = (Registry::with_prefix("driftline"), String::new());
+        registry.register_collector(Box::new(self));
+        prometheus_text::encode(&mut text, &registry).expect("a string takes all that is written");
+        text
     }
 }
 
-fn kind(name: &str) -> &'static str {
-    if name.ends_with("_total") { "counter" } else { "gauge" }
+impl Collector for Exposition {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for Metric { name, help, value } in &self.0 {
+            let (name, kind) = match (name.strip_suffix("_total"), value) {
+                (_, Value::Histogram(_)) => (*name, MetricType::Histogram),
+                (Some(name), _) => (name, MetricType::Counter),
+                (None, _) => (*name, MetricType::Gauge),
+            };
+            let is_counter = matches!(kind, MetricType::Counter);
+            let count = |count: u64| -> Box<dyn EncodeMetric> {
+                if is_counter {
+                    Box::new(ConstCounter::new(count))
+                } else {
+                    Box::new(ConstGauge::new(count))
+                }
+            };
+            let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
+            match value {
+                Value::Count(value) => count(*value).encode(metric)?,
+                Value::Seconds(value) => ConstCounter::new(*value).encode(metric)?,
+                Value::Family(label, samples) => {
+                    for (which, value) in samples {
+                        count(*value).encode(metric.encode_family(&[(*label, which.as_str())])?)?;
+                    }
+                }
+                Value::Histogram(it) => {
+                    let bounds =
+                        Histogram::BOUNDS_US.into_iter().map(seconds).chain([f64::INFINITY]);
+                    let buckets: Vec<_> = bounds.zip(it.counts).collect();
+                    let (sum, count) = (seconds(it.sum_us), it.counts.iter().sum());
+                    metric.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
-pub fn seconds(us: u64) -> f64 {
+fn seconds(us: u64) -> f64 {
     us as f64 / 1e6
 }

@@ -62,13 +62,13 @@ impl Reading {
             ("/livez" | "/readyz", ..) => Answer::text(StatusCode::OK, "ok"),
             ("/metrics", ..) => {
                 let mut metrics = self.metrics.clone();
-                metrics.one("ready", "Whether /readyz succeeds.", u8::from(self.ready.is_ok()));
+                metrics.one("ready", "Whether /readyz succeeds.", u64::from(self.ready.is_ok()));
                 let version = [(env!("CARGO_PKG_VERSION"), 1)];
                 metrics.family("build_info", "The release that runs.", "version", version);
                 Answer {
                     status: StatusCode::OK,
                     content_type: exposition::CONTENT_TYPE,
-                    body: metrics.text,
+                    body: metrics.into_text(),
                 }
             }
             _ => Answer::text(StatusCode::NOT_FOUND, "there are /metrics, /livez and /readyz"),

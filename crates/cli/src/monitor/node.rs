@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use driftline_api::control::{Client, ClientError, Info, NodeUsage};
 use driftline_core::Duty;
-use driftline_node::control::{Client, ClientError, Info, NodeUsage};
 
 use super::Reading;
-use super::exposition::{Exposition, seconds};
+use super::exposition::Exposition;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -63,6 +63,13 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
         ("stream_ends", "Reading and writing ends on this node.", core.references),
         ("mirrors", "Second copies that it keeps of other nodes' queues.", core.mirrors),
         ("listeners", "Listeners in which it has a part.", core.listeners),
+        ("door_connections", "TCP connections at its doors.", usage.door_connections),
+        ("services", "Services of which it has a copy, and runs a controller.", usage.services),
+        (
+            "service_workers_lacking",
+            "Ready workers that the services which it leads are short of.",
+            usage.workers_lacking,
+        ),
         ("moves_under_way", "Moves from it and to it that have not ended.", core.moves),
         (
             "moves_completed_total",
@@ -105,7 +112,7 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
     let duties = [Duty::Open, Duty::Cordoned, Duty::Draining, Duty::Drained];
     let duties = duties.map(|duty| (duty.name(), u64::from(duty == info.identity.duty)));
     all.family("duty", "1 for its present state of maintenance.", "duty", duties);
-    all.one("cpu_seconds_total", "The daemon's own CPU time.", seconds(cost.cpu_us.total));
+    all.time("cpu_seconds_total", "The daemon's own CPU time.", cost.cpu_us.total);
     all.one("uptime_seconds", "Since it joined the cluster.", uptime.as_secs());
     all.one(
         "certificate_left_seconds",

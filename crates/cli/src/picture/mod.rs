@@ -7,7 +7,7 @@ pub mod processes;
 pub mod status;
 pub mod streams;
 
-use driftline_node::load::Load;
+use driftline_api::control::Load;
 use serde::Serialize;
 
 use crate::output::{or_dash, size};

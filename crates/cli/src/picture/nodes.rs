@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
+use driftline_api::control::{ClientError, Detour, Info, NodeUsage};
 use driftline_cluster::{ClusterDir, Member};
 use driftline_core::Duty;
-use driftline_node::control::{ClientError, Detour, Info, NodeUsage};
 use serde::Serialize;
 
 use super::Activity;
@@ -35,11 +35,14 @@ pub struct Node {
     pub zone: Option<String>,
     pub address: Option<SocketAddr>,
     pub pid: Option<u32>,
+    /// The version of the protocol that it speaks, and the newest that it reads.
+    pub protocol: Option<u8>,
+    pub protocol_newest: Option<u8>,
     pub uptime_s: Option<u64>,
     /// Until its certificate expires.
     pub certificate_left_s: Option<u64>,
     pub processes: Option<u64>,
-    /// Those that it holds.
+    /// How many inboxes it holds.
     pub streams: Option<u64>,
     pub links: Option<u64>,
     /// The nodes that it depends on, and that have left a probe unanswered.
@@ -92,6 +95,8 @@ impl Node {
         Self {
             state: if member.departed { State::Adrift } else { State::Up },
             pid: Some(info.pid),
+            protocol: Some(info.protocol),
+            protocol_newest: Some(info.protocol_newest),
             uptime_s: Some(usage.uptime.as_secs()),
             certificate_left_s: Some(usage.certificate_left.as_secs()),
             processes: Some(usage.core.processes),

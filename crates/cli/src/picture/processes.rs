@@ -26,7 +26,7 @@ pub struct Process {
     command: String,
 }
 
-/// Those on the nodes with these names, or on all.
+/// The processes on the nodes with these names, or on all nodes.
 pub fn take(dir: &ClusterDir, only: &[String]) -> Result<Vec<Process>> {
     Ok(survey::processes_on(dir, only)?.into_iter().map(Process::from).collect())
 }

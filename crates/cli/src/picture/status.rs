@@ -5,9 +5,9 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use anyhow::Result;
+use driftline_api::control::{MemberHealth, Request, Response};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
-use driftline_node::control::{MemberHealth, Request, Response};
 use serde::Serialize;
 
 use super::nodes::{self, Node, State};
@@ -29,6 +29,7 @@ pub struct Status {
     suspected: BTreeSet<String>,
     detours: BTreeSet<Detour>,
     arbiter: Vec<Member>,
+    protocols: Vec<Protocol>,
     processes: u64,
     streams: u64,
     buffered_bytes: u64,
@@ -44,6 +45,14 @@ struct Member {
     address: SocketAddr,
     serving: bool,
     trouble: Option<String>,
+}
+
+/// How many nodes speak one version of the protocol, and read none after `newest`.
+#[derive(Serialize)]
+struct Protocol {
+    spoken: u8,
+    newest: u8,
+    nodes: usize,
 }
 
 /// Both of its ends report it, so they are put in order.
@@ -89,6 +98,7 @@ impl Status {
             suspected,
             detours,
             arbiter,
+            protocols: protocols(nodes),
             processes: sum(|node| node.processes),
             streams: sum(|node| node.streams),
             buffered_bytes: sum(|node| node.buffered_bytes),
@@ -98,6 +108,14 @@ impl Status {
             moves_refused: sum(|node| node.moves_refused),
         }
     }
+}
+
+fn protocols(nodes: &[Node]) -> Vec<Protocol> {
+    let mut counts = BTreeMap::new();
+    for versions in nodes.iter().filter_map(|node| node.protocol.zip(node.protocol_newest)) {
+        *counts.entry(versions).or_default() += 1;
+    }
+    counts.into_iter().map(|((spoken, newest), nodes)| Protocol { spoken, newest, nodes }).collect()
 }
 
 fn detours_of(node: &Node) -> impl Iterator<Item = Detour> {
@@ -144,7 +162,7 @@ fn node_problems(nodes: &[Node]) -> Vec<String> {
         those("down", &|node| node.state == State::Down),
         those("silent", &|node| node.state == State::Silent),
         those("out of touch with the arbiter", &|node| node.state == State::Adrift),
-        // So that a rolling restart does not go on before a drained node has come back.
+        // These count as a problem, so that a rolling restart does not go on before a drained node has come back.
         those("draining or drained", &|node| {
             node.pid.is_some() && node.duty.is_some_and(Duty::is_leaving)
         }),
@@ -172,6 +190,11 @@ impl fmt::Display for Status {
         writeln!(f, "cluster    {}", if self.healthy { "healthy" } else { "NEEDS ATTENTION" })?;
         writeln!(f, "nodes      {}", states.collect::<Vec<_>>().join(", "))?;
         writeln!(f, "arbiter    {serving} of {} serving", self.arbiter.len())?;
+        let protocols = self.protocols.iter().map(|Protocol { spoken, newest, nodes }| {
+            let ready = (newest > spoken).then(|| format!(" (ready for {newest})"));
+            format!("{spoken} on {nodes}{}", ready.unwrap_or_default())
+        });
+        writeln!(f, "protocol   {}", protocols.collect::<Vec<_>>().join(", "))?;
         writeln!(f, "processes  {}", self.processes)?;
         writeln!(f, "streams    {}, holding {}", self.streams, size(self.buffered_bytes))?;
         writeln!(

@@ -4,8 +4,8 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use driftline_api::local::{Kind, VERSION};
 use driftline_client::{Cause, DATA_BYTES_MAX, Framing, Node};
-use driftline_local::{Kind, VERSION};
 use driftline_node::Config;
 
 use crate::rig::{Rig, cause, eventually, pattern};
@@ -22,7 +22,7 @@ crate::tests! {
 
 pub fn frame(kind: Kind, numbers: &[u64], data: &[u8]) -> Vec<u8> {
     let mut frame = Vec::new();
-    driftline_local::head(kind, numbers, data.len(), &mut frame);
+    driftline_api::local::head(kind, numbers, data.len(), &mut frame);
     [&frame, data].concat()
 }
 

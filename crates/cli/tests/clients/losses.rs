@@ -5,10 +5,10 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
+use driftline_api::control::Request;
+use driftline_api::local::DATA_BYTES_MAX;
 use driftline_client::{Cause, Direction, Framing, Interest, Stream};
 use driftline_cluster::{Cluster, Plan};
-use driftline_local::DATA_BYTES_MAX;
-use driftline_node::control::Request;
 
 use crate::rig::{Rig, cause, pattern, role};
 

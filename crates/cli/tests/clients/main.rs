@@ -25,6 +25,7 @@ mod python;
 mod rig;
 mod rolling;
 mod security;
+mod services;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -54,6 +55,9 @@ fn main() -> std::io::Result<()> {
     let all = [
         rolling::TESTS,
         networks::TESTS,
+        services::faults::TESTS,
+        services::maintenance::TESTS,
+        services::servers::TESTS,
         asynchronous::TESTS,
         blocking::TESTS,
         examples::TESTS,
@@ -69,6 +73,7 @@ fn main() -> std::io::Result<()> {
         security::hygiene::TESTS,
         security::reports::TESTS,
         security::reserves::TESTS,
+        security::services::TESTS,
         security::siege::TESTS,
         security::stolen::TESTS,
         security::users::TESTS,

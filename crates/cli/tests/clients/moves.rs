@@ -1,8 +1,9 @@
 //! Moving programs that supply save and restore. The scenes are played by both libraries.
 
 use std::fs::{self, Permissions};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,9 +12,11 @@ use std::time::Duration;
 
 use driftline_client::{Cause, Direction, Framing, Node, ProcessId, Stream};
 
-use driftline_core::MoveOutcome;
-use driftline_node::control::{Client, Incoming, Request, Response};
+use driftline_api::control::{Client, Incoming, Request, Response};
+use driftline_api::local::{Kind, VERSION};
+use driftline_core::{MoveOutcome, MoveRefusal};
 
+use crate::hostile::frame;
 use crate::programs::RECORD_BYTES;
 use crate::rig::{ROLE, Rig, cause, eventually, pattern, role};
 
@@ -25,7 +28,13 @@ crate::tests! {
     one_that_is_slow_to_save_is_let_go_on,
     a_target_that_dies_in_the_restore_leaves_it_on_its_source,
     a_source_that_dies_in_the_restore_loses_it_and_its_copy,
+    an_original_that_cannot_say_why_it_stops_runs_no_handler,
+    one_that_exits_as_it_is_frozen_is_no_longer_there_to_move,
+    it_runs_on_while_its_successor_starts,
+    a_successor_that_was_started_for_nothing_ends,
     a_large_state_moves,
+    a_large_state_passes_through_its_nodes_in_pieces,
+    one_whose_move_is_called_off_in_the_middle_of_its_state_goes_on,
     on_tokio_no_byte_is_lost_or_repeated_while_bytes_flow,
     on_tokio_it_moves_while_blocked_in_a_read_or_a_write,
     on_tokio_a_move_is_refused_if_declined_or_a_stream_would_stay_behind,
@@ -200,21 +209,27 @@ pub fn failing(mut command: Command, saving: &[(&str, &str)]) {
 
 /// Leaves a relay on its way from node 0 to node 1, with its peer on node 2. Returns the client that
 /// asked for the move, and the pid of the copy that waits in its restore.
-fn stuck_in_a_restore(rig: &Rig) -> (Relay, Client, String) {
+fn stuck_in_a_restore(rig: &Rig, mut relay: Command) -> (Relay, Client, String) {
     let trouble = rig.0.dir().join("trouble");
-    let relay = Relay::start(&rig.node(2), role("relay").env("TROUBLE", &trouble));
+    let relay = Relay::start(&rig.node(2), relay.env("TROUBLE", &trouble));
     rig.move_around(relay.id, 1);
     relay.passes_a_record();
     fs::write(&trouble, "restore waits").unwrap();
+    let asker = ask_to_move(rig, &relay);
+    let pid = eventually("the restore", || {
+        fs::read_to_string(&trouble).ok()?.strip_suffix(" waits")?.parse::<u32>().ok()
+    });
+    (relay, asker, pid.to_string())
+}
+
+/// From node 0 to node 1, without waiting for the answer.
+fn ask_to_move(rig: &Rig, relay: &Relay) -> Client {
     let Response::Info(target) = rig.ask(1, Request::Info) else { panic!() };
     let (process, target) = (relay.id.to_string().parse().unwrap(), target.identity.id);
     let mut asker = Client::connect(&rig.0.node(0).socket).unwrap();
     asker.send(Request::Move { process, target });
     asker.flush().unwrap();
-    let pid = eventually("the restore", || {
-        fs::read_to_string(&trouble).ok()?.strip_suffix(" waits")?.parse::<u32>().ok()
-    });
-    (relay, asker, pid.to_string())
+    asker
 }
 
 fn comes_to_an_end(pid: &str) {
@@ -226,7 +241,7 @@ fn comes_to_an_end(pid: &str) {
 
 fn a_target_that_dies_in_the_restore_leaves_it_on_its_source() {
     let rig = Rig::start();
-    let (relay, mut asker, copy) = stuck_in_a_restore(&rig);
+    let (relay, mut asker, copy) = stuck_in_a_restore(&rig, role("relay"));
     rig.0.kill(1);
     fs::write(rig.0.dir().join("trouble"), "").unwrap();
     relay.passes_a_record();
@@ -242,7 +257,7 @@ fn a_target_that_dies_in_the_restore_leaves_it_on_its_source() {
 /// The copy never leaves its restore, so the target has to kill it.
 fn a_source_that_dies_in_the_restore_loses_it_and_its_copy() {
     let rig = Rig::start();
-    let (relay, _, copy) = stuck_in_a_restore(&rig);
+    let (relay, _, copy) = stuck_in_a_restore(&rig, role("relay"));
     rig.0.kill(0);
     assert_eq!(cause(relay.out_of.receive(1)), Cause::WriterLost);
     comes_to_an_end(&copy);
@@ -251,12 +266,116 @@ fn a_source_that_dies_in_the_restore_loses_it_and_its_copy() {
     eventually("the original's end", || log().contains("may be running elsewhere").then_some(()));
 }
 
+fn an_original_that_cannot_say_why_it_stops_runs_no_handler() {
+    orphaned(&role("relay"));
+}
+
+/// Another user's standard error is a pipe to the daemon, and so fails once that has died.
+pub fn orphaned(relay: &Command) {
+    let (rig, mut command) = (Rig::start(), Command::new("sh"));
+    let script = r#""$@" 2>/dev/full; echo $? >>"$TROUBLE.exits""#;
+    command.args(["-c", script, "sh"]).arg(relay.get_program()).args(relay.get_args());
+    command.envs(relay.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let _stuck = stuck_in_a_restore(&rig, command);
+    rig.0.kill(0);
+    let exits = || fs::read_to_string(rig.0.dir().join("trouble.exits")).ok();
+    let status = eventually("the original's end", || {
+        exits()?.lines().find(|&status| status != "0").map(String::from)
+    });
+    assert_eq!(status, "1", "it has unwound through the program's own code");
+}
+
+fn one_that_exits_as_it_is_frozen_is_no_longer_there_to_move() {
+    let rig = Rig::start();
+    let mut socket = UnixStream::connect(rig.socket(0)).unwrap();
+    socket.write_all(&frame(Kind::Hello, &[VERSION, 1, 0], b"/\0leaver\0")).unwrap();
+    let (_, leaver) = rig.find("leaver");
+    thread::scope(|scope| {
+        let moved = scope.spawn(|| rig.try_move(leaver.id));
+        eventually("its freeze", || rig.look_for(|it| it.frozen));
+        socket.write_all(&frame(Kind::Exit, &[], b"")).unwrap();
+        assert_eq!(moved.join().unwrap(), Err(MoveRefusal::NoSuchProcess));
+    });
+}
+
+/// Leaves a relay on node 0, and its successor on node 1 held up before it has said hello, until the
+/// file `gate` is removed. Returns the client that asked for the move, and the successor's pid.
+fn stuck_in_a_start(rig: &Rig) -> (Relay, Client, String) {
+    let gate = rig.0.dir().join("gate");
+    let script =
+        r#"[ -e "$0" ] && echo $$ > "$0"; while [ -e "$0" ]; do sleep 0.05; done; exec "$1""#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script]).arg(&gate).arg(std::env::current_exe().unwrap());
+    let relay = Relay::start_on(&rig.node(2), command.env(ROLE, "relay"), Some("n0"));
+    relay.passes_a_record();
+    fs::write(&gate, "").unwrap();
+    let asker = ask_to_move(rig, &relay);
+    let pid =
+        eventually("the start", || fs::read_to_string(&gate).ok()?.trim().parse::<u32>().ok());
+    (relay, asker, pid.to_string())
+}
+
+fn it_runs_on_while_its_successor_starts() {
+    let rig = Rig::start();
+    let (relay, mut asker, successor) = stuck_in_a_start(&rig);
+    assert!(rig.look_for(|it| it.frozen).is_none());
+    relay.passes_a_record();
+    fs::remove_file(rig.0.dir().join("gate")).unwrap();
+    let answer = asker.wait(Duration::from_secs(60)).unwrap();
+    assert!(matches!(
+        answer,
+        Some(Incoming::Reply(_, Ok(Response::Moved(MoveOutcome::Completed))))
+    ));
+    let (node, moved) = rig.look_for(|it| it.id.to_string() == relay.id.to_string()).unwrap();
+    assert_eq!((node, moved.pid), (1, successor.parse().ok()));
+    relay.passes_a_record();
+    relay.ends_having_copied(3 * RECORD_BYTES);
+}
+
+fn a_successor_that_was_started_for_nothing_ends() {
+    let rig = Rig::start();
+    let (relay, _asker, successor) = stuck_in_a_start(&rig);
+    relay.ends_having_copied(RECORD_BYTES);
+    comes_to_an_end(&successor);
+}
+
 fn a_large_state_moves() {
     let rig = Rig::start();
     let relay = Relay::start(&rig.node(0), role("relay").env("BALLAST", "10000000"));
     relay.passes_a_record();
     rig.move_around(relay.id, 3);
     relay.passes_a_record();
+    relay.ends_having_copied(2 * RECORD_BYTES);
+}
+
+fn a_large_state_passes_through_its_nodes_in_pieces() {
+    const STATE_BYTES: u64 = 60 << 20;
+    let rig = Rig::with("--budget 16MiB");
+    // JSON takes two bytes for each.
+    let relay =
+        Relay::start(&rig.node(0), role("relay").env("BALLAST", (STATE_BYTES / 2).to_string()));
+    relay.passes_a_record();
+    rig.move_around(relay.id, 1);
+    relay.passes_a_record();
+    for node in [0, 1] {
+        assert!(rig.peak_bytes(node) < STATE_BYTES, "n{node} held {}", rig.peak_bytes(node));
+    }
+    relay.ends_having_copied(2 * RECORD_BYTES);
+}
+
+/// Its successor cannot start, so most of the state is never fetched, and the source must skip it.
+fn one_whose_move_is_called_off_in_the_middle_of_its_state_goes_on() {
+    let rig = Rig::start();
+    let home = rig.0.dir().join("home");
+    fs::create_dir(&home).unwrap();
+    let relay =
+        Relay::start(&rig.node(0), role("relay").env("BALLAST", "10000000").current_dir(&home));
+    relay.passes_a_record();
+    fs::remove_dir(&home).unwrap();
+    rig.refuses(relay.id, "cannot run");
+    relay.passes_a_record();
+    fs::create_dir(&home).unwrap();
+    rig.move_around(relay.id, 1);
     relay.ends_having_copied(2 * RECORD_BYTES);
 }
 

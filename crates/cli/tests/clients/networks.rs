@@ -2,28 +2,34 @@
 //!
 //! Each test has a network namespace of its own. The limits on time here are promised ones.
 
+use std::cell::Cell;
 use std::io::Read;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use driftline_api::control::{LinkUsage, Request, Response};
+use driftline_api::local::DATA_BYTES_MAX;
 use driftline_client::{Framing, Node, Stream};
 use driftline_cluster::{Cluster, Cut, Impairment, Network, Plan, Traffic};
-use driftline_local::DATA_BYTES_MAX;
-use driftline_node::control::{LinkUsage, Request, Response};
 
 use crate::rig::{Rig, eventually, pattern, role};
 
 crate::tests! {
     // The longest goes first.
     a_large_write_and_a_move_share_a_narrow_link,
+    many_large_writes_share_a_narrow_link,
+    many_large_writes_begin_on_a_narrow_link,
     a_cut_between_two_nodes_is_gone_round,
     a_one_way_cut_is_gone_round,
     a_cut_of_tcp_alone_is_gone_round,
     a_one_way_cut_of_large_packets_is_gone_round,
     a_cut_of_large_packets_is_gone_round_while_small_ones_flow,
     a_first_link_is_made_round_a_cut,
+    a_cut_of_tcp_or_of_large_packets_needs_no_way_round,
+    a_cut_of_every_link_fails_on_both_sides_when_there_is_no_way_round,
+    only_a_link_that_carries_bulk_gets_a_connection,
     links_keep_nodes_in_touch_where_no_datagram_passes,
     a_detour_outlives_its_relay,
     an_idle_stream_fails_on_both_sides_when_there_is_no_way_round,
@@ -32,6 +38,9 @@ crate::tests! {
     a_small_write_passes_a_large_one_on_a_narrow_link,
     loss_and_a_long_round_trip_only_delay,
     starved_nodes_make_links_and_lose_nothing,
+    channels_go_round_a_cut_or_fail_in_time,
+    channels_outlast_loss_and_a_lack_of_datagrams,
+    channels_outlast_starvation,
 }
 
 const FLOWS_AGAIN_WITHIN: Duration = Duration::from_secs(2);
@@ -65,6 +74,11 @@ impl Pair {
         assert!(took < FLOWS_AGAIN_WITHIN, "{took:?}");
     }
 
+    fn moves_to_a_connection(&self) {
+        eventually("a connection", || has_connections().then_some(self.exchange(1 << 20)));
+        self.exchange(1 << 20);
+    }
+
     /// Keeps exchanging for longer than any deadline.
     fn lasts(&self) {
         let began = Instant::now();
@@ -90,10 +104,20 @@ impl Pair {
     }
 }
 
+thread_local! {
+    static TRANSPORT: Cell<&str> = const { Cell::new("tcp") };
+}
+
+/// Has the clusters of this test begin their links on sealed datagrams, and not on connections.
+fn use_datagrams() {
+    TRANSPORT.set("datagrams");
+}
+
 fn start(nodes: usize) -> Rig {
+    let node_flags = vec![format!("--transport={}", TRANSPORT.get())];
     let network = Some(Network::enter(Duration::ZERO).unwrap().impairable());
     let plan = Plan::new(nodes, env!("CARGO_BIN_EXE_driftline").into());
-    Rig(Cluster::start(Plan { network, ..plan }).unwrap())
+    Rig(Cluster::start(Plan { network, node_flags, ..plan }).unwrap())
 }
 
 fn links(rig: &Rig, node: usize) -> LinkUsage {
@@ -139,7 +163,7 @@ fn a_one_way_cut_is_gone_round() {
 }
 
 fn a_cut_of_tcp_alone_is_gone_round() {
-    is_gone_round(between(false), Traffic::Tcp);
+    is_gone_round(between(false), Traffic::Links);
 }
 
 fn a_one_way_cut_of_large_packets_is_gone_round() {
@@ -166,7 +190,7 @@ fn a_cut_of_large_packets_is_gone_round_while_small_ones_flow() {
 }
 
 fn a_first_link_is_made_round_a_cut() {
-    for traffic in [Traffic::All, Traffic::Tcp, Traffic::Large] {
+    for traffic in [Traffic::All, Traffic::Links, Traffic::Large] {
         let rig = start(3);
         rig.0.cut(&between(false), traffic).unwrap();
         let began = Instant::now();
@@ -175,11 +199,60 @@ fn a_first_link_is_made_round_a_cut() {
     }
 }
 
+/// A link that is on a channel goes on, and one that is on a connection goes back to a channel.
+fn a_cut_of_tcp_or_of_large_packets_needs_no_way_round() {
+    use_datagrams();
+    for (packets, is_bulk) in
+        ["tcp dport 7400", "meta length > 1400"].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let rig = start(2);
+        let pair = Pair::between(&rig, 0, 1);
+        if is_bulk {
+            pair.moves_to_a_connection();
+        }
+        drop_arriving(packets);
+        pair.flows_again();
+        pair.exchange(1 << 20);
+        assert_nothing_was_lost(&rig);
+    }
+}
+
+fn a_cut_of_every_link_fails_on_both_sides_when_there_is_no_way_round() {
+    use_datagrams();
+    let rig = start(3);
+    let pair = Pair::between(&rig, 0, 1);
+    rig.0.cut(&Cut::Apart { victims: vec![0], one_way: false }, Traffic::Links).unwrap();
+    pair.fails_after(|| drop(pair.0[0].1.send(&pattern(MESSAGE_BYTES)).unwrap_err()));
+}
+
+fn only_a_link_that_carries_bulk_gets_a_connection() {
+    use_datagrams();
+    let rig = start(2);
+    let pair = Pair::between(&rig, 0, 1);
+    [10, MESSAGE_BYTES, 100_000].into_iter().for_each(|bytes| _ = pair.exchange(bytes));
+    assert!(!has_connections());
+    pair.moves_to_a_connection();
+    pair.exchange(MESSAGE_BYTES);
+    assert_eq!([0, 1].map(|node| links(&rig, node).resets), [0, 0]);
+}
+
+/// Between the ports of nodes, in this test's namespace.
+fn has_connections() -> bool {
+    let sockets =
+        Command::new("ss").args(["-Htn", "state", "established", "sport = :7400"]).output();
+    !sockets.unwrap().stdout.is_empty()
+}
+
+fn drop_arriving(packets: &str) {
+    let chain = format!("type filter hook input priority 0; {packets} drop;");
+    let rule = format!("table ip firewall {{ chain in {{ {chain} }}; }}");
+    assert!(Command::new("nft").arg(rule).status().unwrap().success());
+}
+
 fn links_keep_nodes_in_touch_where_no_datagram_passes() {
     let rig = start(3);
     let idle = Pair::between(&rig, 0, 1);
-    let rule = "table ip firewall { chain in { type filter hook input priority 0; ip protocol udp drop; }; }";
-    assert!(Command::new("nft").arg(rule).status().unwrap().success());
+    drop_arriving("ip protocol udp");
     thread::sleep(2 * FAILS_WITHIN);
     idle.exchange(MESSAGE_BYTES);
     Pair::between(&rig, 1, 2).lasts();
@@ -212,7 +285,7 @@ fn an_idle_stream_fails_on_both_sides_when_there_is_no_way_round() {
 }
 
 fn a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round() {
-    for traffic in [Traffic::Tcp, Traffic::Large] {
+    for traffic in [Traffic::Links, Traffic::Large] {
         let rig = start(3);
         let pair = Pair::between(&rig, 0, 1);
         rig.0.cut(&Cut::Apart { victims: vec![0], one_way: false }, traffic).unwrap();
@@ -268,6 +341,38 @@ fn a_large_write_and_a_move_share_a_narrow_link() {
     moves_during_a_large_write(&rig);
 }
 
+/// TCP keeps a few packets in flight however many it loses. Those of all these links together are
+/// more than the queue holds, whether they leave the one node or converge on it.
+fn many_large_writes_share_a_narrow_link() {
+    many_large_writes(1 << 20);
+}
+
+/// The same, with links that are on channels.
+fn many_large_writes_begin_on_a_narrow_link() {
+    use_datagrams();
+    many_large_writes(10);
+}
+
+fn many_large_writes(bytes_before: usize) {
+    const PEERS: usize = 16;
+    let rig = start(PEERS + 2);
+    let outward = (2..PEERS + 2).map(|peer| Pair::between(&rig, 0, peer));
+    let inward = (2..PEERS + 2).map(|peer| Pair::between(&rig, peer, 1));
+    let pairs: Vec<_> = outward.chain(inward).collect();
+    pairs.iter().for_each(|pair| _ = pair.exchange(bytes_before));
+    let narrow = |mbit_s| {
+        [0, 1].map(|node| rig.0.impair(node, Impairment { mbit_s, ..Default::default() }).unwrap())
+    };
+    narrow(Some(1.0));
+    pairs.iter().for_each(|pair| pair.0[0].1.write_ahead(pattern(1 << 20)).unwrap());
+    thread::sleep(4 * FAILS_WITHIN);
+    narrow(None);
+    assert_nothing_was_lost(&rig);
+    for Pair([_, (_, far)]) in &pairs {
+        assert!(far.receive(1).unwrap().unwrap().data == pattern(1 << 20));
+    }
+}
+
 /// 128 KiB in the kernel's buffer would be a second's wait here.
 fn a_small_write_passes_a_large_one_on_a_narrow_link() {
     let rig = start(2);
@@ -301,4 +406,23 @@ fn starved_nodes_make_links_and_lose_nothing() {
         }
     });
     assert_nothing_was_lost(&rig);
+}
+
+fn channels_go_round_a_cut_or_fail_in_time() {
+    use_datagrams();
+    a_cut_between_two_nodes_is_gone_round();
+    a_one_way_cut_is_gone_round();
+    a_cut_of_tcp_alone_is_gone_round();
+    an_idle_stream_fails_on_both_sides_when_there_is_no_way_round();
+}
+
+fn channels_outlast_loss_and_a_lack_of_datagrams() {
+    use_datagrams();
+    loss_and_a_long_round_trip_only_delay();
+    links_keep_nodes_in_touch_where_no_datagram_passes();
+}
+
+fn channels_outlast_starvation() {
+    use_datagrams();
+    starved_nodes_make_links_and_lose_nothing();
 }

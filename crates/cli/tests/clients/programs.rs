@@ -4,13 +4,14 @@ use std::io::{self, Read};
 use std::ops::ControlFlow;
 use std::{env, fs, process, thread};
 
-use driftline_client::{Direction, Listener, Movable, Node, Stream, asynchronous};
+use driftline_client::{Direction, Framing, Listener, Movable, Node, Stream, asynchronous};
 use serde::{Deserialize, Serialize};
 
 pub fn run(role: &str) -> io::Result<()> {
     match role {
         "relay" => driftline_client::run::<Relay>(),
         "server" => driftline_client::run::<Server>(),
+        "behind a door" => driftline_client::run::<BehindADoor>(),
         "large writer" => driftline_client::run::<LargeWriter>(),
         "forgetful" => forgetful(),
         "by name" => {
@@ -132,7 +133,7 @@ impl Movable for LargeWriter {
     }
 
     fn step(&self, _: &Node) -> io::Result<()> {
-        Ok(self.0.send(&crate::rig::pattern(driftline_local::DATA_BYTES_MAX))?)
+        Ok(self.0.send(&crate::rig::pattern(driftline_api::local::DATA_BYTES_MAX))?)
     }
 
     fn apply(&mut self, (): ()) -> ControlFlow<()> {
@@ -172,6 +173,33 @@ impl Movable for Server {
 
     fn apply(&mut self, (): ()) -> ControlFlow<()> {
         self.served += 1;
+        ControlFlow::Continue(())
+    }
+}
+
+/// Prints the address of its door, and echoes one connection after another.
+#[derive(Serialize, Deserialize)]
+struct BehindADoor {
+    listener: Listener,
+    door: Stream,
+}
+
+impl Movable for BehindADoor {
+    type Outcome = ();
+
+    fn start(node: &Node) -> io::Result<Self> {
+        let listener = node.listen("echo", Framing::Bytes, 8)?;
+        let (address, door) = node.open_door("echo", ([127, 0, 0, 1], 0).into())?;
+        println!("{address}");
+        Ok(Self { listener, door })
+    }
+
+    fn step(&self, _: &Node) -> io::Result<()> {
+        let connection = self.listener.accept()?;
+        io::copy(&mut &connection, &mut &connection).map(drop)
+    }
+
+    fn apply(&mut self, (): ()) -> ControlFlow<()> {
         ControlFlow::Continue(())
     }
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
-use driftline_local::{Cause, Kind};
+use driftline_api::local::{Cause, Kind};
 
 use crate::rig::Rig;
 use crate::{examples, moves};
@@ -19,6 +19,7 @@ crate::tests! {
     no_byte_is_lost_or_repeated_while_bytes_flow,
     it_moves_while_blocked_in_a_read_or_a_write,
     a_failed_save_or_restore_leaves_it_on_its_source,
+    an_original_that_cannot_say_why_it_stops_runs_no_handler,
 }
 
 static INSTALLED: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -73,6 +74,10 @@ fn no_byte_is_lost_or_repeated_while_bytes_flow() {
 
 fn it_moves_while_blocked_in_a_read_or_a_write() {
     moves::blocked(&python("tests/relay.py"));
+}
+
+fn an_original_that_cannot_say_why_it_stops_runs_no_handler() {
+    moves::orphaned(python("tests/relay.py").env("STATUS_IF_UNWOUND", "7"));
 }
 
 fn a_failed_save_or_restore_leaves_it_on_its_source() {

@@ -8,10 +8,10 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use driftline_api::control::{Client, ProcessInfo, Request, Response};
 use driftline_client::{Cause, Error, Framing, Node, Stream};
 use driftline_cluster::{ArbiterKind, Cluster, ClusterDir, Plan};
 use driftline_core::{MoveOutcome, MoveRefusal, ProcessId};
-use driftline_node::control::{Client, ProcessInfo, Request, Response};
 
 pub const ROLE: &str = "DRIFTLINE_TEST_ROLE";
 pub const NODES: usize = 3;
@@ -43,7 +43,7 @@ impl Rig {
     }
 
     pub fn socket(&self, node: usize) -> PathBuf {
-        driftline_local::socket_beside(&self.0.node(node).socket)
+        driftline_api::local::socket_beside(&self.0.node(node).socket)
     }
 
     pub fn node(&self, node: usize) -> Node {

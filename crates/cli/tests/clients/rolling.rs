@@ -8,10 +8,10 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use driftline_api::control::Client;
 use driftline_client::{Endpoint, Framing, Node};
 use driftline_cluster::{ArbiterKind, Cluster, Plan};
 use driftline_core::{Direction, ProcessId};
-use driftline_node::control::Client;
 use tempfile::TempDir;
 
 use crate::rig::{Rig, Running, eventually, role};
@@ -44,13 +44,18 @@ struct Shell {
 }
 
 fn every_node_is_drained_killed_and_restarted_in_turn() {
-    let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
+    // `scripts/test-upgrade` gives a program that changes its release at each of four restarts.
+    let (binary, rounds) = match std::env::var_os("DRIFTLINE_TEST_RELEASES") {
+        Some(releases) => (releases.into(), 4),
+        None => (env!("CARGO_BIN_EXE_driftline").into(), 1),
+    };
+    let plan = Plan::new(NODES, binary);
     let rig = Rig(Cluster::start(Plan { arbiter: ArbiterKind::Etcd, ..plan }).unwrap());
     let hands = Hands::start(&rig);
     let sinks = [0, 1, 2].map(|_| simulated_pipeline(&rig));
     // Each shell has one node, as on a machine of its own, and lives through its restart too.
     let (early, mut late) = (Shell::start(&rig, LAST), None);
-    for node in 0..NODES {
+    for node in (0..rounds).flat_map(|_| 0..NODES) {
         hands.await_progress();
         if node == LAST {
             let pinned = rig.node(node);
@@ -119,7 +124,7 @@ fn assert_still_verifies(rig: &Rig, sink: ProcessId) {
         client(rig, node).processes(TIMEOUT).unwrap().iter().any(|process| process.id == sink)
     };
     let node = (0..NODES).find(has_it).expect("a simulated pipeline has ended");
-    let tally = || driftline_lab::tally(&mut client(rig, node), sink).unwrap();
+    let tally = || driftline::sample::tally(&mut client(rig, node), sink).unwrap();
     let before = tally().records;
     let after = eventually("more records", || Some(tally()).filter(|it| it.records > before));
     assert_eq!(after.wrong, 0);
@@ -240,7 +245,7 @@ impl Hands {
 impl Shell {
     fn start(rig: &Rig, home: usize) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
-        command.args(["run", SHELL]).env(driftline_local::SOCKET_VARIABLE, rig.socket(home));
+        command.args(["run", SHELL]).env(driftline_api::local::SOCKET_VARIABLE, rig.socket(home));
         let mut run = rig.run(home, command.stdin(Stdio::piped()));
         let (mut stdin, stdout) = (run.0.stdin.take().unwrap(), run.0.stdout.take().unwrap());
         let (stop, stopped) = mpsc::channel();

@@ -1,8 +1,9 @@
 //! Bad input gets an error that says what to do, and harms nothing.
 
 use std::net::{TcpListener, UdpSocket};
+use std::process::Command;
 
-use crate::sandbox::Sandbox;
+use crate::sandbox::{Sandbox, text};
 
 #[test]
 fn unknown_nodes_and_processes() {
@@ -21,21 +22,6 @@ fn unknown_nodes_and_processes() {
 
     let running = sandbox.list("ps");
     assert_eq!(running.iter().map(|it| &it["node"]).collect::<Vec<_>>(), ["n0", "n1", "n2"]);
-}
-
-#[test]
-fn malformed_files() {
-    let sandbox = Sandbox::new();
-    sandbox
-        .write("typo.toml", "nodes = 2\nduration_s = 1\n[[group]]\nname = 'a'\nknid = 'pipeline'");
-    sandbox.write(
-        "range.toml",
-        "nodes = 2\nduration_s = 1\ngroup = [{name = 'a', kind = 'pipeline', on = [0, 7]}]",
-    );
-    sandbox.fails("bench typo.toml", 1, &["line 5", "knid", "FORMAT.md"]);
-    sandbox.fails("bench range.toml", 1, &["`on`"]);
-    sandbox.fails("bench missing.toml", 1, &["missing.toml", "No such file"]);
-    sandbox.fails("check typo.toml", 1, &["not a history", "--history"]);
 }
 
 #[test]
@@ -67,4 +53,24 @@ fn wrong_usage() {
     sandbox.fails("up --nodes 0", 2, &["--nodes"]);
     sandbox.fails("spawn --size lots", 2, &["--size"]);
     sandbox.fails("mvoe", 2, &["move"]);
+}
+
+#[test]
+fn the_labs_commands_need_its_binary_and_give_it_every_argument() {
+    let sandbox = Sandbox::new();
+    // Another process makes each program. If this one wrote it, a child that another test forked
+    // meanwhile would hold it open for writing, and it could not be run.
+    let run = |script: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script, crate::BINARY]).current_dir(sandbox.path()).output().unwrap()
+    };
+    let alone = run("cp $0 driftline && ./driftline check h");
+    assert_eq!(alone.status.code(), Some(1));
+    assert!(text(&alone.stderr).contains("cargo build --release"), "{alone:?}");
+
+    let beside =
+        run(r#"printf '#!/bin/sh\necho "$@"; exit 7' >driftline-lab; chmod +x driftline-lab
+        ./driftline --dir d bench --help w.toml --seed 3"#);
+    assert_eq!(text(&beside.stdout), "--dir d bench --help w.toml --seed 3\n");
+    assert_eq!(beside.status.code(), Some(7));
 }

@@ -1,15 +1,13 @@
 //! Tests of the real binary, with real node processes.
 
 mod bad_input;
-mod benched;
-mod benching;
-mod campaigns;
 mod cleanup;
-mod faults;
-mod machines;
+mod full_disk;
 mod maintaining;
 mod operating;
-mod reporting;
+#[allow(dead_code, reason = "it is shared with the other tests of the binaries")]
 mod sandbox;
 mod seeing;
 mod serving;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_driftline");

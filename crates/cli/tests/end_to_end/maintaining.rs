@@ -79,7 +79,8 @@ fn a_dry_run_changes_nothing_and_an_interrupted_drain_goes_on() {
 #[test]
 fn a_drain_names_a_door_and_waits_for_its_connections() {
     let sandbox = Sandbox::with_cluster(4);
-    // `serve` itself is on n0, and its second door on n1.
+    // The doors are on n0 and n1. One of a service closes by itself, and one like this does not.
+    sandbox.ok("door out --allow 127.0.0.1 --on n1");
     let serve = "serve --listen 127.0.0.1:0 --listen 127.0.0.1:0 --workers 3 -- cat";
     let doors: Vec<_> = lines(&sandbox, serve).take(2).map(Result::unwrap).collect();
     let echoes = |mut connection: &TcpStream| {
@@ -91,7 +92,7 @@ fn a_drain_names_a_door_and_waits_for_its_connections() {
     [&other, &open].into_iter().for_each(echoes);
 
     let refused = sandbox.run("drain n1");
-    assert!(text(&refused.stdout).contains(&format!("door {}", doors[1])), "{refused:?}");
+    assert!(text(&refused.stdout).contains("door out"), "{refused:?}");
     assert!(text(&refused.stderr).contains("--close-doors") && !refused.status.success());
     let waited = sandbox.run("drain n1 --close-doors --timeout 1s");
     let connection = format!("connection {}", open.local_addr().unwrap());
@@ -226,7 +227,7 @@ fn a_command_and_a_node_of_different_releases_say_so_and_do_nothing() {
     let sandbox = Sandbox::with_cluster(1);
     let sockets = sandbox.path().join("cluster/sockets");
     let word = |version: u32| (0xd71f << 16 | version).to_le_bytes();
-    let (ours, theirs) = (driftline_core::PROTOCOL_VERSION, 9999);
+    let (ours, theirs) = (u32::from(driftline_codec::Version::NEWEST.number()), 9999);
 
     let mut command = UnixStream::connect(sockets.join("n0")).unwrap();
     command.write_all(&word(theirs)).unwrap();
@@ -236,7 +237,11 @@ fn a_command_and_a_node_of_different_releases_say_so_and_do_nothing() {
 
     let node = UnixListener::bind(sockets.join("n1")).unwrap();
     std::thread::spawn(move || node.accept().unwrap().0.write_all(&word(theirs)));
-    sandbox.fails("cordon n1", 1, &[&format!("protocol {theirs} and this program {ours}")]);
+    sandbox.fails(
+        "cordon n1",
+        1,
+        &[&format!("protocol {theirs}, and this program only"), &ours.to_string()],
+    );
 }
 
 #[test]

@@ -11,8 +11,6 @@ use rustix::process::{Pid, Signal};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::benched::Benched;
-
 /// For what takes moments, on a machine that may be very busy.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -40,9 +38,10 @@ impl Sandbox {
 
     /// As a shell would start it: in a process group of its own.
     pub fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
+        let mut command = Command::new(crate::BINARY);
         command.args(arguments.split_whitespace()).current_dir(self.path()).process_group(0);
         command.env("TMPDIR", self.path()).env("DRIFTLINE_DIR", self.path().join("cluster"));
+        command.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../python"));
         command
     }
 
@@ -76,21 +75,6 @@ impl Sandbox {
     #[track_caller]
     pub fn list(&self, arguments: &str) -> Vec<Value> {
         serde_json::from_value(self.json(arguments)).unwrap()
-    }
-
-    /// Makes a run in which no promise broke, but for known failures. While that is kept, `history`
-    /// here leads to its history.
-    #[track_caller]
-    pub fn bench(&self, workload: &str, flags: &str) -> Benched {
-        self.write("workload.toml", workload);
-        let mut run = Benched::new();
-        std::os::unix::fs::symlink(&run.history, self.path().join("history")).unwrap();
-        let output =
-            self.run(&format!("bench workload.toml --quiet --history history {flags} --json"));
-        let said = format!("{}{}", text(&output.stdout), text(&output.stderr));
-        run.report = serde_json::from_slice(&output.stdout).expect(&said);
-        run.assert_only_known_failures(output.status, &said);
-        run
     }
 
     /// Expects this exit code, nothing on stdout, and each of `phrases` on stderr.
@@ -141,6 +125,36 @@ pub struct Process {
     pub pid: Pid,
     pub command: String,
     pub stopped: bool,
+}
+
+impl Process {
+    pub fn is_etcd(&self) -> bool {
+        self.command.split(' ').next().is_some_and(|program| program.ends_with("etcd"))
+    }
+}
+
+/// Signals the command's process group, as a terminal does, once `under_way` holds. No process and no
+/// file may be left then, but for the `inputs`, which are names and their contents.
+pub fn leaves_nothing(
+    arguments: &str,
+    inputs: &[(&str, &str)],
+    under_way: impl Fn(&Sandbox) -> bool,
+) {
+    for signal in [Signal::INT, Signal::KILL] {
+        let sandbox = Sandbox::new();
+        inputs.iter().for_each(|(name, text)| sandbox.write(name, text));
+        let mut child = sandbox.start(arguments);
+        eventually("it is under way", || under_way(&sandbox));
+        rustix::process::kill_process_group(Pid::from_child(&child), signal).unwrap();
+        child.wait().unwrap();
+
+        eventually("its processes are gone", || sandbox.processes().is_empty());
+        let names = fs::read_dir(sandbox.path()).unwrap().map(|entry| entry.unwrap().file_name());
+        let left: Vec<_> = names
+            .filter(|name| inputs.iter().all(|(input, _)| name != input) && name != "cluster")
+            .collect();
+        assert!(left.is_empty(), "{signal:?} left {left:?}");
+    }
 }
 
 #[track_caller]

@@ -1,12 +1,14 @@
 //! A node as a service of its machine: its file, its signals, its endpoints, its log and its manual.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
 use std::net::TcpStream;
 use std::os::unix::net::UnixDatagram;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -225,4 +227,46 @@ fn the_shells_and_man_accept_what_is_made_for_them() {
     sandbox.ok("manual --out man");
     let page = fs::read_to_string(sandbox.path().join("man/driftline-node.1")).unwrap();
     accepts("MANWIDTH=100 man --local-file - | grep DRIFTLINE_BUDGET", &page);
+}
+
+/// Systemd kills all that a unit has left when its daemon ends, and passes on what it was given to store.
+#[test]
+fn systemds_store_keeps_the_connections_through_a_restart() {
+    let mut service = Service::start("--allow-root", &[]);
+    let serve = "serve --detach --listen extra=127.0.0.1:0 --workers 1 --buffered-writes -- cat";
+    let mut connection = TcpStream::connect(service.sandbox.ok(serve).trim()).unwrap();
+    let mut echoes = || {
+        let mut answer = [0; 4];
+        connection.write_all(b"ping").and_then(|()| connection.read_exact(&mut answer)).unwrap();
+        assert_eq!(&answer, b"ping");
+    };
+    echoes();
+
+    service.signal(Signal::TERM);
+    assert!(service.daemon.wait().unwrap().success());
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let (mut passed, mut words) = (RecvAncillaryBuffer::new(&mut space), [0; 64]);
+    let buffers = &mut [IoSliceMut::new(&mut words)];
+    let count =
+        recvmsg(&service.systemd, buffers, &mut passed, RecvFlags::CMSG_CLOEXEC).unwrap().bytes;
+    assert_eq!(text(&words[..count]), "FDSTORE=1\nFDNAME=doors\nFDPOLL=0");
+    let Some(RecvAncillaryMessage::ScmRights(mut stored)) = passed.drain().next() else { panic!() };
+    let holders =
+        || service.sandbox.processes().into_iter().filter(|it| it.command.contains("holder"));
+    holders().for_each(|holder| kill_process(holder.pid, Signal::KILL).unwrap());
+    eventually("the holder dies", || holders().count() == 0);
+
+    let again = service.sandbox.command("node --config node.toml --allow-root");
+    let mut shell = Command::new("sh");
+    shell.args([
+        "-c",
+        r#"LISTEN_PID=$$ LISTEN_FDS=1 LISTEN_FDNAMES=doors exec "$0" "$@" 3<&0 0</dev/null"#,
+    ]);
+    shell.arg(again.get_program()).args(again.get_args()).current_dir(service.sandbox.path());
+    shell.envs(again.get_envs().map(|(name, value)| (name, value.unwrap())));
+    shell.env("NOTIFY_SOCKET", service.sandbox.path().join("systemd"));
+    service.daemon = shell.stdin(stored.next().unwrap()).stderr(Stdio::null()).spawn().unwrap();
+    drop(shell);
+    assert_eq!(service.told_systemd(), "FDSTOREREMOVE=1\nFDNAME=doors");
+    echoes();
 }

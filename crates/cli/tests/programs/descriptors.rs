@@ -175,3 +175,25 @@ fn an_idle_writer_learns_that_its_reader_has_gone() {
         job.finish().expect(0, &["True EPIPE"]);
     }
 }
+
+#[test]
+fn a_static_program_takes_its_streams_for_pipes() {
+    // What GNU `tail -f` does: it looks for its reader's end only if its output is a pipe.
+    const TAIL: &str = r#"
+#include <poll.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int main(void) {
+    struct stat out;
+    for (int i = 0; i < 5000; i++)
+        if (fstat(1, &out) || stat("/dev/stdout", &out) || !S_ISFIFO(out.st_mode)) return 1;
+    write(1, "line\n", 5);
+    return poll(&(struct pollfd){.fd = 1}, 1, 20000) == 1 ? 7 : 2;
+}"#;
+    let rig = rig();
+    rig.write("tail.c", TAIL);
+    rig.start("", "cc -static tail.c -o tail").finish().expect(0, &[]);
+    assert_eq!(rig.start("--churn 20", "./tail | head -1").finish().expect(7, &[]), "line\n");
+    let ended = rig.start("", "timeout 20 env -i tail -n 1 -f text | head -1").finish();
+    assert_eq!(ended.expect(141, &[]), "100000\n");
+}

@@ -7,8 +7,8 @@ use super::{Job, MODES, Rig, numbers};
 /// As on a machine that has only this node.
 fn start_on_n0(rig: &Rig, pipeline: &str) -> Job {
     let mut command = rig.command("run --verbose");
-    let socket = driftline_local::socket_beside(&rig.path().join("cluster/sockets/n0"));
-    Job::start(command.arg(pipeline).env(driftline_local::SOCKET_VARIABLE, socket))
+    let socket = driftline_api::local::socket_beside(&rig.path().join("cluster/sockets/n0"));
+    Job::start(command.arg(pipeline).env(driftline_api::local::SOCKET_VARIABLE, socket))
 }
 
 #[test]

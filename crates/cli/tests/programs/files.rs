@@ -5,11 +5,12 @@ use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
 
 use super::moves::stays;
-use super::{Job, Rig, as_nobody};
+use super::{Job, MODES, Rig, as_nobody};
 use crate::sandbox::{eventually, text};
 
 /// Nodes `a`, `b` and `c` share the directory `shared`. Each has a `local` of its own, in which
-/// `data` has the same size everywhere and other contents.
+/// `data` has the same size everywhere and other contents. `remote` is declared shared too, and has
+/// another device number on each, as a network file system does.
 struct Apart {
     nodes: Vec<Child>,
     rig: Rig,
@@ -21,12 +22,13 @@ impl Apart {
         // Its one node shares everything, so it only lends its arbiter and hosts the commands.
         rig.ok("cordon n0");
         rig.ok("certs --out cluster/pki a b c d");
-        for name in ["shared", "local"] {
+        for name in ["shared", "local", "remote"] {
             fs::create_dir(rig.path().join(name)).unwrap();
         }
         let mut apart = Self { nodes: Vec::new(), rig };
         assert!(Command::new("chmod").arg("777").arg(apart.shared()).status().unwrap().success());
-        ["a", "b", "c"].into_iter().for_each(|name| apart.add(name, &apart.shared()));
+        let shared = format!("{},{}/remote", apart.shared(), apart.path().display());
+        ["a", "b", "c"].into_iter().for_each(|name| apart.add(name, &shared));
         apart
     }
 
@@ -42,8 +44,10 @@ impl Apart {
              --shared-paths {shared} --same-paths /usr,/etc,{copies} --cacert cluster/pki/ca.pem --cert cluster/pki/{name}.pem \
              --key cluster/pki/{name}.key"
         ));
-        let script = "mount -t tmpfs none local && yes $0 | head -c 9000 >local/data && \
-                      touch local/spare && chmod 666 local/* && chmod 777 local && \
+        let script = "mount -t tmpfs none remote && \
+                      mount -t tmpfs none local && yes $0 | head -c 9000 >local/data && \
+                      touch local/spare local/replaced local/mine && chown 65534 local/mine && \
+                      chmod 666 local/* && chmod 777 local && \
                       mkdir local/copies && cp local/data local/copies && exec \"$@\"";
         let mut apart = Command::new("unshare");
         // As if each machine had been booted on another day.
@@ -129,7 +133,20 @@ fn a_loop_that_appends_to_a_local_file_loses_no_line() {
 #[test]
 fn a_stage_that_has_changed_a_local_file_in_any_way_stays() {
     let apart = Apart::new();
+    let python = |code: &str| format!("/usr/bin/python3 -c 'from os import *; {code}'");
     for (change, said) in [
+        (&*python("truncate(\"local/data\", 5)"), "local/data,"),
+        (
+            &python(
+                "link(\"local/data\", \"local/l\"); truncate(\"local/l\", 7); unlink(\"local/l\")",
+            ),
+            "local/l,",
+        ),
+        (&python("f = \"local/replaced\"; unlink(f); mknod(f); unlink(f)"), "removed"),
+        ("touch -cm local/mine", "local/mine,"),
+        ("chmod 600 local/mine", "local/mine,"),
+        ("mv local/mine shared/mine", "removed"),
+        ("mkfifo local/fifo", "local/fifo,"),
         ("echo >local/new", "local/new,"),
         ("mkdir local/dir", "local/dir,"),
         ("ln -s x local/link", "local/link,"),
@@ -139,6 +156,15 @@ fn a_stage_that_has_changed_a_local_file_in_any_way_stays() {
     ] {
         apart.stays(&format!("{change}; cat"), &["could not be saved", said, "--shared-paths"]);
     }
+}
+
+#[test]
+fn a_jvm_finds_no_place_for_its_counters_that_would_tie_it_to_its_node() {
+    let apart = Apart::new();
+    let mut job = apart.start("", "mkdir /tmp/hsperfdata_$RANDOM$RANDOM; echo $?; cat");
+    assert_eq!(job.read_line(), "1");
+    apart.ok(&apart.move_command("mkdir"));
+    job.finish().expect(0, &[]);
 }
 
 #[test]
@@ -199,4 +225,60 @@ print(*base.execute('select a from t').fetchone())
     assert_eq!(job.read_line(), "ready");
     job.await_moves(job.said(&["moved from"]).len() + 3);
     assert_eq!(job.finish().expect(0, &[]), "7\n");
+}
+
+#[test]
+fn files_in_tmpdir_keep_their_device_and_inode_numbers() {
+    let apart = Apart::new();
+    let script = "cd $TMPDIR; touch gone young $'\\xff'; mkdir old new; rm gone; mv old young new
+        ln new/young link; look() { find . -xdev -printf '%D %i %p\\n' | LC_ALL=C sort; }
+        was=$(look); echo ready; while read -r; do diff -a <(echo \"$was\") <(look) >&2; echo $?; done";
+    apart.write("shared/script", script);
+    for flags in MODES {
+        let mut job = apart.start(flags, "bash shared/script");
+        assert_eq!(job.read_line(), "ready");
+        for _ in 0..3 {
+            apart.ok(&apart.move_command("bash"));
+            job.feed(b"\n");
+            assert_eq!(job.read_line(), "0", "{}", job.last_words());
+        }
+        job.finish().expect(0, &[]);
+    }
+}
+
+#[test]
+fn a_shared_file_system_keeps_the_device_number_that_its_first_machine_gave_it() {
+    let apart = Apart::new();
+    let mut job = apart.start("", "{ while read -r; do stat -c %d remote; done; }");
+    job.feed(b"\n");
+    let first = job.read_line();
+    apart.ok(&apart.move_command("{ while"));
+    job.feed(b"\n");
+    assert_eq!(job.finish().expect(0, &[]), format!("{first}\n"));
+    apart.stays("LD_PRELOAD= cat 3<remote", &["walking", "/remote,"]);
+}
+
+#[test]
+fn a_program_that_would_see_its_tmpdir_change_stays() {
+    let apart = Apart::new();
+    apart.stays("touch $TMPDIR/f; LD_PRELOAD= cat", &["`cat`", "another device number"]);
+    let lists = "import os; d = os.environ[\"TMPDIR\"]; [os.mkdir(f\"{d}/{n}\") for n in range(3000)]; \
+                 names = os.scandir(d); next(names); print(input()); print(input())";
+    apart.stays(&format!("/usr/bin/python3 -uc '{lists}'"), &["halfway through listing"]);
+}
+
+#[test]
+fn a_walk_through_a_copy_does_not_go_on_in_another_copy() {
+    Apart::new().stays("cat 3<local/copies", &["walking", "/local/copies,"]);
+}
+
+#[test]
+fn the_rest_of_a_list_stays_with_the_local_file_that_a_pipeline_wrote() {
+    let apart = Apart::new();
+    let job =
+        apart.start("--churn 20", "seq 3 | tac >local/out; cat - local/out | cat; rm local/out");
+    job.await_said(&["stays on", "an earlier stage", "/local/out,"], 1);
+    assert_eq!(job.finish().expect(0, &[]), "3\n2\n1\n");
+    let ended = apart.start("", "tee local/one | tee local/two; echo no").finish();
+    assert_eq!(ended.expect(125, &["was not run", "/local/one,", "/local/two,"]), "");
 }

@@ -53,7 +53,7 @@ impl Halfway {
         let node = rig.list("nodes").into_iter().find(is_empty).unwrap();
         let program = rig.processes().into_iter().find(|it| it.command.trim() == COMMAND).unwrap();
         let (command, target) = (rig.move_command(COMMAND), node["name"].clone());
-        // The source's node reads each page from its warden.
+        // The source's node reads each page from its supervisor.
         let sender = rig.list("nodes").into_iter().find(|it| it["name"] == source).unwrap();
         let mover = rig.0.start(&format!("{command} --to {}", target.as_str().unwrap()));
         let began = Instant::now();

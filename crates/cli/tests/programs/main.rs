@@ -3,15 +3,13 @@
 //! They are a binary of their own so that they never run beside the tests of faults. Each stage leads
 //! a session, and a kernel that shares the CPU out by session gives it as much as all our nodes together.
 
-#[allow(dead_code, reason = "the sandbox needs it, and nothing here runs a benchmark")]
-#[path = "../end_to_end/benched.rs"]
-mod benched;
 mod builds;
 mod descriptors;
 mod drains;
 mod fifos;
 mod files;
 mod large;
+mod lists;
 mod loss;
 mod moves;
 mod pipelines;
@@ -20,6 +18,7 @@ mod pipelines;
 mod sandbox;
 mod serve;
 mod shell;
+mod sockets;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::ops::Deref;
@@ -36,6 +35,7 @@ use serde_json::Value;
 
 use crate::sandbox::{Sandbox, eventually, text};
 
+const BINARY: &str = env!("CARGO_BIN_EXE_driftline");
 /// Both ways to write, as flags.
 const MODES: [&str; 2] = ["", "--buffered-writes"];
 const NOBODY: u32 = 65_534;

@@ -1,8 +1,11 @@
 //! Moves of programs that are blocked, and moves that cannot be made.
 
-use std::fs;
 use std::io::Read;
 use std::os::unix::net::UnixListener;
+use std::sync::Arc;
+use std::{fs, thread};
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::{Job, MODES, Rig, as_nobody, numbers};
 use crate::sandbox::eventually;
@@ -50,6 +53,165 @@ assert os.writev(1, [data[:1000], data[1000:5_000_000], data[5_000_000:]]) == le
 }
 
 #[test]
+fn a_move_cuts_no_call_short_inside_a_stage_either() {
+    // Like GNU parallel and `dd`, it never looks at a count.
+    const CARELESS: &str = "
+import hashlib, os, select, socket, threading, time
+data = os.urandom(3_000_000)
+def until_input_ends(work):
+    while not select.select([0], [], [], 0)[0]: work()
+def sip(source):
+    got = b''
+    while len(got) < len(data): got += os.read(source, 65536); time.sleep(0.001)
+    assert got == data
+def trickle(to):
+    for at in range(0, len(data), 100_000): to.sendall(data[at:][:100_000]); time.sleep(0.001)
+def beside(other, work):
+    thread = threading.Thread(target=other); thread.start()
+    if work() != len(data): os._exit(3)
+    thread.join()
+def calls():
+    (reader, writer), (a, b) = pipe, pair
+    beside(lambda: sip(reader), lambda: os.write(writer, data))
+    beside(lambda: sip(reader), lambda: os.writev(writer, [data[:7], data[7:999_999], data[999_999:]]))
+    beside(lambda: sip(a.fileno()), lambda: b.send(data))
+    beside(lambda: trickle(a), lambda: len(b.recv(len(data), socket.MSG_WAITALL)))
+    assert len(os.read(random, 9_000_000)) == len(os.getrandom(9_000_000)) == 9_000_000
+threading.excepthook = lambda _: os._exit(4)
+pipe, pair, random = os.pipe(), socket.socketpair(), os.open('/dev/urandom', 0)
+until_input_ends(calls)
+";
+    let rig = super::shell::open_to_all();
+    rig.write("careless.py", CARELESS);
+    let job = Job::start(as_nobody(&rig, "run -v --churn 20").arg("/usr/bin/python3 careless.py"));
+    job.await_moves(30);
+    job.finish().expect(0, &[]);
+}
+
+/// A restored thread must get the processor once before it is stopped again. With many threads on two busy
+/// processors, some are still waiting for that when the node says that the program may go on.
+#[test]
+fn a_move_cuts_no_write_short_while_threads_wait_for_the_processor() {
+    const WRITERS: &str = "
+import os, sys, threading
+def write(pipe):
+    os.write(pipe, bytes(100_000))
+    os._exit(3)
+for _ in range(12): threading.Thread(target=write, args=[os.pipe()[1]], daemon=True).start()
+sys.stdin.read()
+os._exit(0)
+";
+    let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it)).take(2).for_each(|it| two.set(it));
+    sched_setaffinity(None, &two).unwrap();
+    let rig = Rig::new();
+    rig.write("writers.py", WRITERS);
+    let test = Arc::new(());
+    for test in std::iter::repeat_n(Arc::downgrade(&test), 3) {
+        thread::spawn(move || while test.strong_count() > 0 {});
+    }
+    let job = rig.start("--churn 20", "python3 writers.py");
+    job.await_moves(25);
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn a_move_ends_no_sleep_early_and_keeps_none_from_ending() {
+    const SLEEPER: &str = r#"
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <unistd.h>
+static void ring(int signal) {}
+int main(void) {
+    printf("%d", sleep(1));
+    printf(" %d", usleep(900000));
+    printf(" %d", poll(&(struct pollfd){.fd = 0, .events = POLLIN}, 1, 900));
+    signal(SIGALRM, ring); alarm(1);
+    printf(" %d\n", poll(0, 0, -1));
+}"#;
+    let rig = Rig::new();
+    rig.write("sleeper.c", SLEEPER);
+    rig.start("", "cc sleeper.c -o sleeper").finish().expect(0, &[]);
+    let mut job = rig.start("--churn 20", "./sleeper");
+    assert_eq!(job.read_line(), "0 0 0 -1");
+    assert!(job.finish().moves >= 2);
+}
+
+#[test]
+fn a_timer_that_expires_during_a_move_rings_once() {
+    // Its memory makes each dump last long enough for a timer to expire in it.
+    const RINGER: &str = r#"
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+static volatile int alarms, timers;
+static char memory[16 << 20];
+static void ring(int signal, siginfo_t *info, void *context) {
+    if (signal == SIGALRM) alarms++; else timers += info->si_value.sival_int;
+}
+int main(void) {
+    struct sigaction action = {.sa_sigaction = ring, .sa_flags = SA_SIGINFO};
+    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN, .sigev_value = {1}};
+    timer_t timer;
+    sigaction(SIGALRM, &action, 0); sigaction(SIGRTMIN, &action, 0);
+    timer_create(CLOCK_MONOTONIC, &event, &timer);
+    memset(memory, 1, sizeof memory);
+    for (int round = 1; round <= 60; round++) {
+        ualarm(50000, 0);
+        timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, 50000000}}, 0);
+        for (int naps = 0; naps < 200 && (alarms < round || timers < round); naps++) poll(0, 0, 5);
+        if (alarms != round || timers != round) break;
+    }
+    printf("%d %d\n", alarms, timers);
+}"#;
+    let rig = Rig::new();
+    rig.write("ringer.c", RINGER);
+    rig.start("", "cc ringer.c -o ringer").finish().expect(0, &[]);
+    let mut job = rig.start("--churn 20", "./ringer");
+    assert_eq!(job.read_line(), "60 60");
+    assert!(job.finish().moves >= 2);
+}
+
+#[test]
+fn what_build_tools_hold_moves_with_an_ordinary_users_stage() {
+    const HOLDER: &str = "
+import mmap, multiprocessing, os, resource, sys
+# As git writes its objects, as Erlang maps its code, and as valgrind hides its descriptors.
+read_only = os.open('object', os.O_WRONLY | os.O_CREAT, 0o444)
+memory = os.memfd_create('code'); os.ftruncate(memory, 8192)
+views = [mmap.mmap(memory, 4096, offset=4096) for _ in range(2)]
+most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+resource.setrlimit(resource.RLIMIT_NOFILE, (most, most)); os.dup2(read_only, most - 1)
+with multiprocessing.Manager() as manager:
+    shared = manager.list([1]); views[0][:3] = b'old'
+    print('ready'); sys.stdin.read()
+    shared.append(2); manager.dict(); views[0][3:6] = b'new'; os.write(most - 1, b'x')
+    print(shared[:], views[1][:6], oct(os.stat('object').st_mode))
+";
+    let rig = super::shell::open_to_all();
+    rig.write("holder.py", HOLDER);
+    let mut run = as_nobody(&rig, "run");
+    let mut job = Job::start(run.arg("/usr/bin/python3 -u holder.py").env_remove("TMPDIR"));
+    assert_eq!(job.read_line(), "ready");
+    (0..2).for_each(|_| _ = rig.ok(&rig.move_command("/usr/bin")));
+    assert_eq!(job.finish().expect(0, &[]), "[1, 2] b'oldnew' 0o100444\n");
+}
+
+#[test]
+fn a_program_that_has_closed_a_stream_moves() {
+    let rig = Rig::new();
+    let mut job = rig.start("", "exec cat 2>&-");
+    job.feed(b"closed\n");
+    assert_eq!(job.read_line(), "closed");
+    rig.ok(&rig.move_command("exec cat"));
+    job.finish().expect(0, &[]);
+}
+
+#[test]
 fn a_stage_that_has_moved_outlives_its_old_node() {
     let rig = Rig::new();
     let mut job = rig.start("", "cat -u");
@@ -91,6 +253,10 @@ fn a_stage_with_a_tie_to_the_outside_stays_and_says_which() {
     refused(&python("s = socket(type=SOCK_DGRAM); s.bind((\"\", 0))"), &["network socket at"]);
     let listens = python("s = socket(AF_UNIX); s.bind(\"door\"); s.listen()");
     refused(&listens, &["listens on the Unix socket door"]);
+    let awaited = "import os; n = os.environ[\"TMPDIR\"] + \"/s\"; s = socket(AF_UNIX); s.bind(n); \
+                   s.listen(); c = socket(AF_UNIX); c.connect(n); c.close()";
+    let job = Job::start(rig.command("run").arg(python(awaited)).env_remove("TMPDIR"));
+    stays(&rig, job, "pyt", &["has yet to accept a caller"]);
     let hidden = python("s = socket(AF_UNIX, SOCK_DGRAM); s.bind(\"\\0ear\")");
     refused(&hidden, &["listens on the Unix socket @ear"]);
     let _outside = UnixListener::bind(rig.path().join("outside")).unwrap();
@@ -102,6 +268,11 @@ fn a_stage_with_a_tie_to_the_outside_stays_and_says_which() {
     refused(&writes, &["holds a lock on", "/records,"]);
     refused("exec 3>twice 4<twice; flock 3; cat", &["holds a lock on", "open twice"]);
     refused(&python("import ctypes; ctypes.CDLL(None).inotify_init()"), &["uses inotify"]);
+    let unmaps = "import ctypes; m = [l for l in open(\"/proc/self/maps\") if \"[vdso]\" in l][0]; \
+                  a, b = (int(n, 16) for n in m.split()[0].split(\"-\")); \
+                  ctypes.CDLL(None).munmap(ctypes.c_void_p(a), b - a); import os; \
+                  [os.write(1, os.read(0, 99)) for _ in \"ab\"]; os._exit(0)";
+    refused(&python(unmaps), &["as valgrind does"]);
     refused("ipcmk --queue >/dev/null; cat", &["System V IPC"]);
     let mut job = rig.start("", "cat <&0 &");
     job.feed(b"orphaned\n");

@@ -94,6 +94,12 @@ fn short_connections_are_served_at_every_door_while_workers_move() {
         }
         server.signal(Signal::KILL);
         server.finish();
+        // The service is the cluster's, and outlives the command.
+        doors.iter().for_each(|door| assert_eq!(exchange(door, "still"), "STILL"));
+        rig.ok(&format!(
+            "service remove {}",
+            rig.list("service list")[0]["name"].as_str().unwrap()
+        ));
         eventually("the doors close", || {
             doors.iter().all(|door| TcpStream::connect(door).is_err())
         });
@@ -130,10 +136,13 @@ print('held'); sys.stdin.read()
     let (server, address) = serve(&rig, "--workers 1", &["./leased"]);
     let _caller = TcpStream::connect(address).unwrap();
     assert_eq!(holder.read_line(), "someone waits");
-    server.signal(Signal::KILL);
+    // That removes the service, which kills its workers.
+    server.signal(Signal::TERM);
     // The kernel itself breaks the lease after 45 s.
     let began = std::time::Instant::now();
-    eventually("no warden", || !rig.processes().iter().any(|it| it.command.contains("warden")));
+    eventually("no supervisor", || {
+        !rig.processes().iter().any(|it| it.command.contains("stage-supervisor"))
+    });
     assert!(began.elapsed().as_secs() < 30);
     holder.finish().expect(0, &[]);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftline_local::encode_timeout;
+use driftline_api::local::encode_timeout;
 use serde::{Deserialize, Serialize};
 
 use super::Stream;

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use driftline_local::{Cause, Kind, dial_request, dial_result, encode_timeout};
+use driftline_api::local::{
+    Cause, DOOR_KIND, DoorRequest, Kind, dial_request, dial_result, encode_timeout,
+};
 use tokio::runtime::Handle;
 
 use super::{Listener, Stream};
@@ -103,6 +105,23 @@ impl Node {
         Ok(stream)
     }
 
+    /// Opens a TCP port on this node's machine, and joins each of its connections to this user's
+    /// listener `name`. Returns the address, and a stream that holds the door open until it is closed
+    /// or lost. The door stays on this node wherever the process moves, also through a restart of the node.
+    pub async fn open_door(&self, name: &str, listen: SocketAddr) -> Result<(SocketAddr, Stream)> {
+        self.launch_door(DoorRequest { listen, name: name.into(), tells_peers: false }).await
+    }
+
+    /// As `open_door`, but each connection starts with a header of version 2 of the PROXY protocol,
+    /// which has the client's address.
+    pub async fn open_proxy_door(
+        &self,
+        name: &str,
+        listen: SocketAddr,
+    ) -> Result<(SocketAddr, Stream)> {
+        self.launch_door(DoorRequest { listen, name: name.into(), tells_peers: true }).await
+    }
+
     /// Starts a program as this user, and gives it endpoints, which it gets from `inherited`. It has
     /// this program's directory and environment, with `command`'s changes to them.
     ///
@@ -132,7 +151,7 @@ impl Node {
     ) -> Result<ProcessId> {
         let [kind, title] = [kind, title].map(|text| text.replace('\0', " "));
         let data = [kind.as_bytes(), title.as_bytes(), arguments].join(&0);
-        if data.len() > driftline_local::DATA_BYTES_MAX {
+        if data.len() > driftline_api::local::DATA_BYTES_MAX {
             return Err(Error::new(Cause::TooLarge, "the arguments are too long"));
         }
         self.bear(Kind::Launch, on, give, &data).await
@@ -141,6 +160,15 @@ impl Node {
     /// The identifier of each node of the cluster, this program's own first.
     pub async fn nodes(&self) -> Result<Vec<u64>> {
         Ok(self.0.call(Kind::Nodes, &[], &[]).await?.values)
+    }
+
+    async fn launch_door(&self, request: DoorRequest) -> Result<(SocketAddr, Stream)> {
+        let (ours, theirs) = self.socket_pair(Framing::Messages).await?;
+        let here = self.nodes().await?.first().copied().unwrap_or_default();
+        self.launch(DOOR_KIND, DOOR_KIND, &request.encode(), vec![theirs.into()], here).await?;
+        let answer = ours.receive(1 << 10).await?.map(|it| it.data).unwrap_or_default();
+        let address = DoorRequest::decode_answer(&answer);
+        Ok((address.map_err(|(cause, why)| Error::new(cause, why))?, ours))
     }
 
     async fn bear(

@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftline_local::{Cause, DATA_BYTES_MAX, Kind, encode_timeout};
+use driftline_api::local::{Cause, DATA_BYTES_MAX, Kind, encode_timeout};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -160,7 +160,7 @@ impl AsyncRead for Stream {
         if max > 0 {
             let (session, call) = (&self.endpoint.session, self.read_call(max));
             let reply =
-                ready!(session.with(|books| books.poll_slot(Slot::Read, &call, max, waker)))?;
+                ready!(session.with(|pending| pending.poll_slot(Slot::Read, &call, max, waker)))?;
             self.message(reply).into_iter().for_each(|message| into.put_slice(&message.data));
         }
         Poll::Ready(Ok(()))
@@ -173,7 +173,7 @@ impl AsyncWrite for Stream {
         let data = &data[..data.len().min(DATA_BYTES_MAX)];
         if !data.is_empty() {
             let copy = || Bytes::copy_from_slice(data);
-            ready!(session.with(|books| books.poll_write_ahead(
+            ready!(session.with(|pending| pending.poll_write_ahead(
                 *descriptor,
                 copy,
                 Some(cx.waker())
@@ -184,14 +184,18 @@ impl AsyncWrite for Stream {
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         let Endpoint { session, descriptor, .. } = &self.endpoint;
-        session.with(|books| books.poll_flush(*descriptor, Some(cx.waker()))).map_err(Into::into)
+        session
+            .with(|pending| pending.poll_flush(*descriptor, Some(cx.waker())))
+            .map_err(Into::into)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         ready!(self.as_mut().poll_flush(cx))?;
         let (call, waker) = ([self.endpoint.descriptor, Direction::Write as u64], Some(cx.waker()));
-        let shut =
-            self.endpoint.session.with(|books| books.poll_slot(Slot::Shutdown, &call, 0, waker));
+        let shut = self
+            .endpoint
+            .session
+            .with(|pending| pending.poll_slot(Slot::Shutdown, &call, 0, waker));
         Poll::Ready(match ready!(shut) {
             // It was shut already.
             Err(error) if error.cause() == Cause::BadDescriptor => Ok(()),

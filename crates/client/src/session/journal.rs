@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::books::Reply;
+use super::pending::Reply;
 use crate::Result;
 
 /// A step that has read more than this cannot be moved.

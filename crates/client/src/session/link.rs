@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
-use driftline_local::{Decoder, Encoder, Frame, Kind};
+use driftline_api::local::{Decoder, Encoder, Frame, Kind};
 
-use super::books::Books;
 use super::journal::Journal;
+use super::pending::PendingCalls;
 
 pub(super) struct Link {
     pub socket: UnixStream,
@@ -21,7 +21,7 @@ pub(super) struct Link {
 
 #[derive(Default)]
 pub(super) struct State {
-    pub books: Books,
+    pub pending: PendingCalls,
     pub decoder: Decoder,
     /// A thread is part of the way through a frame of its own, so nothing else may be sent.
     pub lent: bool,
@@ -68,10 +68,10 @@ impl Link {
     /// Sends what fits. If the node has gone, reading finds that out, after its last words.
     pub fn send(&self, state: &mut State) {
         let sendable = state.has_unsent();
-        if state.books.gone.is_some()
-            || sendable && state.books.outgoing.flush(&self.socket).is_err()
+        if state.pending.gone.is_some()
+            || sendable && state.pending.outgoing.flush(&self.socket).is_err()
         {
-            state.books.outgoing = Encoder::default();
+            state.pending.outgoing = Encoder::default();
         }
         if state.has_unsent() {
             state.pump.iter().for_each(Waker::wake_by_ref);
@@ -92,11 +92,11 @@ impl Link {
 
 impl State {
     pub fn has_unsent(&self) -> bool {
-        !self.lent && self.books.outgoing.unsent_bytes() > 0
+        !self.lent && self.pending.outgoing.unsent_bytes() > 0
     }
 
     pub fn on_error(&mut self, error: &io::Error) {
-        self.books.on_gone(&match error.kind() {
+        self.pending.on_gone(&match error.kind() {
             io::ErrorKind::InvalidData => format!("this process's node sent {error}"),
             _ => "the node has stopped, or has ended this process".to_owned(),
         });
@@ -120,9 +120,9 @@ impl State {
             (Kind::Departed, _) => self.stage = Stage::Departed,
             (Kind::Goodbye, _) => {
                 let reason = String::from_utf8_lossy(&frame.data);
-                self.books.on_gone(&format!("the node dropped this process: {reason}"));
+                self.pending.on_gone(&format!("the node dropped this process: {reason}"));
             }
-            _ => self.books.on_reply(frame),
+            _ => self.pending.on_reply(frame),
         }
     }
 }

@@ -3,11 +3,11 @@
 //! Each operation is written once, as a future. Under tokio a task moves the frames ([`pump`]).
 //! Otherwise the thread that waits moves them itself ([`drive`]), so that no reply changes threads.
 
-mod books;
 mod drive;
 mod journal;
 mod link;
 mod moving;
+mod pending;
 mod pump;
 
 use std::future::poll_fn;
@@ -19,14 +19,14 @@ use std::task::{Context, Poll, Waker};
 use std::thread;
 
 use bytes::Bytes;
-use driftline_local::{Cause, DATA_BYTES_MAX, Frame, Kind};
+use driftline_api::local::{Cause, DATA_BYTES_MAX, Frame, Kind};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use self::books::Books;
-pub(crate) use self::books::{RETRY_MICROS, Reply, Slot};
 pub(crate) use self::drive::Landing;
 use self::journal::Turn;
 use self::link::Link;
+use self::pending::PendingCalls;
+pub(crate) use self::pending::{RETRY_MICROS, Reply, Slot};
 use crate::greeting::Greeting;
 use crate::{Error, ProcessId, Result};
 
@@ -83,7 +83,8 @@ impl Session {
     pub async fn take(&self, slot: Slot, numbers: &[u64], max: usize) -> Result<Reply> {
         let take = async {
             let unfinished = Unless(Some(|| self.with(|it| it.cancel_slot(numbers[0], slot))));
-            let reply = self.until(|books, waker| books.poll_slot(slot, numbers, max, waker)).await;
+            let reply =
+                self.until(|pending, waker| pending.poll_slot(slot, numbers, max, waker)).await;
             unfinished.finished();
             reply
         };
@@ -92,21 +93,25 @@ impl Session {
 
     /// Ends the descriptor's read or accept, if it has one, and says whether that took anything.
     pub async fn holds_reply(&self, descriptor: u64) -> bool {
-        self.until(|books, waker| books.poll_settled(descriptor, Slot::Read, waker)).await
-            || self.until(|books, waker| books.poll_settled(descriptor, Slot::Accept, waker)).await
+        self.until(|pending, waker| pending.poll_settled(descriptor, Slot::Read, waker)).await
+            || self
+                .until(|pending, waker| pending.poll_settled(descriptor, Slot::Accept, waker))
+                .await
     }
 
     pub async fn write_ahead(&self, descriptor: u64, data: Bytes) -> Result<()> {
         check_size(&[], &data)?;
-        let write = self.until(|books, waker| {
-            books.poll_write_ahead(descriptor, || data.clone(), waker).map_ok(|()| Reply::default())
+        let write = self.until(|pending, waker| {
+            pending
+                .poll_write_ahead(descriptor, || data.clone(), waker)
+                .map_ok(|()| Reply::default())
         });
         self.recorded((descriptor, &data), write).await.map(drop)
     }
 
     pub async fn flush(&self, descriptor: u64) -> Result<()> {
-        let flush = self.until(|books, waker| {
-            books.poll_flush(descriptor, waker).map_ok(|()| Reply::default())
+        let flush = self.until(|pending, waker| {
+            pending.poll_flush(descriptor, waker).map_ok(|()| Reply::default())
         });
         self.recorded(descriptor, flush).await.map(drop)
     }
@@ -115,9 +120,9 @@ impl Session {
     pub async fn release(&self, descriptor: u64) {
         self.flush(descriptor).await.ok();
         let close = async {
-            self.with(|books| {
-                books.strike(descriptor);
-                books.fire(Kind::Close, &[descriptor]);
+            self.with(|pending| {
+                pending.strike(descriptor);
+                pending.fire(Kind::Close, &[descriptor]);
             });
             Ok(Reply::default())
         };
@@ -127,13 +132,13 @@ impl Session {
     /// If the descriptor cannot be lost alone, the whole process is. It must not seem to close.
     pub async fn abandon(&self, descriptor: u64) {
         let abandon = async {
-            self.with(|books| books.doom(descriptor));
-            self.until(|books, waker| books.poll_idle(descriptor, waker)).await;
+            self.with(|pending| pending.doom(descriptor));
+            self.until(|pending, waker| pending.poll_idle(descriptor, waker)).await;
             let result = self.unrecorded_call(Kind::Abandon, &[descriptor], &[]).await;
             if let Err(error) = &result {
                 self.hang_up(&format!("this process left its node, as an abort failed: {error}"));
             }
-            self.with(|books| books.strike(descriptor));
+            self.with(|pending| pending.strike(descriptor));
             result
         };
         self.recorded((Kind::Abandon as u16, descriptor), abandon).await.ok();
@@ -141,7 +146,7 @@ impl Session {
 
     pub async fn exit(&self) -> Result<()> {
         let mut flushed = Ok(());
-        for descriptor in self.with(|books| books.unsettled().collect::<Vec<_>>()) {
+        for descriptor in self.with(|pending| pending.unsettled().collect::<Vec<_>>()) {
             flushed = flushed.and(self.flush(descriptor).await);
         }
         flushed.and(self.call(Kind::Exit, &[], &[]).await.map(drop))
@@ -149,14 +154,14 @@ impl Session {
 
     /// Leaves as if the process had died.
     pub fn hang_up(&self, reason: &str) {
-        self.with(|books| books.on_gone(reason));
+        self.with(|pending| pending.on_gone(reason));
         self.link.socket.shutdown(Shutdown::Both).ok();
     }
 
     /// Sends what `work` leaves to be sent.
-    pub fn with<T>(&self, work: impl FnOnce(&mut Books) -> T) -> T {
+    pub fn with<T>(&self, work: impl FnOnce(&mut PendingCalls) -> T) -> T {
         let mut state = self.link.lock();
-        let result = work(&mut state.books);
+        let result = work(&mut state.pending);
         self.link.send(&mut state);
         result
     }
@@ -166,23 +171,26 @@ impl Session {
         matches!(self.mode, Mode::Tokio(_)).then(|| cx.waker())
     }
 
-    async fn until<T>(&self, mut poll: impl FnMut(&mut Books, Option<&Waker>) -> Poll<T>) -> T {
-        poll_fn(|cx| self.with(|books| poll(books, self.waker(cx)))).await
+    async fn until<T>(
+        &self,
+        mut poll: impl FnMut(&mut PendingCalls, Option<&Waker>) -> Poll<T>,
+    ) -> T {
+        poll_fn(|cx| self.with(|pending| poll(pending, self.waker(cx)))).await
     }
 
     async fn unrecorded_call(&self, kind: Kind, numbers: &[u64], data: &[u8]) -> Result<Reply> {
         check_size(numbers, data)?;
         let call = if let Mode::Tokio(_) = self.mode {
-            self.with(|books| {
-                let call = books.enter(kind, numbers)?;
-                books.outgoing.push(kind, numbers, &[Bytes::copy_from_slice(data)]);
+            self.with(|pending| {
+                let call = pending.enter(kind, numbers)?;
+                pending.outgoing.push(kind, numbers, &[Bytes::copy_from_slice(data)]);
                 Ok(call)
             })?
         } else {
             self.link.lend(kind, numbers, data)?
         };
-        let unfinished = Unless(Some(|| self.with(|books| books.forget(call))));
-        let reply = self.until(|books, waker| books.poll_reply(call, waker)).await;
+        let unfinished = Unless(Some(|| self.with(|pending| pending.forget(call))));
+        let reply = self.until(|pending, waker| pending.poll_reply(call, waker)).await;
         unfinished.finished();
         reply
     }
@@ -207,10 +215,10 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        if thread::panicking() || self.with(|books| books.unsettled().next().is_some()) {
+        if thread::panicking() || self.with(|pending| pending.unsettled().next().is_some()) {
             return self.hang_up("this process left its node");
         }
-        self.with(|books| books.fire(Kind::Exit, &[]));
+        self.with(|pending| pending.fire(Kind::Exit, &[]));
         if !matches!(self.mode, Mode::Tokio(_)) {
             self.link.drain();
         }

@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 use std::process;
 use std::rc::Rc;
 use std::sync::MutexGuard;
@@ -10,11 +11,11 @@ use std::sync::atomic::Ordering;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use driftline_local::{Cause, Kind};
+use driftline_api::local::{Cause, Kind};
 
-use super::books::Books;
 use super::journal::{Journal, Turn};
 use super::link::{Stage, State};
+use super::pending::PendingCalls;
 use super::{Mode, Session};
 use crate::{Error, Result};
 
@@ -43,9 +44,9 @@ impl Session {
         ours.journal = Some(Journal::default());
         let Some(state) = state else { return Ok(None) };
         ours.stage = Stage::Held;
-        let ((books, journal, started), program): ((Books, Journal, bool), _) =
+        let ((pending, journal, started), program): ((PendingCalls, Journal, bool), _) =
             postcard::take_from_bytes(state).map_err(other_version)?;
-        (ours.books, ours.journal) = (books, Some(journal));
+        (ours.pending, ours.journal) = (pending, Some(journal));
         if started {
             self.inherited.store(0, Ordering::Relaxed);
         }
@@ -71,7 +72,11 @@ impl Session {
 
     pub fn on_step_ended(&self) -> Result<()> {
         self.release_dropped();
-        if self.is_arriving() { Err(self.refuse(DIVERGED)) } else { self.link.lock().books.check() }
+        if self.is_arriving() {
+            Err(self.refuse(DIVERGED))
+        } else {
+            self.link.lock().pending.check()
+        }
     }
 
     pub fn between_steps(&self) {
@@ -91,7 +96,7 @@ impl Session {
     pub fn refuse(&self, reason: &str) -> Error {
         if self.is_arriving() {
             let reason = Bytes::from(reason.to_owned());
-            self.with(|books| books.outgoing.push(Kind::NotRestored, &[], &[reason]));
+            self.with(|pending| pending.outgoing.push(Kind::NotRestored, &[], &[reason]));
             self.link.drain();
         }
         self.hang_up(reason);
@@ -133,8 +138,8 @@ impl Session {
     pub fn restore_books(&self, state: &Bytes) -> Result<Bytes> {
         let mut ours = self.link.lock();
         ours.stage = Stage::Held;
-        let (books, program) = postcard::take_from_bytes(state).map_err(other_version)?;
-        ours.books = books;
+        let (pending, program) = postcard::take_from_bytes(state).map_err(other_version)?;
+        ours.pending = pending;
         self.inherited.store(0, Ordering::Relaxed);
         Ok(state.slice_ref(program))
     }
@@ -158,14 +163,14 @@ impl Session {
         }
         let packed = saved.and_then(|(program, descriptors)| {
             // On the target nothing would ever read, write or close such an endpoint.
-            if !state.books.held.is_subset(&descriptors)
+            if !state.pending.held.is_subset(&descriptors)
                 || self.inherited.load(Ordering::Relaxed) > 0
             {
                 return Err("it has a stream or a listener that is not in its saved state".into());
-            } else if state.books.has_callers() {
+            } else if state.pending.has_callers() {
                 return Err("one of its tasks is still waiting in a call".into());
             }
-            let ours = postcard::to_stdvec(&state.books).map_err(|error| error.to_string())?;
+            let ours = postcard::to_stdvec(&state.pending).map_err(|error| error.to_string())?;
             within([ours.into(), program], bytes_max)
         });
         match packed {
@@ -178,7 +183,7 @@ impl Session {
         let state = self.link.lock();
         let journal = state.journal.as_ref().ok_or("it is not movable")?;
         journal.check_size()?;
-        let ours = postcard::to_stdvec(&(&state.books, journal, program.is_some()));
+        let ours = postcard::to_stdvec(&(&state.pending, journal, program.is_some()));
         let parts = [ours.map_err(|error| error.to_string())?.into(), program.unwrap_or_default()];
         within(parts, max)
     }
@@ -196,9 +201,9 @@ impl Session {
         data: &[Bytes],
     ) {
         state.stage = Stage::Held;
-        state.books.outgoing.push(kind, numbers, data);
+        state.pending.outgoing.push(kind, numbers, data);
         self.link.send(&mut state);
-        while state.stage == Stage::Held && state.books.gone.is_none() {
+        while state.stage == Stage::Held && state.pending.gone.is_none() {
             match self.mode {
                 // Other tasks may still run, and must not take what the saved state also has.
                 Mode::Tokio(_) => self.link.turn_alone(&mut state),
@@ -210,9 +215,10 @@ impl Session {
         {
             process::exit(0);
         }
-        // Nor may one whose state has left, for another copy may be running on it.
+        // A process whose state has left must not go on here, since another copy may be running from that state.
         if state.stage == Stage::Held && kind == Kind::State {
-            eprintln!("{ORPHANED}");
+            // This may be a pipe to the dead node, and a panic would run the program's destructors.
+            writeln!(io::stderr(), "{ORPHANED}").ok();
             process::exit(1);
         }
         if state.stage == Stage::Held {

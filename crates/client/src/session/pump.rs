@@ -6,7 +6,7 @@ use std::net::Shutdown;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use driftline_local::Cause;
+use driftline_api::local::Cause;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::runtime::Handle;
@@ -36,7 +36,7 @@ impl Pump {
     fn poll(&self, cx: &mut Context) -> Poll<io::Result<()>> {
         for _ in 0..READS_PER_POLL {
             let mut state = self.link.lock();
-            if state.books.gone.is_some() {
+            if state.pending.gone.is_some() {
                 return Poll::Ready(Ok(()));
             }
             state.pump = None;
@@ -63,7 +63,7 @@ impl Pump {
 
 impl Drop for Pump {
     fn drop(&mut self) {
-        self.link.lock().books.on_gone("the runtime that served this connection has shut down");
+        self.link.lock().pending.on_gone("the runtime that served this connection has shut down");
         self.link.socket.shutdown(Shutdown::Both).ok();
     }
 }

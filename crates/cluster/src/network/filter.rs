@@ -15,14 +15,18 @@ const TABLE: &str = "driftline";
 /// The smallest IP packet that a wrong MTU loses: more than the 1,280 bytes that every path must
 /// carry, and less than Ethernet's 1,500.
 pub const LARGE_PACKET_BYTES_MIN: usize = 1401;
+const FULL_SEALED_BYTES_MIN: usize = 1250;
+/// Of a UDP packet: a node's sealed datagrams are told by their first byte.
+const NOT_SEALED: &str = "@th,64,8 != { 0xd0, 0xd1 }";
 
 /// Which packets a cut loses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Traffic {
     All,
-    /// As under a firewall's rule. Datagrams pass.
-    Tcp,
-    /// Those of `LARGE_PACKET_BYTES_MIN` or more, as under a wrong MTU that nothing reports.
+    /// TCP and sealed datagrams, which are all that carries frames. Heartbeats pass.
+    Links,
+    /// Packets of `LARGE_PACKET_BYTES_MIN` or more, as under a wrong MTU that nothing reports. Full
+    /// sealed datagrams are lost too, although they are smaller, or this would cut no link.
     Large,
 }
 
@@ -49,7 +53,7 @@ pub(crate) struct Filter {
 
 impl Filter {
     pub(super) fn install(block: &Block) -> Result<Self, ClusterError> {
-        let kinds = [Traffic::All, Traffic::Tcp, Traffic::Large];
+        let kinds = [Traffic::All, Traffic::Links, Traffic::Large];
         let rules = kinds.map(|traffic| rules(traffic, &block.cidr())).concat();
         nft(&format!("table ip {TABLE} {{\n{rules}}}"))?;
         let netlink = Netlink::open(TABLE).doing("reach the packet filter")?;
@@ -80,10 +84,16 @@ impl Filter {
 
 /// A chain, and the sets that it looks in, for the cuts of one kind of traffic.
 fn rules(traffic: Traffic, cluster: &str) -> String {
+    let small = format!("meta length < {LARGE_PACKET_BYTES_MIN}");
     let spared = match traffic {
         Traffic::All => String::new(),
-        Traffic::Tcp => "ip protocol != tcp accept".to_owned(),
-        Traffic::Large => format!("meta length < {LARGE_PACKET_BYTES_MIN} accept"),
+        Traffic::Links => {
+            format!("ip protocol != {{ tcp, udp }} accept; ip protocol udp {NOT_SEALED} accept")
+        }
+        Traffic::Large => format!(
+            "meta length < {FULL_SEALED_BYTES_MIN} accept; {small} ip protocol != udp accept; \
+             {small} {NOT_SEALED} accept"
+        ),
     };
     format!(
         "set severed{traffic:?} {{ type ipv4_addr . ipv4_addr; }}
@@ -217,7 +227,7 @@ mod tests {
         let between = Cut::Between { victim: 0, other: 1, one_way: false };
         for cut in [between, Cut::Apart { victims: vec![1], one_way: false }] {
             for (traffic, expected) in
-                [(Traffic::Tcp, [true, true, false]), (Traffic::Large, [true, false, true])]
+                [(Traffic::Links, [true, true, false]), (Traffic::Large, [true, false, true])]
             {
                 filter.cut(&cut, traffic, &block).unwrap();
                 let passed = [passes(large - 1), passes(large), connects()];

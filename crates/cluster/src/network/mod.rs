@@ -22,8 +22,8 @@ pub use self::filter::{Cut, LARGE_PACKET_BYTES_MIN, Traffic};
 pub use self::shaping::Impairment;
 use self::shaping::Shaper;
 use crate::block::Block;
-use crate::cluster::lock;
 use crate::error::ClusterError;
+use crate::lock;
 
 const ETHERNET_MTU: usize = 1500;
 

@@ -17,8 +17,8 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use super::shaping::{Packet, Shaper};
 use super::{ip, nft};
 use crate::block::Block;
-use crate::cluster::lock;
 use crate::error::{ClusterError, Doing};
+use crate::lock;
 
 const DEVICE: &str = "delay";
 const QUEUES: usize = 4;

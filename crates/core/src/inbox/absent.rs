@@ -28,18 +28,21 @@ pub(super) struct Tombstone {
     pub floor: u64,
     /// What references are told. It differs only where the rank of `address` is an upper bound.
     pub redirect: Address,
+    /// The highest rank at which this node can have been named for what it answers for.
+    pub reach: u64,
 }
 
 impl Tombstone {
     pub fn new(address: Address, ledger: &Ledger) -> Self {
-        Self { address, floor: ledger.floor(), redirect: address }
+        Self { address, floor: ledger.floor(), redirect: address, reach: address.rank() }
     }
 
-    /// For a standby that has lost an election. The winner starts a new term unless it was the
-    /// holder, which this node cannot know: it may have missed a swap.
-    pub fn of_loser(known: Address, winner: NodeId, ledger: &Ledger) -> Self {
+    /// For a standby that has lost an election, and may have missed a swap. Its own question is won
+    /// only by a holder of its term. Whoever won the `common` one may have started the next.
+    pub fn of_loser(known: Address, winner: NodeId, common: bool, ledger: &Ledger) -> Self {
         let redirect = Address { node: winner, ..known };
-        Self { redirect, ..Self::new(known.next_term(winner), ledger) }
+        let bound = known.next_term(winner);
+        Self { redirect, reach: bound.rank() - u64::from(!common), ..Self::new(bound, ledger) }
     }
 }
 
@@ -94,7 +97,7 @@ impl Absent {
 
     /// Whether a frame of this reference must wait, so as not to overtake an earlier one.
     pub fn has_parked(&self, inbox: InboxId, reference: ReferenceId) -> bool {
-        let parked = self.parked.get(&inbox);
+        let parked = if self.parked.is_empty() { None } else { self.parked.get(&inbox) };
         parked.is_some_and(|parked| parked.iter().any(|frame| frame.from.reference == reference))
     }
 

@@ -1,14 +1,14 @@
 //! The holder's side of writing: which writes it takes, and when it says that they are saved.
 
-use std::mem::take;
+use std::mem::{replace, take};
 
 use super::holder::Holder;
-use super::replication::{Owed, Sequel};
+use super::replication::{Member, Owed, Sequel};
 use crate::context::Context;
 use crate::id::ReferenceId;
 use crate::ledger::{Command, Seat, Writing};
 use crate::marks::Mark;
-use crate::stream::{Ending, Item, Party};
+use crate::stream::{Ending, Item, Keeper, Party};
 use crate::timing::ISOLATION_PATIENCE;
 use crate::view::Blockage;
 use crate::wire::*;
@@ -73,7 +73,7 @@ impl Holder {
         // A standby that has taken over may be no reader's node, and then has to wait for one.
         let broken = self.ledger.ending() == Some(Ending::Broken);
         let only_close = writing.closed && writing.saved + 1 == writing.appended;
-        if !(only_close || broken || self.has_reader_here(cx)) {
+        if !(only_close || broken || self.reaches_a_reader(cx)) {
             return;
         }
         if !self.shared && (outbox_is_second_copy || nothing_to_copy) {
@@ -106,6 +106,28 @@ impl Holder {
         self.ledger.readers().any(|seat| seat.is_attached_at(cx.id))
     }
 
+    fn reaches_a_reader(&self, cx: &Context) -> bool {
+        self.stays || self.has_reader_here(cx)
+    }
+
+    /// Decides whether writes may count as saved by being on a standby that has a reader. A reader's
+    /// node says that the reader is leaving before it acknowledges any later write.
+    pub(super) fn review_crowd(&mut self, cx: &mut Context) {
+        let is_crowd =
+            self.ledger.seats.len() >= cx.limits.crowd && self.ledger.readers().nth(1).is_some();
+        let has_reader = |member: &Member| {
+            let mut readers = self.ledger.readers();
+            readers.any(|it| it.is_attached_at(member.node) && it.epoch.keeper == Keeper::Owner)
+        };
+        let mut standbys = self.replication.mirrors.iter().filter(|member| member.is_dependable());
+        let stays = is_crowd && !cx.duty.is_leaving() && standbys.any(has_reader);
+        if replace(&mut self.stays, stays) != stays {
+            self.replication.forget_receipts();
+            self.acknowledge_all(cx);
+            self.call_turns(cx);
+        }
+    }
+
     pub(super) fn save(&mut self, writer: ReferenceId, number: u64) {
         let ended = self.ledger.ending().is_some();
         if let Some(writing) = self.ledger.seats.get_mut(writer).and_then(Seat::writing_mut) {
@@ -128,7 +150,7 @@ impl Holder {
         let Some(&Seat { node, epoch, .. }) = self.ledger.seats.get(writer) else { return };
         cx.mark(Mark::OutboxRetired);
         self.remove(cx, writer, false);
-        self.replication.feed(cx, self.id, self.address, false);
+        self.replication.replicate(cx, self.id, self.address, false);
         let party = Party { reference: writer, epoch };
         self.replication.answer(cx, self.id, node, party, ToReference::Gone);
     }
@@ -142,20 +164,21 @@ impl Holder {
     fn can_hold(&self, cx: &Context, size: u64, taken: u64) -> bool {
         let within_budget =
             size <= cx.budget.free_bytes(self.ledger.account) && !self.replication.is_tight();
-        // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
+        // Without the reserve, `a | b | c` would deadlock when the bytes that wait for `b` fill the
+        // node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
         (within_budget || from_reserve) && self.can_take_any(cx)
     }
 
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {
         let replication = &self.replication;
-        let uncopied = replication.election.is_open(self.ledger.questions())
-            || !replication.mirrors.iter().any(|it| it.seeded);
+        let uncopied = replication.has_proposed(self.ledger.questions())
+            || !replication.mirrors.iter().any(|it| it.has_snapshot);
         if replication.owes() && uncopied {
             Some(Blockage::NoSecondCopy)
         } else if !self.declined.has_waiting() {
             None
-        } else if !self.has_reader_here(cx) {
+        } else if !self.reaches_a_reader(cx) {
             Some(Blockage::NoReader)
         } else if self.ledger.queued_bytes().saturating_add(self.declined.promised())
             >= cx.limits.inbox_bytes
@@ -166,17 +189,19 @@ impl Holder {
         }
     }
 
-    /// A saved write is on a reader's node, so none is taken while no reader is here.
+    /// A saved write is on a reader's node, so none is taken that would reach none.
     fn can_take_any(&self, cx: &Context) -> bool {
-        self.has_reader_here(cx) && !cx.budget.is_spent(self.ledger.account)
+        self.reaches_a_reader(cx) && !cx.budget.is_spent(self.ledger.account)
     }
 
     pub(super) fn send_receipts(&mut self, cx: &mut Context) {
         let mut receipts = take(&mut self.receipts);
-        // A failover could still bring the last reader back, and others could then join by the name.
-        let revocable = self.ledger.was_named()
+        // The last reader has closed, but a failover could still bring back one that was lost, or let
+        // others join by the name.
+        let revocable = (self.ledger.was_named()
+            || self.replication.agreed() < self.replication.evicted_at)
             && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left));
-        let vanished = self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Vanished));
+        let vanished = self.replication.sequels().any(|it| matches!(it, Sequel::Vanished { .. }));
         // With no second node to be had, a write that may have been read can be neither saved nor refused.
         let overdue = self.ledger.ending().is_some()
             && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= ISOLATION_PATIENCE

@@ -41,12 +41,11 @@ impl Holder {
         for command in outdated {
             cx.mark(Mark::ParcelReaddressed);
             self.apply(cx, command);
-            self.replication.readdressed_at = self.replication.index();
         }
     }
 
     pub(super) fn report_stored(&self, cx: &mut Context) {
-        let agreed = self.replication.agreed() >= self.replication.readdressed_at;
+        let agreed = self.replication.has_agreed_addresses();
         let depth = self.depth().saturating_add(1);
         for half in self.ledger.parcels().flat_map(Parcel::halves) {
             // A standby or a reader may have the message with an older address.
@@ -85,7 +84,12 @@ impl Holder {
         }
     }
 
+    /// A holder that has been deposed misses readers that are well. What lies in its messages would seem
+    /// out of everyone's reach, and be closed. So a reader counts until the standbys agree that it has gone.
     fn depth(&self) -> u8 {
+        if self.replication.agreed() < self.replication.removed_at {
+            return 0;
+        }
         let depths =
             self.ledger.readers().map(|seat| if seat.is_attached() { seat.depth } else { 0 });
         depths.min().unwrap_or(0)

@@ -6,12 +6,12 @@
 
 use super::holder::Holder;
 use super::replication::Health;
-use crate::context::{Context, Event, Reach};
+use crate::context::{Context, Event};
 use crate::id::{NodeId, ReferenceId};
 use crate::ledger::{Command, Presence, Seat};
 use crate::marks::Mark;
 use crate::stream::{Epoch, Party, Successor};
-use crate::wire::ToReference;
+use crate::wire::{Forewarning, ToReference};
 
 impl Holder {
     /// Asks after every reference that has not attached, unless that has been done.
@@ -36,12 +36,19 @@ impl Holder {
     pub(super) fn evict_all_on(&mut self, cx: &mut Context, node: NodeId) {
         let lost = self.seats_on(node);
         lost.iter().for_each(|&id| self.detach(id));
+        // Nodes that hang up one after another are not serving each other behind a cut.
+        let have_all_crashed = cx.peers.has_crashed(node)
+            && self.replication.standbys().all(|member| {
+                cx.peers.has_crashed(member.node)
+                    || !member.election.is_open(self.ledger.questions())
+            });
         let may_be_deposed = cx.peers.has_just_woken(cx.now)
+            || self.replication.has_proposed(self.ledger.questions()) && !have_all_crashed
             || self.replication.standbys().any(|member| member.health != Health::Present);
         for id in lost {
             cx.mark(Mark::SeatLost);
             if may_be_deposed {
-                self.remove_unless_deposed(cx, id)
+                self.remove_unless_deposed(cx, id, true)
             } else {
                 self.remove(cx, id, true)
             }
@@ -68,15 +75,38 @@ impl Holder {
         self.replication.answer(cx, self.id, node, from, ToReference::Gone);
     }
 
+    pub(super) fn revise_forewarning(&mut self, cx: &mut Context) {
+        let is_open = |seat: &&Seat| seat.writing().is_some_and(|writing| !writing.closed);
+        let writers = || self.ledger.seats.values().filter(is_open).map(|seat| seat.node);
+        let mut nodes: Vec<_> = writers().filter(|&node| cx.suspects(node)).collect();
+        let is_final = nodes.len() == writers().count() && self.ledger.queued() == 0;
+        nodes.sort_unstable();
+        nodes.dedup();
+        let is_needed = self.shared && !nodes.is_empty();
+        let new = is_needed.then(|| Box::new(Forewarning { nodes, has_lost_any: false, is_final }));
+        if new != self.forewarning {
+            self.forewarning = new;
+            self.ledger.seats.keys().into_iter().for_each(|id| self.forewarn(cx, id));
+        }
+    }
+
+    /// It goes as an answer, so that it keeps its place behind the one to an attach.
+    pub(super) fn forewarn(&mut self, cx: &mut Context, id: ReferenceId) {
+        let seat = self.ledger.seats.get(id).filter(|seat| seat.is_attached());
+        if seat.is_some_and(|seat| seat.reading().is_some() && seat.node != cx.id) {
+            self.answer(cx, id, ToReference::Forewarning(self.forewarning.clone()));
+        }
+    }
+
     /// Whether a reference and its inbox may both name one dead node, having left it at one time.
     pub(super) fn may_be_sought(&self, cx: &Context, seat: &Seat) -> bool {
-        !seat.is_attached() && seat.knows < self.address.rank() && cx.suspects(seat.node)
+        !seat.is_attached() && seat.knows < self.address.rank() && cx.peers.is_unsteady(seat.node)
     }
 
     /// Tells the directory, if a reference may have no other way to find the inbox.
     pub(super) fn publish(&self, cx: &mut Context) {
         if self.ledger.seats.values().any(|seat| self.may_be_sought(cx, seat)) {
-            cx.raise(Event::Publish(self.id, self.address, Reach::Wide));
+            cx.raise(Event::Publish(self.id, self.address));
         }
     }
 
@@ -92,7 +122,8 @@ impl Holder {
             let seat = self.ledger.seats.get(party.reference);
             seat.is_none_or(|seat| (seat.node, seat.epoch) != (node, party.epoch))
         };
-        seated.chain(self.replication.held_parties().filter(unseated)).collect()
+        let held = self.replication.held().map(|(node, party, _)| (node, party));
+        seated.chain(held.filter(unseated)).collect()
     }
 
     /// The nodes that its seats, its mirrors and its offers name.

@@ -1,104 +1,113 @@
 //! Listeners, which need no order and so have no home.
 //!
-//! A connection waits in a *backlog* on the node that made it. Sharers are represented by a *station*
-//! on each of their nodes. *Desks* tell idle stations where to claim.
+//! A connection waits in a *backlog* on the node that made it. Sharers are represented by an *acceptor*
+//! on each of their nodes. *Matchmakers* tell idle acceptors where to claim. The backlog answers a claim
+//! with an offer, and the acceptor has the last word, so that no accept need wait for a dead caller.
 
+mod acceptor;
 mod backlog;
-mod desk;
+mod matchmaker;
 mod sign_ins;
-mod station;
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
+use self::acceptor::Acceptor;
 use self::backlog::Backlog;
-use self::desk::Desk;
-use self::station::Station;
+use self::matchmaker::Matchmaker;
 use crate::budget::Account;
 use crate::call::CallError;
 use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, ListenerId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::stream::Listener;
-use crate::wire::{Matching, Message, ToDesk, ToStation};
+use crate::wire::{Matching, Message, ToAcceptor, ToMatchmaker};
 
 #[derive(Default)]
 pub(crate) struct Listeners {
-    stations: BTreeMap<ListenerId, Station>,
+    acceptors: BTreeMap<ListenerId, Acceptor>,
     backlogs: BTreeMap<ListenerId, Backlog>,
-    desks: BTreeMap<ListenerId, Desk>,
-    /// By claim, until the claimant is known to have the answer. One that is repeated after a reset
-    /// gets the same, be it a grant or not.
-    answered: BTreeMap<InboxId, Answered>,
+    matchmakers: BTreeMap<ListenerId, Matchmaker>,
+    /// By claim, until the connector is known to have heard. An offer that is repeated after a reset
+    /// must get the same verdict.
+    accepted: BTreeMap<InboxId, Accepted>,
     changed: BTreeSet<ListenerId>,
 }
 
 #[derive(Clone, Copy)]
-struct Answered {
+struct Accepted {
     listener: ListenerId,
-    claimant: NodeId,
-    granted: Option<(InboxId, Account)>,
-    /// A serial number from when it was last sent.
+    connector: NodeId,
+    /// A serial number from when the verdict was last sent.
     sent: u64,
 }
 
 impl Listeners {
     pub fn len(&self) -> usize {
-        self.stations.len() + self.backlogs.len() + self.desks.len() + self.answered.len()
+        self.acceptors.len() + self.backlogs.len() + self.matchmakers.len() + self.accepted.len()
     }
 
-    pub fn stations_and_desks(&self) -> usize {
-        self.stations.len() + self.desks.values().filter(|desk| !desk.is_empty()).count()
+    pub fn acceptors_and_matchmakers(&self) -> usize {
+        self.acceptors.len()
+            + self.matchmakers.values().filter(|matchmaker| !matchmaker.is_empty()).count()
     }
 
     pub fn share(&mut self, cx: &mut Context, listener: Listener) {
         cx.raise(Event::KeepName(listener.name()));
+        self.resume(cx, listener);
+    }
+
+    /// No connection is to wait for one of this node's sharers, though that still keeps the name.
+    pub fn suspend(&mut self, cx: &mut Context, id: ListenerId) {
+        self.acceptor(id).into_iter().for_each(|acceptor| acceptor.unshare(cx, Parting::ForGood));
+    }
+
+    pub fn resume(&mut self, cx: &mut Context, listener: Listener) {
         self.changed.insert(listener.id);
-        self.stations.entry(listener.id).or_insert_with(|| Station::new(cx, listener)).share();
+        self.acceptors.entry(listener.id).or_insert_with(|| Acceptor::new(cx, listener)).share();
     }
 
     pub fn unshare(&mut self, cx: &mut Context, listener: &Listener, parting: Parting) {
         cx.raise(Event::ReleaseName(listener.name(), parting));
-        self.station(listener.id).into_iter().for_each(|station| station.unshare(cx, parting));
+        self.acceptor(listener.id).into_iter().for_each(|acceptor| acceptor.unshare(cx, parting));
     }
 
-    /// Whether a connection could find this node's sharers. If not, `process` is stirred when one could.
+    /// Whether a connection could find this node's sharers. If not, `process` is notified when one could.
     pub fn is_known(&mut self, cx: &Context, id: ListenerId, process: ProcessId) -> bool {
-        self.station(id).is_none_or(|station| station.is_known(cx, process))
+        self.acceptor(id).is_none_or(|acceptor| acceptor.is_known(cx, process))
     }
 
     /// The nodes from which an answer or a loss is awaited.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.stations
+        self.acceptors
             .values()
-            .flat_map(Station::nodes)
-            .chain(self.desks.values().flat_map(Desk::nodes))
+            .flat_map(Acceptor::nodes)
+            .chain(self.matchmakers.values().flat_map(Matchmaker::nodes))
+            .chain(self.backlogs.values().flat_map(Backlog::claimants))
     }
 
     pub fn accept(&mut self, cx: &mut Context, id: ListenerId, caller: Caller) {
-        if let Some(station) = self.stations.get_mut(&id) {
-            station.accept(caller);
-            station.pump(cx); // Now, so that a non-blocking accept has its claim before it expires.
+        if let Some(acceptor) = self.acceptors.get_mut(&id) {
+            acceptor.accept(caller);
+            acceptor.pump(cx); // Now, so that a non-blocking accept has its claim before it expires.
         }
     }
 
     /// Returns false if a claim is open for it. `Event::Connected` or `Event::Unclaimed` follows.
     pub fn withdraw_accept(&mut self, id: ListenerId, caller: Caller) -> bool {
-        self.station(id).is_none_or(|station| station.withdraw(caller))
+        self.acceptor(id).is_none_or(|acceptor| acceptor.withdraw(caller))
     }
 
-    /// Whether a claim from before `serial` may yet be granted a socket with this reference in it.
-    pub fn may_open(&self, reference: ReferenceId, serial: u64) -> bool {
-        self.stations.values().any(|station| station.has_claim_at(reference.0.birth, serial))
+    pub fn may_open(&self, reference: ReferenceId) -> bool {
+        self.backlogs.values().any(|backlog| backlog.may_open(reference))
     }
 
     pub fn has_claim_for(&self, process: ProcessId) -> bool {
-        self.stations.values().any(|station| station.has_claim_for(process))
+        self.acceptors.values().any(|acceptor| acceptor.has_claim_for(process))
     }
 
     pub fn poll(&mut self, id: ListenerId, process: ProcessId) -> bool {
-        self.station(id).is_some_and(|station| station.poll(process))
+        self.acceptor(id).is_some_and(|acceptor| acceptor.poll(process))
     }
 
     pub fn connect(
@@ -114,69 +123,99 @@ impl Listeners {
             .connect(cx, caller, doubtful)
     }
 
-    pub fn withdraw_connect(&mut self, id: ListenerId, caller: Caller) {
-        self.backlogs.get_mut(&id).into_iter().for_each(|backlog| backlog.withdraw(caller));
+    /// Returns false if it has been offered. `Event::Connected`, `Unclaimed` or `Done` follows.
+    pub fn withdraw_connect(&mut self, id: ListenerId, caller: Caller) -> bool {
+        self.backlogs.get_mut(&id).is_none_or(|backlog| backlog.withdraw(caller))
     }
 
-    /// See `Backlog::is_in_doubt`.
-    pub fn is_in_doubt(&self, id: ListenerId, caller: Caller) -> bool {
-        self.backlogs.get(&id).is_some_and(|backlog| backlog.is_in_doubt(caller))
+    /// See `Backlog::may_leave`.
+    pub fn may_leave(&self, id: ListenerId, caller: Caller) -> bool {
+        self.backlogs.get(&id).is_none_or(|backlog| backlog.may_leave(caller))
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, body: Matching) {
         match body {
-            Matching::Desk(body) => {
-                cx.mark(Mark::DeskMessage);
-                self.desks.entry(id).or_insert_with(|| Desk::new(id)).on_message(cx, from, body);
+            Matching::Matchmaker(body) => {
+                cx.mark(Mark::MatchmakerMessage);
+                self.matchmakers
+                    .entry(id)
+                    .or_insert_with(|| Matchmaker::new(id))
+                    .on_message(cx, from, body);
             }
-            Matching::Station(body) => {
-                if let Some(station) = self.station(id) {
-                    return station.on_message(cx, from, body);
+            Matching::Acceptor(ToAcceptor::Answer { claim, offer, more }) => {
+                if self.accepted.contains_key(&claim) || claim.0.birth != cx.id {
+                    return; // The reset that had the offer repeated has had the verdict repeated too.
+                }
+                let mut acceptor = self.acceptor(id);
+                acceptor.iter_mut().filter(|_| more).for_each(|it| it.note_lead(cx, from));
+                if let Some(connected) = acceptor.and_then(|it| it.on_answer(cx, claim, offer)) {
+                    let accepted = Accepted { listener: id, connector: from, sent: 0 };
+                    self.accepted.entry(claim).or_insert(accepted).send(cx, claim);
+                    cx.mark(Mark::ConnectionGranted);
+                    // After the verdict: a connector on this node must make its inbox before this end attaches.
+                    cx.raise(connected);
+                } else if offer.is_some() {
+                    let body = Matching::Verdict { claim, accepted: false };
+                    cx.send(from, Message::Listener { id, body });
+                } else {
+                    cx.mark(Mark::ConnectionClaimTurnedDown);
+                }
+            }
+            Matching::Acceptor(body) => {
+                if let Some(acceptor) = self.acceptor(id) {
+                    return acceptor.on_message(cx, from, body);
                 }
                 let mut reply = |body| cx.send(from, Message::Listener { id, body });
                 match body {
-                    ToStation::SignedIn => reply(Matching::Desk(ToDesk::SignOut)),
-                    ToStation::Wake { connector } => {
-                        reply(Matching::Desk(ToDesk::SignOut));
-                        reply(Matching::Desk(ToDesk::Engaged { connector }));
+                    ToAcceptor::SignedIn => reply(Matching::Matchmaker(ToMatchmaker::SignOut)),
+                    ToAcceptor::Wake { connector } => {
+                        reply(Matching::Matchmaker(ToMatchmaker::SignOut));
+                        reply(Matching::Matchmaker(ToMatchmaker::Engaged { connector }));
                     }
-                    ToStation::HandedOn => reply(Matching::Station(ToStation::TakenOver)),
-                    ToStation::Answer { .. } | ToStation::TakenOver => {}
+                    ToAcceptor::HandedOn => reply(Matching::Acceptor(ToAcceptor::TakenOver)),
+                    ToAcceptor::Answer { .. } | ToAcceptor::TakenOver => {}
                 }
             }
-            Matching::Claim { inbox } => self.on_claim(cx, from, id, inbox),
-            Matching::Report(report) => {
-                self.backlogs
-                    .get_mut(&id)
-                    .into_iter()
-                    .for_each(|backlog| backlog.on_report(cx, from, report));
-            }
+            Matching::Claim { inbox: claim } | Matching::Verdict { claim, .. }
+                if claim.0.birth != from => {}
+            body => match (self.backlogs.get_mut(&id), body) {
+                (Some(backlog), Matching::Claim { inbox }) => backlog.on_claim(cx, inbox),
+                (Some(backlog), Matching::Verdict { claim, accepted }) => {
+                    backlog.on_verdict(cx, claim, accepted)
+                }
+                (Some(backlog), Matching::Report(report)) => backlog.on_report(cx, from, report),
+                (None, Matching::Claim { inbox: claim }) => {
+                    let answer = ToAcceptor::Answer { claim, offer: None, more: false };
+                    cx.send(from, Message::Listener { id, body: Matching::Acceptor(answer) });
+                }
+                _ => {}
+            },
         }
     }
 
-    /// It must come before anything else is sent to `node`: a claimant makes its end of a socket
-    /// when it has the grant, and until then would say that it knows nothing of that end.
+    /// It must come before anything else is sent to `node`: a connector makes its end of a socket
+    /// when it has the verdict, and until then would say that it knows nothing of that end.
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        for (&claim, answered) in self.answered.iter_mut().filter(|(_, it)| it.claimant == node) {
-            answered.send(cx, claim, false);
+        for (&claim, accepted) in self.accepted.iter_mut().filter(|(_, it)| it.connector == node) {
+            accepted.send(cx, claim);
         }
-        self.stations.values_mut().for_each(|station| station.on_reset(cx, node));
-        self.backlogs.values_mut().for_each(|backlog| backlog.on_reset(node));
-        self.desks.values().for_each(|desk| desk.on_reset(cx, node));
+        self.acceptors.values_mut().for_each(|acceptor| acceptor.on_reset(cx, node));
+        self.backlogs.values_mut().for_each(|backlog| backlog.on_reset(cx, node));
+        self.matchmakers.values().for_each(|matchmaker| matchmaker.on_reset(cx, node));
     }
 
     pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
-        self.answered.retain(|_, answered| answered.claimant != node);
-        self.stations.values_mut().for_each(|station| station.on_lost(cx, node));
+        self.accepted.retain(|_, accepted| accepted.connector != node);
+        self.acceptors.values_mut().for_each(|acceptor| acceptor.on_lost(cx, node));
         self.backlogs.values_mut().for_each(|backlog| backlog.on_lost(cx, node));
-        self.desks.values_mut().for_each(|desk| desk.sign_out(cx, node));
-        self.changed.extend(self.stations.keys());
+        self.matchmakers.values_mut().for_each(|matchmaker| matchmaker.sign_out(cx, node));
+        self.changed.extend(self.acceptors.keys());
     }
 
     pub fn on_roster(&mut self, cx: &Context) {
-        self.stations.values_mut().for_each(|station| station.sign_ins.choose_desks(cx));
-        self.backlogs.values_mut().for_each(|backlog| backlog.choose_desks(cx));
-        self.changed.extend(self.stations.keys());
+        self.acceptors.values_mut().for_each(|acceptor| acceptor.sign_ins.choose_matchmakers(cx));
+        self.backlogs.values_mut().for_each(|backlog| backlog.choose_matchmakers(cx));
+        self.changed.extend(self.acceptors.keys());
     }
 
     pub fn has_changes(&self) -> bool {
@@ -185,60 +224,39 @@ impl Listeners {
 
     pub fn flush(&mut self, cx: &mut Context) {
         for id in take(&mut self.changed) {
-            if self.stations.get_mut(&id).is_some_and(|station| !station.pump(cx)) {
-                self.stations.remove(&id);
+            if self.acceptors.get_mut(&id).is_some_and(|acceptor| !acceptor.pump(cx)) {
+                self.acceptors.remove(&id);
             }
         }
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
-        self.desks.retain(|_, desk| desk.sweep(cx.now));
-        self.answered.retain(|_, &mut Answered { claimant, sent, .. }| {
-            let is_delivered = claimant == cx.id || cx.peers.has_echoed(claimant, sent);
+        self.matchmakers.retain(|_, matchmaker| matchmaker.sweep(cx.now));
+        self.accepted.retain(|_, &mut Accepted { connector, sent, .. }| {
+            let is_delivered = connector == cx.id || cx.peers.has_echoed(connector, sent);
             if !is_delivered {
-                cx.ping(claimant);
+                cx.ping(connector);
             }
             !is_delivered
         });
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.stations.values_mut().for_each(|station| station.tick(cx));
-        self.changed.extend(self.stations.keys());
+        self.acceptors.values_mut().for_each(|acceptor| acceptor.tick(cx));
+        self.changed.extend(self.acceptors.keys());
         self.backlogs.retain(|_, backlog| backlog.tick(cx));
     }
 
-    fn on_claim(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, claim: InboxId) {
-        let mut backlog = self.backlogs.get_mut(&id);
-        let (answered, connected) = match self.answered.entry(claim) {
-            Entry::Occupied(answered) => (answered.into_mut(), None),
-            Entry::Vacant(entry) => {
-                let (granted, connected) =
-                    backlog.as_mut().and_then(|backlog| backlog.grant(cx, claim)).unzip();
-                cx.mark(
-                    granted.map_or(Mark::ConnectionClaimTurnedDown, |_| Mark::ConnectionGranted),
-                );
-                (
-                    entry.insert(Answered { listener: id, claimant: from, granted, sent: 0 }),
-                    connected,
-                )
-            }
-        };
-        answered.send(cx, claim, backlog.is_some_and(|backlog| backlog.has_waiting()));
-        // After the answer: a claimant on this node must make its inbox before this end attaches.
-        cx.events.extend(connected);
-    }
-
-    fn station(&mut self, id: ListenerId) -> Option<&mut Station> {
+    fn acceptor(&mut self, id: ListenerId) -> Option<&mut Acceptor> {
         self.changed.insert(id);
-        self.stations.get_mut(&id)
+        self.acceptors.get_mut(&id)
     }
 }
 
-impl Answered {
-    fn send(&mut self, cx: &mut Context, claim: InboxId, more: bool) {
-        self.sent = cx.mint.serial();
-        let body = Matching::Station(ToStation::Answer { claim, granted: self.granted, more });
-        cx.send(self.claimant, Message::Listener { id: self.listener, body });
+impl Accepted {
+    fn send(&mut self, cx: &mut Context, claim: InboxId) {
+        self.sent = cx.ids.serial();
+        let body = Matching::Verdict { claim, accepted: true };
+        cx.send(self.connector, Message::Listener { id: self.listener, body });
     }
 }

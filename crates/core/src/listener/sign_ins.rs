@@ -1,32 +1,32 @@
-//! Where a station is signed in.
+//! Where an acceptor is signed in.
 //!
-//! It signs in at the first desks in its own order that seem to work, and signs out of any other only
-//! once those have confirmed. So there is no moment at which no desk knows of it.
+//! It signs in at the first matchmakers in its own order that seem to work, and signs out of any other only
+//! once those have confirmed. So there is no moment at which no matchmaker knows of it.
 
 use std::cmp::Reverse;
 
 use crate::context::Context;
 use crate::id::{Id, ListenerId, NodeId};
-use crate::limits::DESKS;
+use crate::limits::MATCHMAKERS;
 use crate::marks::Mark;
 use crate::roster::affinity;
 use crate::time::Time;
 use crate::timing::OFFER_PATIENCE;
-use crate::wire::{Matching, Message, ToDesk};
+use crate::wire::{Matching, Message, ToMatchmaker};
 
 const SIGN_INS: usize = 2;
 
 pub(super) struct SignIns {
     listener: ListenerId,
     /// In this node's order of preference.
-    desks: Vec<DeskView>,
+    matchmakers: Vec<MatchmakerView>,
 }
 
-struct DeskView {
+struct MatchmakerView {
     node: NodeId,
     standing: Standing,
     thinks_idle: bool,
-    /// It is no longer one of the listener's desks.
+    /// It is no longer one of the listener's matchmakers.
     former: bool,
 }
 
@@ -39,112 +39,134 @@ enum Standing {
 
 impl SignIns {
     pub fn new(cx: &Context, listener: ListenerId) -> Self {
-        let mut sign_ins = Self { listener, desks: Vec::new() };
-        sign_ins.choose_desks(cx);
+        let mut sign_ins = Self { listener, matchmakers: Vec::new() };
+        sign_ins.choose_matchmakers(cx);
         sign_ins
     }
 
-    pub fn choose_desks(&mut self, cx: &Context) {
-        let mut nodes = cx.roster.top(self.listener.0, DESKS);
+    pub fn choose_matchmakers(&mut self, cx: &Context) {
+        let mut nodes = cx.roster.top(self.listener.0, MATCHMAKERS);
         let key = Id { birth: cx.id, ..self.listener.0 };
-        // A desk on this node costs no message, and cannot be dead.
+        // A matchmaker on this node costs no message, and cannot be dead.
         nodes.sort_by_key(|&node| (node != cx.id, Reverse(affinity(key, node))));
-        let mut known = std::mem::take(&mut self.desks);
+        let mut known = std::mem::take(&mut self.matchmakers);
         for node in nodes {
             let fresh =
-                DeskView { node, standing: Standing::Out, thinks_idle: false, former: false };
-            let at = known.iter().position(|desk| desk.node == node);
-            self.desks
-                .push(DeskView { former: false, ..at.map_or(fresh, |at| known.swap_remove(at)) });
+                MatchmakerView { node, standing: Standing::Out, thinks_idle: false, former: false };
+            let at = known.iter().position(|matchmaker| matchmaker.node == node);
+            self.matchmakers.push(MatchmakerView {
+                former: false,
+                ..at.map_or(fresh, |at| known.swap_remove(at))
+            });
         }
-        known.retain(|desk| desk.standing != Standing::Out);
-        self.desks.extend(known.into_iter().map(|desk| DeskView { former: true, ..desk }));
+        known.retain(|matchmaker| matchmaker.standing != Standing::Out);
+        self.matchmakers.extend(
+            known.into_iter().map(|matchmaker| MatchmakerView { former: true, ..matchmaker }),
+        );
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.desks.iter().filter(|desk| desk.standing != Standing::Out).map(|desk| desk.node)
+        self.matchmakers
+            .iter()
+            .filter(|matchmaker| matchmaker.standing != Standing::Out)
+            .map(|matchmaker| matchmaker.node)
     }
 
-    /// A desk knows of the station, or none is left that could be told.
+    /// A matchmaker knows of the acceptor, or none is left that could be told.
     pub fn is_known(&self, cx: &Context) -> bool {
-        self.desks.iter().any(|desk| desk.standing == Standing::In)
-            || !self.desks.iter().any(|desk| desk.is_usable(cx))
+        self.matchmakers.iter().any(|matchmaker| matchmaker.standing == Standing::In)
+            || !self.matchmakers.iter().any(|matchmaker| matchmaker.is_usable(cx))
     }
 
     pub fn on_signed_in(&mut self, cx: &mut Context, from: NodeId) {
-        match self.desk(from).filter(|desk| desk.standing != Standing::Out) {
-            Some(desk) => desk.standing = Standing::In,
-            None => self.tell(cx, from, ToDesk::SignOut),
+        match self.matchmaker(from).filter(|matchmaker| matchmaker.standing != Standing::Out) {
+            Some(matchmaker) => matchmaker.standing = Standing::In,
+            None => self.tell(cx, from, ToMatchmaker::SignOut),
         }
     }
 
     /// Answers a wake for which no sharer was idle after all.
     pub fn engaged(&mut self, cx: &mut Context, from: NodeId, connector: NodeId) {
-        self.desk(from).into_iter().for_each(|desk| desk.thinks_idle = false);
-        self.tell(cx, from, ToDesk::Engaged { connector });
+        self.matchmaker(from).into_iter().for_each(|matchmaker| matchmaker.thinks_idle = false);
+        self.tell(cx, from, ToMatchmaker::Engaged { connector });
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        if let Some(desk) = self.desk(node).filter(|desk| desk.standing != Standing::Out) {
-            let idle = desk.thinks_idle;
-            self.tell(cx, node, ToDesk::SignIn { idle });
+        if let Some(matchmaker) =
+            self.matchmaker(node).filter(|matchmaker| matchmaker.standing != Standing::Out)
+        {
+            let idle = matchmaker.thinks_idle;
+            self.tell(cx, node, ToMatchmaker::SignIn { idle });
         }
     }
 
     pub fn on_lost(&mut self, node: NodeId) {
-        self.desk(node).into_iter().for_each(|desk| desk.standing = Standing::Out);
+        self.matchmaker(node)
+            .into_iter()
+            .for_each(|matchmaker| matchmaker.standing = Standing::Out);
     }
 
-    /// Brings the desks into line with whether the station is `present`, and has an `idle` sharer.
+    /// Brings the matchmakers into line with whether the acceptor is `present`, and has an `idle` sharer.
     pub fn update(&mut self, cx: &mut Context, present: bool, idle: bool) {
         let (mut wanted, mut confirmed) = (if present { SIGN_INS } else { 0 }, true);
-        for desk in &mut self.desks {
-            let body = if wanted > 0 && desk.is_usable(cx) {
-                let is_new = desk.standing == Standing::Out;
+        for matchmaker in &mut self.matchmakers {
+            let body = if wanted > 0 && matchmaker.is_usable(cx) {
+                let is_new = matchmaker.standing == Standing::Out;
                 if is_new {
-                    desk.standing = Standing::Asked(cx.now);
+                    matchmaker.standing = Standing::Asked(cx.now);
                 }
-                match desk.standing {
+                match matchmaker.standing {
                     Standing::Asked(at) if cx.now.since(at) >= OFFER_PATIENCE => {}
                     standing => {
                         (wanted, confirmed) = (wanted - 1, confirmed && standing == Standing::In)
                     }
                 }
-                // A desk that thinks a busy station idle finds out from its first wake.
-                if !is_new && (desk.thinks_idle || !idle) {
+                // A matchmaker that thinks a busy acceptor idle finds out from its first wake.
+                if !is_new && (matchmaker.thinks_idle || !idle) {
                     continue;
                 }
-                desk.thinks_idle = idle;
-                ToDesk::SignIn { idle }
-            } else if desk.standing != Standing::Out
+                matchmaker.thinks_idle = idle;
+                ToMatchmaker::SignIn { idle }
+            } else if matchmaker.standing != Standing::Out
                 && confirmed
                 && wanted < SIGN_INS
-                && (wanted == 0 || desk.former)
+                && (wanted == 0 || matchmaker.former)
             {
                 if present {
-                    cx.mark(Mark::DeskReplaced);
+                    cx.mark(Mark::MatchmakerReplaced);
                 }
-                desk.standing = Standing::Out;
-                ToDesk::SignOut
+                matchmaker.standing = Standing::Out;
+                ToMatchmaker::SignOut
+            } else if matchmaker.standing == Standing::In && idle && !matchmaker.thinks_idle {
+                // It may be the only matchmaker in reach, until another has confirmed.
+                matchmaker.thinks_idle = true;
+                ToMatchmaker::SignIn { idle }
             } else {
                 continue;
             };
-            cx.send(desk.node, Message::Listener { id: self.listener, body: Matching::Desk(body) });
+            cx.send(
+                matchmaker.node,
+                Message::Listener { id: self.listener, body: Matching::Matchmaker(body) },
+            );
         }
     }
 
-    fn desk(&mut self, node: NodeId) -> Option<&mut DeskView> {
-        self.desks.iter_mut().find(|desk| desk.node == node)
+    fn matchmaker(&mut self, node: NodeId) -> Option<&mut MatchmakerView> {
+        self.matchmakers.iter_mut().find(|matchmaker| matchmaker.node == node)
     }
 
-    fn tell(&self, cx: &mut Context, desk: NodeId, body: ToDesk) {
-        cx.send(desk, Message::Listener { id: self.listener, body: Matching::Desk(body) });
+    fn tell(&self, cx: &mut Context, matchmaker: NodeId, body: ToMatchmaker) {
+        cx.send(
+            matchmaker,
+            Message::Listener { id: self.listener, body: Matching::Matchmaker(body) },
+        );
     }
 }
 
-impl DeskView {
+impl MatchmakerView {
     fn is_usable(&self, cx: &Context) -> bool {
-        let has_failed = self.standing == Standing::Out && cx.buddies.is_shunned(cx.now, self.node);
-        !self.former && !has_failed && !cx.suspects(self.node)
+        let has_failed =
+            self.standing == Standing::Out && cx.candidates.is_backed_off(cx.now, self.node);
+        !self.former && (!has_failed || cx.peers.is_answering(self.node)) && !cx.suspects(self.node)
     }
 }

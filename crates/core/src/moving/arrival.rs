@@ -1,6 +1,9 @@
 //! A move, on its target.
 
 use std::mem::replace;
+use std::sync::Arc;
+
+use bytes::Bytes;
 
 use super::cargo::Unsettled;
 use super::doubt::{Doubt, Other, Winner, is_hopeless, is_silent, seems_dead, stop_expecting};
@@ -16,12 +19,18 @@ use crate::time::Time;
 use crate::timing::TARGET_HANDICAP;
 use crate::wire::*;
 
+/// A target that is ready reserves up to this much more, so that a process which has written a little
+/// since its move began does not stay frozen for the round trip that enlarges its room.
+const GROWTH_BYTES: u64 = 256 << 10;
+
 pub(super) struct Arrival {
     id: MoveId,
     pub process: ProcessId,
     pub source: NodeId,
     pub source_dead: bool,
     ticket: Ticket,
+    /// The driver was given a notice, and may hold something of the process from then on.
+    is_expected: bool,
     pub account: Account,
     reserved: Held,
     phase: Phase,
@@ -33,6 +42,8 @@ pub(super) struct Arrival {
 }
 
 enum Phase {
+    /// The driver acts on the notice. Linking follows.
+    Starting(Vec<NodeId>),
     /// Opens links to these peers, so that no handshake falls in the time that the process is stopped.
     Linking(Vec<NodeId>),
     Reserved,
@@ -56,15 +67,20 @@ impl Arrival {
         process: ProcessId,
         (account, reserved): (Account, Held),
         mut peers: Vec<NodeId>,
+        notice: Bytes,
     ) -> Self {
+        let is_expected = !notice.is_empty();
+        cx.effects.extend(is_expected.then_some(Effect::Expect { id, process, notice }));
+        let phase = if is_expected { Phase::Starting } else { Phase::Linking };
         peers.retain(|&peer| peer != cx.id && !cx.peers.is_linked(cx.now, peer));
-        let (ticket, phase) = (Ticket(cx.mint.serial()), Phase::Linking(peers));
+        let (ticket, phase) = (Ticket(cx.ids.serial()), phase(peers));
         Self {
             id,
             process,
             source,
             source_dead: false,
             ticket,
+            is_expected,
             account,
             reserved,
             phase,
@@ -123,13 +139,16 @@ impl Arrival {
                 cx.effects.push(Effect::Restore { id: self.id, process: self.process, state });
             }
             (Phase::Ready, ToTarget::State(_)) => self.send_ready(cx),
+            (Phase::Ready, ToTarget::Enlarge { bytes }) => self.enlarge(cx, processes, bytes),
             (Phase::Ready, ToTarget::Seal(seal)) if seal.ticket == self.ticket => {
-                // So that the loss of one is known here no later than elsewhere.
+                // The cargo's nodes are watched at once, so that the loss of one is known here no
+                // later than elsewhere.
                 seal.cargo.nodes().for_each(|node| cx.watch(node));
                 seal.cargo
                     .inboxes
                     .iter()
                     .for_each(|inbox| processes.endpoints.inboxes.expect(inbox.id));
+                let seal = Box::new(Arc::unwrap_or_clone(seal));
                 (self.phase, self.since) =
                     (Phase::Prepared { seal, doubt: None, yielded: false }, cx.now);
                 self.step(cx, MoveStep::Prepared);
@@ -170,8 +189,10 @@ impl Arrival {
         result: Result<(), String>,
     ) {
         match (&self.phase, result) {
+            (Phase::Starting(peers), _) => self.phase = Phase::Linking(peers.clone()),
             (Phase::Restoring, Ok(())) => {
                 self.phase = Phase::Ready;
+                self.reserved.bytes += GROWTH_BYTES.min(cx.budget.free_bytes(self.account) / 16);
                 self.send_ready(cx);
             }
             (Phase::Restoring, Err(reason)) => {
@@ -210,18 +231,23 @@ impl Arrival {
     }
 
     pub fn on_lost(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
+        if let Phase::Prepared { seal, .. } = &mut self.phase
+            && seal.cargo.nodes().any(|peer| peer == node)
+            && !self.lost_peers.contains(&node)
+        {
+            self.lost_peers.push(node);
+            seal.urgent = true;
+        }
         match &mut self.phase {
-            Phase::Linking(peers) if peers.contains(&node) => {
+            Phase::Starting(peers) | Phase::Linking(peers) if peers.contains(&node) => {
                 self.refuse(cx, processes, MoveRefusal::PeerUnreachable(node))
             }
-            Phase::Prepared { seal, .. } if node != self.source => {
-                if seal.cargo.nodes().any(|peer| peer == node) && !self.lost_peers.contains(&node) {
-                    self.lost_peers.push(node);
-                    seal.urgent = true;
-                }
-            }
             _ if node != self.source => {}
-            Phase::Linking(_) | Phase::Reserved | Phase::Restoring | Phase::Ready => {
+            Phase::Starting(_)
+            | Phase::Linking(_)
+            | Phase::Reserved
+            | Phase::Restoring
+            | Phase::Ready => {
                 self.winner = Some(Winner::Source);
                 self.discard(cx, processes);
             }
@@ -241,7 +267,7 @@ impl Arrival {
             Phase::Linking(peers) => {
                 peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));
                 peers.iter().for_each(|&peer| cx.ping(peer));
-                if peers.is_empty() {
+                if peers.is_empty() && cx.peers.is_in_step(self.source) {
                     self.phase = Phase::Reserved;
                     self.send(cx, ToSource::Ticket(self.ticket));
                 }
@@ -284,7 +310,7 @@ impl Arrival {
                     self.send(cx, body);
                 }
             }
-            Phase::Reserved | Phase::Restoring | Phase::Ready => {}
+            Phase::Starting(_) | Phase::Reserved | Phase::Restoring | Phase::Ready => {}
             Phase::Settling(_) | Phase::Over => {}
         }
     }
@@ -296,11 +322,7 @@ impl Arrival {
         cx.effects.push(Effect::Run { id: self.id, process: self.process });
         processes.thaw(cx, self.process);
         stop_expecting(cx, processes, expected);
-        for &node in &self.lost_peers {
-            if !cx.peers.is_answering(node) {
-                unsettled.give_up(cx, &mut processes.endpoints, node);
-            }
-        }
+        unsettled.give_up_all(cx, &mut processes.endpoints, &self.lost_peers);
         self.phase = Phase::Settling(unsettled);
     }
 
@@ -310,6 +332,8 @@ impl Arrival {
     }
 
     fn refuse(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
+        // The source may seal before it hears this, and then needs to be told that it has won.
+        self.winner = Some(Winner::Source);
         self.send(cx, ToSource::Refuse(refusal));
         self.discard(cx, processes);
     }
@@ -317,14 +341,25 @@ impl Arrival {
     fn discard(&mut self, cx: &mut Context, processes: &mut Processes) {
         stop_expecting(cx, processes, self.expected());
         let phase = replace(&mut self.phase, Phase::Over);
-        if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
+        if self.is_expected
+            || matches!(phase, Phase::Restoring | Phase::Ready | Phase::Prepared { .. })
+        {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });
         }
     }
 
+    /// Only what is reserved is offered, or arrivals would all count on the same free bytes.
+    fn enlarge(&mut self, cx: &mut Context, processes: &mut Processes, held: u64) {
+        let free = self.reserved.bytes.saturating_add(cx.budget.free_bytes(Account::UNLIMITED));
+        if held > free {
+            return self.refuse(cx, processes, MoveRefusal::TargetFull { free, held });
+        }
+        self.reserved.bytes = self.reserved.bytes.max(held);
+        self.send_ready(cx);
+    }
+
     fn send_ready(&self, cx: &mut Context) {
-        let room = self.reserved.bytes.saturating_add(cx.budget.free_bytes(Account::UNLIMITED));
-        self.send(cx, ToSource::Ready { room });
+        self.send(cx, ToSource::Ready { room: self.reserved.bytes });
     }
 
     fn send(&self, cx: &mut Context, body: ToSource) {

@@ -102,9 +102,11 @@ pub(super) fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: b
 pub(super) fn is_silent(cx: &mut Context, node: NodeId, handicap: Duration, urgent: bool) -> bool {
     cx.tick_soon();
     let silence = cx.heartbeat(node, FAST_TICK);
-    match urgent || silence.is_a_crash() {
-        true => silence.length >= URGENT_SILENCE + handicap,
-        false => silence.exceeds(SOURCE_DOUBT + handicap),
+    // While the mesh has nothing against the node or its link, it is only slow or losing packets.
+    match (urgent || silence.is_a_crash(), cx.peers.is_in_step(node)) {
+        (true, false) => silence.length >= URGENT_SILENCE + handicap,
+        (true, true) => silence.exceeds(URGENT_SILENCE + handicap),
+        (false, is_in_step) => silence.exceeds(SOURCE_DOUBT + handicap) && !is_in_step,
     }
 }
 

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use self::arrival::Arrival;
 use self::departure::Departure;
 use self::doubt::Winner;
-use crate::arbiter::{Answer, Era};
+use crate::arbiter::Answer;
 use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
@@ -37,11 +37,9 @@ pub(crate) struct Moves {
     waiting: BTreeSet<MoveId>,
     /// How moves ended that the other side may not know to have ended.
     remembered: BTreeMap<MoveId, (Winner, Time)>,
-    /// When the arbiter last dropped questions before their time, while a doubt can be that old.
-    amnesia: Option<Time>,
-    /// Nodes that are known to be dead, and since when, for as long.
+    /// Nodes that are known to be dead, and since when, while a doubt can be that old.
     superseded: BTreeMap<NodeId, Time>,
-    /// Those of them that left here, with their targets. One that gave way waits for our word alone.
+    /// The unconfirmed moves that left here, with their targets. A target that gave way waits for our word alone.
     unconfirmed: BTreeMap<MoveId, NodeId>,
 }
 
@@ -50,10 +48,10 @@ impl Moves {
         self.departures.len() + self.arrivals.len() + self.remembered.len()
     }
 
-    /// Those for which another node may still need this one.
+    /// How many moves there are for which another node may still need this one.
     pub fn unfinished(&self, cx: &Context) -> usize {
-        let awaited = self.unconfirmed.values().filter(|&&target| self.may_need_us(cx, target));
-        self.departures.len() + self.arrivals.len() + awaited.count() + self.yielded(cx).count()
+        let awaited = self.unconfirmed.values().filter(|&&target| self.may_need_us(target));
+        self.departures.len() + self.arrivals.len() + awaited.count() + self.yielded(cx.id).count()
     }
 
     pub fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
@@ -83,7 +81,7 @@ impl Moves {
         processes: &mut Processes,
         process: ProcessId,
         target: NodeId,
-        tag: u64,
+        (tag, notice): (u64, Bytes),
     ) {
         let refusal = if self.departure_of(process).is_some() {
             MoveRefusal::AlreadyMoving
@@ -94,7 +92,7 @@ impl Moves {
         } else if !cx.roster.contains(target) {
             MoveRefusal::NoSuchNode(target)
         } else {
-            let (id, departure) = Departure::begin(cx, processes, process, target, tag);
+            let (id, departure) = Departure::begin(cx, processes, process, target, tag, notice);
             return drop(self.departures.insert(id, departure));
         };
         cx.effects.push(Effect::MoveEnded { process, tag, outcome: MoveOutcome::Refused(refusal) });
@@ -155,9 +153,9 @@ impl Moves {
             {
                 ToSource::Refuse(MoveRefusal::OverQuota)
             }
-            (_, ToTarget::Reserve { process, account, bytes, references, peers }) => {
+            (_, ToTarget::Reserve { process, account, bytes, references, peers, notice }) => {
                 let held = Held { references, ..Held::bytes(bytes) };
-                let arrival = Arrival::begin(cx, from, id, process, (account, held), peers);
+                let arrival = Arrival::begin(cx, from, id, process, (account, held), peers, notice);
                 self.arrivals.insert(id, arrival);
                 self.waiting.insert(id);
                 return cx.budget.record(account, Held::NOTHING, held);
@@ -170,7 +168,7 @@ impl Moves {
             (Some((Winner::Target, _)), ToTarget::Doubt | ToTarget::Seal(_)) => {
                 ToSource::Settled { attached: false }
             }
-            (_, ToTarget::State(_) | ToTarget::Seal(_)) => {
+            (_, ToTarget::State(_) | ToTarget::Enlarge { .. } | ToTarget::Seal(_)) => {
                 ToSource::Refuse(MoveRefusal::TargetSilent)
             }
             // Only a target that was prepared is told to commit, so it has run the process.
@@ -227,21 +225,16 @@ impl Moves {
 
     pub fn on_lost(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
         for id in self.departures.keys().copied().collect::<Vec<_>>() {
-            self.depart(cx, id, |departure, cx| match departure.target == node {
-                true => departure.on_target_lost(cx, processes),
-                false => departure.on_peer_lost(cx, node),
+            self.depart(cx, id, |departure, cx| {
+                departure.on_peer_lost(cx, node);
+                if departure.target == node {
+                    departure.on_target_lost(cx, processes);
+                }
             });
         }
         for id in self.arrivals.keys().copied().collect::<Vec<_>>() {
             self.arrive(cx, id, |arrival, cx| arrival.on_lost(cx, processes, node));
         }
-    }
-
-    pub fn on_era(&mut self, cx: &mut Context, era: Era) {
-        if era.generation != cx.era.generation || era.number.saturating_sub(cx.era.number) > 1 {
-            self.amnesia = Some(cx.now);
-        }
-        cx.era = era;
     }
 
     pub fn on_superseded(&mut self, now: Time, node: NodeId) {
@@ -281,11 +274,12 @@ impl Moves {
     pub fn sweep(&mut self, cx: &mut Context) {
         if cx.duty == Duty::Draining {
             // A source that is done with the move answers this with an abort.
-            for id in self.yielded(cx).collect::<Vec<_>>() {
+            for id in
+                self.yielded(cx.id).filter(|id| cx.roster.contains(id.0.birth)).collect::<Vec<_>>()
+            {
                 cx.send(id.0.birth, Message::ToSource { id, body: ToSource::Ready { room: 0 } });
             }
         }
-        self.amnesia.take_if(|since| cx.now.since(*since) >= DOUBT_MAX);
         self.superseded.retain(|_, since| cx.now.since(*since) < DOUBT_MAX);
         self.remembered.retain(|_, (_, ended)| cx.now.since(*ended) < DOUBT_MAX);
         self.unconfirmed.retain(|id, _| self.remembered.contains_key(id));
@@ -298,15 +292,15 @@ impl Moves {
 
     /// Moves that this node has yielded to a source that has not said that it knows. That one may be
     /// in doubt, with an arbiter that has forgotten, and then only this node can give it its process back.
-    fn yielded(&self, cx: &Context) -> impl Iterator<Item = MoveId> {
+    fn yielded(&self, here: NodeId) -> impl Iterator<Item = MoveId> {
         let lost = self.remembered.iter().filter(|(_, (winner, _))| *winner == Winner::Source);
-        lost.map(|(&id, _)| id).filter(|id| id.0.birth != cx.id && self.may_need_us(cx, id.0.birth))
+        lost.map(|(&id, _)| id).filter(move |id| id.0.birth != here && self.may_need_us(id.0.birth))
     }
 
-    /// A node that has left the roster is dead, or gets its verdict when it is back. But an arbiter
-    /// that has forgotten has none to give.
-    fn may_need_us(&self, cx: &Context, node: NodeId) -> bool {
-        cx.roster.contains(node) || self.amnesia.is_some() && !self.superseded.contains_key(&node)
+    /// A node that has left the roster may only be paused, and the arbiter may have forgotten by the
+    /// time that it wakes. So it is taken for dead only once its machine has started another.
+    fn may_need_us(&self, node: NodeId) -> bool {
+        !self.superseded.contains_key(&node)
     }
 
     fn departure_of(&self, process: ProcessId) -> Option<MoveId> {

@@ -103,7 +103,7 @@ impl Calls<'_> {
                 }
             }
             &Task::Accept(_, listener) => match pending.expiry.clone() {
-                Some(error) => self.complete(call, Err(*error)),
+                Some(error) => self.expire(call, *error),
                 None if self.process.hold != Hold::Free => {}
                 None => self.endpoints.listeners.accept(self.cx, listener, self.caller(call)),
             },
@@ -111,7 +111,7 @@ impl Calls<'_> {
         }
     }
 
-    pub fn on_stirred(&mut self) {
+    pub fn on_notified(&mut self) {
         let waits =
             |task: &Task| matches!(task, Task::Wait(_) | Task::Duplicating(_) | Task::Opening(_));
         for call in self.calls_where(waits) {
@@ -283,7 +283,7 @@ impl Calls<'_> {
                     .and_then(|found| found.take_half(direction));
                 let remaining = self
                     .close_reference(half.ok_or(CallError::BadDescriptor(descriptor))?, Some(call));
-                self.on_stirred();
+                self.on_notified();
                 Ok(Started::Pending(Task::Closing { remaining, error: None }))
             }
             Request::Close(descriptor) => {
@@ -334,7 +334,7 @@ impl Calls<'_> {
     }
 
     fn pipe(&mut self) -> Started {
-        let inbox = self.cx.mint.inbox();
+        let inbox = self.cx.ids.inbox();
         let ends = [Direction::Read, Direction::Write];
         self.endpoints.inboxes.create(
             self.cx,
@@ -350,7 +350,7 @@ impl Calls<'_> {
     }
 
     fn socket_pair(&mut self, framing: Framing) -> Started {
-        let (there, back) = (self.cx.mint.inbox(), self.cx.mint.inbox());
+        let (there, back) = (self.cx.ids.inbox(), self.cx.ids.inbox());
         let [one, other] = [(back, there), (there, back)].map(|(reads, writes)| {
             let socket = self.endpoints.socket(self.cx, self.owner(), framing, reads, writes);
             self.open(socket)
@@ -377,7 +377,7 @@ impl Calls<'_> {
                 return Err(CallError::Busy(descriptor));
             }
         }
-        let (id, mut child) = (self.cx.mint.id(), Process::of(self.process.account));
+        let (id, mut child) = (self.cx.ids.id(), Process::of(self.process.account));
         for description in
             give.iter().filter_map(|&descriptor| self.process.descriptors.remove(descriptor))
         {
@@ -389,7 +389,7 @@ impl Calls<'_> {
             child.add(description);
         }
         self.shared.newborn.push((id, child));
-        self.on_stirred();
+        self.on_notified();
         Ok(Started::Replied(Reply::Spawned(id)))
     }
 
@@ -459,7 +459,7 @@ impl Calls<'_> {
             .collect();
         let remaining =
             closed.iter().map(|description| self.release(description, Some(call))).sum();
-        self.on_stirred();
+        self.on_notified();
         Started::Pending(Task::Closing { remaining, error: None })
     }
 
@@ -478,8 +478,7 @@ impl Calls<'_> {
         for other in self.calls_where(|task| {
             matches!(task, Task::Wait(_) | Task::Opening(_) | Task::Duplicating(_))
         }) {
-            self.abandon_opening(other);
-            self.complete(other, Err(CallError::Cancelled));
+            self.abandon(other);
         }
         self.close(call, &self.process.descriptors.keys())
     }

@@ -15,8 +15,9 @@ use crate::call::{Call, CallError, CallId, Direction, Framing, Reply};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
-use crate::id::{InboxId, ProcessId, Table};
-use crate::process_record::{Description, Hold, Parked, Pending, Process, Stage, Task};
+use crate::id::{InboxId, NodeId, ProcessId, Table};
+use crate::listener::Listeners;
+use crate::process_record::{Description, Hold, Opening, Parked, Pending, Process, Stage, Task};
 use crate::stream::Parcel;
 use crate::time::Time;
 use crate::view::ProcessView;
@@ -61,7 +62,7 @@ impl Processes {
     pub fn kill(&mut self, cx: &mut Context, id: ProcessId) {
         self.quiet(cx, id);
         self.with(cx, id, |calls| {
-            calls.process.calls.keys().into_iter().for_each(|call| opening::withdraw(calls, call))
+            calls.process.calls.keys().into_iter().for_each(|call| calls.withdraw(call))
         });
         let Some(process) = self.take(cx, id) else { return };
         let Endpoints { references, listeners, .. } = &mut self.endpoints;
@@ -87,9 +88,9 @@ impl Processes {
         self.with(cx, caller.process, |calls| calls.on_read(caller.call, chunks, parcels));
     }
 
-    pub fn on_stirred(&mut self, cx: &mut Context, process: ProcessId) {
-        cx.stirred.remove(&process);
-        self.with(cx, process, |calls| calls.on_stirred());
+    pub fn on_notified(&mut self, cx: &mut Context, process: ProcessId) {
+        cx.notified.remove(&process);
+        self.with(cx, process, |calls| calls.on_notified());
     }
 
     pub fn on_connected(
@@ -113,7 +114,7 @@ impl Processes {
         }
         self.with(cx, caller.process, |calls| {
             let task = calls.process.calls.get(caller.call).map(|pending| &pending.task);
-            if let (Some(Task::Opening(_)), Some(writer)) = (task, socket.half(Direction::Write)) {
+            if let (Some(Task::Accept(..)), Some(writer)) = (task, socket.half(Direction::Write)) {
                 let references = &mut calls.endpoints.references;
                 references.update(calls.cx, writer, |writer, _| writer.tether.premature = true);
             }
@@ -124,11 +125,14 @@ impl Processes {
     }
 
     pub fn on_unclaimed(&mut self, cx: &mut Context, caller: Caller) {
-        self.with(cx, caller.process, |calls| calls.pursue(caller.call));
+        self.with(cx, caller.process, |calls| {
+            calls.withdraw(caller.call);
+            calls.pursue(caller.call)
+        });
     }
 
     pub fn on_refused(&mut self, cx: &mut Context, caller: Caller, doubtful: bool) {
-        self.with(cx, caller.process, |calls| opening::on_refused(calls, caller.call, doubtful));
+        self.with(cx, caller.process, |calls| calls.on_refused(caller.call, doubtful));
     }
 
     pub fn on_answer(
@@ -143,17 +147,23 @@ impl Processes {
             self.endpoints.names.proposed(cx.now, name, &answer);
         }
         self.with(cx, caller.process, |calls| {
-            opening::on_answer(calls, caller.call, query, proposed, answer)
+            calls.on_answer(caller.call, query, proposed, answer)
         });
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
+        if !self.has_deadlines() {
+            return None;
+        }
         let retries = self.shared.retries.values().copied();
         self.shared.deadlines.first().map(|&(time, _)| time).into_iter().chain(retries).min()
     }
 
     /// Runs when nothing else is left to do, so that a non-blocking call has had its chance.
     pub fn expire_calls(&mut self, cx: &mut Context) {
+        if !self.has_deadlines() {
+            return;
+        }
         while let Some(&(_, caller)) =
             self.shared.deadlines.first().filter(|(time, _)| *time <= cx.now)
         {
@@ -178,6 +188,11 @@ impl Processes {
         }
     }
 
+    pub fn on_lost(&mut self, node: NodeId) {
+        let calls = self.processes.values_mut().flat_map(|process| process.calls.values_mut());
+        calls.filter_map(Pending::opening).for_each(|opening| opening.on_lost(node));
+    }
+
     /// Names may have changed hands while this node was out of the roster.
     pub fn on_reregistered(&mut self, now: Time) {
         self.endpoints.names.on_reregistered(now);
@@ -193,13 +208,13 @@ impl Processes {
         self.with(cx, id, |calls| {
             calls.process.hold = Hold::Quieting;
             for call in calls.process.calls.keys() {
-                if !opening::is_in_doubt(calls, call) {
-                    opening::withdraw(calls, call);
-                }
-                if let Some(&Task::Accept(_, listener)) =
-                    calls.process.calls.get(call).map(|pending| &pending.task)
-                {
-                    calls.endpoints.listeners.withdraw_accept(listener, calls.caller(call));
+                let (caller, listeners) = (calls.caller(call), &mut calls.endpoints.listeners);
+                match calls.process.calls.get(call).map(|pending| &pending.task) {
+                    Some(&Task::Accept(_, id)) => _ = listeners.withdraw_accept(id, caller),
+                    Some(Task::Opening(it)) if is_movable(listeners, caller, it) => {
+                        calls.withdraw(call)
+                    }
+                    _ => {}
                 }
             }
         });
@@ -207,17 +222,7 @@ impl Processes {
 
     pub fn is_quiet(&self, id: ProcessId) -> bool {
         let Endpoints { references, listeners, .. } = &self.endpoints;
-        let is_asking = |(call, pending): (CallId, &Pending)| match pending.task {
-            Task::Opening(ref opening) => match opening.stage {
-                Stage::Asking(_) | Stage::Joining(_) => true,
-                // Or a caller that kept moving would never be refused.
-                Stage::Connecting(listener) => {
-                    listeners.is_in_doubt(listener, Caller { process: id, call })
-                }
-                Stage::Due(_) => false,
-            },
-            _ => false,
-        };
+        let is_asking = |(call, pending): (CallId, &Pending)| matches!(&pending.task, Task::Opening(it) if !is_movable(listeners, Caller { process: id, call }, it));
         self.get(id).is_some_and(|process| !process.calls.iter().any(is_asking))
             && references.owned_by(id).all(|reference| reference.tether.is_sealable())
             && !listeners.has_claim_for(id)
@@ -250,12 +255,7 @@ impl Processes {
                 calls.deliver(call, result);
             }
             for call in calls.process.calls.keys() {
-                let task = calls.process.calls.get(call).map(|pending| &pending.task);
-                let claiming = matches!(task, Some(&Task::Accept(_, listener))
-                    if !calls.endpoints.listeners.withdraw_accept(listener, calls.caller(call)));
-                if !claiming {
-                    calls.pursue(call);
-                }
+                calls.pursue(call);
                 calls.arm(call);
             }
             take(&mut calls.process.parked)
@@ -296,11 +296,16 @@ impl Processes {
         }))
     }
 
+    /// A tree that has been emptied keeps its root, and searching that misses the cache.
+    fn has_deadlines(&self) -> bool {
+        !(self.shared.deadlines.is_empty() && self.shared.retries.is_empty())
+    }
+
     fn pause_reads(&mut self, cx: &mut Context, id: ProcessId, paused: bool) {
-        for reference in self.endpoints.references.ids_owned_by(id) {
-            self.endpoints
-                .references
-                .update(cx, reference, |reference, _| reference.set_paused(paused));
+        let references = &mut self.endpoints.references;
+        let readers = references.owned_by(id).filter(|it| it.direction() == Direction::Read);
+        for reader in readers.map(|it| it.tether.id).collect::<Vec<_>>() {
+            references.update(cx, reader, |reader, _| reader.set_paused(paused));
         }
     }
 
@@ -317,7 +322,7 @@ impl Processes {
             && let Some(exit) = process.exit.take()
         {
             self.processes.swap_remove(&id);
-            // Those of an opening that was given up close with no call waiting for them.
+            // The references of an opening that was given up close with no call waiting for them.
             for left in self.endpoints.references.ids_owned_by(id) {
                 self.endpoints.references.update(cx, left, |reference, _| reference.owner = None);
             }
@@ -326,5 +331,14 @@ impl Processes {
         }
         self.processes
             .extend(self.shared.newborn.drain(..).map(|(id, child)| (id, Box::new(child))));
+    }
+}
+
+/// Whether the opening could start over on another node.
+fn is_movable(listeners: &Listeners, caller: Caller, opening: &Opening) -> bool {
+    match opening.stage {
+        Stage::Asking(_) | Stage::Joining(_) | Stage::Sharing(_) => false,
+        Stage::Connecting(listener) => listeners.may_leave(listener, caller),
+        Stage::Due(_) => true,
     }
 }

@@ -74,6 +74,12 @@ impl Forwards {
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, to: Party, body: &ToReference) {
+        if !matches!(
+            body,
+            ToReference::Gone | ToReference::Redirect { .. } | ToReference::Moved { .. }
+        ) {
+            return;
+        }
         let Some(forward) = self.0.get_mut(&to.reference) else { return };
         let answers = forward.told && forward.hint.node == from && forward.epoch == to.epoch;
         match *body {

@@ -1,4 +1,4 @@
-//! Among the backlogs, the desks and the stations of a listener.
+//! Among the backlogs, the matchmakers and the acceptors of a listener.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,17 +7,22 @@ use crate::id::{InboxId, NodeId};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Matching {
-    Desk(ToDesk),
-    Station(ToStation),
-    /// A claim is named by the inbox that the claimant will read if it is granted.
+    Matchmaker(ToMatchmaker),
+    Acceptor(ToAcceptor),
+    /// A claim is named by the inbox that the claimant will read if it gets a connection.
     Claim {
         inbox: InboxId,
+    },
+    /// Whether the connection that was offered for that claim has been accepted.
+    Verdict {
+        claim: InboxId,
+        accepted: bool,
     },
     Report(Report),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum ToDesk {
+pub(crate) enum ToMatchmaker {
     SignIn {
         idle: bool,
     },
@@ -34,17 +39,17 @@ pub(crate) enum ToDesk {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum ToStation {
+pub(crate) enum ToAcceptor {
     SignedIn,
     /// A connection waits on that node.
     Wake {
         connector: NodeId,
     },
-    /// Answers a claim with the inbox that the connector reads and the connector's account, or with
-    /// nothing if it is turned down.
+    /// Answers a claim with the inbox that the connector would read and the connector's account, or
+    /// with nothing if no connection waits.
     Answer {
         claim: InboxId,
-        granted: Option<(InboxId, Account)>,
+        offer: Option<(InboxId, Account)>,
         /// More connections wait.
         more: bool,
     },
@@ -53,10 +58,10 @@ pub(crate) enum ToStation {
     TakenOver,
 }
 
-/// A desk's answer to a seek.
+/// A matchmaker's answer to a seek.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
-    /// The seek's, or zero if a woken station has turned out to be busy.
+    /// The seek's, or zero if a woken acceptor has turned out to be busy.
     pub number: u64,
     pub woke: bool,
     pub sharers: Sharers,
@@ -66,23 +71,24 @@ pub(crate) struct Report {
 pub(crate) enum Sharers {
     /// One of the nodes that are signed in, so that the connector can tell when it is lost.
     On(NodeId),
-    /// The number changes if any station signs in meanwhile.
+    /// The number changes if any acceptor signs in meanwhile.
     Nobody(u64),
 }
 
 impl Matching {
     pub(super) fn kind(&self) -> &'static str {
         match self {
-            Self::Desk(ToDesk::SignIn { .. }) => "sign-in",
-            Self::Desk(ToDesk::SignOut) => "sign-out",
-            Self::Desk(ToDesk::Seek { .. }) => "seek",
-            Self::Desk(ToDesk::Engaged { .. }) => "engaged",
-            Self::Station(ToStation::SignedIn) => "signed-in",
-            Self::Station(ToStation::Wake { .. }) => "wake-sharer",
-            Self::Station(ToStation::HandedOn) => "handed-on",
-            Self::Station(ToStation::TakenOver) => "taken-over",
-            Self::Station(ToStation::Answer { .. }) => "connection-answer",
+            Self::Matchmaker(ToMatchmaker::SignIn { .. }) => "sign-in",
+            Self::Matchmaker(ToMatchmaker::SignOut) => "sign-out",
+            Self::Matchmaker(ToMatchmaker::Seek { .. }) => "seek",
+            Self::Matchmaker(ToMatchmaker::Engaged { .. }) => "engaged",
+            Self::Acceptor(ToAcceptor::SignedIn) => "signed-in",
+            Self::Acceptor(ToAcceptor::Wake { .. }) => "wake-sharer",
+            Self::Acceptor(ToAcceptor::HandedOn) => "handed-on",
+            Self::Acceptor(ToAcceptor::TakenOver) => "taken-over",
+            Self::Acceptor(ToAcceptor::Answer { .. }) => "connection-answer",
             Self::Claim { .. } => "connection-claim",
+            Self::Verdict { .. } => "connection-verdict",
             Self::Report(_) => "report",
         }
     }

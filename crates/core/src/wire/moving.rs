@@ -1,5 +1,7 @@
 //! Between the source and the target of a move.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +21,15 @@ pub(crate) enum ToTarget {
         bytes: u64,
         references: u64,
         peers: Vec<NodeId>,
+        notice: Bytes,
     },
     State(Bytes),
-    Seal(Box<Seal>),
+    /// The seal needs this much room, which is more than `Ready` has offered.
+    Enlarge {
+        bytes: u64,
+    },
+    /// The source keeps it too, and shares it with the frame.
+    Seal(Arc<Seal>),
     Commit,
     /// The source runs the process, or is sure to.
     Abort,
@@ -43,7 +51,7 @@ pub(crate) struct Seal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToSource {
     Ticket(Ticket),
-    /// The process may have written on since the reservation. Its seal may hold `room` bytes at most.
+    /// The process may have written on since the reservation. `room` bytes are reserved for its seal.
     Ready {
         room: u64,
     },
@@ -64,6 +72,7 @@ impl ToTarget {
         match self {
             Self::Reserve { .. } => "reserve",
             Self::State(_) => "state",
+            Self::Enlarge { .. } => "enlarge",
             Self::Seal(_) => "seal",
             Self::Commit => "commit",
             Self::Abort => "abort",

@@ -22,15 +22,22 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 use self::parents::Parents;
-use crate::sys;
-use crate::users::Quota;
+use crate::sys::{self, Parentage};
 
-/// Starts the name of every cgroup that a node makes.
+/// Starts the name of every cgroup that a node makes. The node's id and its pid follow.
 const PREFIX: &str = "driftline-";
-/// Any node of the machine may remove an empty cgroup, even between its making and its joining.
+/// A user's cgroup is removed whenever it is empty, even between its making and its joining.
 const JOIN_TRIES: usize = 5;
 /// The kernel takes no higher limit.
 const TASKS_MAX: u64 = 1 << 22;
+
+/// The part of a user's quota that the kernel enforces.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    /// For all of the user's programs together.
+    pub tasks: u64,
+    pub program_bytes: Option<u64>,
+}
 
 /// The node's supply of cgroups.
 pub(crate) struct Cgroups {
@@ -78,20 +85,20 @@ impl Cgroups {
         self.parents.has_unified("memory") || self.parents.legacy_memory.is_some()
     }
 
-    pub fn lease(&self, uid: u32, quota: Option<Quota>) -> Arc<Lease> {
+    pub fn lease(&self, uid: u32, limits: Option<Limits>) -> Arc<Lease> {
         self.made.update(|count| count + 1);
         let (own, users) = (self.made.get().to_string(), format!("user-{uid}"));
         let directory =
             |parent: &Path, name: &str, settings: &[(&str, Option<String>)]| Directory {
-                path: parent.join(format!("{PREFIX}{}-{name}", self.node)),
+                path: parent.join(format!("{PREFIX}{}-{}-{name}", self.node, std::process::id())),
                 settings: settings
                     .iter()
                     .filter_map(|(file, it)| Some((file.to_string(), it.clone()?)))
                     .collect(),
                 is_shared: name == users,
             };
-        let tasks = quota.map(|quota| quota.tasks.min(TASKS_MAX).to_string());
-        let memory = quota.and_then(|quota| quota.program_bytes).map(|bytes| bytes.to_string());
+        let tasks = limits.map(|it| it.tasks.min(TASKS_MAX).to_string());
+        let memory = limits.and_then(|it| it.program_bytes).map(|bytes| bytes.to_string());
         let mut branches = Vec::new();
         if let Some(parent) = &self.parents.unified {
             let memory = memory.clone().filter(|_| self.parents.has_unified("memory"));
@@ -100,7 +107,7 @@ impl Cgroups {
                 ("pids.max", tasks.clone().filter(|_| self.parents.has_unified("pids"))),
                 ("cgroup.subtree_control", control),
             ];
-            let outer = quota.map(|_| directory(parent, &users, &for_user));
+            let outer = limits.map(|_| directory(parent, &users, &for_user));
             let limits =
                 [("memory.swap.max", memory.as_ref().map(|_| "0".into())), ("memory.max", memory)];
             let inner = directory(outer.as_ref().map_or(parent, |it| &it.path), &own, &limits);
@@ -135,18 +142,30 @@ impl Cgroup {
     /// cgroup waits for every processor, for tens of milliseconds, and being born in one does not.
     /// A child that cannot run its program says why on its stderr, and exits with 127.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Pid> {
-        let unified = self.0.iter().find(|branch| branch.is_unified);
-        let directory = unified.and_then(|branch| {
-            branch.make().ok()?;
-            fs::File::open(&branch.directories.last()?.path).ok()
-        });
-        let born = directory.and_then(|it| sys::fork_into_cgroup(&it).ok());
+        let born = self.fork(Parentage::Child);
         let is_born_in_it = born.is_some();
         Ok(born.map_or_else(sys::fork, Ok)?.unwrap_or_else(|| {
             let error = self.settle(is_born_in_it).map_or_else(|error| error, |()| command.exec());
             eprintln!("cannot run {}: {error}", command.get_program().display());
             std::process::exit(127)
         }))
+    }
+
+    /// As `join`, without its wait: this process exits, and a copy that was born in the cgroup returns,
+    /// as a child of the same parent.
+    pub fn be_reborn_in(&self) -> io::Result<()> {
+        match self.fork(Parentage::Sibling) {
+            Some(Some(_copy)) => std::process::exit(0),
+            born => self.settle(born.is_some()),
+        }
+    }
+
+    /// `None` if no process can be born in it.
+    fn fork(&self, parentage: Parentage) -> Option<Option<Pid>> {
+        let branch = self.0.iter().find(|branch| branch.is_unified)?;
+        branch.make().ok()?;
+        sys::fork_into_cgroup(&fs::File::open(&branch.directories.last()?.path).ok()?, parentage)
+            .ok()
     }
 
     fn settle(&self, is_born_in_it: bool) -> io::Result<()> {

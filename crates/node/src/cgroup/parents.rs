@@ -11,7 +11,7 @@ const OWN_LEAF: &str = "node";
 /// Each is there only if the node may write in it.
 pub(super) struct Parents {
     pub unified: Option<PathBuf>,
-    /// Those that its children have.
+    /// The controllers that its children have.
     controllers: String,
     pub legacy_memory: Option<PathBuf>,
     pub legacy_pids: Option<PathBuf>,

@@ -7,7 +7,8 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tracing::warn;
 
 use super::{Cgroup, Directory, PREFIX};
@@ -18,17 +19,36 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) fn start(parents: Vec<PathBuf>) -> Sender<Cgroup> {
     let (sender, doomed) = mpsc::channel();
-    let work = move || {
-        parents.iter().for_each(|parent| remove_empty_children(parent));
-        reap(&doomed);
-    };
-    if let Err(error) = thread::Builder::new().name("cgroups".into()).spawn(work) {
+    if let Err(error) = thread::Builder::new().name("cgroups".into()).spawn(move || reap(&doomed)) {
         warn!("the descendants of programs will not be killed: {error}");
     }
+    thread::Builder::new().spawn(move || parents.iter().for_each(|parent| sweep(parent))).ok();
     sender
 }
 
-/// A node that was killed leaves its cgroups behind.
+/// Removes what nodes that were killed have left behind.
+///
+/// Each try holds up the start of every program on the machine, which may have hundreds of nodes. So
+/// nodes sweep one at a time, and pass over the cgroups of those that live.
+fn sweep(parent: &Path) {
+    let _turn = fs::File::open(parent).inspect(|directory| _ = directory.lock());
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        if is_left_behind(&entry.file_name().to_string_lossy()) {
+            remove_empty_children(&entry.path());
+            fs::remove_dir(entry.path()).ok();
+        }
+    }
+}
+
+fn is_left_behind(name: &str) -> bool {
+    let Some(rest) = name.strip_prefix(PREFIX) else { return false };
+    let node = rest
+        .split('-')
+        .nth(1)
+        .and_then(|pid| Pid::from_raw(pid.parse::<u32>().ok()?.try_into().ok()?));
+    node.is_none_or(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+}
+
 fn remove_empty_children(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
@@ -71,4 +91,20 @@ fn kill_and_remove(Directory { path: directory, is_shared, .. }: &Directory) -> 
         pids.for_each(|pid| _ = kill_process(pid, Signal::KILL));
     }
     !fs::remove_dir(directory).is_err_and(|error| error.kind() == ErrorKind::ResourceBusy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sweep_removes_only_what_dead_nodes_have_left() {
+        let parent = tempfile::tempdir().unwrap();
+        let [living, dead] =
+            [std::process::id(), i32::MAX as u32].map(|pid| format!("{PREFIX}ab-{pid}-1"));
+        let paths = [&living, &dead, "another's"].map(|name| parent.path().join(name));
+        paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+        sweep(parent.path());
+        assert_eq!(paths.map(|path| path.exists()), [true, false, true]);
+    }
 }

@@ -10,14 +10,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use driftline_api::local::{Cause, DATA_BYTES_MAX, Frame};
 use driftline_core::{Account, CallError, CallId, PARKED_MAX, Reply, Request, Shares};
-use driftline_local::{Cause, DATA_BYTES_MAX, Frame};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::child::Permit;
-use super::pace::Pace;
 use super::reply::Failure;
+use super::throttle::Throttle;
 use crate::control::ClientUsage;
 use crate::users::Quota;
 
@@ -48,15 +48,15 @@ pub(super) struct Accounts {
     holders_max: usize,
     opened: u64,
     pub quota: Quota,
-    tabs: FxHashMap<Account, Tab>,
-    /// The sum of `tabs`.
-    of_users: Tab,
+    totals: FxHashMap<Account, UserTotals>,
+    /// The sum of `totals`.
+    of_users: UserTotals,
     permits: FxHashMap<Account, Permit>,
 }
 
 /// What the clients of one user with a quota hold between them.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct Tab {
+struct UserTotals {
     call_bytes: usize,
     frame_bytes: usize,
     /// The descriptors that calls in progress may bring, which the core has yet to count.
@@ -76,7 +76,7 @@ struct Holder {
 
 impl Accounts {
     pub fn new(bytes_max: usize, holders_max: usize, quota: Quota) -> Self {
-        let (holders, tabs, permits, call_bytes, frame_bytes, opened) = Default::default();
+        let (holders, totals, permits, call_bytes, frame_bytes, opened) = Default::default();
         Self {
             bytes_max,
             call_bytes,
@@ -85,8 +85,8 @@ impl Accounts {
             holders_max,
             opened,
             quota,
-            tabs,
-            of_users: Tab::default(),
+            totals,
+            of_users: UserTotals::default(),
             permits,
         }
     }
@@ -124,11 +124,6 @@ impl Accounts {
         Ok(Arc::clone(permit))
     }
 
-    pub fn state_bytes_max(&self, payer: Account) -> usize {
-        let (_, theirs) = self.tab(payer);
-        (self.bytes_max / 2).min(driftline_core::STATE_BYTES_MAX / 2).min(theirs)
-    }
-
     pub fn open(&mut self, socket: Rc<UnixStream>, uid: u32, payer: Account) -> u64 {
         self.opened += 1;
         let since = Instant::now();
@@ -162,11 +157,11 @@ impl Accounts {
 
     /// Whether a large frame may be read now.
     pub fn has_room(&mut self, payer: Account, frame_bytes: usize) -> bool {
-        let (tab, max) = self.tab(payer);
-        if tab.frame_bytes + frame_bytes > max / 2 {
-            self.evict_one(Some(payer), tab.frame_bytes > max);
+        let (totals, max) = self.totals(payer);
+        if totals.frame_bytes + frame_bytes > max / 2 {
+            self.evict_one(Some(payer), totals.frame_bytes > max);
         } else if self.frame_bytes + frame_bytes > self.bytes_max / 2
-            || tab.frame_bytes + frame_bytes
+            || totals.frame_bytes + frame_bytes
                 > self.share(payer, self.bytes_max / 2, |it| it.frame_bytes)
         {
             self.evict_one(None, self.frame_bytes > self.bytes_max);
@@ -199,8 +194,8 @@ impl Accounts {
         calls.payer = Some(payer);
         calls.interests = calls.open.values().map(|charge| charge.interests).sum();
         calls.open.values().for_each(|charge| self.count_call(payer, charge, usize::strict_add));
-        let (tab, max) = self.tab(payer);
-        calls.bytes <= CALL_BYTES_ASSURED || tab.call_bytes <= max
+        let (totals, max) = self.totals(payer);
+        calls.bytes <= CALL_BYTES_ASSURED || totals.call_bytes <= max
     }
 
     pub fn write_off(&mut self, calls: &Calls) {
@@ -209,21 +204,21 @@ impl Accounts {
     }
 
     /// With the most that it may hold, of calls and of frames each.
-    fn tab(&self, payer: Account) -> (Tab, usize) {
+    fn totals(&self, payer: Account) -> (UserTotals, usize) {
         if payer == Account::UNLIMITED {
-            return (Tab::default(), usize::MAX);
+            return (UserTotals::default(), usize::MAX);
         }
         let max = usize::try_from(self.quota.memory_bytes).unwrap_or(usize::MAX);
-        (self.tabs.get(&payer).copied().unwrap_or_default(), max)
+        (self.totals.get(&payer).copied().unwrap_or_default(), max)
     }
 
     /// How much of `room` the other users leave to this one. The floor has room for one large write.
-    fn share(&self, payer: Account, room: usize, held: fn(&Tab) -> usize) -> usize {
+    fn share(&self, payer: Account, room: usize, held: fn(&UserTotals) -> usize) -> usize {
         if payer == Account::UNLIMITED {
             return usize::MAX;
         }
         let floor = (DATA_BYTES_MAX + CALL_BYTES_ASSURED) as u64;
-        let others = held(&self.of_users) - held(&self.tab(payer).0);
+        let others = held(&self.of_users) - held(&self.totals(payer).0);
         Shares::of(room as u64).with_floor_of_at_least(floor).allowance(others as u64) as usize
     }
 
@@ -234,25 +229,25 @@ impl Accounts {
 
     fn count_frames(&mut self, payer: Account, before: usize, after: usize) {
         self.frame_bytes = self.frame_bytes - before + after;
-        self.change_tab(payer, |tab| tab.frame_bytes = tab.frame_bytes - before + after);
+        self.change_tab(payer, |totals| totals.frame_bytes = totals.frame_bytes - before + after);
     }
 
     fn count_call(&mut self, payer: Account, charge: &Charge, sign: fn(usize, usize) -> usize) {
         self.call_bytes = sign(self.call_bytes, charge.bytes);
-        self.change_tab(payer, |tab| {
-            tab.call_bytes = sign(tab.call_bytes, charge.bytes);
-            tab.opening = sign(tab.opening, charge.takes);
-            tab.items = sign(tab.items, 1 + charge.interests);
+        self.change_tab(payer, |totals| {
+            totals.call_bytes = sign(totals.call_bytes, charge.bytes);
+            totals.opening = sign(totals.opening, charge.takes);
+            totals.items = sign(totals.items, 1 + charge.interests);
         });
     }
 
-    fn change_tab(&mut self, payer: Account, change: impl Fn(&mut Tab)) {
+    fn change_tab(&mut self, payer: Account, change: impl Fn(&mut UserTotals)) {
         if payer != Account::UNLIMITED {
             change(&mut self.of_users);
-            let tab = self.tabs.entry(payer).or_default();
-            change(tab);
-            if *tab == Tab::default() {
-                self.tabs.remove(&payer);
+            let totals = self.totals.entry(payer).or_default();
+            change(totals);
+            if *totals == UserTotals::default() {
+                self.totals.remove(&payer);
             }
         }
     }
@@ -305,13 +300,13 @@ impl Calls {
         self.payer.unwrap_or_default()
     }
 
-    pub fn pay_for(&self, frame: &Frame, pace: &mut Pace) {
-        pace.charge(self.payer(), frame, self.open.len(), self.interests);
+    pub fn pay_for(&self, frame: &Frame, throttle: &mut Throttle) {
+        throttle.charge(self.payer(), frame, self.open.len(), self.interests);
     }
 
     pub fn is_flooded(&self, all: &Accounts) -> bool {
-        let (tab, max) = all.tab(self.payer());
-        let is_over = tab.call_bytes > max || tab.items / 2 > all.items_max(self.payer());
+        let (totals, max) = all.totals(self.payer());
+        let is_over = totals.call_bytes > max || totals.items / 2 > all.items_max(self.payer());
         self.open.len() >= CALLS_MAX || (is_over && self.bytes > CALL_BYTES_ASSURED)
     }
 
@@ -338,10 +333,10 @@ impl Calls {
         let room = all.bytes_max / if queues { 4 } else { 2 };
         let crowded = self.bytes + bytes > room / 2 || all.call_bytes > room;
         let interests = if let Request::Wait(interests) = request { interests.len() } else { 0 };
-        let (tab, max) = all.tab(self.payer());
-        let over_quota = tab.call_bytes + bytes > max / if queues { 4 } else { 2 }
-            || tab.call_bytes + bytes > all.share(self.payer(), room, |it| it.call_bytes)
-            || tab.items + interests > all.items_max(self.payer()) / if queues { 2 } else { 1 };
+        let (totals, max) = all.totals(self.payer());
+        let over_quota = totals.call_bytes + bytes > max / if queues { 4 } else { 2 }
+            || totals.call_bytes + bytes > all.share(self.payer(), room, |it| it.call_bytes)
+            || totals.items + interests > all.items_max(self.payer()) / if queues { 2 } else { 1 };
         // Were reads refused for the writes that wait, a client could never drain its own pipe.
         let frees = matches!(request, Request::Close(_) | Request::Shutdown(..) | Request::Exit)
             || (contents + extra_bytes == 0 && self.open.len() < CALLS_MAX / 8);
@@ -350,7 +345,7 @@ impl Calls {
         let failure = if opens && self.descriptors + takes > DESCRIPTORS_MAX {
             let message = format!("a process may hold {DESCRIPTORS_MAX} descriptors; close some");
             Failure(Cause::TooManyDescriptors, message)
-        } else if takes > 0 && tab.opening > all.quota.streams / 4 {
+        } else if takes > 0 && totals.opening > all.quota.streams / 4 {
             CallError::OverQuota(all.quota.streams as u64).into()
         } else if !frees
             && ((crowded && self.bytes > CALL_BYTES_ASSURED)

@@ -5,30 +5,32 @@
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process;
+use std::process::{self, ExitStatus};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use driftline_arbiter::Ration;
-use driftline_local::{Command, SOCKET_VARIABLE, STARTED_VARIABLE};
+use driftline_api::local::{Command, SOCKET_VARIABLE, STARTED_VARIABLE};
+use driftline_arbiter::RateLimiter;
 use rustix::io::retry_on_intr;
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process, kill_process_group, waitid,
+    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, geteuid, kill_process, kill_process_group,
+    waitid, waitpid,
 };
 use tracing::info;
 
-use super::usher;
+use super::exec_shim;
 use crate::cgroup::Lease;
 use crate::sys;
-use crate::users::Warrant;
+use crate::users::RunAs;
 
 /// How long a program has to end by itself, once its node has hung up on it.
 const GRACE: Duration = Duration::from_secs(2);
 const STACK_BYTES: usize = 128 << 10;
 /// For the output of all other users' programs.
-static LOGGED_LINES: Ration = Ration::new(1000, Duration::from_millis(50));
+static LOGGED_LINES: RateLimiter = RateLimiter::new(1000, Duration::from_millis(50));
 const LINE_BYTES_MAX: u64 = 1 << 10;
 
 /// Each thread that a child costs the node holds a copy, so that they can be counted.
@@ -54,7 +56,7 @@ impl Child {
     /// Returns the node's end of the connection as well.
     pub fn start(
         command: &Command,
-        (warrant, cgroup): (Warrant, Arc<Lease>),
+        (run_as, cgroup): (RunAs, Arc<Lease>),
         socket: &Path,
         permit: Permit,
     ) -> io::Result<(Self, UnixStream)> {
@@ -69,7 +71,7 @@ impl Child {
         let child = Self { fate, released: false, permit, cgroup };
         let (fate, permit, cgroup) =
             (child.fate.clone(), child.permit.clone(), child.cgroup.clone());
-        in_background(&child.permit, move || match spawn(&command, &warrant, &theirs, permit) {
+        in_background(&child.permit, move || match spawn(&command, &run_as, &theirs, permit) {
             Ok(started) => {
                 drop((command, theirs));
                 attend(started, &fate);
@@ -121,19 +123,19 @@ impl Drop for Child {
 
 fn spawn(
     command: &Command,
-    warrant: &Warrant,
+    run_as: &RunAs,
     connection: &UnixStream,
     permit: Permit,
-) -> io::Result<process::Child> {
-    let uid = warrant.owner.uid;
+) -> io::Result<Pid> {
+    let uid = run_as.owner.uid;
     if uid == geteuid().as_raw() {
-        return usher::start(command, warrant, connection, io::stderr().into());
+        return exec_shim::start(command, run_as, connection, io::stderr().into());
     }
-    warrant.check()?;
+    run_as.check()?;
     // The node's own output may be root's terminal, or a file that could be truncated.
     let (output, log) = io::pipe()?;
     in_background(&permit, move || relay(uid, output))?;
-    usher::start(command, warrant, connection, log.into())
+    exec_shim::start(command, run_as, connection, log.into())
 }
 
 fn in_background(permit: &Permit, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
@@ -156,15 +158,17 @@ fn relay(uid: u32, output: io::PipeReader) {
     }
 }
 
-fn attend(mut child: process::Child, fate: &Mutex<Fate>) {
-    let pid = Pid::from_child(&child);
+fn attend(pid: Pid, fate: &Mutex<Fate>) {
     if matches!(std::mem::replace(&mut *lock(fate), Fate::Running(pid)), Fate::Unwanted) {
         kill(fate);
     }
     // It stays a zombie until its fate is set, so that no signal can reach a stranger with its pid.
     retry_on_intr(|| waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)).ok();
     let mut fate = lock(fate);
-    let status = child.wait().map_or_else(|error| error.to_string(), |status| status.to_string());
+    let status = match retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty())) {
+        Ok(Some((_, status))) => ExitStatus::from_raw(status.as_raw()).to_string(),
+        _ => "nobody knows how".to_owned(),
+    };
     *fate = Fate::Over(format!("it ended ({status}); the node's log has its output"));
 }
 

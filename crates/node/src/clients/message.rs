@@ -1,11 +1,11 @@
 //! What a client's frame asks for. Past this point nothing about it is malformed.
 
 use bytes::Bytes;
+use driftline_api::local::{Command, Frame, Kind, Malformed, decode_timeout};
 use driftline_core::{CallId, Descriptor, Direction, Framing, Interest, NodeId, Request};
-use driftline_local::{Command, Frame, Kind, Malformed, decode_timeout};
 use std::time::Duration;
 
-const _: () = assert!(driftline_local::DATA_BYTES_MAX == driftline_core::WRITE_BYTES_MAX);
+const _: () = assert!(driftline_api::local::DATA_BYTES_MAX == driftline_core::WRITE_BYTES_MAX);
 const REASON_BYTES_MAX: usize = 1024;
 /// For a user with a quota.
 const COMMAND_BYTES_MAX: usize = 256 << 10;
@@ -31,7 +31,7 @@ impl Message {
         let Frame { kind, numbers, data } = frame;
         let reason = || String::from_utf8_lossy(&data[..data.len().min(REASON_BYTES_MAX)]).into();
         Ok(match (kind, &numbers[..]) {
-            (Kind::Hello, &[version, ..]) if version != driftline_local::VERSION => {
+            (Kind::Hello, &[version, ..]) if version != driftline_api::local::VERSION => {
                 Self::OtherVersion(version)
             }
             (Kind::Hello, &[_, movable, arguments]) => {
@@ -101,7 +101,7 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
             return Some((Request::Write { to, data, pass, chained }, timeout));
         }
         (Kind::Read, &[from, timeout, max]) => {
-            let max = narrow(max, driftline_local::DATA_BYTES_MAX);
+            let max = narrow(max, driftline_api::local::DATA_BYTES_MAX);
             return Some((Request::Read { from: Descriptor(from), max }, timeout));
         }
         (Kind::Wait, &[timeout, ref pairs @ ..]) => {

@@ -1,8 +1,8 @@
 //! The frame that tells a client how its call ended.
 
 use bytes::Bytes;
+use driftline_api::local::{Cause, Frame, Kind};
 use driftline_core::{CallError, CallId, NodeId, Opened, Reply};
-use driftline_local::{Cause, Frame, Kind};
 use serde::{Deserialize, Serialize};
 
 use super::message::INTERESTS;

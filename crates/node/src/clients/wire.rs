@@ -6,12 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftline_core::Account;
-use driftline_local::{DATA_BYTES_MAX, Decoder, Encoder, Frame, Kind, Malformed};
+use driftline_api::local::{DATA_BYTES_MAX, Decoder, Encoder, Frame, Kind, Malformed};
+use driftline_core::{Account, STATE_BYTES_MAX};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 
-use super::Commons;
+use super::SharedState;
 use crate::program::Context;
+use crate::transfer::INLINE_BYTES_MAX;
 
 /// A client with this much unread is not read from.
 const UNSENT_BYTES_PAUSE: usize = 1 << 20;
@@ -19,7 +20,7 @@ const ROOM_RETRY: Duration = Duration::from_millis(1);
 
 pub(super) struct Wire {
     socket: Rc<UnixStream>,
-    commons: Rc<Commons>,
+    shared_state: Rc<SharedState>,
     account: u64,
     payer: Account,
     decoder: Decoder,
@@ -44,6 +45,11 @@ pub(super) enum Transfer {
 
 pub(super) enum Received {
     Frame(Frame),
+    /// The state that a move waits for has begun with `first`. The rest comes by `receive_piece`.
+    LargeState {
+        bytes: usize,
+        first: Bytes,
+    },
     Drained,
     /// There is more, which is to wait this long.
     Later(Duration),
@@ -68,15 +74,20 @@ pub(super) fn turn_away(socket: &UnixStream, reason: &str) {
 }
 
 impl Wire {
-    pub fn new(commons: Rc<Commons>, socket: UnixStream, uid: u32, payer: Account) -> Self {
+    pub fn new(
+        shared_state: Rc<SharedState>,
+        socket: UnixStream,
+        uid: u32,
+        payer: Account,
+    ) -> Self {
         // The kernel grants what it can. The more, the fewer turns a large read takes.
         set_socket_send_buffer_size(&socket, UNSENT_BYTES_PAUSE).ok();
         let socket = Rc::new(socket);
-        let account = commons.accounts.borrow_mut().open(socket.clone(), uid, payer);
+        let account = shared_state.accounts.borrow_mut().open(socket.clone(), uid, payer);
         let (decoder, encoder) = Default::default();
         Self {
             socket,
-            commons,
+            shared_state,
             account,
             payer,
             decoder,
@@ -105,6 +116,18 @@ impl Wire {
         if !std::mem::replace(&mut self.flush_due, true) {
             cx.flush_later();
         }
+    }
+
+    /// Begins a frame whose data follows by `send_piece`.
+    pub fn send_head(&mut self, cx: &mut Context, kind: Kind, data_bytes: usize) {
+        let mut head = Vec::new();
+        driftline_api::local::head(kind, &[], data_bytes, &mut head);
+        self.send_piece(cx, head.into());
+    }
+
+    pub fn send_piece(&mut self, cx: &mut Context, piece: Bytes) {
+        self.encoder.push_piece(piece);
+        self.flush(cx);
     }
 
     /// The last frame. It is lost on a client that is far behind, which sees the socket close.
@@ -143,18 +166,20 @@ impl Wire {
 
     /// Takes what it reads off `allowed`.
     pub fn receive(&mut self, allowed: &mut usize) -> Result<Received, Trouble> {
-        if self.commons.accounts.borrow().is_evicted(self.account) {
+        if self.shared_state.accounts.borrow().is_evicted(self.account) {
             return Err(Trouble::Misbehaved("it stalled while the node was short of room".into()));
         }
-        let max = DATA_BYTES_MAX.max(self.commons.accounts.borrow().state_bytes_max(self.payer));
         let before = *allowed;
         let received = loop {
-            if let Some(frame) = self.decoder.take(max)? {
+            if let Some(frame) = self.decoder.take(STATE_BYTES_MAX)? {
                 self.admitted_bytes = 0;
                 break Received::Frame(frame);
             }
             self.discard_unwanted_state();
             let wanted = match self.decoder.begun() {
+                Some((Kind::State, _, bytes)) if bytes > INLINE_BYTES_MAX => {
+                    break Received::LargeState { bytes, first: self.decoder.discard_begun() };
+                }
                 Some((Kind::State, ..)) => 0,
                 Some((.., size)) if size > DATA_BYTES_MAX => {
                     return Err(Malformed::TooLarge { size, max: DATA_BYTES_MAX }.into());
@@ -162,7 +187,7 @@ impl Wire {
                 _ => self.decoder.reserved_bytes(),
             };
             if wanted > self.admitted_bytes {
-                if !self.commons.accounts.borrow_mut().has_room(self.payer, wanted) {
+                if !self.shared_state.accounts.borrow_mut().has_room(self.payer, wanted) {
                     break Received::Later(ROOM_RETRY);
                 }
                 self.admitted_bytes = wanted;
@@ -180,6 +205,11 @@ impl Wire {
         Ok(received)
     }
 
+    /// More of a large state, which is none if the socket is drained. What is never asked for is skipped.
+    pub fn receive_piece(&mut self, most: usize) -> Result<Bytes, Trouble> {
+        self.decoder.read_discarded(&self.socket, most).map_err(|_| Trouble::Gone)
+    }
+
     fn discard_unwanted_state(&mut self) {
         if let Some((Kind::State, numbers, _)) = self.decoder.begun()
             && !matches!(*numbers, [freeze] if self.transfer == Transfer::In(freeze))
@@ -192,7 +222,7 @@ impl Wire {
     fn settle(&mut self, moved: usize) {
         let state_bytes = if let Transfer::Out(bytes) = self.transfer { bytes } else { 0 };
         let held = self.encoder.unsent_bytes().saturating_sub(state_bytes) + self.admitted_bytes;
-        self.commons.accounts.borrow_mut().hold(self.account, held, moved);
+        self.shared_state.accounts.borrow_mut().hold(self.account, held, moved);
     }
 }
 
@@ -201,6 +231,6 @@ impl Drop for Wire {
         self.encoder.flush(&self.socket).ok();
         // A child that is being started has a copy of the socket for a moment.
         self.socket.shutdown(std::net::Shutdown::Both).ok();
-        self.commons.accounts.borrow_mut().close(self.account);
+        self.shared_state.accounts.borrow_mut().close(self.account);
     }
 }

@@ -3,6 +3,7 @@
 use driftline_core::ProcessId;
 
 use super::Request;
+use crate::tcp::is_privileged;
 
 /// Administrators may do everything.
 pub(crate) enum Right {
@@ -16,30 +17,41 @@ pub(crate) enum Right {
     Admin,
 }
 
-/// The kernel keeps the ports below this for root, and the node may be root.
-const FIRST_FREE_PORT: u16 = 1024;
-
-impl Request {
-    pub(crate) fn right(&self) -> Right {
-        match *self {
-            Self::Info | Self::Roster | Self::Departed | Self::Arbiter | Self::Usage => {
-                Right::Visitor
-            }
+impl Right {
+    pub(crate) fn needed_for(request: &Request) -> Self {
+        match *request {
+            Request::Info
+            | Request::Roster
+            | Request::Departed
+            | Request::Arbiter
+            | Request::Usage => Self::Visitor,
             // Each of these brings a secret of its own.
-            Self::Prove(_) | Self::Fetch { .. } => Right::Visitor,
-            Self::Processes { .. } | Self::Inboxes { .. } | Self::References { .. } => Right::User,
+            Request::Prove(_) | Request::Fetch { .. } => Self::Visitor,
+            Request::Processes { .. } | Request::Inboxes { .. } | Request::References { .. } => {
+                Self::User
+            }
             // The node at the far end judges the user for itself.
-            Self::Reach(_) => Right::User,
-            Self::OpenInboundDoor { listen, .. } => match listen.port() {
-                1..FIRST_FREE_PORT => Right::Admin,
-                _ => Right::User,
+            Request::Reach(_) => Self::User,
+            // It reaches what the user could from a program on this machine.
+            Request::OpenOwnDoor { .. } => Self::User,
+            // Each user reaches only their own.
+            Request::Service(_) => Self::User,
+            Request::OpenInboundDoor { listen, .. } => match is_privileged(listen.port()) {
+                true => Self::Admin,
+                false => Self::User,
             },
-            Self::Move { process, .. } | Self::Kill(process) => Right::Manager(process),
-            Self::Tie(process) | Self::Share { process, .. } => Right::Owner(process),
+            Request::Move { process, .. } | Request::Kill(process) => Self::Manager(process),
+            Request::Tie(process) | Request::Share { process, .. } => Self::Owner(process),
             // These run inside the node, or reach the network in its name.
-            Self::Launch(_) | Self::Message { .. } | Self::OpenOutboundDoor { .. } => Right::Admin,
-            Self::Cordon | Self::Drain { .. } | Self::Uncordon | Self::DrainReport => Right::Admin,
-            Self::Subscribe | Self::Stop | Self::KillFrom(_) | Self::TryMove { .. } => Right::Admin,
+            Request::Launch(_) | Request::Message { .. } | Request::OpenOutboundDoor { .. } => {
+                Self::Admin
+            }
+            Request::Cordon | Request::Drain { .. } | Request::Uncordon | Request::DrainReport => {
+                Self::Admin
+            }
+            Request::Subscribe | Request::Stop | Request::KillFrom(_) | Request::TryMove { .. } => {
+                Self::Admin
+            }
         }
     }
 }

@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use driftline_core::{Duty, Holdings, Input, MoveOutcome, MoveRefusal, NodeId, ProcessId};
+use driftline_core::{
+    Duty, Holdings, Input, MoveOutcome, MoveRefusal, NodeId, ProcessId, Relaying,
+};
 use driftline_mesh::DEADLINE;
 use tracing::{info, warn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -12,13 +14,16 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Daemon;
 use crate::control::{DrainReport, Refusal, Response, Straggler};
 use crate::program::Anchor;
+use crate::service::Phase;
 
-/// Keeps the turnstile busy, and leaves a move that somebody else asks for only a short wait.
+/// Keeps the move limiter busy, and leaves a move that somebody else asks for only a short wait.
 const MOVES_AT_ONCE: usize = 16;
 const ROUND: Duration = Duration::from_millis(100);
 /// A program is frozen for each try, so one that cannot be saved is tried ever more seldom.
 const RETRY_MAX: Duration = Duration::from_secs(10);
 const STRAGGLERS_NAMED: usize = 100;
+/// This much of the time that SIGTERM gives a drain is kept for parking the doors' connections.
+const HANDOVER_TIME: Duration = Duration::from_secs(10);
 
 pub(super) struct Evacuation {
     /// What the last round found to move, and has not asked for yet.
@@ -57,15 +62,18 @@ impl Daemon {
     pub(super) fn drain_and_stop(&mut self, timeout: Duration) {
         info!("draining for {timeout:?} at most, and then stopping; SIGTERM again stops at once");
         self.give(Input::Duty(Duty::Draining));
-        self.close_doors();
         if let Some(evacuation) = &mut self.evacuation {
             self.stopping |= evacuation.termination.replace((Instant::now(), timeout)).is_some();
+            self.services.phase.set(Phase::Restarting);
         }
     }
 
     pub(super) fn announce(&mut self, duty: Duty) {
         info!("this node is {} now", duty.name());
         self.arbiter.announce(duty);
+        if self.services.phase.get() != Phase::Restarting {
+            self.services.phase.set(if duty.is_leaving() { Phase::Draining } else { Phase::Open });
+        }
         let under_way = self.evacuation.take();
         self.evacuation = duty.is_leaving().then(|| under_way.unwrap_or_else(Evacuation::new));
     }
@@ -101,6 +109,7 @@ impl Daemon {
             self.host.evacuate(process, target);
         }
         if let Some((since, timeout)) = evacuation.termination.filter(|_| is_due) {
+            self.hand_doors_over_if_due(now - since, timeout);
             self.stop_if_over(now - since, timeout);
         }
     }
@@ -142,9 +151,23 @@ impl Daemon {
         }
     }
 
+    /// Connections stand still from now until the next daemon runs, so they are the last to leave.
+    fn hand_doors_over_if_due(&mut self, waited: Duration, timeout: Duration) {
+        let is_at_a_door =
+            |anchor| matches!(anchor, Some(Anchor::Door | Anchor::Connection | Anchor::Service));
+        let is_due = waited >= timeout - HANDOVER_TIME.min(timeout / 2)
+            || self.host.residents().all(|(.., anchor)| is_at_a_door(anchor));
+        if is_due && !self.doors.is_handing_over.replace(true) {
+            // Doors and connections that are still anchored cannot be parked.
+            self.close_doors();
+            self.evacuation.iter_mut().for_each(|it| it.next_round = Instant::now());
+        }
+    }
+
     fn stop_if_over(&mut self, waited: Duration, timeout: Duration) {
         let report = self.drain_report();
-        let left = Holdings { unannounced: false, forwards: 0, ..report.left };
+        let relaying = Relaying { heartbeats: false, ..report.left.relaying };
+        let left = Holdings { unannounced: false, forwards: 0, relaying, ..report.left };
         // Without the arbiter a drain cannot end, though there may be nothing to hand over.
         let idle = !report.announced && left == Holdings::default() && waited > DEADLINE;
         if report.is_done() || idle {
@@ -214,6 +237,7 @@ fn explain(anchor: Anchor) -> &'static str {
     match anchor {
         Anchor::Door => "a door stays on its node; `--close-doors` closes it",
         Anchor::Connection => "a TCP connection stays at its door until it closes",
+        Anchor::Service => "it leaves once its doors are closed and other nodes have the service",
         Anchor::Client => "this program is not movable, and stays until it exits",
     }
 }

@@ -11,10 +11,11 @@ use tracing::debug;
 use super::Daemon;
 use crate::Identity;
 use crate::control::{
-    Asker, Departing, Info, MemberHealth, NodeUsage, Notice, Refusal, Request, Response, Right,
+    Asker, Departing, Destination, Info, MemberHealth, NodeUsage, Notice, Refusal, Request,
+    Response, Right,
 };
-use crate::door::{Destination, InboundDoor, OutboundDoor};
-use crate::host::Newborn;
+use crate::door::{InboundDoor, OutboundDoor};
+use crate::host::NewProcess;
 use crate::users::{Owner, Source, Use, Work};
 
 const AWAITING_ROLL_MAX: usize = 1024;
@@ -23,7 +24,7 @@ const NEEDS_KEY: &str = "to manage a node from another machine takes the adminis
                          ~/.config/driftline, as SECURITY.md says";
 
 impl Daemon {
-    /// Those whose users have yet to be looked up wait for a later turn.
+    /// Connections whose users have yet to be looked up wait for a later turn.
     pub(super) fn admit_visitors(&mut self) {
         for (socket, claim) in std::mem::take(&mut self.links.visitors) {
             match self.host.check_claim(&claim) {
@@ -49,7 +50,7 @@ impl Daemon {
     }
 
     fn on_request(&mut self, asker: Asker, caller: Rc<Owner>, request: Request) {
-        let allowed = self.authorise(&caller, request.right());
+        let allowed = self.authorise(&caller, Right::needed_for(&request));
         if let Some(result) = allowed.and_then(|()| self.answer(asker, caller, request)).transpose()
         {
             self.host.notices.push(Notice::Reply(asker, result));
@@ -100,7 +101,13 @@ impl Daemon {
                 return Err(Refusal::Denied("a tunnel leads to one node only".to_owned()));
             }
             Request::Prove(proof) => return self.on_proof(asker, &caller, &proof).map(|()| None),
-            Request::KillFrom(node) => Response::Killed(self.host.kill_from(&node)),
+            Request::KillFrom(node) => {
+                self.services.forget_from(&node);
+                Response::Killed(self.host.kill_from(&node))
+            }
+            Request::Service(request) => {
+                Response::Service(self.on_service_request(caller, request)?)
+            }
             Request::Reach(name) => {
                 self.reach(asker, &caller, &name);
                 return Ok(None);
@@ -114,15 +121,15 @@ impl Daemon {
             }
             Request::Usage => Response::Usage(Box::new(self.usage())),
             Request::Launch(launch) => {
-                let newborn = self.host.prepare(caller, launch).map_err(Refusal::Failed)?;
-                Response::Launched(self.launch(newborn)?)
+                let new_process = self.host.prepare(caller, launch).map_err(Refusal::Failed)?;
+                Response::Launched(self.launch(new_process)?)
             }
             Request::Message { process, message } => {
                 self.host.message(asker, process, message);
                 return Ok(None);
             }
             Request::Move { .. } | Request::TryMove { .. }
-                if self.turnstile.waiting() >= self.processes_max =>
+                if self.move_limiter.waiting() >= self.processes_max =>
             {
                 return Err(Refusal::Overloaded);
             }
@@ -142,7 +149,12 @@ impl Daemon {
                 self.open_inbound_door(caller, listen, &name)?
             }
             Request::OpenOutboundDoor { name, allow } => {
-                self.open_outbound_door(asker, caller, &name, allow)?;
+                self.open_outbound_door(asker, caller, &name, Some(allow))?;
+                return Ok(None);
+            }
+            Request::OpenOwnDoor { name } => {
+                self.host.users().check_runs(&caller).map_err(Refusal::Denied)?;
+                self.open_outbound_door(asker, caller, &name, None)?;
                 return Ok(None);
             }
             Request::Tie(process) => {
@@ -196,6 +208,8 @@ impl Daemon {
             identity: Identity { duty: self.core.duty(), ..self.host.identity().clone() },
             pid: std::process::id(),
             roster_size: self.peers.listed().len() as u32,
+            protocol: driftline_codec::Version::spoken().number(),
+            protocol_newest: driftline_codec::Version::NEWEST.number(),
         }
     }
 
@@ -218,10 +232,7 @@ impl Daemon {
     /// Moves are bounded already, so these count against no user's tunnels.
     pub(super) fn open_fetches(&mut self) {
         for (source, owner, client) in self.host.fetches.drain(..) {
-            match self.peers.find(source) {
-                Some(entry) => self.links.open_tunnel(entry, client, &owner, true),
-                None => client.turn_back("its node has left the cluster"),
-            }
+            self.links.open_fetch(source, client, &owner, &self.peers);
         }
     }
 
@@ -246,12 +257,16 @@ impl Daemon {
     fn usage(&mut self) -> NodeUsage {
         let count = |&mark: &Mark| (mark.name().to_owned(), self.core.marks().count(mark));
         let marks = Mark::ALL.iter().map(count).collect();
+        let (services, workers_lacking) = self.services.counts();
         NodeUsage {
+            services,
+            workers_lacking,
             core: self.core.usage(),
             marks,
             links: self.links.usage(&self.peers),
             host: self.host.usage(),
             clients: self.clients.usage(),
+            door_connections: self.doors.connections() as u64,
             budget_bytes: self.budget_bytes,
             certificate_left: self.links.own_certificate().time_left(),
             uptime: self.clock.now().since(Time(0)),
@@ -265,13 +280,11 @@ impl Daemon {
         name: &str,
     ) -> Result<Response, Refusal> {
         let name = self.resolve_for_door(&caller, name)?;
-        let bound = InboundDoor::bind(listen, name.clone(), self.doors.inbound.clone());
-        let (door, address) = bound.map_err(|source| {
-            Refusal::Failed(crate::Error::Listen { address: listen, source }.to_string())
-        })?;
+        let bound = InboundDoor::bind(&self.doors, listen, name.clone());
+        let (door, address) = bound.map_err(Refusal::Failed)?;
         let command = format!("door {address} to {name}");
-        let newborn = Newborn::pinned(caller, command, Box::new(door), None);
-        Ok(Response::Door { process: self.launch(newborn)?, address })
+        let new_process = NewProcess::pinned(caller, command, door, None);
+        Ok(Response::Door { process: self.launch(new_process)?, address })
     }
 
     /// The door replies to `asker` itself, once it listens.
@@ -280,18 +293,17 @@ impl Daemon {
         asker: Asker,
         caller: Rc<Owner>,
         name: &str,
-        allow: Vec<Destination>,
+        allow: Option<Vec<Destination>>,
     ) -> Result<(), Refusal> {
         let name = self.resolve_for_door(&caller, name)?;
-        let command = format!(
-            "door {name} to {}",
-            Vec::from_iter(allow.iter().map(Destination::to_string)).join(",")
-        );
-        let door = Box::new(OutboundDoor::new(name, allow, self.doors.outbound.clone()));
-        self.launch(Newborn::pinned(caller, command, door, Some(asker))).map(drop)
+        let list = allow.as_ref().map(|it| Vec::from_iter(it.iter().map(Destination::to_string)));
+        let servers = list.map_or("what its user may reach".to_owned(), |it| it.join(","));
+        let command = format!("door {name} to {servers}");
+        let door = Box::new(OutboundDoor::new(name, allow, self.doors.clone()));
+        self.launch(NewProcess::pinned(caller, command, door, Some(asker))).map(drop)
     }
 
-    pub(super) fn launch(&mut self, newborn: Newborn) -> Result<ProcessId, Refusal> {
+    pub(super) fn launch(&mut self, new_process: NewProcess) -> Result<ProcessId, Refusal> {
         if self.core.duty().is_leaving() {
             return Err(Refusal::Draining);
         }
@@ -299,7 +311,7 @@ impl Daemon {
             return Err(Refusal::Overloaded);
         }
         self.host
-            .adopt(newborn, |account| self.core.start_process(account))
+            .adopt(new_process, |account| self.core.start_process(account))
             .map_err(Refusal::Failed)
     }
 }

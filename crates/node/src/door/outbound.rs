@@ -4,6 +4,8 @@
 //! Each connection counts against the user who made it, from the moment that it is accepted.
 
 use std::io;
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +15,9 @@ use driftline_core::{CallError, CallId, Descriptor, Framing, Opened, Reply, Requ
 use mio::net::TcpStream;
 
 use super::bridge::{self, Bridge};
-use super::{Destination, Pool, RETRY, Share, destination};
+use super::parking::{self, Packed, Parkable};
+use super::{Doors, RETRY, Share};
+use crate::control::{Destination, allows};
 use crate::program::{Anchor, Context, Program};
 use crate::tcp;
 
@@ -24,10 +28,13 @@ const DIAL_FOR_MAX: Duration = Duration::from_secs(4);
 /// The first and only descriptor of a connection's process.
 const INSIDE: Descriptor = Descriptor(0);
 
+/// The servers that a door reaches in the node's name. With no list it reaches any, in its owner's.
+type Allowed = Option<Rc<[Destination]>>;
+
 pub(crate) struct OutboundDoor {
     name: String,
-    allowed: Rc<[Destination]>,
-    pool: Pool,
+    allowed: Allowed,
+    doors: Rc<Doors>,
     listener: Option<Descriptor>,
     accepting: Option<CallId>,
     /// The socket that each spawn is to hand over.
@@ -35,20 +42,56 @@ pub(crate) struct OutboundDoor {
 }
 
 impl OutboundDoor {
-    pub fn new(name: String, allowed: Vec<Destination>, pool: Pool) -> Self {
+    pub fn new(name: String, allowed: Option<Vec<Destination>>, doors: Rc<Doors>) -> Self {
         Self {
             name,
-            allowed: allowed.into(),
-            pool,
+            allowed: allowed.map(Rc::from),
+            doors,
             listener: None,
             accepting: None,
             spawning: Vec::new(),
         }
     }
 
+    /// For a process that has such a door among its other work, and opens the listener itself. With
+    /// no listener, it stops accepting.
+    pub fn accept_from(&mut self, cx: &mut Context, listener: Option<Opened>) {
+        self.listener = listener.map(|it| it.descriptor);
+        match (self.accepting, self.listener) {
+            (None, _) => self.accept(cx),
+            (Some(call), None) => cx.cancel(call),
+            (Some(_), Some(_)) => {}
+        }
+    }
+
+    pub fn awaits(&self, call: CallId) -> bool {
+        self.accepting == Some(call) || self.spawning.iter().any(|(spawn, _)| *spawn == call)
+    }
+
+    /// Says whether an accept has failed, so that another must be made after a while.
+    pub fn on_completion(
+        &mut self,
+        cx: &mut Context,
+        call: CallId,
+        result: Result<Reply, CallError>,
+    ) -> bool {
+        let was_accept = self.accepting.take_if(|it| *it == call).is_some();
+        if let Ok(Reply::Opened(socket)) = result {
+            self.on_accepted(cx, socket);
+            self.accept(cx);
+            return false;
+        }
+        for (_, socket) in self.spawning.extract_if(.., |(spawn, _)| *spawn == call) {
+            if result.is_err() {
+                turn_away(cx, socket, libc::EAGAIN);
+            }
+        }
+        was_accept
+    }
+
     fn on_accepted(&mut self, cx: &mut Context, Opened { descriptor, account, .. }: Opened) {
         let payer = account.unwrap_or_default();
-        let Some(share) = self.pool.take(payer, cx.tenants.users.quota) else {
+        let Some(share) = self.doors.outbound.take(payer, cx.tenants.users.quota) else {
             complain!(
                 user = payer.0,
                 "the door `{}` has no room for another connection",
@@ -56,10 +99,14 @@ impl OutboundDoor {
             );
             return turn_away(cx, descriptor, libc::EDQUOT);
         };
-        let traveller =
-            Traveller::Asking { request: Vec::new(), allowed: self.allowed.clone(), share };
+        let connection = OutboundConnection::Asking {
+            request: Vec::new(),
+            allowed: self.allowed.clone(),
+            share,
+        };
         let command = format!("connection from {} for user {}", self.name, payer.0);
-        let spawn = cx.spawn_pinned(vec![descriptor], command, Box::new(traveller));
+        let spawn =
+            cx.spawn_pinned(vec![descriptor], command, parking::wrap(&self.doors, connection));
         self.spawning.push((spawn, descriptor));
     }
 
@@ -89,18 +136,9 @@ impl Program for OutboundDoor {
                 cx.opened(Err(error.to_string()));
                 cx.abort();
             }
-            (Ok(Reply::Opened(socket)), Some(_)) => {
-                self.on_accepted(cx, socket);
-                self.accept(cx);
-            }
-            (Err(_), Some(_)) if self.accepting == Some(call) => {
-                cx.set_timer(0, Instant::now() + RETRY);
-            }
             (result, _) => {
-                for (_, socket) in self.spawning.extract_if(.., |(spawn, _)| *spawn == call) {
-                    if result.is_err() {
-                        turn_away(cx, socket, libc::EAGAIN);
-                    }
+                if self.on_completion(cx, call, result) {
+                    cx.set_timer(0, Instant::now() + RETRY);
                 }
             }
         }
@@ -112,14 +150,14 @@ impl Program for OutboundDoor {
 }
 
 /// One connection to the outside.
-enum Traveller {
-    Asking { request: Vec<u8>, allowed: Rc<[Destination]>, share: Share },
+enum OutboundConnection {
+    Asking { request: Vec<u8>, allowed: Allowed, share: Share },
     Dialling { outside: (TcpStream, Share), early: Bytes },
     Joined(Bridge),
     Leaving,
 }
 
-impl Traveller {
+impl OutboundConnection {
     fn on_request(&mut self, cx: &mut Context, chunks: &[Bytes]) -> io::Result<()> {
         let Self::Asking { request, allowed, share } = self else { return Ok(()) };
         request.extend(chunks.iter().flatten());
@@ -132,11 +170,14 @@ impl Traveller {
             return Ok(());
         };
         let server = String::from_utf8_lossy(&request[..end]).parse().map_err(|_| invalid())?;
-        if !destination::allows(allowed, server) {
-            complain!(user = share.payer().0, "a door's caller may not reach {server}");
-            return Err(io::Error::from_raw_os_error(libc::EACCES));
-        }
-        let socket = TcpStream::connect(server)?;
+        let socket = match allowed {
+            None => connect_as_owner(cx, server)?,
+            Some(list) if allows(list, server) => TcpStream::connect(server)?,
+            Some(_) => {
+                complain!(user = share.payer().0, "a door's caller may not reach {server}");
+                return Err(io::Error::from_raw_os_error(libc::EACCES));
+            }
+        };
         bridge::prepare(&socket)?;
         cx.watch(&socket)?;
         cx.set_timer(0, Instant::now() + DIAL_FOR_MAX);
@@ -154,7 +195,7 @@ impl Traveller {
     }
 }
 
-impl Program for Traveller {
+impl Program for OutboundConnection {
     fn anchor(&self) -> Option<Anchor> {
         Some(Anchor::Connection)
     }
@@ -205,6 +246,28 @@ impl Program for Traveller {
         if let Self::Dialling { .. } = self {
             self.leave(cx, &io::Error::from_raw_os_error(libc::ETIMEDOUT));
         }
+    }
+}
+
+fn connect_as_owner(cx: &Context, server: SocketAddr) -> io::Result<TcpStream> {
+    let socket = cx.socket_for(server, socket2::Type::STREAM)?;
+    match socket.connect(&server.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+impl Parkable for OutboundConnection {
+    fn pack(&self) -> Option<Packed> {
+        if let Self::Joined(bridge) = self {
+            bridge.pack().map(|(seat, flow)| Packed::Joined { seat, flow })
+        } else {
+            None
+        }
+    }
+
+    fn into_socket(self: Box<Self>) -> Option<OwnedFd> {
+        if let Self::Joined(bridge) = *self { Some(bridge.into_socket()) } else { None }
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use driftline_arbiter::Ration;
+use driftline_arbiter::RateLimiter;
 use driftline_core::{MoveRefusal, ProcessId};
 use rustc_hash::FxHashMap;
 use tracing::{debug, info};
@@ -25,14 +25,14 @@ pub(super) enum Change<'a> {
 
 /// For each user, a rate limiter and how many lines it has held back since the last one.
 #[derive(Default)]
-pub(super) struct Log(FxHashMap<u32, (Ration, u64)>);
+pub(super) struct Log(FxHashMap<u32, (RateLimiter, u64)>);
 
 impl Log {
     pub fn note(&mut self, id: ProcessId, process: &Process, change: Change) {
-        let passport = &process.passport;
+        let host_state = &process.host_state;
         // A client that has connected by itself was not started by the node.
         let was_started = process.has_been_launched || !matches!(change, Change::Started);
-        if !passport.stands_for_a_program() || !passport.started || !was_started {
+        if !host_state.stands_for_a_program() || !host_state.started || !was_started {
             return;
         }
         let from = process.came_from.as_deref();
@@ -48,10 +48,10 @@ impl Log {
         if self.0.len() > USERS_KEPT {
             self.0.clear();
         }
-        let (user, command) = (passport.owner.uid, passport.command.as_str());
-        let fresh = || (Ration::new(LINES_AT_ONCE, LINE_GAP), 0);
-        let (ration, held_back) = self.0.entry(user).or_insert_with(fresh);
-        if ration.allows_one() {
+        let (user, command) = (host_state.owner.uid, host_state.command.as_str());
+        let fresh = || (RateLimiter::new(LINES_AT_ONCE, LINE_GAP), 0);
+        let (rate_limiter, held_back) = self.0.entry(user).or_insert_with(fresh);
+        if rate_limiter.allows_one() {
             let unlogged = Some(std::mem::take(held_back)).filter(|&count| count > 0);
             info!(target: "driftline::programs", process = %id, user, from, to, command, reason, unlogged, "{what}");
         } else {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftline_core::{CallId, MoveId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::books::Entry;
+use super::counters::Entry;
 use crate::cgroup::Lease;
 use crate::control::Asker;
 use crate::program::{Anchor, Launch, Program, Programs, is_real};
@@ -19,7 +19,7 @@ use crate::users::{Owner, REASON_CHARS_MAX, Who, visible};
 const HISTORY_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct Process {
-    pub passport: Passport,
+    pub host_state: HostState,
     pub body: Body,
     pub frozen: Option<MoveId>,
     /// The move that waits for it to save or restore itself.
@@ -43,7 +43,7 @@ pub(super) struct Process {
     pub has_place: bool,
     /// For the programs of the operating system that it starts.
     pub cgroup: OnceCell<Arc<Lease>>,
-    pub books: Entry,
+    pub counters: Entry,
 }
 
 pub(super) enum Body {
@@ -54,7 +54,7 @@ pub(super) enum Body {
 
 /// The host's part of the state that travels.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Passport {
+pub(super) struct HostState {
     pub owner: Rc<Owner>,
     pub shared_with: Box<[Who]>,
     /// The nodes that have sent it or an ancestor of it on, any of which could have tampered with it.
@@ -66,6 +66,8 @@ pub(super) struct Passport {
     pub started: bool,
     /// The move is a trial, which the target is to call off once it has restored the process.
     pub is_on_trial: bool,
+    /// What follows is only a notice, from which the target is to start early.
+    pub is_notice: bool,
     pub calls_made: u64,
     pub exit: Option<CallId>,
     pub spawns: BTreeMap<CallId, (Launch, Option<NodeId>)>,
@@ -79,7 +81,7 @@ pub(super) enum Wake {
     Kill(Asker),
 }
 
-impl Passport {
+impl HostState {
     fn new(owner: Rc<Owner>, kind: String, command: String) -> Self {
         let (shared_with, moves, started, calls_made, exit, spawns) = Default::default();
         Self {
@@ -91,6 +93,7 @@ impl Passport {
             moves,
             started,
             is_on_trial: false,
+            is_notice: false,
             calls_made,
             exit,
             spawns,
@@ -112,11 +115,11 @@ impl Passport {
 }
 
 impl Process {
-    pub fn new(passport: Passport, body: Body) -> Self {
+    pub fn new(host_state: HostState, body: Body) -> Self {
         Self {
             has_been_launched: matches!(body, Body::Unborn(_)),
             came_from: None,
-            passport,
+            host_state,
             body,
             frozen: None,
             owes: None,
@@ -128,20 +131,20 @@ impl Process {
             opener: None,
             has_place: false,
             cgroup: OnceCell::new(),
-            books: Entry::new(),
+            counters: Entry::new(),
         }
     }
 
     pub fn unborn(owner: Rc<Owner>, Launch { kind, command, arguments }: Launch) -> Self {
-        Self::new(Passport::new(owner, kind, command), Body::Unborn(arguments))
+        Self::new(HostState::new(owner, kind, command), Body::Unborn(arguments))
     }
 
     pub fn pinned(owner: Rc<Owner>, command: String, program: Box<dyn Program>) -> Self {
-        Self::new(Passport::new(owner, String::new(), command), Body::Alive(program))
+        Self::new(HostState::new(owner, program.kind().to_owned(), command), Body::Alive(program))
     }
 
     pub fn can_run(&self) -> bool {
-        self.frozen.is_none() && self.passport.started
+        self.frozen.is_none() && self.host_state.started
     }
 
     pub fn can_take(&self, wake: &Wake) -> bool {
@@ -164,16 +167,24 @@ impl Process {
         }
     }
 
+    pub fn class(&self) -> super::Class {
+        match self.anchor() {
+            Some(Anchor::Connection) => super::Class::Connection,
+            _ => super::Class::Program,
+        }
+    }
+
     /// Makes its program, if that is still to do.
     pub fn bear(&mut self, programs: &Programs) -> Result<(), String> {
         if let Body::Unborn(arguments) = &self.body {
-            self.body = Body::Alive(programs.launch(&self.passport.kind, arguments.clone())?);
+            self.body = Body::Alive(programs.launch(&self.host_state.kind, arguments.clone())?);
         }
         Ok(())
     }
 
     pub fn save(&self) -> Result<Bytes, String> {
-        let mut state = postcard::to_stdvec(&self.passport).map_err(|error| error.to_string())?;
+        let mut state =
+            driftline_codec::encode(&self.host_state).map_err(|error| error.to_string())?;
         match &self.body {
             Body::Unborn(arguments) => state.extend_from_slice(arguments),
             Body::Alive(program) => program.save(&mut state)?,
@@ -181,27 +192,60 @@ impl Process {
         Ok(state.into())
     }
 
-    pub fn restore(state: &Bytes, programs: &Programs) -> Result<Self, String> {
-        let (mut passport, rest): (Passport, _) = postcard::take_from_bytes(state)
+    /// Empty if its program has none to give.
+    pub fn notice(&self) -> Bytes {
+        let mut own = Vec::new();
+        if let (Body::Alive(program), true) = (&self.body, self.host_state.started) {
+            program.give_notice(&mut own);
+        }
+        if own.is_empty() {
+            return Bytes::new();
+        }
+        let HostState { owner, kind, command, came_through, .. } = &self.host_state;
+        let host_state = HostState {
+            came_through: came_through.clone(),
+            started: true,
+            is_notice: true,
+            ..HostState::new(owner.clone(), kind.clone(), command.clone())
+        };
+        [driftline_codec::encode(&host_state).expect("the host's state can be encoded"), own]
+            .concat()
+            .into()
+    }
+
+    /// For one that was made from a notice: gives its program the `state` of `whole`, if that is the
+    /// same user's and of the same kind. Says whether the program took it.
+    pub fn catch_up(&mut self, whole: &HostState, state: Bytes) -> bool {
+        let is_same = self.host_state.owner == whole.owner && self.host_state.kind == whole.kind;
+        match &mut self.body {
+            Body::Alive(program) => is_same && whole.started && program.catch_up(state),
+            Body::Unborn(_) => false,
+        }
+    }
+
+    /// Returns its program's part of the state as well.
+    pub fn restore(state: &Bytes, programs: &Programs) -> Result<(Self, Bytes), String> {
+        let (mut host_state, rest): (HostState, _) = driftline_codec::take(state)
             .map_err(|error| format!("its state is malformed: {error}"))?;
-        if passport.calls_made > u64::MAX / 2 {
+        if host_state.calls_made > u64::MAX / 2 {
             return Err("its state is malformed: no process makes so many calls".to_owned());
         }
-        if passport.came_through.iter().map(|it| it.len() + 1).sum::<usize>() > HISTORY_BYTES_MAX {
+        if host_state.came_through.iter().map(|it| it.len() + 1).sum::<usize>() > HISTORY_BYTES_MAX
+        {
             return Err("it has been through too many nodes".to_owned());
         }
         // Administrators see these on their terminals.
-        for text in passport.came_through.iter_mut().chain([&mut passport.command]) {
+        for text in host_state.came_through.iter_mut().chain([&mut host_state.command]) {
             *text = visible(text, REASON_CHARS_MAX);
         }
         let rest = state.slice_ref(rest);
-        let program = if passport.started {
-            passport.moves = passport.moves.saturating_add(1);
-            programs.restore(&passport.kind, rest)?
+        let program = if host_state.started {
+            host_state.moves = host_state.moves.saturating_add(1);
+            programs.restore(&host_state.kind, rest.clone())?
         } else {
-            programs.launch(&passport.kind, rest)?
+            programs.launch(&host_state.kind, rest.clone())?
         };
-        Ok(Self { has_been_launched: true, ..Self::new(passport, Body::Alive(program)) })
+        Ok((Self { has_been_launched: true, ..Self::new(host_state, Body::Alive(program)) }, rest))
     }
 }
 

@@ -32,7 +32,7 @@ pub(super) enum Flow {
 
 #[derive(Default)]
 pub(super) struct Delivery {
-    acknowledged_bytes: u64,
+    pub acknowledged_bytes: u64,
     /// Since when bytes have been outstanding and none has been acknowledged.
     waiting_since: Option<Instant>,
 }
@@ -66,7 +66,11 @@ impl Receipts {
 
 impl Delivery {
     pub fn inspect(&mut self, socket: &impl AsRawFd, now: Instant) -> Flow {
-        let info = sys::tcp_info(socket);
+        self.judge(&sys::tcp_info(socket), Duration::ZERO, now)
+    }
+
+    /// `gap` is how long the link's own pace may hold a packet back.
+    pub fn judge(&mut self, info: &libc::tcp_info, gap: Duration, now: Instant) -> Flow {
         let acknowledged = std::mem::replace(&mut self.acknowledged_bytes, info.tcpi_bytes_acked);
         // The answer to one probe of a closed window or of an idle connection may be on its way.
         let answers = info.tcpi_probes < 2;
@@ -75,7 +79,7 @@ impl Delivery {
             self.waiting_since = None;
             return Flow::Delivered;
         }
-        if answers && info.tcpi_state != CONNECTING && waits_for_the_reader(&info) {
+        if answers && info.tcpi_state != CONNECTING && waits_for_the_reader(info) {
             self.waiting_since = None;
             return Flow::Moving;
         }
@@ -85,7 +89,8 @@ impl Delivery {
         // If this thread has been starved, the last answer may be far older than the last write.
         let quiet = Duration::from_millis(info.tcpi_last_ack_recv.into()).min(INSPECTION_GAP);
         let since = *self.waiting_since.get_or_insert(now - quiet);
-        let allowed = (STALL + 2 * Duration::from_micros(info.tcpi_rtt.into())).min(STALL_MAX);
+        let allowed =
+            (STALL + gap + 2 * Duration::from_micros(info.tcpi_rtt.into())).min(STALL_MAX);
         if now - since < allowed { Flow::Moving } else { Flow::Stalled(since) }
     }
 }

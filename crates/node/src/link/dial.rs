@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use driftline_core::NodeId;
 
 use super::fault::Fault;
-use super::handshake::Errand;
+use super::handshake::DialPurpose;
 
 /// TCP would wait a second after a lost SYN.
 const REDIAL: Duration = Duration::from_millis(200);
@@ -18,7 +18,7 @@ const ATTEMPTS_MAX: usize = 6;
 
 pub(super) struct Dial {
     pub relay: Option<NodeId>,
-    pub errand: Errand,
+    pub errand: DialPurpose,
     attempts: Vec<Attempt>,
     pub began_last: Option<Instant>,
     /// The last attempt got an answer that another is unlikely to change.
@@ -40,7 +40,7 @@ pub(super) enum State {
 }
 
 impl Dial {
-    pub fn new(relay: Option<NodeId>, errand: Errand) -> Self {
+    pub fn new(relay: Option<NodeId>, errand: DialPurpose) -> Self {
         Self { relay, errand, attempts: Vec::new(), began_last: None, was_refused: false }
     }
 
@@ -49,7 +49,7 @@ impl Dial {
     }
 
     pub fn is_test(&self) -> bool {
-        matches!(self.errand, Errand::Test)
+        matches!(self.errand, DialPurpose::Test)
     }
 
     /// A test is made only once.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use driftline_core::{NodeId, PROTOCOL_VERSION};
+use driftline_core::NodeId;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fault {
@@ -14,8 +14,8 @@ pub(crate) enum Fault {
     Tls(#[from] rustls::Error),
     #[error("it sent {0}")]
     Malformed(&'static str),
-    #[error("it speaks protocol {0} and this node {PROTOCOL_VERSION}; run one release on both")]
-    Version(u32),
+    #[error(transparent)]
+    Version(driftline_codec::Mismatch),
     #[error("it claims to be `{0}`, but its certificate was issued for another name")]
     Impostor(String),
     #[error("its certificate has been revoked, or has expired")]
@@ -30,6 +30,12 @@ pub(crate) enum Fault {
     NoSuchTarget,
     #[error("it is overdue halfway through a huge frame, and others wait for the room")]
     InTheWay,
+}
+
+impl From<driftline_mesh::Malformed> for Fault {
+    fn from(_: driftline_mesh::Malformed) -> Self {
+        Self::Malformed("a packet that does not fit its stream")
+    }
 }
 
 impl Fault {

@@ -15,7 +15,9 @@ pub fn link(bytes: &[u8]) {
 fn frames(stream: &[u8], read_bytes: usize) -> (Vec<Vec<u8>>, bool) {
     let (mut reassembly, mut frames) = (Reassembly::default(), Vec::new());
     let mut deliver = |frame: &[u8]| {
-        _ = (Greeting::decode(frame), super::decode(NodeId(1), frame));
+        // The corpus leaves the protocol's version out, so that it outlives each one.
+        let whole = [&[driftline_codec::Version::NEWEST.number()], frame].concat();
+        _ = (Greeting::decode(&whole), super::decode(NodeId(1), &whole));
         frames.push(frame.to_vec());
         Ok(())
     };

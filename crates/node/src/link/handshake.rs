@@ -61,7 +61,7 @@ impl Introduction {
 
 /// What we dial for.
 #[derive(Clone)]
-pub(super) enum Errand {
+pub(super) enum DialPurpose {
     Link {
         epoch: Epoch,
         is_tested: bool,
@@ -84,7 +84,7 @@ pub(super) struct Handshake {
 
 struct Call {
     peer: (NodeId, String),
-    errand: Errand,
+    errand: DialPurpose,
     relay: Option<(NodeId, String)>,
     step: Step,
 }
@@ -146,8 +146,6 @@ pub(super) struct Offer {
     pub relay: Option<NodeId>,
     /// Set if it dialled us, and so waits for a welcome.
     pub caller: Option<Entry>,
-    /// Frames that came on the heels of its welcome.
-    pub frames: Vec<Vec<u8>>,
 }
 
 impl Handshake {
@@ -155,7 +153,7 @@ impl Handshake {
         from: IpAddr,
         peer: &Entry,
         relay: Option<&Entry>,
-        errand: Errand,
+        errand: DialPurpose,
     ) -> io::Result<Self> {
         let address = relay.unwrap_or(peer).address;
         let stage = Stage::Connecting(connection::connect(from, address)?);
@@ -234,7 +232,7 @@ impl Handshake {
                 }
                 let next = match call {
                     _ if frames.is_empty() => Next::Listen,
-                    Some(call) => call.on_answer(frames, us)?,
+                    Some(call) => call.on_answer(&frames[0], us)?,
                     None => on_call(&mut connection, &frames, us, scratch)?,
                 };
                 match next {
@@ -258,7 +256,7 @@ impl Handshake {
     }
 }
 
-impl Errand {
+impl DialPurpose {
     fn first_step(&self) -> Step {
         match self {
             Self::Link { is_tested: true, .. } | Self::Test => Step::Test,
@@ -283,10 +281,10 @@ impl Call {
         let (from, to) = (us.me.clone(), self.peer.0);
         match (self.step, self.errand.clone(), self.relay_id()) {
             (Step::Relay, _, Some(relay)) => Greeting::Relay { from, to: relay, target: to },
-            (Step::Hello, Errand::Link { epoch, .. }, relay) => {
+            (Step::Hello, DialPurpose::Link { epoch, .. }, relay) => {
                 Greeting::Hello { from, to, epoch, relay }
             }
-            (Step::Hello, Errand::Tunnel(user), _) => Greeting::Visit { from, to, user },
+            (Step::Hello, DialPurpose::Tunnel(user), _) => Greeting::Visit { from, to, user },
             _ => Greeting::Test,
         }
     }
@@ -295,22 +293,22 @@ impl Call {
         self.relay.as_ref().map(|it| it.0)
     }
 
-    fn on_answer(&mut self, mut frames: Vec<Vec<u8>>, us: &Introduction) -> Result<Next, Fault> {
+    fn on_answer(&mut self, frame: &[u8], us: &Introduction) -> Result<Next, Fault> {
         let (peer, relay) = (self.peer.0, self.relay_id());
-        Ok(match (self.step, Greeting::decode(&frames.remove(0))?, &self.errand) {
+        Ok(match (self.step, Greeting::decode(frame)?, &self.errand) {
             (Step::Relay, Greeting::Welcome, errand) => {
                 self.step = errand.first_step();
                 Next::Secure(self.peer.1.clone())
             }
-            (Step::Test, Greeting::Test, Errand::Test) => {
+            (Step::Test, Greeting::Test, DialPurpose::Test) => {
                 Next::Finish(Purpose::Tested { peer, relay })
             }
             (Step::Test, Greeting::Test, _) => {
                 self.step = Step::Hello;
                 Next::Say(self.greeting(us))
             }
-            (Step::Hello, Greeting::Welcome, &Errand::Link { epoch, .. }) => {
-                let offer = Offer { peer, epoch, relay, caller: None, frames };
+            (Step::Hello, Greeting::Welcome, &DialPurpose::Link { epoch, .. }) => {
+                let offer = Offer { peer, epoch, relay, caller: None };
                 Next::Finish(Purpose::Link(Box::new(offer)))
             }
             (Step::Hello, Greeting::Welcome, _) => Next::Finish(Purpose::Tunnel),
@@ -334,8 +332,8 @@ fn on_call(
     let (from, to, purpose) = match Greeting::decode(frame) {
         Ok(Greeting::Test) => return Ok(Next::Say(Greeting::Test)),
         Ok(Greeting::Hello { from, to, epoch, relay }) if from.id != us.me.id => {
-            let (peer, caller, frames) = (from.id, Some(from.clone()), Vec::new());
-            (from, to, Purpose::Link(Box::new(Offer { peer, epoch, relay, caller, frames })))
+            let (peer, caller) = (from.id, Some(from.clone()));
+            (from, to, Purpose::Link(Box::new(Offer { peer, epoch, relay, caller })))
         }
         Ok(Greeting::Visit { from, to, user }) => {
             let user = user.claimed_by(&from.name);

@@ -22,7 +22,7 @@ use super::connection::Connection;
 use super::fault::Fault;
 use super::greeting::Greeting;
 use super::session::Scratch;
-use crate::rota::Rota;
+use crate::ready_queue::ReadyQueue;
 use crate::tcp::{self, unless_blocked};
 
 const LINKS_MAX: usize = 256;
@@ -118,7 +118,7 @@ struct Carrier {
     poll: Poll,
     orders: Receiver<Splice>,
     splices: HashMap<Token, Splice>,
-    ready: Rota<Token>,
+    ready: ReadyQueue<Token>,
     tokens_used: usize,
 }
 
@@ -221,5 +221,36 @@ impl Direction {
         let written = unless_blocked(tcp::write_apart(to, bytes))?;
         self.held = bytes[written.unwrap_or(0)..].to_vec();
         Ok(written.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net;
+
+    use super::*;
+
+    /// A relay's end of a connection, and the other.
+    fn connected() -> (TcpStream, net::TcpStream) {
+        let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let far = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let near = listener.accept().unwrap().0;
+        near.set_nonblocking(true).and(far.set_nonblocking(true)).unwrap();
+        (TcpStream::from_std(near), far)
+    }
+
+    #[test]
+    fn a_target_that_does_not_read_holds_the_caller_back_and_costs_one_buffer() {
+        let ((from, mut caller), (to, _target)) = (connected(), connected());
+        let (mut direction, mut buffer) = (Direction::default(), vec![0; BUFFER_BYTES]);
+        let mut was_refused = false;
+        // That is more than the kernel's buffers on both sides can hold.
+        for _ in 0..4096 {
+            was_refused = caller.write(&[0; BUFFER_BYTES]).is_err();
+            direction.copy(&from, &to, &mut buffer).unwrap();
+            assert!(direction.held.len() <= BUFFER_BYTES);
+        }
+        assert!(was_refused);
     }
 }

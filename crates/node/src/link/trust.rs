@@ -3,7 +3,7 @@
 use driftline_pki::{Certificate, Credentials, Revoked, Trust};
 
 use super::fault::Fault;
-use super::{Introduction, Links};
+use super::{Carrier, Introduction, Links};
 use crate::peers::Peers;
 
 impl Links {
@@ -15,6 +15,7 @@ impl Links {
     ) -> Result<(), driftline_pki::Error> {
         let mut next = Introduction::new(self.pending.us.me.clone(), credentials)?;
         next.me.certificate = credentials.certificate()?;
+        self.channels.iter_mut().for_each(|channels| channels.reload(&next.me, credentials));
         if self.pending.us.take_credentials_of(next) {
             self.drop_distrusted(peers);
         }
@@ -47,11 +48,21 @@ impl Links {
         // The ends of a relayed link dial again, and then have to show their certificates.
         self.relay = Default::default();
         self.pending.drop_handshakes();
+        self.channels.iter_mut().for_each(|channels| channels.doubt_endorsements());
         let (trust, mut distrusted) = (&self.pending.us.trust, Vec::new());
         peers.review(&trust.revoked);
         for (&peer, link) in &self.links {
-            let Some(open) = &link.open else { continue };
-            let chain = open.connection.session.peer_chain();
+            let chain = match &link.carrier {
+                // It may be sending on the word of an earlier link.
+                Carrier::Channel(sealed) if sealed.chain.is_none() => {
+                    distrusted.push(peer);
+                    continue;
+                }
+                Carrier::Channel(sealed) => sealed.chain.as_deref(),
+                Carrier::Connection(open) => Some(open.connection.session.peer_chain()),
+                Carrier::None => None,
+            };
+            let Some(chain) = chain else { continue };
             let certificate = Certificate::first_of(chain);
             if trust.still_accepts(chain) {
                 peers.watch_expiry(&certificate);

@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use driftline_arbiter::{Entry, Ration};
+use driftline_arbiter::{Entry, RateLimiter};
 use driftline_core::{NodeId, Shares};
 use mio::net::UnixStream;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -20,10 +20,10 @@ use tracing::{debug, error};
 
 use super::connection::Connection;
 use super::fault::Fault;
-use super::handshake::{Errand, Handshake, Introduction, Progress};
+use super::handshake::{DialPurpose, Handshake, Introduction, Progress};
 use super::session::{Received, Scratch, TURN_BYTES};
 use crate::control::{Departing, Refusal};
-use crate::rota::Rota;
+use crate::ready_queue::ReadyQueue;
 use crate::sys;
 use crate::tcp::unless_blocked;
 use crate::users::Owner;
@@ -53,7 +53,7 @@ const NEAR_BUFFER_BYTES: usize = 1 << 20;
 pub(super) struct Tunnels {
     thread: Option<(Sender<Tunnel>, Waker)>,
     /// Of each user who has a quota, to each node.
-    dials: HashMap<(u32, NodeId), Ration>,
+    dials: HashMap<(u32, NodeId), RateLimiter>,
 }
 
 struct Tunnel {
@@ -82,7 +82,7 @@ impl Tunnels {
     pub fn dial(
         &mut self,
         us: &Introduction,
-        to: &Entry,
+        (to, relay): (&Entry, Option<&Entry>),
         client: Departing,
         user: &Owner,
         is_admin: bool,
@@ -90,7 +90,7 @@ impl Tunnels {
         if !is_admin && !self.may_dial(user.uid, to.id) {
             return client.turn_back_with(Refusal::Overloaded);
         }
-        match Handshake::dial(us.me.address.ip(), to, None, Errand::Tunnel(user.clone())) {
+        match Handshake::dial(us.me.address.ip(), to, relay, DialPurpose::Tunnel(user.clone())) {
             Ok(handshake) => {
                 let us = Box::new(us.clone());
                 self.add(Tunnel {
@@ -113,12 +113,15 @@ impl Tunnels {
         if self.dials.len() > TUNNELS_MAX {
             self.dials.clear();
         }
-        self.dials.entry((uid, to)).or_insert(Ration::new(DIALS_AT_ONCE, DIAL_GAP)).allows_one()
+        self.dials
+            .entry((uid, to))
+            .or_insert(RateLimiter::new(DIALS_AT_ONCE, DIAL_GAP))
+            .allows_one()
     }
 
     fn add(&mut self, tunnel: Tunnel) {
         if self.thread.is_none() {
-            match Digger::start() {
+            match TunnelThread::start() {
                 Ok(started) => self.thread = Some(started),
                 Err(error) => return tunnel.refuse(error),
             }
@@ -141,24 +144,24 @@ impl Drop for Tunnels {
 }
 
 /// The thread's side.
-struct Digger {
+struct TunnelThread {
     poll: Poll,
     orders: Receiver<Tunnel>,
     tunnels: HashMap<Token, Tunnel>,
     tokens_used: usize,
-    ready: Rota<Token>,
+    ready: ReadyQueue<Token>,
     scratch: Scratch,
 }
 
-impl Digger {
+impl TunnelThread {
     fn start() -> io::Result<(Sender<Tunnel>, Waker)> {
         let (poll, (sender, orders)) = (Poll::new()?, mpsc::channel());
         let waker = Waker::new(poll.registry(), WAKE)?;
         let (tunnels, scratch) = Default::default();
-        let digger =
-            Self { poll, orders, tunnels, tokens_used: 0, ready: Rota::default(), scratch };
+        let tunnel_thread =
+            Self { poll, orders, tunnels, tokens_used: 0, ready: ReadyQueue::default(), scratch };
         thread::Builder::new().name("tunnels".into()).spawn(move || {
-            digger.run().unwrap_or_else(|error| error!("lost every tunnel: {error}"));
+            tunnel_thread.run().unwrap_or_else(|error| error!("lost every tunnel: {error}"));
         })?;
         Ok((sender, waker))
     }

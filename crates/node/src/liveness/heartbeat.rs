@@ -1,6 +1,5 @@
 //! The heartbeat thread: it gives the mesh its datagrams and its time, and sends what the mesh says.
 
-use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,26 +7,28 @@ use std::time::Duration;
 use driftline_core::NodeId;
 use driftline_mesh::{Datagram, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tracing::debug;
+use tracing::{debug, warn};
 
-use super::datagrams::{BATCH, Batch, Buffers};
+use super::Shared;
+use super::datagrams::{BATCH, Batch, Buffers, Lane, Sockets};
 use super::keys::Keys;
+use super::lender::Lender;
 use super::watchdog::{LOOK_GAP_MAX, Watchdog};
-use super::{Shared, from_mesh, to_mesh};
+use crate::peers::{from_mesh, to_mesh};
 use crate::sys;
 
-/// About nine times the share of an ordinary thread, which a flood of datagrams could use up.
-const NICENESS: i32 = -10;
+/// The weight of 87 ordinary threads. A real-time policy would let a flood of datagrams take a whole core.
+const NICENESS: i32 = -20;
 const SCHEDULER_SLICE: Duration = Duration::from_micros(100);
 /// Waking costs ten times what a datagram does. So while more than one comes in this long, as on a
 /// witness or when a whole zone is being probed, the thread lets them gather for this long.
 const GATHERING: Duration = Duration::from_millis(25);
-/// So many may come at any rate before that counts.
+/// This many may come at any rate before that counts.
 const BURST: u32 = 8;
 
 pub(super) struct Heartbeat {
     shared: Arc<Shared>,
-    socket: UdpSocket,
+    sockets: Sockets,
     keys: Keys,
     buffers: Buffers,
     batch: Batch,
@@ -37,35 +38,42 @@ pub(super) struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub fn new(shared: Arc<Shared>, socket: UdpSocket, keys: Keys) -> Self {
+    pub fn new(shared: Arc<Shared>, sockets: Sockets, keys: Keys) -> Self {
         let (buffers, batch, received, to_send, watchdog) = Default::default();
-        Self { shared, socket, keys, buffers, batch, received, to_send, watchdog }
+        Self { shared, sockets, keys, buffers, batch, received, to_send, watchdog }
     }
 
     pub fn run(mut self) {
         raise_priority();
-        let (mut has_datagrams, mut traffic) = (false, Traffic::default());
+        let mut lender = Lender::start(self.shared.main_loop.thread)
+            .inspect_err(|error| warn!("a starved main loop may hold heartbeats up: {error}"))
+            .ok();
+        let (mut has_probes, mut traffic) = (false, Traffic::default());
         loop {
-            let count = if has_datagrams { self.receive() } else { 0 };
-            let Some(deadline) = self.step() else { return };
+            let evidence = self.receive(Lane::Evidence);
+            let probes = if has_probes { self.receive(Lane::Probes) } else { 0 };
+            let Some((deadline, may_evidence_wait)) = self.step() else { return };
             let now = self.shared.now();
             let sleep = deadline.since(now).min(LOOK_GAP_MAX);
-            let is_heavy = traffic.is_heavy(now, count);
-            has_datagrams = if count == BATCH {
+            lender.iter_mut().for_each(|lender| lender.expect_within(sleep));
+            let is_heavy = traffic.is_heavy(now, evidence + probes);
+            has_probes = if evidence.max(probes) == BATCH {
                 true
             } else if is_heavy {
                 std::thread::sleep(sleep.min(GATHERING));
                 true
             } else {
-                self.sleep(sleep)
+                self.sleep(sleep, may_evidence_wait)
             };
         }
     }
 
-    /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
-    fn step(&mut self) -> Option<Time> {
+    /// Returns the mesh's next deadline and whether evidence may wait for it, or `None` if the daemon
+    /// is stopping.
+    fn step(&mut self) -> Option<(Time, bool)> {
         let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
-        let mut state = self.shared.lock();
+        let state = self.shared.main_loop.take_lock(&self.shared.state);
+        let mut state = state.expect("the mesh has not failed on the other thread");
         if state.is_stopping {
             return None;
         }
@@ -84,6 +92,7 @@ impl Heartbeat {
         }
         self.shared.publish(mesh);
         let (has_orders, deadline) = (mesh.has_orders(), mesh.next_deadline());
+        let may_evidence_wait = mesh.may_evidence_wait();
         drop(state);
 
         if has_orders && !had_orders {
@@ -92,31 +101,38 @@ impl Heartbeat {
         addresses.into_iter().for_each(|(node, entry)| self.keys.update(node, entry));
         self.shared.datagrams_sent.fetch_add(self.to_send.len() as u64, Relaxed);
         for (to, datagram) in self.to_send.drain(..) {
-            self.keys.seal(to, &mut self.batch, |into| datagram.encode(into));
+            let lane = if datagram.is_evidence() { Lane::Evidence } else { Lane::Probes };
+            self.keys.seal(to, lane, &mut self.batch, |into| super::encode(&datagram, into));
         }
-        self.batch.send(&self.socket);
-        Some(deadline)
+        self.batch.send(&self.sockets.probes);
+        Some((deadline, may_evidence_wait))
     }
 
     /// Reads one batch, so that a flood cannot hold up our own heartbeats. Says how many came.
-    fn receive(&mut self) -> usize {
+    fn receive(&mut self, lane: Lane) -> usize {
+        let socket = match lane {
+            Lane::Probes => &self.sockets.probes,
+            Lane::Evidence => &self.sockets.evidence,
+        };
         let mut count = 0;
-        for bytes in self.buffers.receive(&self.socket) {
+        for bytes in self.buffers.receive(socket) {
             count += 1;
             if let Some((from, body)) = self.keys.open(bytes) {
-                self.received.extend(Datagram::decode(body).ok().map(|it| (from, it)));
+                self.received.extend(super::decode(body).map(|it| (from, it)));
             }
         }
         count
     }
 
-    /// Says whether datagrams have come.
-    fn sleep(&self, span: Duration) -> bool {
+    /// Says whether probes have come.
+    fn sleep(&self, span: Duration, may_evidence_wait: bool) -> bool {
         let mut sources = [
-            PollFd::new(&self.socket, PollFlags::IN),
+            PollFd::new(&self.sockets.probes, PollFlags::IN),
             PollFd::new(&self.shared.alarm, PollFlags::IN),
+            PollFd::new(&self.sockets.evidence, PollFlags::IN),
         ];
-        let polled = poll(&mut sources, Timespec::try_from(span).ok().as_ref());
+        let count = sources.len() - usize::from(may_evidence_wait);
+        let polled = poll(&mut sources[..count], Timespec::try_from(span).ok().as_ref());
         if !sources[1].revents().is_empty() {
             rustix::io::read(&self.shared.alarm, &mut [0; 8]).ok();
         }

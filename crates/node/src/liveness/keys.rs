@@ -3,8 +3,9 @@
 //! Each run of a node draws an X25519 key, and publishes the public half in the roster. So any two
 //! members of a cluster share a secret without having spoken, and no third node has it.
 //!
-//! A datagram is the sender's id, the receiver's id, a rising number, the body, and the 128-bit
-//! SipHash-2-4 of all those. Each number is accepted once, and only if few later ones came before it.
+//! A datagram is its `Lane`, the sender's id, the receiver's id, a rising number, the body, and the
+//! 128-bit SipHash-2-4 of all those. Each number is accepted once, and only if few later ones of its
+//! lane came before it.
 
 use std::collections::hash_map;
 use std::sync::Arc;
@@ -17,10 +18,8 @@ use siphasher::sip128::SipHasher24;
 use subtle::ConstantTimeEq;
 use x25519_dalek::{PublicKey, StaticSecret};
 
-use super::datagrams::Batch;
+use super::datagrams::{Batch, Lane, TAG_BYTES};
 
-const TAG_BYTES: usize = 16;
-pub(super) const OVERHEAD_BYTES: usize = 3 * size_of::<u64>() + TAG_BYTES;
 /// A datagram that this many have overtaken cannot be told from a replay.
 const NUMBERS_KEPT: usize = 4;
 
@@ -36,8 +35,8 @@ pub(crate) struct Keys {
 struct Pair {
     key: [u8; 16],
     entry: Arc<Entry>,
-    /// The highest numbers that have been accepted.
-    heard: [u64; NUMBERS_KEPT],
+    /// The highest numbers that have been accepted in each lane.
+    heard: [[u64; NUMBERS_KEPT]; 2],
 }
 
 impl Keys {
@@ -64,6 +63,7 @@ impl Keys {
     pub(super) fn seal(
         &mut self,
         to: NodeId,
+        lane: Lane,
         batch: &mut Batch,
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
@@ -72,6 +72,7 @@ impl Keys {
         let Some(Pair { key, entry, .. }) = self.pair(to) else { return };
         batch.push(entry.address, |bytes| {
             let start = bytes.len();
+            bytes.push(lane as u8);
             bytes.extend(header.as_flattened());
             encode(bytes);
             bytes.extend(tag(key, &bytes[start..]));
@@ -81,7 +82,8 @@ impl Keys {
     /// The sender and the body, if the datagram is genuine and new.
     pub(super) fn open<'a>(&mut self, datagram: &'a [u8]) -> Option<(NodeId, &'a [u8])> {
         let (signed, their_tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        let (from, rest) = signed.split_first_chunk()?;
+        let (&lane, rest) = signed.split_first()?;
+        let (from, rest) = rest.split_first_chunk()?;
         let (to, rest) = rest.split_first_chunk()?;
         let (number, body) = rest.split_first_chunk()?;
         let [from, to, number] = [*from, *to, *number].map(u64::from_le_bytes);
@@ -90,10 +92,11 @@ impl Keys {
         }
         let pair = self.pair(NodeId(from))?;
         let [ours, theirs] = [tag(&pair.key, signed), *their_tag].map(u128::from_le_bytes);
-        if !bool::from(ours.ct_eq(&theirs)) || pair.heard.contains(&number) {
+        let heard = pair.heard.get_mut(usize::from(lane))?;
+        if !bool::from(ours.ct_eq(&theirs)) || heard.contains(&number) {
             return None;
         }
-        *pair.heard.iter_mut().min().filter(|lowest| **lowest < number)? = number;
+        *heard.iter_mut().min().filter(|lowest| **lowest < number)? = number;
         Some((NodeId(from), body))
     }
 
@@ -107,7 +110,7 @@ impl Keys {
                 let mut key = [0; 32];
                 let expanded = secret.expand(&[b"driftline heartbeats"], hkdf::HKDF_SHA256);
                 expanded.ok()?.fill(&mut key).ok()?;
-                vacant.insert(Pair { key: *key.first_chunk()?, entry, heard: [0; NUMBERS_KEPT] })
+                vacant.insert(Pair { key: *key.first_chunk()?, entry, heard: Default::default() })
             }
         })
     }
@@ -123,7 +126,7 @@ pub fn datagram(bytes: &[u8]) {
     let (mut keys, peer) = (Keys::new(NodeId(0), [1; 32]), NodeId(1));
     let key = *b"a secret for two";
     let signed = [bytes, &tag(&key, bytes)].concat();
-    keys.pairs.insert(peer, Pair { key, entry: sample_entry(&keys), heard: [0; NUMBERS_KEPT] });
+    keys.pairs.insert(peer, Pair { key, entry: sample_entry(&keys), heard: Default::default() });
     assert_eq!(keys.open(bytes), None);
     if let Some((from, body)) = keys.open(&signed) {
         assert_eq!(from, peer);
@@ -133,7 +136,7 @@ pub fn datagram(bytes: &[u8]) {
 }
 
 fn sample_entry(keys: &Keys) -> Arc<Entry> {
-    let (name, zone, duty) = Default::default();
+    let (name, zone, duty, protocol) = Default::default();
     let (address, sign_key) = (([127, 0, 0, 1], 1).into(), keys.public_key());
     Arc::new(Entry {
         id: keys.me,
@@ -143,6 +146,7 @@ fn sample_entry(keys: &Keys) -> Arc<Entry> {
         sign_key,
         certificate: Default::default(),
         duty,
+        protocol,
     })
 }
 
@@ -160,7 +164,7 @@ mod tests {
 
     fn datagram(from: &mut Keys, to: u64) -> Vec<u8> {
         let mut batch = Batch::default();
-        from.seal(NodeId(to), &mut batch, |into| into.extend(b"alive"));
+        from.seal(NodeId(to), Lane::Probes, &mut batch, |into| into.extend(b"alive"));
         batch.iter().next().unwrap().1.to_vec()
     }
 

@@ -6,10 +6,10 @@
 mod datagrams;
 mod heartbeat;
 mod keys;
+mod lender;
 mod watchdog;
 
 use std::io;
-use std::net::UdpSocket;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
@@ -19,15 +19,15 @@ use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
-use driftline_mesh::{self as mesh, Mesh, Order, Time};
+use driftline_mesh::{Mesh, Order, Time};
 use rustix::event::{EventfdFlags, eventfd};
 
-pub(crate) use self::datagrams::bind;
+pub(crate) use self::datagrams::{Sockets, bind, decode, encode};
 use self::heartbeat::Heartbeat;
 pub(crate) use self::keys::Keys;
 pub use self::keys::datagram;
 pub(crate) use self::watchdog::MainLoop;
-use crate::peers::Peers;
+use crate::peers::{Peers, to_mesh};
 
 /// If the heartbeat thread is this late, the whole process has probably been paused.
 const OVERDUE: Duration = Duration::from_millis(200);
@@ -59,15 +59,17 @@ struct State {
 
 impl Liveness {
     pub fn start(
-        socket: UdpSocket,
+        sockets: Sockets,
         mut keys: Keys,
         peers: &mut Peers,
         main_loop: MainLoop,
+        uses_channels: bool,
     ) -> io::Result<Self> {
         for (node, entry) in std::mem::take(&mut peers.changes) {
             keys.update(node, entry);
         }
-        let mesh = Mesh::new(Time(0), to_mesh(keys.me), Arc::new(peers.mesh_roster()));
+        let mesh =
+            Mesh::new(Time(0), to_mesh(keys.me), Arc::new(peers.mesh_roster()), uses_channels);
         let state = State { mesh, addresses: Vec::new(), is_stopping: false };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
@@ -78,7 +80,7 @@ impl Liveness {
             alarm: eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?,
             main_loop,
         });
-        let heartbeat = Heartbeat::new(shared.clone(), socket, keys);
+        let heartbeat = Heartbeat::new(shared.clone(), sockets, keys);
         let thread = thread::Builder::new().name("heartbeat".into()).spawn(|| heartbeat.run())?;
         Ok(Self { shared, thread: Some(thread) })
     }
@@ -164,12 +166,4 @@ impl Shared {
         let deadline = mesh.next_deadline().0;
         deadline < self.deadline.swap(deadline, Release)
     }
-}
-
-pub(crate) fn to_mesh(node: NodeId) -> mesh::NodeId {
-    mesh::NodeId(node.0)
-}
-
-pub(crate) fn from_mesh(node: mesh::NodeId) -> NodeId {
-    NodeId(node.0)
 }

@@ -2,22 +2,23 @@
 //!
 //! Heartbeats speak for a node whose main loop is busy, and its peers then wait however long that
 //! takes. So they must not speak for one that has hung, and the daemon aborts if it does.
-//! A loop that is only waiting for a core has not hung: with a sixtieth of one, a turn can take
-//! over ten seconds.
+//! A loop that is only waiting for a core has not hung: on a machine that is full enough, one such
+//! wait can take over ten seconds.
 
-use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::{Arc, LockResult, Mutex, MutexGuard};
 use std::time::Duration;
 
 use driftline_mesh::Time;
 use mio::{Poll, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use tracing::error;
+
+use crate::scheduler::Schedstat;
 
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
 /// The watchdog is to look at least this often. Any longer gap was a pause of the whole process.
@@ -33,16 +34,17 @@ pub(crate) struct MainLoop {
     /// Its poll set, which is readable while it has events that it has not taken.
     events: OwnedFd,
     waker: Arc<Waker>,
-    /// The scheduler's statistics for its thread, if the kernel keeps them.
-    schedstat: Option<File>,
+    schedstat: Schedstat,
+    pub(super) thread: Pid,
 }
 
 impl MainLoop {
     /// Call it on the main loop's thread.
     pub fn new(poll: &Poll, waker: Arc<Waker>) -> io::Result<Self> {
         let events = poll.registry().as_fd().try_clone_to_owned()?;
-        let schedstat = File::open("/proc/thread-self/schedstat").ok();
-        Ok(Self { turns: 0.into(), waiting_since: ASLEEP.into(), events, waker, schedstat })
+        let schedstat = Schedstat::of_this_thread();
+        let thread = rustix::thread::gettid();
+        Ok(Self { turns: 0.into(), waiting_since: ASLEEP.into(), events, waker, schedstat, thread })
     }
 
     pub(super) fn on_turn(&self, waiting_since: Time) {
@@ -58,12 +60,19 @@ impl MainLoop {
         self.waker.wake().ok();
     }
 
-    /// For how long, in all, it could have run but had no core.
-    fn starved(&self) -> Option<Duration> {
-        let mut buffer = [0; 80];
-        let length = self.schedstat.as_ref()?.read_at(&mut buffer, 0).ok()?;
-        let nanos = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
-        nanos.parse().ok().map(Duration::from_nanos)
+    /// Takes a lock that the main loop may hold. A starved loop that lost its core with the lock could
+    /// keep it for seconds, and the node would be given up. So it has the caller's priority meanwhile.
+    pub(super) fn take_lock<'a, T>(&self, lock: &'a Mutex<T>) -> LockResult<MutexGuard<'a, T>> {
+        if let Ok(guard) = lock.try_lock() {
+            return Ok(guard);
+        }
+        let its = getpriority_process(Some(self.thread)).ok();
+        let lent = its.zip(getpriority_process(None).ok()).filter(|&(its, ours)| {
+            ours < its && setpriority_process(Some(self.thread), ours).is_ok()
+        });
+        let guard = lock.lock();
+        lent.inspect(|&(its, _)| _ = setpriority_process(Some(self.thread), its));
+        guard
     }
 
     /// A starved loop can have been woken long ago, and still be waiting for a core.
@@ -81,9 +90,10 @@ pub(super) struct Watchdog {
     busy_turn: Option<u64>,
     /// For how long it has been seen so, leaving out the time when nothing ran.
     standstill: Duration,
-    /// How long it had been starved in all when the standstill was first seen, and has been since.
-    starved_before: Option<Duration>,
-    starved: Duration,
+    /// For how much of that it ran or was blocked.
+    at_fault: Duration,
+    /// How long it had run in all at the last look, if it was runnable then.
+    ran: Option<Duration>,
 }
 
 impl Watchdog {
@@ -91,7 +101,9 @@ impl Watchdog {
     pub fn look(&mut self, now: Time, main_loop: &MainLoop) -> Duration {
         let turn = main_loop.turns.load(Relaxed);
         if self.looked_at.is_none_or(|last| now.since(last) >= LOOK_GAP_MIN) {
-            self.note(now, main_loop.has_work().then_some(turn), || main_loop.starved());
+            self.note(now, main_loop.has_work().then_some(turn), || {
+                main_loop.schedstat.ran_if_runnable()
+            });
         }
         if self.has_hung() {
             error!("the main loop has not turned for {STANDSTILL_MAX:?}; aborting");
@@ -101,20 +113,22 @@ impl Watchdog {
     }
 
     fn has_hung(&self) -> bool {
-        self.standstill >= STANDSTILL_MAX + self.starved
+        self.at_fault >= STANDSTILL_MAX
     }
 
-    fn note(&mut self, now: Time, busy_turn: Option<u64>, starved: impl Fn() -> Option<Duration>) {
+    fn note(&mut self, now: Time, busy_turn: Option<u64>, ran: impl Fn() -> Option<Duration>) {
         let gap = now.since(self.looked_at.replace(now).unwrap_or(now));
         let was_busy_turn = std::mem::replace(&mut self.busy_turn, busy_turn);
         if busy_turn.is_none() || busy_turn != was_busy_turn {
-            (self.standstill, self.starved_before, self.starved) = Default::default();
+            (self.standstill, self.at_fault, self.ran) = Default::default();
             return;
         }
-        self.standstill += gap.min(LOOK_GAP_MAX);
-        if let Some(total) = starved() {
-            self.starved = total.saturating_sub(*self.starved_before.get_or_insert(total));
-        }
+        let (gap, ran) = (gap.min(LOOK_GAP_MAX), ran());
+        self.standstill += gap;
+        self.at_fault += match (std::mem::replace(&mut self.ran, ran), ran) {
+            (before, Some(ran)) => ran.saturating_sub(before.unwrap_or(ran)),
+            (_, None) => gap,
+        };
     }
 }
 
@@ -142,13 +156,36 @@ mod tests {
     }
 
     #[test]
-    fn time_spent_waiting_for_a_core_is_no_part_of_a_hang() {
-        let mut watchdog = Watchdog::default();
-        let hung_at = (0..600_000).step_by(250).find(|&ms| {
-            let starved = || Some(Duration::from_millis(5_000 + ms * 9 / 10));
-            watchdog.note(Time(ms as i64 * 1000), Some(7), starved);
-            watchdog.has_hung()
+    fn a_loop_that_holds_the_lock_has_its_waiters_priority_until_it_lets_go() {
+        let poll = Poll::new().unwrap();
+        let waker = Arc::new(Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let (main_loop, lock) = (MainLoop::new(&poll, waker).unwrap(), Mutex::new(()));
+        let niceness = || getpriority_process(None).unwrap();
+        let usual = niceness();
+        std::thread::scope(|scope| {
+            let _held = lock.lock().unwrap();
+            scope.spawn(|| {
+                setpriority_process(None, usual - 1).expect("this test needs CAP_SYS_NICE");
+                drop(main_loop.take_lock(&lock));
+            });
+            let nap = |_: &u32| std::thread::sleep(Duration::from_millis(10));
+            assert!((0..3_000).inspect(nap).any(|_| niceness() == usual - 1));
         });
-        assert!(hung_at.is_some_and(|ms| (97_000..=100_000).contains(&ms)), "{hung_at:?}");
+        assert_eq!(niceness(), usual);
+    }
+
+    #[test]
+    fn time_spent_waiting_for_a_core_is_no_part_of_a_hang() {
+        let hung_at = |percent_run: u64| {
+            let mut watchdog = Watchdog::default();
+            (0..600_000).step_by(250).find(|&ms| {
+                let ran = || Some(Duration::from_millis(5_000 + ms * percent_run / 100));
+                watchdog.note(Time(ms as i64 * 1000), Some(7), ran);
+                watchdog.has_hung()
+            })
+        };
+        assert_eq!(hung_at(100), Some(10_250), "it spins");
+        assert_eq!(hung_at(10), Some(100_250));
+        assert_eq!(hung_at(0), None, "its one wait has not ended");
     }
 }

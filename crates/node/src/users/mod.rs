@@ -7,13 +7,13 @@
 mod busy;
 mod lookup;
 mod names;
+mod run_as;
 mod tenants;
-mod warrant;
 
+use std::io;
 use std::os::fd::{AsFd, AsRawFd};
-use std::str::FromStr;
-use std::{fmt, io};
 
+pub use driftline_api::control::Who;
 use driftline_core::Account;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
@@ -22,12 +22,12 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::busy::Work;
 pub(crate) use self::lookup::Lookups;
 pub(crate) use self::names::Use;
+pub use self::run_as::RunAs;
 pub(crate) use self::tenants::Tenants;
-pub use self::warrant::Warrant;
 use crate::cgroup::Cgroup;
 use crate::sys;
 
-/// Such users own the machine's services and files.
+/// Users with lower ids own the machine's services and files.
 const SYSTEM_IDS_BELOW: u32 = 1000;
 
 /// A user, as the kernel told a node.
@@ -44,7 +44,7 @@ pub struct Owner {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
     Kernel,
-    /// That of the node with this name, and it counts for nothing until `Lookups` has checked it.
+    /// The word of the node with this name. It counts for nothing until `Lookups` has checked it.
     Claimed(String),
     Peer(String),
     /// Whoever it is has shown an administrator's key.
@@ -55,14 +55,6 @@ impl Default for Source {
     fn default() -> Self {
         Self::Claimed(String::new())
     }
-}
-
-/// Written `everyone`, `UID` or `@GID`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Who {
-    Everyone,
-    User(u32),
-    Group(u32),
 }
 
 /// Root and the node's own user are always administrators, since they could replace the node.
@@ -165,8 +157,8 @@ impl Users {
         (!self.is_admin(user)).then_some(self.quota)
     }
 
-    pub(crate) fn warrant_for(&self, user: &Owner, cgroup: Cgroup) -> Warrant {
-        Warrant { owner: user.clone(), quota: self.quota_of(user), cgroup: cgroup.into() }
+    pub(crate) fn run_as_for(&self, user: &Owner, cgroup: Cgroup) -> RunAs {
+        RunAs { owner: user.clone(), quota: self.quota_of(user), cgroup: cgroup.into() }
     }
 
     pub(crate) fn account_of(&self, user: &Owner) -> Account {
@@ -194,28 +186,6 @@ impl Users {
                 .to_owned());
         }
         self.check_admits(user)
-    }
-}
-
-impl FromStr for Who {
-    type Err = std::num::ParseIntError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.strip_prefix('@') {
-            _ if text == "everyone" => Ok(Self::Everyone),
-            Some(gid) => gid.parse().map(Self::Group),
-            None => text.parse().map(Self::User),
-        }
-    }
-}
-
-impl fmt::Display for Who {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Everyone => f.write_str("everyone"),
-            Self::User(uid) => write!(f, "{uid}"),
-            Self::Group(gid) => write!(f, "@{gid}"),
-        }
     }
 }
 

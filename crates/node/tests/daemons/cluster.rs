@@ -8,12 +8,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use driftline_api::control::{
+    Client, ClientError, Event, Incoming, NodeUsage, ProcessInfo, Request, Response,
+};
 use driftline_arbiter::{CERTIFICATE_NAME, Embedded};
 use driftline_core::{
     CallError, CallId, Descriptor, MoveOutcome, ProcessId, Reply, Request as Call,
-};
-use driftline_node::control::{
-    Client, ClientError, Event, Incoming, NodeUsage, ProcessInfo, Request, Response,
 };
 use driftline_node::{Config, Error, Identity};
 use driftline_pki::Authority;
@@ -89,14 +89,40 @@ impl Cluster {
             zone: format!("z{}", index % 4),
             listen: (Ipv4Addr::new(127, 254, self.subnet, 1 + index as u8), 0).into(),
             control: self.directory.path().join(&name),
+            state_dir: self.directory.path().join(format!("{name}.state")),
             arbiter: vec![self.arbiter.address()],
             credentials: self.authority.issue(&name, &[]).unwrap(),
             budget_bytes: self.budget_bytes,
             users: Default::default(),
             drain_timeout: Duration::ZERO,
+            transport: driftline_node::Transport::Tcp,
             spin: Duration::from_micros(250),
             name,
         }
+    }
+
+    /// Three nodes, of which only the second knows both the others: the first has lost its arbiter, and
+    /// the last has joined that arbiter's successor.
+    ///
+    /// Returns a pipe too, from the first node to the second.
+    pub fn with_strangers() -> (Self, (End, End)) {
+        let mut cluster = Self::start(1);
+        let credentials = cluster.authority.issue(CERTIFICATE_NAME, &[]).unwrap();
+        let [old, new] = [cluster.arbiter.address(), cluster.config(200).listen];
+        let new = SocketAddr::new(new.ip(), old.port());
+        cluster.nodes.push(Node::start(Config { arbiter: vec![old, new], ..cluster.config(1) }));
+        cluster.await_roster();
+        let pipe = cluster.pipe((Role::Puppet, 0), (Role::Puppet, 1));
+        cluster.arbiter = Embedded::start(new, &credentials).unwrap();
+        cluster.nodes.push(Node::start(cluster.config(2)));
+        for (index, other) in [(1, 2), (2, 1)] {
+            let other = cluster.nodes[other].identity.clone();
+            eventually("the roster", || match cluster.ask(index, Request::Roster) {
+                Response::Roster(known) => known.contains(&other).then_some(()),
+                other => panic!("{other:?}"),
+            });
+        }
+        (cluster, pipe)
     }
 
     /// It says nothing to its peers.
@@ -188,7 +214,7 @@ impl Cluster {
     }
 
     pub fn command(&mut self, process: ProcessId, command: &Command) {
-        let message = postcard::to_stdvec(command).unwrap().into();
+        let message = driftline_codec::encode(command).unwrap().into();
         self.ask(self.home(process), Request::Message { process, message });
     }
 
@@ -302,7 +328,7 @@ impl Cluster {
                         self.reports.push((process, Report::Started));
                     }
                     Incoming::Event(Event::Emitted { process, data }) => {
-                        self.reports.push((process, postcard::from_bytes(&data).unwrap()));
+                        self.reports.push((process, driftline_codec::decode(&data).unwrap()));
                     }
                     _ => {}
                 }

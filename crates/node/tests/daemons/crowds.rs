@@ -37,7 +37,7 @@ fn a_server_waits_on_thousands_of_slow_clients_and_moves() {
     let news = near().flat_map(|it| [(it, Interest::Readable), (it, Interest::Loss)]);
     cluster.command(server, &Command::Call(Call::Wait(news.collect())));
 
-    // Long enough for a census.
+    // Long enough for a sweep.
     std::thread::sleep(std::time::Duration::from_millis(1500));
     insist(&mut cluster, server, 2);
     let last = End(clients, Descriptor(SOCKETS - 1));

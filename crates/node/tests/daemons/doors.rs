@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use driftline_api::control::Destination;
+use driftline_api::control::{Request, Response};
 use driftline_core::{CallError, Direction, Framing, MoveOutcome, MoveRefusal, Request as Call};
-use driftline_node::control::{Request, Response};
-use driftline_node::door::{Destination, dial_request, dial_result};
+use driftline_node::door::{dial_request, dial_result};
 use socket2::SockRef;
 
 use crate::cluster::{Cluster, End, PATIENCE, eventually};
@@ -150,6 +151,23 @@ fn an_outside_that_lingers_after_the_inside_has_closed_holds_nothing() {
         cluster.call(inside.0, Call::Close(inside.1)).unwrap();
         assert_only_the_door_is_left(cluster);
         assert_eq!(read_all(&mut outside), (b"goodbye".to_vec(), None));
+    });
+}
+
+/// A kernel forgets a closed socket after a minute, and answers the door's keepalive with a reset.
+/// An overloaded process may not have got round to its own close by then.
+#[test]
+fn an_outside_that_has_everything_and_has_hung_up_is_no_loss() {
+    through_both_doors(|cluster, mut outside, inside| {
+        cluster.write(inside, b"answer").unwrap();
+        outside.read_exact(&mut [0; 6]).unwrap();
+        outside.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(cluster.read(inside, 100).unwrap(), b"");
+        SockRef::from(&outside).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(outside);
+        assert_only_the_door_is_left(cluster);
+        assert_eq!(cluster.write(inside, b"more").unwrap_err(), CallError::BrokenPipe);
+        cluster.call(inside.0, Call::Close(inside.1)).unwrap();
     });
 }
 

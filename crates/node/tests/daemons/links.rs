@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 
-use driftline_core::{Duty, NodeId, PROTOCOL_VERSION};
+use driftline_core::{Duty, NodeId};
 use driftline_mesh::DEADLINE;
 use driftline_pki::{Authority, Credentials, server_name};
 use rustls::{ClientConnection, StreamOwned};
@@ -14,6 +14,7 @@ use crate::cluster::{Cluster, PATIENCE, eventually};
 use crate::programs::pattern;
 use crate::streams::{assert_all_arrives, flowing};
 
+const PROTOCOL_VERSION: u8 = driftline_codec::Version::OLDEST.number();
 const HELLO: u8 = 0;
 const RELAY: u8 = 4;
 
@@ -26,7 +27,7 @@ fn connect(address: SocketAddr) -> TcpStream {
 }
 
 /// Says hello to node 0, as the node `name` would for its link of that number.
-fn hello(cluster: &Cluster, credentials: &Credentials, name: &str, version: u32, link: u32) -> Tls {
+fn hello(cluster: &Cluster, credentials: &Credentials, name: &str, version: u8, link: u32) -> Tls {
     let (socket, rest) = (connect(cluster.nodes[0].identity.address), (0u32, link, None::<NodeId>));
     greet(cluster, socket, (credentials, name, version), (HELLO, rest))
 }
@@ -35,7 +36,7 @@ fn hello(cluster: &Cluster, credentials: &Credentials, name: &str, version: u32,
 fn greet(
     cluster: &Cluster,
     socket: TcpStream,
-    (credentials, name, version): (&Credentials, &str, u32),
+    (credentials, name, version): (&Credentials, &str, u8),
     (kind, rest): (u8, impl serde::Serialize),
 ) -> Tls {
     let to = &cluster.nodes[0].identity;
@@ -50,16 +51,17 @@ fn greet(
         [9u8; 32],
         driftline_pki::Certificate::default(),
         Duty::Open,
+        version,
     );
-    let body = postcard::to_stdvec(&(kind, entry, to.id, rest)).unwrap();
-    let header = [4 + body.len() as u32, version].map(u32::to_le_bytes);
-    tls.write_all(&[header.as_flattened(), &body].concat()).ok();
+    let mut body = driftline_codec::encode(&(kind, entry, to.id, rest)).unwrap();
+    body[0] = version;
+    tls.write_all(&[&(body.len() as u32).to_le_bytes(), &body[..]].concat()).ok();
     tls
 }
 
 fn is_welcomed(tls: &mut Tls) -> bool {
-    let mut answer = [0; 9];
-    tls.read_exact(&mut answer).is_ok() && answer[8] == 1
+    let mut answer = [0; 6];
+    tls.read_exact(&mut answer).is_ok() && answer[5] == 1
 }
 
 fn assert_dropped(mut connection: impl Read) {
@@ -117,7 +119,7 @@ fn strangers_are_dropped_and_disturb_nothing() {
     assert_dropped(garbage);
     assert!(!is_welcomed(&mut hello(&cluster, &theirs, "guest", PROTOCOL_VERSION, 1)));
     assert!(!is_welcomed(&mut hello(&cluster, &ours, "n1", PROTOCOL_VERSION, 1)));
-    assert!(!is_welcomed(&mut hello(&cluster, &ours, "guest", PROTOCOL_VERSION + 1, 1)));
+    assert!(!is_welcomed(&mut hello(&cluster, &ours, "guest", PROTOCOL_VERSION + 2, 1)));
     let datagrams = UdpSocket::bind("127.0.0.1:0").unwrap();
     for length in 0..300 {
         datagrams.send_to(&pattern(length as u64, length), address).unwrap();
@@ -201,4 +203,12 @@ fn a_node_relays_only_for_members_only_to_members_and_only_so_many() {
 
     drop(relayed);
     eventually("their places", || (cluster.usage(0).links.relayed == 0).then_some(()));
+}
+
+#[test]
+fn two_nodes_that_are_not_in_each_others_rosters_find_each_other() {
+    let (mut cluster, (writer, reader)) = Cluster::with_strangers();
+    cluster.move_on(reader.0);
+    cluster.write(writer, b"found").unwrap();
+    assert_eq!(cluster.read(reader, 64).unwrap(), b"found");
 }

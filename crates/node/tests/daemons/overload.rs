@@ -4,10 +4,10 @@ use std::os::unix::process::ExitStatusExt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use driftline_api::control::{Client, ClientError, Incoming, Refusal, Request};
 use driftline_core::{Request as Call, WRITE_BYTES_MAX};
 use driftline_mesh::DEADLINE;
 use driftline_node::Config;
-use driftline_node::control::{Client, ClientError, Incoming, Refusal, Request};
 
 use crate::cluster::{Cluster, End, PATIENCE, eventually};
 use crate::programs::{Command, Role};

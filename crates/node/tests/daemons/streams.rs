@@ -1,7 +1,7 @@
 //! Pipes between nodes, while their processes move and die.
 
+use driftline_api::control::Request;
 use driftline_core::{CallError, MoveOutcome, Request as Call, WRITE_BYTES_MAX};
-use driftline_node::control::Request;
 
 use crate::cluster::{Cluster, End, eventually};
 use crate::programs::{Command, Role};

@@ -40,6 +40,7 @@ pub fn become_member_if_asked() {
     let members: Vec<SocketAddr> = members.iter().map(|member| member.parse().unwrap()).collect();
     let paths = CredentialPaths::in_directory(Path::new(directory), CERTIFICATE_NAME);
     let result = run_member(MemberConfig {
+        protocol: None,
         listen: members[seat.parse::<usize>().unwrap()],
         members,
         data_dir: Path::new(directory).join(seat),

@@ -45,6 +45,7 @@ impl Node {
             sign_key,
             certificate,
             duty: Default::default(),
+            protocol: driftline_codec::Version::NEWEST.number(),
         };
         let config = ClientConfig { arbiter: arbiter.to_vec(), me: entry.clone(), credentials };
         let (client, events) = Client::start(config, || {}).unwrap();

@@ -5,10 +5,10 @@ mod screen;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crate::sample::{PipelinePlan, Tally, tally};
 use anyhow::{Context, Result, ensure};
 use driftline_cluster::{Cluster, ClusterDir, Plan};
 use driftline_core::ProcessId;
-use driftline_lab::{PipelinePlan, Tally, tally};
 use driftline_mesh::DEADLINE;
 use rand::seq::IteratorRandom;
 
@@ -19,7 +19,7 @@ use crate::options::this_binary;
 const NODES: usize = 6;
 const PIPELINES: usize = 4;
 const STAGES: usize = 3;
-const LOAD: PipelinePlan = PipelinePlan { rate: 1000.0, record_bytes: 4096, state_bytes: 64 << 10 };
+const LOAD: PipelinePlan = PipelinePlan { rate: 1000, record_bytes: 4096, state_bytes: 64 << 10 };
 /// Slow enough for the eye to follow a move.
 const BEAT: Duration = Duration::from_millis(120);
 

@@ -8,21 +8,21 @@ use std::time::Instant;
 use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, anyhow, bail};
+use driftline_api::control::{Incoming, Request, RequestId, Response};
 use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, ProcessId};
-use driftline_node::control::{Incoming, Request, RequestId, Response};
 use serde::{Deserialize, Serialize};
 
 use super::TIMEOUT;
+use crate::node_connections::NodeConnections;
 use crate::options::Format;
 use crate::shown_id::ShownId;
-use crate::switchboard::Switchboard;
 use crate::{output, survey};
 
 /// One line of the input.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Wish {
+struct MoveOrder {
     id: String,
     to: String,
     /// The process moves only if it is still there. With this on every line, none is looked for.
@@ -60,32 +60,34 @@ struct Tally<'a> {
 }
 
 pub fn run(dir: &ClusterDir, file: &Path, format: &Format) -> Result<()> {
-    let mut wishes = read(file)?;
+    let mut orders = read(file)?;
     let members = survey::members(dir, &[])?.into_iter().filter(|member| !member.departed);
     let nodes: BTreeMap<_, _> = members.filter_map(|it| Some((it.name, it.identity?.id))).collect();
-    if wishes.iter().any(|(_, wish)| wish.from.is_none()) {
+    if orders.iter().any(|(_, order)| order.from.is_none()) {
         let located = survey::processes(dir)?.into_iter();
         let places: BTreeMap<_, _> = located.map(|it| (it.process.id, it.node)).collect();
-        for (process, wish) in &mut wishes {
-            wish.from = wish.from.take().or_else(|| places.get(process).cloned());
+        for (process, order) in &mut orders {
+            order.from = order.from.take().or_else(|| places.get(process).cloned());
         }
     }
 
-    let (count, mut board) = (wishes.len(), Switchboard::new(dir)?);
+    let (count, mut connections) = (orders.len(), NodeConnections::new(dir)?);
     let mut tally = Tally { format, began: Instant::now(), failed: 0 };
     let mut open = BTreeMap::<String, BTreeMap<RequestId, _>>::new();
-    for (process, wish) in wishes {
+    for (process, order) in orders {
         let mut ask = || {
-            let from = wish.from.clone().context("there is no such process")?;
-            let target = *nodes.get(&wish.to).ok_or_else(|| anyhow!("there is no such node"))?;
-            anyhow::Ok((board.send(&from, Request::Move { process, target })?, from))
+            let from = order.from.clone().context("there is no such process")?;
+            let target = *nodes.get(&order.to).ok_or_else(|| anyhow!("there is no such node"))?;
+            anyhow::Ok((connections.send(&from, Request::Move { process, target })?, from))
         };
         match ask() {
-            Ok((asked, from)) => drop(open.entry(from).or_default().insert(asked, (process, wish))),
-            Err(why) => tally.end((process, wish), Outcome::Refused, Some(why.to_string()))?,
+            Ok((asked, from)) => {
+                drop(open.entry(from).or_default().insert(asked, (process, order)))
+            }
+            Err(why) => tally.end((process, order), Outcome::Refused, Some(why.to_string()))?,
         }
     }
-    follow(&mut board, open, &mut tally)?;
+    follow(&mut connections, open, &mut tally)?;
     match tally.failed {
         0 => Ok(()),
         failed => bail!("{failed} of {count} moves did not complete"),
@@ -93,7 +95,7 @@ pub fn run(dir: &ClusterDir, file: &Path, format: &Format) -> Result<()> {
 }
 
 /// Nothing moves unless every line is sound.
-fn read(file: &Path) -> Result<Vec<(ProcessId, Wish)>> {
+fn read(file: &Path) -> Result<Vec<(ProcessId, MoveOrder)>> {
     let text = if file == Path::new("-") {
         io::read_to_string(io::stdin())
     } else {
@@ -101,8 +103,8 @@ fn read(file: &Path) -> Result<Vec<(ProcessId, Wish)>> {
     };
     let text = text.with_context(|| format!("cannot read {}", file.display()))?;
     let parse = |line| {
-        let wish: Wish = serde_json::from_str(line)?;
-        anyhow::Ok((wish.id.parse()?, wish))
+        let order: MoveOrder = serde_json::from_str(line)?;
+        anyhow::Ok((order.id.parse()?, order))
     };
     let lines = text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
     let form = r#"{"id": "9f3a60c1d2e4b587-12", "to": "n3"}"#;
@@ -114,12 +116,12 @@ fn read(file: &Path) -> Result<Vec<(ProcessId, Wish)>> {
 }
 
 fn follow(
-    board: &mut Switchboard,
-    mut open: BTreeMap<String, BTreeMap<RequestId, (ProcessId, Wish)>>,
+    connections: &mut NodeConnections,
+    mut open: BTreeMap<String, BTreeMap<RequestId, (ProcessId, MoveOrder)>>,
     tally: &mut Tally,
 ) -> Result<()> {
     while !open.is_empty() {
-        let Some((node, heard)) = board.next(Instant::now() + TIMEOUT)? else { break };
+        let Some((node, heard)) = connections.next(Instant::now() + TIMEOUT)? else { break };
         let Some(asked) = open.get_mut(&node) else { continue };
         match heard {
             Ok(Incoming::Reply(request, result)) => {
@@ -131,7 +133,7 @@ fn follow(
                     Ok(_) => (Outcome::Unconfirmed, Some("the target never confirmed it".into())),
                     Err(why) => (Outcome::Refused, Some(why.to_string())),
                 };
-                asked.remove(&request).map_or(Ok(()), |wish| tally.end(wish, outcome, reason))?;
+                asked.remove(&request).map_or(Ok(()), |order| tally.end(order, outcome, reason))?;
             }
             Ok(Incoming::Event(_)) => {}
             Err(error) => tally.give_up(std::mem::take(asked).into_values(), error)?,
@@ -146,7 +148,7 @@ fn follow(
 impl Tally<'_> {
     fn end(
         &mut self,
-        (process, Wish { from, to, .. }): (ProcessId, Wish),
+        (process, MoveOrder { from, to, .. }): (ProcessId, MoveOrder),
         outcome: Outcome,
         reason: Option<String>,
     ) -> Result<()> {
@@ -162,10 +164,10 @@ impl Tally<'_> {
 
     fn give_up(
         &mut self,
-        mut wishes: impl Iterator<Item = (ProcessId, Wish)>,
+        mut orders: impl Iterator<Item = (ProcessId, MoveOrder)>,
         why: impl ToString,
     ) -> Result<()> {
-        wishes.try_for_each(|wish| self.end(wish, Outcome::Unknown, Some(why.to_string())))
+        orders.try_for_each(|order| self.end(order, Outcome::Unknown, Some(why.to_string())))
     }
 }
 

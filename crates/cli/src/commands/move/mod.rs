@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use driftline_api::control::{Request, Response};
 use driftline_cluster::ClusterDir;
 use driftline_core::{Duty, MoveOutcome, ProcessId};
-use driftline_node::control::{Request, Response};
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 

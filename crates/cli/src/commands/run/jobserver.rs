@@ -12,7 +12,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::OFlags;
 
-use crate::crew::stdio;
+use crate::job::stdio;
 
 pub const VARIABLE: &str = "MAKEFLAGS";
 const OPTIONS: [&str; 2] = ["--jobserver-auth=", "--jobserver-fds="];

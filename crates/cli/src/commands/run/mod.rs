@@ -1,19 +1,23 @@
 //! `driftline run`.
 
+mod carried;
 mod jobserver;
+mod list;
 mod pipeline;
 mod pipes;
 pub mod sh;
 mod shell;
+mod unix_door;
 
 use std::ffi::OsString;
 
 use anyhow::{Context, Result};
 use driftline_cluster::ClusterDir;
 
-use self::pipeline::{Pipeline, Stage, Stdin};
-use self::shell::{Parsed, Shell};
-use crate::{crew, output};
+use self::list::Parsed;
+use self::pipeline::{Launcher, Pipeline, Stdin};
+use self::shell::Shell;
+use crate::{job, output};
 
 const SYNTAX_ERROR: u8 = 2;
 
@@ -22,7 +26,8 @@ const SYNTAX_ERROR: u8 = 2;
 /// The stages have this command's stdin, stdout, stderr, other pipes, directory, environment and user. Each
 /// write returns once it is saved on two nodes. That needs nodes that run as root, and so do moves.
 ///
-/// A list of commands, as in `a | b; c`, is one stage, since each may need what the last left.
+/// A list such as `cd d && a | b; c` is run step by step. If a command in it may need what another left
+/// in their shell, such as a variable, the whole list is one stage.
 ///
 /// The exit status is that of the last stage that failed, as with `set -o pipefail`. It is 125 if
 /// a stage was lost, or Driftline itself failed.
@@ -30,6 +35,7 @@ const SYNTAX_ERROR: u8 = 2;
 #[command(after_help = "Examples:
   driftline run 'grep -v DEBUG | sort | uniq -c' < log
   driftline run --churn 5 --verbose 'seq 50000000 | gzip | gunzip | sha256sum'
+  driftline run --carry-sockets --churn 5 'curl -s http://example.org/big.iso | sha256sum'
   driftline run --stdin-fifo jobs 'wc -c' & driftline run --stdout-fifo jobs 'seq 1000'")]
 pub struct Args {
     /// One argument, quoted so that your shell leaves it alone
@@ -41,7 +47,9 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     stdout_fifo: Option<String>,
     #[command(flatten)]
-    options: crew::Options,
+    carried: carried::Options,
+    #[command(flatten)]
+    options: job::Options,
 }
 
 impl Args {
@@ -50,25 +58,26 @@ impl Args {
     }
 
     fn run_pipeline(self, dir: &ClusterDir) -> Result<u8> {
-        let Self { pipeline, stdin_fifo, stdout_fifo, options } = self;
+        let Self { pipeline, stdin_fifo, stdout_fifo, carried, options } = self;
         let shell = Shell::find();
-        let stages = match shell
-            .split(&pipeline)
-            .with_context(|| format!("cannot run {}", shell.program))?
-        {
+        // The steps of a list share their input, which takes FUSE.
+        let may_take_steps =
+            !options.buffered_writes && stdin_fifo.is_none() && stdout_fifo.is_none();
+        let parsed = list::split(&shell, &pipeline, may_take_steps);
+        let stages = match parsed.with_context(|| format!("cannot run {}", shell.program))? {
+            Parsed::Stages(_) | Parsed::List(_) if carried.needs_one_stage() => {
+                vec![shell.stage(&pipeline)]
+            }
             Parsed::Stages(stages) => stages,
+            Parsed::List(list) => {
+                return list.run(&shell, Launcher::join(dir, Vec::new(), carried, options)?);
+            }
             Parsed::Refused(message) => {
                 output::note(message);
                 return Ok(SYNTAX_ERROR);
             }
         };
-        let stage = |script: OsString| Stage {
-            title: script.to_string_lossy().trim().to_owned(),
-            program: shell.program.into(),
-            arguments: shell.arguments(&script),
-        };
-        let stages = stages.into_iter().map(stage).collect();
         let stdin = stdin_fifo.map_or(Stdin::ReadAhead, Stdin::Fifo);
-        Pipeline { stages, environment: Vec::new(), stdin, stdout_fifo, options }.run(dir)
+        Pipeline { stages, environment: Vec::new(), stdin, stdout_fifo, carried, options }.run(dir)
     }
 }

@@ -17,7 +17,7 @@ use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
 
 use super::jobserver::{self, Address, Jobserver};
-use crate::crew::{Crew, stdio};
+use crate::job::{Job, Portable, stdio};
 use crate::output;
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub struct Pipes {
     make_flags: Option<String>,
     /// By stage and descriptor, where to say how many bytes are wanted.
     feeders: BTreeMap<(usize, i32), mpsc::Sender<usize>>,
-    /// How many of the crew's tasks are copying output.
+    /// How many of the job's tasks are copying output.
     pub tasks: usize,
 }
 
@@ -36,17 +36,17 @@ enum Pipe {
     Input(Arc<OwnedFd>),
     Tokens(Arc<Jobserver>),
     /// Each stage gets a duplicate.
-    Output(Stream),
+    Output(Portable),
 }
 
 impl Pipes {
     /// An input needs FUSE, so with buffered writes the stages get none, and no jobserver.
-    pub fn inherit(crew: &Crew, is_buffered: bool) -> Result<Self> {
+    pub fn inherit(job: &Job, is_buffered: bool) -> Result<Self> {
         let (mut pipes, mut found) = (Self::default(), inherited_pipes());
         if is_buffered {
             found.retain(|_, (_, direction)| *direction == Direction::Write);
         } else {
-            pipes.find_jobserver(crew, &mut found)?;
+            pipes.find_jobserver(job, &mut found)?;
         }
         for (number, (file, direction)) in found {
             if pipes.inherited.len() == Plan::INHERITED_MAX {
@@ -57,7 +57,7 @@ impl Pipes {
             }
             let pipe = match direction {
                 Direction::Read => Pipe::Input(Arc::new(file)),
-                Direction::Write => Pipe::Output(pipes.outlet(crew, file)?),
+                Direction::Write => Pipe::Output(job.keep(pipes.outlet(job, file)?)),
             };
             pipes.inherited.insert(number, pipe);
         }
@@ -65,7 +65,7 @@ impl Pipes {
     }
 
     /// Adds the inherited pipes to the plan of this stage, and returns their streams.
-    pub fn lend(&mut self, crew: &Crew, stage: usize, plan: &mut Plan) -> Result<Vec<Stream>> {
+    pub fn lend(&mut self, job: &Job, stage: usize, plan: &mut Plan) -> Result<Vec<Stream>> {
         if let Some(flags) = &self.make_flags {
             plan.environment.retain(|(name, _)| name != jobserver::VARIABLE);
             plan.environment.push((jobserver::VARIABLE.into(), flags.into()));
@@ -80,11 +80,11 @@ impl Pipes {
                 }
                 Pipe::Input(file) => {
                     let file = file.clone();
-                    on_demand(crew, number, move |buffer| stdio::read(&file, buffer))?
+                    on_demand(job, number, move |buffer| stdio::read(&file, buffer))?
                 }
                 Pipe::Tokens(jobserver) => {
                     let jobserver = jobserver.clone();
-                    on_demand(crew, number, move |mut buffer| {
+                    on_demand(job, number, move |mut buffer| {
                         io::Write::write(&mut buffer, jobserver.take()?.as_slice())
                     })?
                 }
@@ -102,20 +102,20 @@ impl Pipes {
     }
 
     /// A stream of standard input, for the first stage. Nothing waits for it to end.
-    pub fn stdin(&mut self, crew: &Crew, reads_ahead: bool) -> Result<Stream> {
+    pub fn stdin(&mut self, job: &Job, reads_ahead: bool) -> Result<Stream> {
         let read = |buffer: &mut [u8]| stdio::read(io::stdin(), buffer);
         if reads_ahead {
-            return inlet(crew, 0, read, iter::repeat(stdio::CHUNK_BYTES));
+            return inlet(job, 0, read, iter::repeat(stdio::CHUNK_BYTES));
         }
-        let (stream, feeder) = on_demand(crew, 0, read)?;
+        let (stream, feeder) = on_demand(job, 0, read)?;
         self.feeders.insert((0, 0), feeder);
         Ok(stream)
     }
 
     /// A stream to one of this command's own outputs, served by a task.
-    pub fn outlet(&mut self, crew: &Crew, to: impl AsFd + Send + 'static) -> Result<Stream> {
-        let (reader, writer) = crew.pipe_from_members()?;
-        crew.task(|| stdio::drain(reader, to));
+    pub fn outlet(&mut self, job: &Job, to: impl AsFd + Send + 'static) -> Result<Stream> {
+        let (reader, writer) = job.pipe_from_members()?;
+        job.task(|| stdio::drain(reader, to));
         self.tasks += 1;
         Ok(writer)
     }
@@ -124,7 +124,7 @@ impl Pipes {
         self.feeders.get(&(stage, number)).into_iter().for_each(|it| _ = it.send(bytes as usize));
     }
 
-    fn find_jobserver(&mut self, crew: &Crew, found: &mut Found) -> Result<()> {
+    fn find_jobserver(&mut self, job: &Job, found: &mut Found) -> Result<()> {
         let flags = env::var(jobserver::VARIABLE).unwrap_or_default();
         let (read, write, reader, writer) = match Address::in_flags(&flags) {
             Some(Address::Pipe { read, write }) => {
@@ -152,9 +152,9 @@ impl Pipes {
             None => return Ok(()),
         };
         let jobserver = self.jobserver.insert(Arc::new(Jobserver::new(reader, writer))).clone();
-        let (returned, stream) = crew.pipe_from_members()?;
+        let (returned, stream) = job.pipe_from_members()?;
         self.inherited.insert(read, Pipe::Tokens(jobserver.clone()));
-        self.inherited.insert(write, Pipe::Output(stream));
+        self.inherited.insert(write, Pipe::Output(job.keep(stream)));
         // Whatever does not come back this way is settled in the end.
         thread::spawn(move || {
             loop {
@@ -183,21 +183,21 @@ pub fn outputs_are_one() -> bool {
 }
 
 fn on_demand(
-    crew: &Crew,
+    job: &Job,
     number: i32,
     read: impl FnMut(&mut [u8]) -> io::Result<usize> + Send + 'static,
 ) -> Result<(Stream, mpsc::Sender<usize>)> {
     let (feeder, sizes) = mpsc::channel();
-    Ok((inlet(crew, number, read, sizes.into_iter())?, feeder))
+    Ok((inlet(job, number, read, sizes.into_iter())?, feeder))
 }
 
 fn inlet(
-    crew: &Crew,
+    job: &Job,
     number: i32,
     read: impl FnMut(&mut [u8]) -> io::Result<usize> + Send + 'static,
     sizes: impl Iterator<Item = usize> + Send + 'static,
 ) -> Result<Stream> {
-    let (reader, writer) = crew.pipe_to_member()?;
+    let (reader, writer) = job.pipe_to_member()?;
     let name = if number == 0 { "stdin".into() } else { format!("descriptor {number}") };
     thread::spawn(move || {
         let fed = stdio::feed(read, sizes, writer);

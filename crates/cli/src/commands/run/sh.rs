@@ -10,7 +10,7 @@ use anyhow::{Error, Result};
 
 use super::pipeline::{self, Pipeline, Stage, Stdin};
 use super::shell::Shell;
-use crate::crew;
+use crate::job;
 use crate::options::WhichCluster;
 
 /// Set for a command that `sh` has sent to a node, and so for all that it starts.
@@ -27,7 +27,9 @@ const INSIDE_VARIABLE: &str = "DRIFTLINE_IN_RECIPE";
   make -j32 SHELL='driftline sh --churn 1 --verbose'")]
 pub struct Args {
     #[command(flatten)]
-    options: crew::Options,
+    options: job::Options,
+    #[command(flatten)]
+    carried: super::carried::Options,
     /// As for bash
     #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
     arguments: Vec<OsString>,
@@ -39,7 +41,7 @@ impl Args {
     }
 
     fn run_command(self, cluster: &WhichCluster) -> Result<u8> {
-        let Self { options, arguments } = self;
+        let Self { options, carried, arguments } = self;
         let program = Shell::find().program;
         // A connection to a node would keep the stage that holds it from moving.
         let is_inside = env::var_os(INSIDE_VARIABLE).is_some();
@@ -54,6 +56,7 @@ impl Args {
             environment: vec![(INSIDE_VARIABLE.into(), "1".into())],
             stdin: Stdin::OnDemand,
             stdout_fifo: None,
+            carried,
             options,
         };
         pipeline.run(&cluster.running()?)

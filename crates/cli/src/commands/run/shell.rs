@@ -1,27 +1,35 @@
-//! Splitting a pipeline into its stages, with the shell itself as the only parser.
+//! Splitting a line into its commands and their stages, with the shell itself as the only parser.
 //!
 //! An operator is at the top level exactly if the text before it is a whole command, and stops being
 //! one when a `|` is added. Inside quotes or brackets the first fails; after a backslash or in a
 //! comment, the second.
-//!
-//! A list is not split. Its commands share variables, a directory, their input and temporary files,
-//! which only one shell on one node can give them.
 
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::{self, Output, Stdio};
+
+use super::pipeline::Stage;
 
 pub struct Shell {
     pub program: &'static str,
     options: &'static [&'static str],
 }
 
-pub enum Parsed {
-    Stages(Vec<OsString>),
-    /// With the shell's own message.
-    Refused(String),
+/// One pipeline of a list, which may have just one stage.
+pub struct Command {
+    /// What joins it to the one before, and where that is in the line.
+    pub joint: Joint,
+    pub at: usize,
+    pub stages: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Joint {
+    Then,
+    And,
+    Or,
 }
 
 impl Shell {
@@ -34,55 +42,68 @@ impl Shell {
         }
     }
 
-    pub fn arguments(&self, script: &OsStr) -> Vec<OsString> {
-        let options = self.options.iter().chain(&["-c", "--"]).map(OsString::from);
-        options.chain([script.into(), "driftline".into()]).collect()
+    pub fn stage(&self, script: &OsStr) -> Stage {
+        let title = script.to_string_lossy().trim().to_owned();
+        Stage { title, program: self.program.into(), arguments: self.arguments(script) }
     }
 
-    pub fn split(&self, line: &OsStr) -> io::Result<Parsed> {
-        let line = line.as_bytes();
-        let checked = self.check(line)?;
-        if !checked.status.success() {
-            return Ok(Parsed::Refused(String::from_utf8_lossy(&checked.stderr).trim_end().into()));
-        }
-        let (prefix, rest) = leading_cd(line);
-        let Some(mut stages) = self.split_pipeline(rest)? else {
-            return Ok(Parsed::Stages(vec![OsString::from_vec(line.to_vec())]));
-        };
-        // Each stage changes its own directory, and the first alone says if that fails.
-        for (index, stage) in stages.iter_mut().enumerate().filter(|_| !prefix.is_empty()) {
+    /// Each stage repeats the `cd` commands, and the first alone says if one fails.
+    pub fn stages(&self, directories: &[&[u8]], scripts: &[Vec<u8>]) -> Vec<Stage> {
+        let stage = |(index, script): (usize, &Vec<u8>)| {
             let and: &[u8] = if index == 0 { b"&&" } else { b" 2>/dev/null &&" };
-            *stage = [prefix, and, stage].concat();
-        }
-        Ok(Parsed::Stages(stages.into_iter().map(OsString::from_vec).collect()))
+            let parts: Vec<_> =
+                directories.iter().flat_map(|&it| [it, and]).chain([&script[..]]).collect();
+            self.stage(&OsString::from_vec(parts.concat()))
+        };
+        scripts.iter().enumerate().map(stage).collect()
     }
 
-    /// None if it is no plain pipeline.
-    fn split_pipeline(&self, line: &[u8]) -> io::Result<Option<Vec<Vec<u8>>>> {
-        if !line.contains(&b'|') || line.trim_ascii().starts_with(b"! ") {
-            return Ok(None);
+    /// None if the line has no pipe, or a command that is negated, timed or put in the background.
+    pub fn commands(&self, line: &[u8]) -> io::Result<Vec<Command>> {
+        if !line.contains(&b'|') {
+            return Ok(Vec::new());
         }
-        let (mut stages, mut start) = (Vec::new(), 0);
+        let (mut commands, mut start) = (Vec::new(), 0);
+        let mut command = Command { joint: Joint::Then, at: 0, stages: Vec::new() };
         for (at, &byte) in line.iter().enumerate() {
             let (before, after) = (&line[start.min(at)..at], &line[at + 1..]);
             let is_operator = b"|&;\n".contains(&byte) && self.ends_command(before, byte)?;
-            match (byte, after.first()) {
-                _ if !is_operator => {}
-                (b'&', Some(b'>')) => {}
+            let (joint, width) = match (byte, after.first()) {
+                _ if !is_operator => continue,
+                (b'&', Some(b'>')) => continue,
+                (b'&', Some(b'&')) => (Joint::And, 2),
+                (b'&', _) => return Ok(Vec::new()),
+                (b'|', Some(b'|')) => (Joint::Or, 2),
                 (b'|', Some(b'&')) => {
-                    stages.push([b"{ ", before, b"\n} 2>&1"].concat());
+                    command.stages.push([b"{ ", before, b"\n} 2>&1"].concat());
                     start = at + 2;
+                    continue;
                 }
-                (b'|', next) if next != Some(&b'|') => {
-                    stages.push(before.to_vec());
+                (b'|', _) => {
+                    command.stages.push(before.to_vec());
                     start = at + 1;
+                    continue;
                 }
-                _ if byte == b'&' || !after.trim_ascii().is_empty() => return Ok(None),
-                _ => {}
-            }
+                _ if after.trim_ascii().is_empty() => continue,
+                _ => (Joint::Then, 1),
+            };
+            command.stages.push(before.to_vec());
+            commands
+                .push(std::mem::replace(&mut command, Command { joint, at, stages: Vec::new() }));
+            start = at + width;
         }
-        stages.push(line[start..].to_vec());
-        Ok(Some(stages))
+        command.stages.push(line[start..].to_vec());
+        commands.push(command);
+        let concerns_all = |command: &Command| {
+            let first = command.stages[0].trim_ascii().split(u8::is_ascii_whitespace).next();
+            matches!(first, Some(b"!" | b"time"))
+        };
+        Ok(if commands.iter().any(concerns_all) { Vec::new() } else { commands })
+    }
+
+    fn arguments(&self, script: &OsStr) -> Vec<OsString> {
+        let options = self.options.iter().chain(&["-c", "--"]).map(OsString::from);
+        options.chain([script.into(), "driftline".into()]).collect()
     }
 
     fn ends_command(&self, text: &[u8], next: u8) -> io::Result<bool> {
@@ -96,10 +117,10 @@ impl Shell {
     }
 
     /// Parses, and runs nothing.
-    fn check(&self, script: &[u8]) -> io::Result<Output> {
+    pub fn check(&self, script: &[u8]) -> io::Result<Output> {
         let mut arguments = self.arguments(OsStr::from_bytes(script));
         arguments.insert(self.options.len(), "-n".into());
-        Command::new(self.program)
+        process::Command::new(self.program)
             .args(arguments)
             .env_remove("BASH_ENV")
             .stdin(Stdio::null())
@@ -107,66 +128,9 @@ impl Shell {
     }
 }
 
-/// Splits `cd WORD && REST` at the `&&`, if the word means the same each time that it is expanded.
-fn leading_cd(line: &[u8]) -> (&[u8], &[u8]) {
+/// Whether it is `cd WORD`, with a word that means the same each time that it is expanded.
+pub fn is_plain_cd(command: &[u8]) -> bool {
     let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._+~-".contains(byte);
-    let at = line.windows(2).position(|it| it == b"&&").unwrap_or(0);
-    match line[..at].trim_ascii().strip_prefix(b"cd ") {
-        Some(word) if word.iter().all(is_plain) && word != b"-" => (&line[..at], &line[at + 2..]),
-        _ => (&[], line),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn stages(line: &str) -> Option<Vec<String>> {
-        let Parsed::Stages(stages) = Shell::find().split(line.as_ref()).unwrap() else {
-            return None;
-        };
-        Some(stages.iter().map(|stage| stage.to_str().unwrap().trim().to_owned()).collect())
-    }
-
-    #[test]
-    fn only_a_pipe_at_the_top_level_splits() {
-        for stage in [
-            r#"grep 'a|b' "c|d" e\|f"#,
-            "echo $(ls | wc) `ls | wc` ${x:-|} $((1 | 2))",
-            "(a | b; c) 2>&1 >|file",
-            "while read x; do case $x in a|b) c || d;; esac; done",
-            "{ cat <<END\n|\nEND\n}",
-        ] {
-            assert_eq!(stages(&format!("a|{stage} |\n z")).unwrap(), ["a", stage, "z"]);
-        }
-        assert_eq!(stages("a | b # c | d").unwrap(), ["a", "b # c | d"]);
-        assert_eq!(stages("a || b; c").unwrap(), ["a || b; c"]);
-    }
-
-    #[test]
-    fn a_syntax_error_is_refused() {
-        for line in ["a |", "| a", "a | 'b"] {
-            assert_eq!(stages(line), None, "{line}");
-        }
-    }
-
-    #[test]
-    fn a_list_is_one_stage() {
-        for line in [
-            "a; b | c",
-            "a | b && c",
-            "a | b &",
-            "! a | b",
-            "a # x\nb | c",
-            "cd d && a | b; c",
-            "cd $(a) && b | c",
-        ] {
-            assert_eq!(stages(line).unwrap(), [line]);
-        }
-    }
-
-    #[test]
-    fn each_stage_repeats_a_leading_cd() {
-        assert_eq!(stages("cd d&& a | b").unwrap(), ["cd d&& a", "cd d 2>/dev/null && b"]);
-    }
+    let word = command.trim_ascii().strip_prefix(b"cd ");
+    word.is_some_and(|word| word.iter().all(is_plain) && word != b"-")
 }

@@ -62,6 +62,8 @@ fn every_certificate_is_rotated_on_etcd() {
 fn rotation(rig: Rig) {
     let (witness, pki, old) = (Witness::start(&rig), pki(&rig), rig.0.dir().join("old"));
     assert!(Command::new("cp").arg("-r").arg(&pki).arg(&old).status().unwrap().success());
+    // The witness's own link may move to a connection, with the new certificates, at any moment.
+    let _idle = rig.connected(0, 2, Framing::Bytes);
     certs(&rig, &pki, &ALL);
     reload(&rig, 1);
     witness.goes_on();
@@ -80,6 +82,7 @@ fn the_authority_itself_is_replaced() {
     let (witness, pki) = (Witness::start(&rig), pki(&rig));
     let [old, new] = ["old", "new"].map(|name| rig.0.dir().join(name));
     assert!(Command::new("cp").arg("-r").arg(&pki).arg(&old).status().unwrap().success());
+    let _idle = rig.connected(0, 2, Framing::Bytes);
     certs(&rig, &new, &ALL);
     let [former, latter] = [&old, &new].map(|it| fs::read_to_string(it.join("ca.pem")).unwrap());
     fs::write(pki.join("ca.pem"), former + &latter).unwrap();

@@ -45,7 +45,8 @@ fn one_users_connections_shut_no_door_to_the_others() {
     assert_eq!(error_of(&bob, DOOR, address), Some(ErrorKind::QuotaExceeded));
 
     // An administrator can fill the way out, and even that leaves the way in.
-    let _all = fill(ADMIN);
+    let (all, _admin) = fill(ADMIN);
+    assert!(all.len() < 1100, "the way out was never full");
     let listener = ann.listen("served", Framing::Bytes, 1).unwrap();
     let door =
         Request::OpenInboundDoor { listen: (rig.0.node(0).ip, 0).into(), name: "served".into() };

@@ -10,6 +10,7 @@ pub mod hygiene;
 pub mod quotas;
 pub mod reports;
 pub mod reserves;
+pub mod services;
 pub mod siege;
 pub mod stolen;
 pub mod users;
@@ -23,9 +24,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use driftline_api::control::{Client, ClientError, ProcessInfo, Refusal, Request, Response};
 use driftline_client::{Node, ProcessId};
 use driftline_core::NodeId;
-use driftline_node::control::{Client, ClientError, ProcessInfo, Refusal, Request, Response};
 use rustix::process::{Gid, Uid};
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 

@@ -5,9 +5,9 @@ use std::iter::from_fn;
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 
+use driftline_api::local::Kind;
 use driftline_client::{Cause, DATA_BYTES_MAX, Direction, Framing};
 use driftline_core::MoveRefusal;
-use driftline_local::Kind;
 
 use super::*;
 use crate::hostile::{frame, hello};
@@ -194,7 +194,7 @@ fn turns_to_move() {
     let deaf = |_| {
         let mut socket = BOB.does(|| UnixStream::connect(rig.socket(0))).unwrap();
         socket
-            .write_all(&frame(Kind::Hello, &[driftline_local::VERSION, 1, 0], b"/\0deaf\0"))
+            .write_all(&frame(Kind::Hello, &[driftline_api::local::VERSION, 1, 0], b"/\0deaf\0"))
             .unwrap();
         socket
     };

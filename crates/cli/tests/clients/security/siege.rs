@@ -4,9 +4,9 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 
+use driftline_api::local::Kind;
 use driftline_client::Framing;
 use driftline_cluster::ClusterDir;
-use driftline_local::Kind;
 use driftline_mesh::DEADLINE;
 use driftline_pki::{Authority, CredentialPaths, Credentials};
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
@@ -157,7 +157,7 @@ fn pelt(to: SocketAddr, [peer, node]: [NodeId; 2], rounds: Rounds) {
 /// Something wrong in each of the protocols, and all are sent to every place.
 fn payloads() -> Vec<Vec<u8>> {
     let control = |body: &[u8]| [&(body.len() as u32).to_le_bytes(), body].concat();
-    let request = |request: Request| control(&postcard::to_stdvec(&(0u64, request)).unwrap());
+    let request = |request: Request| control(&driftline_codec::encode(&(0u64, request)).unwrap());
     vec![
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         Vec::new(),
@@ -175,7 +175,7 @@ fn payloads() -> Vec<Vec<u8>> {
         [hello(), pattern(1 << 16)].concat(),
         [hello(), vec![255, 255, 255, 127, Kind::Write as u8, 0, 3, 0]].concat(),
         [hello(), frame(Kind::Launch, &[0], b"stage\0x\0\xff\xff\xff")].concat(),
-        frame(Kind::Hello, &[driftline_local::VERSION, 1, 1 << 20], &vec![0; 1 << 20]),
+        frame(Kind::Hello, &[driftline_api::local::VERSION, 1, 1 << 20], &vec![0; 1 << 20]),
     ]
 }
 

@@ -165,7 +165,7 @@ fn a_node_whose_certificate_expires_is_warned_of_and_then_cut_off() {
     let rig = Rig::with(USERS);
     let witness = Witness::start(&rig);
     let brief = Remote::start(&rig, "brief", &["--valid-for", "15s"]);
-    let socket = driftline_local::socket_beside(&brief.dir.socket("brief"));
+    let socket = driftline_api::local::socket_beside(&brief.dir.socket("brief"));
     let (near, far) = (ANN.node(&rig, 0), ANN.does(|| Node::connect_at(&socket).unwrap()));
     let listener = far.listen("far", Framing::Bytes, 1).unwrap();
     let accepted = thread::spawn(move || listener.accept().unwrap());
@@ -193,8 +193,10 @@ fn what_came_from_a_node_is_found_and_killed() {
     let mut tunnel = BOB.does(|| Client::connect_through(&rig.0.node(2).socket, "n1").unwrap());
     let door = Request::OpenInboundDoor { listen: (rig.0.node(1).ip, 0).into(), name: "a".into() };
     let Ok(Response::Door { address, .. }) = ask(&mut tunnel, door) else { panic!() };
-    let words =
-        [crate::hostile::hello(), crate::hostile::frame(driftline_local::Kind::Exit, &[], b"")];
+    let words = [
+        crate::hostile::hello(),
+        crate::hostile::frame(driftline_api::local::Kind::Exit, &[], b""),
+    ];
     let words: String = words.concat().iter().map(|byte| format!("\\{byte:03o}")).collect();
     let note = open_directory(&rig).join("pid");
     let script = format!("echo $$ >{}; printf '{words}' >&0; exec sleep 100", note.display());

@@ -6,12 +6,12 @@ use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 use std::thread;
 
+use driftline_api::control::Launch;
+use driftline_api::control::Who;
+use driftline_api::local::Kind;
 use driftline_client::{Cause, Direction, Framing};
 use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, MoveRefusal};
-use driftline_local::Kind;
-use driftline_node::program::Launch;
-use driftline_node::users::Who;
 
 use super::*;
 use crate::hostile::{frame, hello};
@@ -118,7 +118,7 @@ fn no_number_leads_to_another_processs_streams() {
             socket.write_all(&frame(kind, numbers, b"")).unwrap();
         }
     }
-    let (mut decoder, mut replies) = (driftline_local::Decoder::default(), Vec::new());
+    let (mut decoder, mut replies) = (driftline_api::local::Decoder::default(), Vec::new());
     while replies.len() <= 7 * numbers.len() {
         match decoder.take(usize::MAX).unwrap() {
             Some(reply) => replies.push(reply),
@@ -237,7 +237,7 @@ fn a_node_admits_only_its_users_and_root_only_if_told() {
         |node| ROOT.control(&rig, node).info(PATIENCE).unwrap().roster_size as usize > NODES;
     eventually("it joins", || (0..NODES).all(knows).then_some(()));
     let target = dir.client("strict").unwrap().info(PATIENCE).unwrap().identity.id;
-    let socket = driftline_local::socket_beside(&dir.socket("strict"));
+    let socket = driftline_api::local::socket_beside(&dir.socket("strict"));
     for (user, refusal) in [(ROOT, Some("--allow-root")), (BOB, Some("--users")), (ANN, None)] {
         let node = user.node(&rig, 0);
         let relay = Relay::start_on(&node, &relay(&rig), None);
@@ -275,9 +275,9 @@ fn a_stage_runs_as_its_user_and_its_streams_and_memory_are_private() {
     let all = || fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
     let program = eventually("the program", || all().find(is_it));
     let status = fs::read_to_string(program.join("status")).unwrap();
-    let warden = status.split("PPid:").nth(1).unwrap().split_whitespace().next().unwrap();
-    // Images pass only through the memory and the descriptors of the warden and the node.
-    let holders = [warden.to_owned(), rig.0.node(1).pid.unwrap().to_string()];
+    let supervisor = status.split("PPid:").nth(1).unwrap().split_whitespace().next().unwrap();
+    // Images pass only through the memory and the descriptors of the supervisor and the node.
+    let holders = [supervisor.to_owned(), rig.0.node(1).pid.unwrap().to_string()];
     for process in holders.map(|pid| Path::new("/proc").join(pid)).iter().chain([&program]) {
         for part in ["fd/0", "fd/1", "fd/2", "mem", "environ", "root/tmp"] {
             let opened = BOB.does(|| fs::File::open(process.join(part)));
@@ -299,8 +299,9 @@ fn a_user_serves_on_a_port_that_is_not_roots() {
     let mut answer = String::new();
     TcpStream::connect(&address).unwrap().read_to_string(&mut answer).unwrap();
     assert_eq!(answer, "61001\n");
-    assert_eq!(rig.find("door").1.owner, Some(ANN.uid));
-    drop(serving);
+    assert_eq!(rig.find("service id-").1.owner, Some(ANN.uid));
+    let pid = rustix::process::Pid::from_child(&serving.0);
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
     eventually("the door closes", || TcpStream::connect(&address).err());
 }
 
@@ -320,7 +321,7 @@ fn a_program_cannot_write_the_nodes_log() {
 fn a_users_words_cannot_drive_an_administrators_terminal() {
     let rig = Rig::with(USERS);
     let mut socket = BOB.does(|| UnixStream::connect(rig.socket(0))).unwrap();
-    let hello = frame(Kind::Hello, &[driftline_local::VERSION, 1, 0], b"/\0sly\x1b[2J\0");
+    let hello = frame(Kind::Hello, &[driftline_api::local::VERSION, 1, 0], b"/\0sly\x1b[2J\0");
     socket.write_all(&hello).unwrap();
     let (_, sly) = rig.find("sly [2J");
     thread::scope(|scope| {
@@ -402,7 +403,9 @@ fn a_child_holds_nothing_of_its_nodes() {
 
 fn nothing_listens_beyond_loopback() {
     let rig = Rig::on_etcd("");
-    let addresses = [ports(&rig, "--tcp"), ports(&rig, "--udp")].concat();
+    // A node's sockets for datagrams share one port.
+    let udp = std::collections::BTreeSet::from_iter(ports(&rig, "--udp"));
+    let addresses: Vec<_> = ports(&rig, "--tcp").into_iter().chain(udp).collect();
     // Each node's two, and each member's one.
     assert_eq!(addresses.len(), 3 * NODES, "{addresses:?}");
     assert!(addresses.iter().all(|address| address.ip().is_loopback()), "{addresses:?}");

@@ -1,0 +1,39 @@
+//! What a node says of its drain, or of the drain that it would have.
+
+use driftline_core::{Duty, Holdings, ProcessId};
+use serde::{Deserialize, Serialize};
+
+use super::Anchor;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainReport {
+    pub duty: Duty,
+    /// The roster shows this duty, so every node has heard of it or soon will.
+    pub announced: bool,
+    /// How many other nodes take processes.
+    pub targets: u32,
+    /// How many processes this drain has moved.
+    pub moved: u64,
+    pub left: Holdings,
+    /// How many of the processes that are left are anchored, or were refused when last tried.
+    pub straggling: u64,
+    /// The first of those, doors first.
+    pub stragglers: Vec<Straggler>,
+}
+
+/// A process that a drain has not been able to move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Straggler {
+    pub process: ProcessId,
+    pub command: String,
+    /// Without one, it is tried again.
+    pub anchor: Option<Anchor>,
+    pub reason: String,
+}
+
+impl DrainReport {
+    /// The node can be switched off.
+    pub fn is_done(&self) -> bool {
+        self.duty == Duty::Drained && self.announced
+    }
+}

@@ -1,0 +1,315 @@
+//! The control API, on a Unix socket: what operators and harnesses ask of a node.
+//!
+//! Every request gets exactly one reply, which bears its number. Replies come in order, except those
+//! that wait for something: a move, a door, or a message to a process that is moving. The kernel
+//! says who asks, and the node decides who may.
+
+mod client;
+mod destination;
+mod drain;
+#[doc(hidden)]
+pub mod fuzzing;
+mod load;
+pub mod pipe;
+mod process;
+pub mod service;
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use driftline_core::{Duty, Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
+use driftline_pki::AdminProof;
+use serde::{Deserialize, Serialize};
+
+pub use client::{Client, ClientError};
+pub use destination::{Destination, allows};
+pub use drain::{DrainReport, Straggler};
+pub use load::{Cost, Flow, Histogram, Load};
+pub use process::{Anchor, Launch, Ticket, Who};
+
+/// Added to the name of a node's control socket, it names the socket through which a restarted node
+/// takes back its doors.
+pub const DOORS_SOCKET_SUFFIX: &str = ".doors";
+
+/// The words of an encoded reply that refuses a request.
+pub fn refusal_in(reply: &[u8]) -> String {
+    match driftline_codec::decode(reply) {
+        Ok(Incoming::Reply(_, Err(refusal))) => refusal.to_string(),
+        _ => "the node's answer makes no sense".to_owned(),
+    }
+}
+
+/// A client numbers its requests 0, 1, 2...
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+impl RequestId {
+    /// ...except for `Request::Reach` and `Request::Prove`, which go before them.
+    pub const REACH: Self = Self(u64::MAX);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Replies `Info`.
+    Info,
+    /// Replies `Roster`: the cluster as this node sees it.
+    Roster,
+    /// Replies `Roster`: the nodes that have lately left it, and have not come back.
+    Departed,
+    /// Replies `Arbiter`, once each member has been asked whether it serves.
+    Arbiter,
+    /// Makes this a client of the node with this name. The only reply is a refusal.
+    Reach(String),
+    /// Replies `Processes`.
+    Processes { after: Option<Id> },
+    /// Replies `Inboxes`.
+    Inboxes { after: Option<Id> },
+    /// Replies `References`.
+    References { after: Option<Id> },
+    /// Replies `Usage`.
+    Usage,
+    /// Starts a process with no descriptors. Replies `Launched`.
+    Launch(Launch),
+    /// Replies `Done` once the program has had the message. A moving process gets it when it runs
+    /// again; if that is elsewhere, the reply is `Refusal::NoSuchProcess`, and it has not had it.
+    Message { process: ProcessId, message: Bytes },
+    /// Replies `Moved` when the move has ended.
+    Move { process: ProcessId, target: NodeId },
+    /// Replies `Done`.
+    Kill(ProcessId),
+    /// Replies `Done`, and kills the process when this client goes, however that happens.
+    Tie(ProcessId),
+    /// Replies `Done`. From now on these users, and no others, may see, move and kill it too.
+    Share { process: ProcessId, with: Vec<Who> },
+    /// Joins each TCP connection to `listen` to the listener `name`. Replies `Door`.
+    OpenInboundDoor { listen: SocketAddr, name: String },
+    /// Makes a listener `name`, through which processes reach these TCP servers. Replies `Launched`.
+    OpenOutboundDoor { name: String, allow: Vec<Destination> },
+    /// As `OpenOutboundDoor`, to any server, with sockets that are the caller's and not the node's.
+    OpenOwnDoor { name: String },
+    /// Replies `Done`; from then on this client gets every `Event`.
+    Subscribe,
+    /// No process may move here. A drain ends, with what it has not moved staying. Replies `Drain`.
+    Cordon,
+    /// Starts handing everything over, and goes on without the client. Replies `Drain`.
+    Drain { close_doors: bool },
+    /// Ends a cordon or a drain. Replies `Drain`.
+    Uncordon,
+    /// Replies `Drain`, and changes nothing.
+    DrainReport,
+    /// Replies `Done`, and the daemon ends. Its processes are lost.
+    Stop,
+    /// Does all of a move that can be undone: the process is frozen, saved and restored on `target`,
+    /// and then goes on here. Replies `Moved`, with the outcome that a real move would have had.
+    TryMove { process: ProcessId, target: NodeId },
+    /// Gives this connection to a process that is moving. The only reply is a refusal.
+    Fetch { process: ProcessId, ticket: Ticket },
+    /// Makes this client, which has come through a tunnel, an administrator. The only reply is a refusal.
+    Prove(AdminProof),
+    /// Kills all that has come through the node with this name. Replies `Killed`.
+    KillFrom(String),
+    /// Replies `Service`.
+    Service(service::Request),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Info(Info),
+    Roster(Vec<Identity>),
+    Arbiter(Vec<MemberHealth>),
+    Processes(Page<ProcessInfo>),
+    Inboxes(Page<InboxView>),
+    References(Page<ReferenceView>),
+    Usage(Box<NodeUsage>),
+    Launched(ProcessId),
+    Moved(MoveOutcome),
+    Drain(DrainReport),
+    Door { process: ProcessId, address: SocketAddr },
+    Killed(Killing),
+    Service(service::Response),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Killing {
+    pub killed: u64,
+    /// The processes that were left alone because they are moving. Ask again, here and at every other node.
+    pub moving: u64,
+}
+
+/// Part of a listing, in the order of ids. What comes and goes between pages may be missed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub rows: Vec<T>,
+    /// The `after` of the next page, unless this is the last.
+    pub next: Option<Id>,
+}
+
+/// The request had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// `went_to` is known only if the request was waiting here when the process left.
+    #[error("process {process} does not run on this node; `driftline ps` lists those that do")]
+    NoSuchProcess { process: ProcessId, went_to: Option<NodeId> },
+    #[error("the node is at its limit; try again")]
+    Overloaded,
+    #[error("permission denied: {0}")]
+    Denied(String),
+    #[error("the node is being drained; use another, or `driftline uncordon` it")]
+    Draining,
+    #[error("{0}")]
+    Failed(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// What a program inside the node has sent to its subscribers.
+    Emitted {
+        process: ProcessId,
+        data: Bytes,
+    },
+    /// It runs here for the first time.
+    Started(ProcessId),
+    /// It runs here after a move. Being placed is not one.
+    Arrived {
+        process: ProcessId,
+        from: NodeId,
+    },
+    /// The move that was to place a new process has ended.
+    Placed {
+        process: ProcessId,
+        target: NodeId,
+        outcome: MoveOutcome,
+    },
+    Exited(ProcessId),
+    Killed(ProcessId),
+}
+
+/// What a node sends to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Incoming {
+    Reply(RequestId, Result<Response, Refusal>),
+    Event(Event),
+}
+
+/// One run of a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub id: NodeId,
+    pub name: String,
+    pub zone: String,
+    pub address: SocketAddr,
+    pub duty: Duty,
+}
+
+/// A member of the arbiter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberHealth {
+    pub address: SocketAddr,
+    /// `None` if it serves.
+    pub trouble: Option<String>,
+}
+
+/// A node answers only once it is in the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Info {
+    pub identity: Identity,
+    pub pid: u32,
+    /// How many nodes this one knows to be in the cluster, itself included.
+    pub roster_size: u32,
+    /// The version of the protocol that it speaks, and the newest that it reads.
+    pub protocol: u8,
+    pub protocol_newest: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessInfo {
+    pub id: ProcessId,
+    pub command: String,
+    pub moves: u32,
+    pub frozen: bool,
+    /// What is sure to keep it on its node.
+    pub anchor: Option<Anchor>,
+    /// The uid of the user that it runs for.
+    pub owner: Option<u32>,
+    pub shared_with: Vec<Who>,
+    /// The nodes that started it, opened it or sent it on, or did so to its parent. Simulated
+    /// processes keep no such list as they move.
+    pub came_through: Vec<String>,
+    /// Of its process in the operating system, or of its supervisor.
+    pub pid: Option<u32>,
+    pub load: Load,
+}
+
+/// The reason for the one failed restore that a fault can cause, and that passes by itself.
+pub const EARLIER_MOVE_UNENDED: &str = "an earlier move of it has not ended here; try again";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeUsage {
+    pub core: Usage,
+    /// The count of each of the core's marks, by name.
+    pub marks: Vec<(String, u64)>,
+    pub links: LinkUsage,
+    pub host: HostUsage,
+    pub clients: ClientUsage,
+    /// TCP connections at its doors, and those that wait here for their own node to restart.
+    pub door_connections: u64,
+    /// The services of which it runs a controller.
+    pub services: u64,
+    /// How many ready workers the services that it leads are short of.
+    pub workers_lacking: u64,
+    pub budget_bytes: u64,
+    pub uptime: std::time::Duration,
+    /// Until the node's own certificate expires.
+    pub certificate_left: std::time::Duration,
+}
+
+/// What the node holds for its clients, outside their streams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientUsage {
+    pub call_bytes: u64,
+    /// Of frames that are part of the way through a socket.
+    pub frame_bytes: u64,
+    /// For each of the two.
+    pub bytes_max: u64,
+}
+
+/// What the node's processes have done, together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostUsage {
+    pub load: Load,
+    pub writes: u64,
+    /// Of the moves from here. Starting a process on another node is no move, nor is `TryMove`.
+    pub moves_completed: u64,
+    pub moves_refused: u64,
+    /// From call to return, for a sample of the writes that both began and ended here.
+    pub write_time: Histogram,
+    /// How long each move from here stopped its process.
+    pub frozen_time: Histogram,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkUsage {
+    pub open: u64,
+    pub queued_bytes: u64,
+    /// How often an open link broke or was replaced.
+    pub resets: u64,
+    /// How many connections were turned away before they became links.
+    pub rejected: u64,
+    /// The names of the nodes that this one depends on, and that have left a probe unanswered.
+    pub suspected: Vec<String>,
+    pub detours: Vec<Detour>,
+    /// How many links between other nodes pass through this one.
+    pub relayed: u64,
+    /// How often a node that this one depended on was given up as lost.
+    pub losses: u64,
+    /// Heartbeats, probes and their answers.
+    pub datagrams_sent: u64,
+}
+
+/// A link that goes through a third node, since the direct path does not work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detour {
+    pub to: String,
+    pub through: String,
+}

@@ -1,0 +1,220 @@
+//! All that one generation of the arbiter knows, as a deterministic state machine.
+//!
+//! State machines that apply the same commands in the same order agree on everything. Time is one of the
+//! commands, so no lease runs out and no era ends while the arbiter is down.
+
+mod names;
+mod roster;
+#[cfg(test)]
+mod tests;
+mod verdicts;
+
+use std::time::Duration;
+
+use driftline_core::{Answer, Era, NodeId, Query};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{Entry, Serial, Survey, ToNode, Update, Version};
+use names::Names;
+use roster::Roster;
+use verdicts::Verdicts;
+
+/// The least time between two ticks.
+pub const TICK: Duration = Duration::from_secs(1);
+pub const LEASE_TICKS: u64 = 10;
+/// A node that has not renewed its lease for so many ticks loses it as soon as another says that
+/// it is lost. One that is well renews sooner, and keeps its names whoever is cut off from it.
+const SILENCE_TICKS: u64 = 4;
+const ERA_TICKS: u64 = 60;
+/// How long a generation that follows another holds free names for their keepers to come back.
+const RECLAIM_TICKS: u64 = 4;
+/// No count gets here, and none that is below it can overflow.
+const COUNT_MAX: u64 = 1 << 62;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Ends the tick with this number, unless another member's command has.
+    Tick(u64),
+    /// Changes nothing. Whoever sees it applied has seen all that was decided before it was given.
+    Barrier,
+    Register {
+        entry: Entry,
+        serial: Serial,
+        returning: bool,
+    },
+    Renew(NodeId),
+    Leave(NodeId),
+    Query {
+        node: NodeId,
+        serial: Serial,
+        query: Query,
+        kept_before: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StateMachine {
+    generation: u64,
+    batches: u64,
+    tick: u64,
+    /// Some node was in an earlier generation, and may have kept names there.
+    has_predecessor: bool,
+    roster: Roster,
+    names: Names,
+    verdicts: Verdicts,
+}
+
+impl StateMachine {
+    pub fn new(generation: u64) -> Self {
+        let (roster, names, verdicts) = Default::default();
+        Self { generation, batches: 0, tick: 0, has_predecessor: false, roster, names, verdicts }
+    }
+
+    /// Whether a state that came from another member is one that commands could have made.
+    pub fn is_sound(&self) -> bool {
+        let counts = [self.batches, self.tick, self.roster.changes()];
+        counts.iter().all(|&count| count < COUNT_MAX)
+            && self.names.is_sound()
+            && self.verdicts.is_sound()
+    }
+
+    /// Returns, for each command, the reply for whoever gave it.
+    pub fn apply(&mut self, batch: Vec<Command>) -> Vec<ToNode> {
+        self.batches += 1;
+        batch.into_iter().map(|command| self.obey(command)).collect()
+    }
+
+    /// How many have been applied: this state machine's place in the log.
+    pub fn batches(&self) -> u64 {
+        self.batches
+    }
+
+    pub fn tick(&self) -> u64 {
+        self.tick
+    }
+
+    pub fn era(&self) -> Era {
+        Era { generation: self.generation, number: self.verdicts.era() }
+    }
+
+    pub fn version(&self) -> Version {
+        Version { generation: self.generation, changes: self.roster.changes() }
+    }
+
+    /// Whether the entry's id is listed under another name.
+    pub fn is_impostor(&self, entry: &Entry) -> bool {
+        self.roster.name_of(entry.id).is_some_and(|name| name != entry.name)
+    }
+
+    /// For each node, the newest version of the protocol that it reads.
+    pub fn protocols(&self) -> impl Iterator<Item = u8> {
+        self.roster.entries().map(|entry| entry.protocol)
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.roster.entries().len()
+    }
+
+    /// What takes a node's roster from `seen`, which is not ahead of this state machine, to `version`.
+    pub fn update_since(&self, seen: Option<Version>) -> Update {
+        seen.filter(|seen| seen.generation == self.generation)
+            .and_then(|seen| self.roster.changes_since(seen.changes))
+            .map_or_else(
+                || Update::Whole(self.roster.entries().cloned().collect()),
+                Update::Changes,
+            )
+    }
+
+    pub fn survey(&self) -> Survey {
+        let roster = self.roster.entries().cloned().collect();
+        Survey { era: self.era(), roster, names: self.names.len(), verdicts: self.verdicts.len() }
+    }
+
+    fn obey(&mut self, command: Command) -> ToNode {
+        match command {
+            Command::Tick(tick) if tick == self.tick => self.advance(),
+            Command::Tick(_) | Command::Barrier => {}
+            Command::Register { entry, serial, returning } => {
+                let node = entry.id;
+                self.register(entry, serial, returning);
+                return self.renew(node);
+            }
+            Command::Renew(node) => return self.renew(node),
+            Command::Leave(node) => self.remove(node),
+            Command::Query { node, serial, query, kept_before } => {
+                let answer = self.answer(node, serial, query, kept_before);
+                return ToNode::Answer { serial, answer };
+            }
+        }
+        ToNode::Standing(None)
+    }
+
+    fn advance(&mut self) {
+        self.tick += 1;
+        for node in self.roster.expired(self.tick) {
+            self.remove(node);
+        }
+        if self.tick.is_multiple_of(ERA_TICKS) {
+            self.verdicts.begin_era();
+        }
+    }
+
+    fn register(&mut self, entry: Entry, serial: Serial, returning: bool) {
+        let (node, duty, certificate) = (entry.id, entry.duty, entry.certificate.clone());
+        self.has_predecessor |= returning && !self.roster.contains(node);
+        match self.roster.named(&entry.name) {
+            None if !self.roster.contains(node) => self.roster.insert(entry),
+            // Only a node that has just started takes a name over. Otherwise two daemons that were
+            // given one name would take it from each other for ever.
+            Some(holder) if !self.roster.contains(node) && !returning => {
+                self.remove(holder);
+                self.roster.insert(entry);
+            }
+            None | Some(_) => {}
+        }
+        if self.roster.admit_serial(node, serial) {
+            self.roster.update(node, duty, certificate);
+        }
+    }
+
+    fn renew(&mut self, node: NodeId) -> ToNode {
+        let since = self.roster.renew(node, self.tick + LEASE_TICKS);
+        ToNode::Standing(since.map(|changes| Version { generation: self.generation, changes }))
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        self.roster.remove(node);
+        self.names.release_all(node);
+    }
+
+    fn answer(&mut self, node: NodeId, serial: Serial, query: Query, kept_before: bool) -> Answer {
+        if let Query::Keep { lost, .. } | Query::Resolve { lost, .. } = &query {
+            for &node in lost {
+                if self.roster.expires_by(node, self.tick + LEASE_TICKS - SILENCE_TICKS) {
+                    self.remove(node);
+                }
+            }
+        }
+        let reclaiming = self.has_predecessor && self.tick < RECLAIM_TICKS;
+        match query {
+            Query::Propose(question) if question.era.generation == self.generation => {
+                self.verdicts.propose(question.era.number, question.subject, node)
+            }
+            Query::Propose(_) => Answer::Refused,
+            Query::Keep { name, .. } | Query::Resolve { name, .. }
+                if reclaiming && !kept_before && self.names.resolve(&name) == Answer::Unbound =>
+            {
+                Answer::Unavailable
+            }
+            Query::Resolve { name, .. } => self.names.resolve(&name),
+            Query::Keep { name, binding, .. } if self.roster.admit_serial(node, serial) => {
+                self.names.keep(name, binding, node)
+            }
+            Query::Release { name, binding } if self.roster.admit_serial(node, serial) => {
+                self.names.release(&name, binding, node);
+                Answer::Released
+            }
+            Query::Keep { .. } | Query::Release { .. } => Answer::Unavailable,
+        }
+    }
+}

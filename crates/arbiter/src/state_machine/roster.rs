@@ -1,0 +1,112 @@
+//! The nodes that hold a lease, and the latest changes among them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use driftline_core::{Duty, NodeId};
+use driftline_pki::Certificate;
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{Change, Entry, Serial};
+
+/// A node that has missed more changes than this is sent the whole roster.
+pub const CHANGES_KEPT: usize = 4096;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    leases: BTreeMap<NodeId, Lease>,
+    by_name: BTreeMap<String, NodeId>,
+    changes: u64,
+    latest: VecDeque<Change>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Lease {
+    entry: Entry,
+    /// The number of the change that let the node in.
+    since: u64,
+    last_tick: u64,
+    serial: Serial,
+}
+
+impl Roster {
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = &Entry> {
+        self.leases.values().map(|lease| &lease.entry)
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.leases.contains_key(&node)
+    }
+
+    pub fn name_of(&self, node: NodeId) -> Option<&str> {
+        self.leases.get(&node).map(|lease| lease.entry.name.as_str())
+    }
+
+    pub fn named(&self, name: &str) -> Option<NodeId> {
+        self.by_name.get(name).copied()
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    pub fn changes_since(&self, seen: u64) -> Option<Vec<Change>> {
+        let missed = usize::try_from(self.changes.checked_sub(seen)?).ok()?;
+        Some(self.latest.range(self.latest.len().checked_sub(missed)?..).cloned().collect())
+    }
+
+    pub fn expired(&self, tick: u64) -> Vec<NodeId> {
+        let expired = self.leases.values().filter(|lease| lease.last_tick < tick);
+        expired.map(|lease| lease.entry.id).collect()
+    }
+
+    pub fn expires_by(&self, node: NodeId, tick: u64) -> bool {
+        self.leases.get(&node).is_some_and(|lease| lease.last_tick <= tick)
+    }
+
+    /// Neither the node nor its name may be listed yet. It stays only if it is renewed.
+    pub fn insert(&mut self, entry: Entry) {
+        self.record(Change::Joined(entry.clone()));
+        self.by_name.insert(entry.name.clone(), entry.id);
+        let lease = Lease { entry, since: self.changes, last_tick: 0, serial: Serial(0) };
+        self.leases.insert(lease.entry.id, lease);
+    }
+
+    /// Returns the number of the change that let the node in, if it is listed.
+    pub fn renew(&mut self, node: NodeId, last_tick: u64) -> Option<u64> {
+        let lease = self.leases.get_mut(&node)?;
+        lease.last_tick = last_tick;
+        Some(lease.since)
+    }
+
+    /// Whether the node is listed and this is its latest message so far, which it then becomes.
+    pub fn admit_serial(&mut self, node: NodeId, serial: Serial) -> bool {
+        let lease = self.leases.get_mut(&node).filter(|lease| lease.serial < serial);
+        lease.map(|lease| lease.serial = serial).is_some()
+    }
+
+    /// Takes over the parts of a listed node's entry that can change.
+    pub fn update(&mut self, node: NodeId, duty: Duty, certificate: Certificate) {
+        let differs =
+            |it: &&mut Lease| it.entry.duty != duty || it.entry.certificate != certificate;
+        if let Some(lease) = self.leases.get_mut(&node).filter(differs) {
+            (lease.entry.duty, lease.entry.certificate) = (duty, certificate);
+            let change = Change::Joined(lease.entry.clone());
+            self.record(change);
+        }
+    }
+
+    pub fn remove(&mut self, node: NodeId) {
+        if let Some(lease) = self.leases.remove(&node) {
+            self.by_name.remove(&lease.entry.name);
+            self.record(Change::Left(node));
+        }
+    }
+
+    fn record(&mut self, change: Change) {
+        self.changes += 1;
+        self.latest.push_back(change);
+        if self.latest.len() > CHANGES_KEPT {
+            self.latest.pop_front();
+        }
+    }
+}

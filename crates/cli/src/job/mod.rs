@@ -1,0 +1,396 @@
+//! The stages that `run` has launched: where each is, what it reports, and its moves.
+//!
+//! This command is one Driftline process, and its stages die with it.
+
+mod churn;
+mod home;
+mod portable;
+mod sockets;
+pub mod stdio;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ffi::OsString;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, Result};
+use driftline_api::control::Client;
+use driftline_client::{Endpoint, Framing, Node, Stream};
+use driftline_cluster::ClusterDir;
+use driftline_core::NodeId;
+use driftline_stage::{Input, Order, Plan, Report, Sequel};
+use rand::seq::SliceRandom;
+use rustix::fs::Mode;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use self::churn::Churn;
+use self::home::Home;
+pub use self::portable::Portable;
+use self::sockets::Sockets;
+use crate::output;
+
+/// The signals by which a user ends a command.
+pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+
+/// One of those came while this command had no node, so the members were killed and not told.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by signal {0}")]
+pub struct Interrupted(pub i32);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Make this many random moves a second, or as many as leave each program half its time to run
+    #[arg(long, value_name = "N")]
+    churn: Option<NonZeroU32>,
+    /// Use plain kernel pipes: faster and needing no root, but a write returns before it is saved
+    #[arg(long)]
+    pub buffered_writes: bool,
+    /// Say on stderr where each program starts, and each move
+    #[arg(short, long)]
+    verbose: bool,
+}
+
+pub struct Job {
+    home: Home,
+    options: Options,
+    /// What a member is called.
+    noun: &'static str,
+    members: Vec<Member>,
+    churn: Churn,
+    /// Each reason for refusing a move is told once.
+    refusals: BTreeSet<String>,
+    has_told_of_slow_writes: bool,
+    post: Sender<Event>,
+    events: Receiver<Event>,
+    /// Events that came while this command had no node.
+    backlog: VecDeque<Event>,
+}
+
+struct Member {
+    title: String,
+    /// None once it has ended.
+    line: Option<Arc<Portable>>,
+    node: NodeId,
+    /// Of its node, once it has started.
+    name: Option<String>,
+    /// Since when, if it is moving.
+    moving: Option<Instant>,
+    /// When it will have run for as long as its last move took.
+    rested: Instant,
+}
+
+enum Event {
+    Report(usize, driftline_client::Result<Option<Report>>),
+    News(News),
+}
+
+pub enum News {
+    /// A member runs for the first time.
+    Started,
+    /// With its exit status, unless it was lost or could not run. The user has been told of that.
+    Ended(usize, Option<u8>),
+    /// Bytes may be missing, and the user has been told.
+    Loss,
+    /// See [`Report::Wants`].
+    Wants {
+        member: usize,
+        number: i32,
+        bytes: u32,
+    },
+    /// See [`Report::Bound`].
+    Bound(NodeId, String),
+    Signal(i32),
+    /// A thread of [`Job::task`] has ended.
+    TaskDone,
+}
+
+impl Job {
+    /// Through the node that the environment names, or else the first of `names` that answers.
+    pub fn join(
+        dir: &ClusterDir,
+        names: &[String],
+        noun: &'static str,
+        options: Options,
+    ) -> Result<Self> {
+        let home = Home::join(Sockets::new(dir, names))?;
+        let (post, events) = mpsc::channel();
+        let (members, refusals, churn) = (Vec::new(), BTreeSet::new(), Churn::new(options.churn));
+        let backlog = VecDeque::new();
+        Ok(Self {
+            home,
+            options,
+            noun,
+            members,
+            churn,
+            refusals,
+            has_told_of_slow_writes: false,
+            post,
+            events,
+            backlog,
+        })
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.home.node
+    }
+
+    /// A control client of this command's node.
+    pub fn control(&self) -> Result<Client> {
+        self.home.control()
+    }
+
+    pub fn pipe_from_members(&self) -> Result<(Portable, Stream)> {
+        let (reader, writer) = self.home.node.pipe()?;
+        Ok((self.home.streams.add(reader), writer))
+    }
+
+    pub fn pipe_to_member(&self) -> Result<(Stream, Portable)> {
+        let (reader, writer) = self.home.node.pipe()?;
+        Ok((reader, self.home.streams.add(writer)))
+    }
+
+    /// Wraps the stream so that this command can go on holding it through a drain of its node.
+    pub fn keep(&self, stream: Stream) -> Portable {
+        self.home.streams.add(stream)
+    }
+
+    /// A node for each of `count` members. This command's own is used last, and for the last
+    /// member, since all is lost with it.
+    pub fn places(&self, count: usize) -> Result<Vec<NodeId>> {
+        let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
+        let spare = usize::from(nodes.len() > count);
+        nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
+        let mut places: Vec<_> = nodes.into_iter().skip(spare).cycle().take(count).collect();
+        places.reverse();
+        Ok(places)
+    }
+
+    /// To run a program in this command's directory and environment.
+    pub fn plan(&self, program: OsString, arguments: Vec<OsString>, input: Input) -> Result<Plan> {
+        let directory: PathBuf = env::current_dir().context("cannot find the current directory")?;
+        Ok(Plan {
+            program,
+            arguments,
+            environment: env::vars_os().collect(),
+            directory: directory.into(),
+            umask: umask(),
+            input,
+            buffered: self.options.buffered_writes,
+            inherited: Vec::new(),
+            sockets: Default::default(),
+            sequel: Sequel::None,
+            preload: Default::default(),
+        })
+    }
+
+    /// `streams` are those that [`Plan`] lists after the socket.
+    pub fn launch(
+        &mut self,
+        title: &str,
+        plan: &Plan,
+        streams: Vec<Endpoint>,
+        node: NodeId,
+    ) -> Result<()> {
+        let (ours, theirs) = self.home.node.socket_pair(Framing::Messages)?;
+        let give = [theirs.into()].into_iter().chain(streams).collect();
+        self.home.node.launch(
+            driftline_stage::KIND,
+            title,
+            &driftline_codec::encode(plan)?,
+            give,
+            node.0,
+        )?;
+        let (line, index, post) =
+            (Arc::new(self.home.streams.add(ours)), self.members.len(), self.post.clone());
+        let member = Member {
+            title: title.into(),
+            line: Some(line.clone()),
+            node,
+            name: None,
+            moving: None,
+            rested: Instant::now(),
+        };
+        self.members.push(member);
+        thread::spawn(move || {
+            loop {
+                let report =
+                    line.receive(usize::MAX).map(|it| driftline_codec::decode(&it?.data).ok());
+                let is_last = !matches!(report, Ok(Some(_)));
+                if post.send(Event::Report(index, report)).is_err() || is_last {
+                    break;
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Its failure counts as a loss.
+    pub fn task(&self, work: impl FnOnce() -> Result<()> + Send + 'static) {
+        let post = self.post.clone();
+        thread::spawn(move || {
+            if let Err(error) = work() {
+                output::error(&error);
+                post.send(Event::News(News::Loss)).ok();
+            }
+            post.send(Event::News(News::TaskDone)).ok();
+        });
+    }
+
+    /// Turns these signals into news, except those that this command was started to ignore.
+    pub fn catch(&self, signals: &[i32]) -> Result<()> {
+        let mut caught = Signals::new(unignored(signals))?;
+        let post = self.post.clone();
+        thread::spawn(move || {
+            caught.forever().try_for_each(|it| post.send(Event::News(News::Signal(it))).ok())
+        });
+        Ok(())
+    }
+
+    pub fn signal(&self, signal: i32) {
+        self.members.iter().for_each(|member| member.order(Order::Signal(signal)));
+    }
+
+    /// As `next_through_drains`, for a command that holds more than [`Portable`]s, and so holds a drain up.
+    pub fn next(&mut self) -> News {
+        loop {
+            if let Some(news) = self.next_within(Duration::MAX) {
+                return news;
+            }
+        }
+    }
+
+    /// Makes the moves that fall due meanwhile. The command must hold nothing but [`Portable`]s, so
+    /// that it can leave a drained node.
+    pub fn next_through_drains(&mut self) -> Result<News> {
+        loop {
+            let Self { home, events, backlog, .. } = self;
+            home.leave_if_drained(|| {
+                backlog.extend(events.try_iter());
+                backlog.iter().try_for_each(|event| match *event {
+                    Event::News(News::Signal(signal)) if ENDING.contains(&signal) => {
+                        Err(Interrupted(signal).into())
+                    }
+                    _ => Ok(()),
+                })
+            })?;
+            if let Some(news) = self.next_within(self.home.time_left()) {
+                return Ok(news);
+            }
+        }
+    }
+
+    /// May return sooner, with nothing.
+    fn next_within(&mut self, timeout: Duration) -> Option<News> {
+        self.churn.tick(&self.home.node, &mut self.members);
+        let timeout = timeout.min(self.churn.time_left());
+        match self.backlog.pop_front().or_else(|| self.events.recv_timeout(timeout).ok())? {
+            Event::News(news) => Some(news),
+            Event::Report(index, _) if self.members[index].line.is_none() => None,
+            Event::Report(index, report) => self.on_report(index, report),
+        }
+    }
+
+    fn on_report(
+        &mut self,
+        index: usize,
+        report: driftline_client::Result<Option<Report>>,
+    ) -> Option<News> {
+        let member = &mut self.members[index];
+        let who = format!("{} {} (`{}`)", self.noun, index + 1, member.title);
+        let at = member.name.clone().unwrap_or_else(|| "its node".into());
+        let complain = |text: String| output::error(&anyhow::anyhow!(text));
+        let mut status = None;
+        match report {
+            Ok(Some(Report::Here { node, name, frozen })) => {
+                match frozen.map(|time| time.as_secs_f64() * 1e3) {
+                    _ if !self.options.verbose => {}
+                    Some(ms) => output::note(format_args!(
+                        "{who} moved from {at} to {name}, frozen for {ms:.1} ms"
+                    )),
+                    None => output::note(format_args!("{who} started on {name}")),
+                }
+                member.node = node;
+                member.settle();
+                return member.name.replace(name).is_none().then_some(News::Started);
+            }
+            Ok(Some(Report::Listening)) => return None,
+            Ok(Some(Report::Leaving)) => {
+                member.moving.get_or_insert_with(Instant::now);
+                return None;
+            }
+            Ok(Some(Report::Stayed(why))) => {
+                member.settle();
+                if let Some(why) = why.filter(|why| self.refusals.insert(why.clone())) {
+                    output::warning(format_args!("{who} stays on {at}: {why}"));
+                }
+                return None;
+            }
+            Ok(Some(Report::Wants { number, bytes })) => {
+                return Some(News::Wants { member: index, number, bytes });
+            }
+            Ok(Some(Report::SlowWrites { bytes_each, wait_each })) => {
+                if !std::mem::replace(&mut self.has_told_of_slow_writes, true) {
+                    output::warning(format_args!(
+                        "{who} spends much of its time waiting for small writes to be saved, \
+                         {wait_each:.0?} for each {bytes_each} bytes. Have it write larger \
+                         blocks; or let its writes return before they are saved, with `{{ COMMAND | cat; }}` \
+                         for this stage or --buffered-writes for all"
+                    ));
+                }
+                return None;
+            }
+            Ok(Some(Report::Loss(how))) => {
+                complain(format!("{who} on {at}: {how}"));
+                return Some(News::Loss);
+            }
+            Ok(Some(Report::Bound(why))) => return Some(News::Bound(member.node, why)),
+            Ok(Some(Report::Exited(code))) => status = Some(code),
+            Ok(Some(Report::Failed(why))) => complain(format!("{who} on {at}: {why}")),
+            Err(error) if error.cause() == driftline_client::Cause::Disconnected => {
+                complain(format!(
+                    "{who} on {at} was lost with this command's own node, {}",
+                    self.home.node.name()
+                ));
+            }
+            _ if member.moving.is_some() => {
+                complain(format!("{who} was lost while it moved from node {at}"))
+            }
+            _ => complain(format!("{who} was lost on node {at}")),
+        }
+        member.line = None;
+        Some(News::Ended(index, status))
+    }
+}
+
+impl Member {
+    fn settle(&mut self) {
+        if let Some(since) = self.moving.take() {
+            self.rested = Instant::now() + since.elapsed();
+        }
+    }
+
+    /// If this fails, so does the reading of its reports.
+    fn order(&self, order: Order) {
+        let data = driftline_codec::encode(&order).expect("orders can be encoded");
+        self.line.iter().for_each(|line| drop(line.write_ahead(data.clone())));
+    }
+}
+
+pub fn umask() -> u32 {
+    let umask = rustix::process::umask(Mode::empty());
+    rustix::process::umask(umask);
+    umask.bits()
+}
+
+/// Without those that this command was started to ignore.
+pub fn unignored(signals: &[i32]) -> Vec<i32> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let ignored = mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok()).unwrap_or(0);
+    signals.iter().copied().filter(|it| ignored >> (it - 1) & 1 == 0).collect()
+}

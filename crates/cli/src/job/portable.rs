@@ -1,0 +1,189 @@
+//! Streams that outlive this command's connection to its node.
+//!
+//! The command cannot move, as it has the user's terminal and files. So when its node is drained it
+//! leaves duplicates of its streams with a stand-in on another node, and exits as a Driftline process.
+//! Later it joins a node again and fetches them. A call that this interrupts has had no effect, and is
+//! made again on the stream that comes back.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, RwLock};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use driftline_client::{
+    Cause, Direction, Endpoint, Framing, Message, Node, ProcessId, Result, Stream,
+};
+use driftline_stage::stand_in;
+use rand::seq::IndexedRandom;
+
+/// A write that has to wait is called back this often, so that the streams can be handed over.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Streams {
+    table: Mutex<Table>,
+    returned: Condvar,
+    /// Shared by each write in progress, whose outcome would be unknown if the process left under it.
+    writing: RwLock<()>,
+}
+
+#[derive(Default)]
+struct Table {
+    streams: BTreeMap<u64, Arc<Stream>>,
+    made: u64,
+    /// Counts the times that the streams have been handed over.
+    handovers: u64,
+    is_away: bool,
+}
+
+/// What it takes to fetch the streams from their stand-in.
+pub struct Receipt {
+    pub stand_in: ProcessId,
+    name: String,
+    keys: Vec<u64>,
+}
+
+/// Dropping it closes the stream.
+pub struct Portable {
+    streams: Arc<Streams>,
+    key: u64,
+}
+
+impl Streams {
+    pub fn add(self: &Arc<Self>, mut stream: Stream) -> Portable {
+        stream.set_write_timeout(Some(WRITE_TIMEOUT));
+        let mut table = self.lock();
+        table.made += 1;
+        let key = table.made;
+        table.streams.insert(key, Arc::new(stream));
+        Portable { streams: self.clone(), key }
+    }
+
+    /// Exits from `node`, unless this fails, and then nothing has changed.
+    pub fn hand_over(&self, node: &Node) -> anyhow::Result<Receipt> {
+        let target = *node.nodes()?[1..].choose(&mut rand::rng()).context("no node is open")?;
+        let _no_writes = self.writing.write().unwrap_or_else(PoisonError::into_inner);
+        let mut table = self.lock();
+        let name = format!("stand-in {}", node.process());
+        let mut give = vec![Endpoint::from(node.listen(&name, Framing::Messages, 1)?)];
+        for stream in table.streams.values() {
+            stream.saved().ok();
+            give.push(stream.duplicate()?.into());
+        }
+        let count = driftline_codec::encode(&(table.streams.len() as u64))?;
+        let title = format!("stand-in for `driftline run` on {}", node.name());
+        let stand_in = node.launch(stand_in::KIND, &title, &count, give, target)?;
+        (table.handovers, table.is_away) = (table.handovers + 1, true);
+        let keys = table.streams.keys().copied().collect();
+        drop(table);
+        // A stream whose close is in doubt shows that as a loss when it comes back.
+        node.exit().ok();
+        Ok(Receipt { stand_in, name, keys })
+    }
+
+    pub fn fetch(&self, node: &Node, receipt: &Receipt) -> anyhow::Result<()> {
+        let stand_in = loop {
+            match node.connect_to(&receipt.name, None) {
+                Err(error) if matches!(error.cause(), Cause::Overloaded | Cause::BacklogFull) => {}
+                Err(error) if error.cause() == Cause::ArbiterUnavailable => {}
+                connected => break connected?,
+            }
+            thread::sleep(RETRY);
+        };
+        let mut passed = Vec::new();
+        while passed.len() < receipt.keys.len() {
+            passed.extend(stand_in.receive(1)?.context("it has ended too soon")?.passed);
+        }
+        ensure!(passed.len() == receipt.keys.len(), "it has sent too many streams");
+        let mut table = self.lock();
+        for (key, endpoint) in receipt.keys.iter().zip(passed) {
+            let mut stream = Stream::from(endpoint);
+            stream.set_write_timeout(Some(WRITE_TIMEOUT));
+            // A stream that was dropped meanwhile is closed now.
+            if let Some(old) = table.streams.get_mut(key) {
+                *old = Arc::new(stream);
+            }
+        }
+        table.is_away = false;
+        self.returned.notify_all();
+        Ok(())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Table> {
+        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn lock_when_here(&self) -> MutexGuard<'_, Table> {
+        let table = self.returned.wait_while(self.lock(), |table| table.is_away);
+        table.unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Portable {
+    /// After `close`, the stream has ended.
+    pub fn receive(&self, max: usize) -> Result<Option<Message>> {
+        loop {
+            let Some((stream, handovers)) = self.current() else { return Ok(None) };
+            let result = stream.receive(max);
+            let table = self.streams.lock();
+            let is_current = table.handovers == handovers && table.streams.contains_key(&self.key);
+            if is_current || matches!(result, Ok(Some(_))) {
+                return result;
+            }
+        }
+    }
+
+    /// Returns once the data is saved.
+    pub fn send(&self, data: &[u8]) -> Result<()> {
+        loop {
+            let Some((stream, handovers)) = self.current() else { return Ok(()) };
+            let writing = self.streams.writing.read().unwrap_or_else(PoisonError::into_inner);
+            if self.streams.lock().handovers != handovers {
+                continue;
+            }
+            match stream.send(data) {
+                Err(error) if matches!(error.cause(), Cause::TimedOut | Cause::Overloaded) => {}
+                result => return result,
+            }
+            drop(writing);
+            thread::sleep(RETRY);
+        }
+    }
+
+    /// Only for the thread that hands the streams over.
+    pub fn write_ahead(&self, data: Vec<u8>) -> Result<()> {
+        self.current().map_or(Ok(()), |(stream, _)| stream.write_ahead(data))
+    }
+
+    /// Only for the thread that hands the streams over, and not after `close`.
+    pub fn duplicate(&self) -> Result<Stream> {
+        self.current().expect("it is open").0.duplicate()
+    }
+
+    /// Its writers get a broken pipe, and a read in progress ends.
+    pub fn close(&self) {
+        let stream = self.streams.lock().streams.remove(&self.key);
+        stream.into_iter().for_each(|stream| _ = stream.half_close(Direction::Read));
+    }
+
+    /// Its reader hears of a loss.
+    pub fn abort(self) {
+        let stream = self.streams.lock_when_here().streams.remove(&self.key);
+        stream.and_then(Arc::into_inner).into_iter().for_each(Stream::abort);
+    }
+
+    fn current(&self) -> Option<(Arc<Stream>, u64)> {
+        let table = self.streams.lock_when_here();
+        Some((table.streams.get(&self.key)?.clone(), table.handovers))
+    }
+}
+
+impl Drop for Portable {
+    fn drop(&mut self) {
+        // Closing can wait, so it must come after the table is unlocked.
+        let stream = self.streams.lock().streams.remove(&self.key);
+        drop(stream);
+    }
+}

@@ -1,0 +1,97 @@
+//! Copying between this command's own descriptors and streams.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result};
+use driftline_client::Cause;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+
+use super::Portable;
+
+pub const CHUNK_BYTES: usize = 256 << 10;
+
+/// Makes one read of each size, until the file ends or nobody reads `to`. A failure loses `to`, so its
+/// reader hears of it.
+pub fn feed(
+    mut read: impl FnMut(&mut [u8]) -> io::Result<usize>,
+    sizes: impl Iterator<Item = usize>,
+    to: Portable,
+) -> io::Result<()> {
+    let mut buffer = vec![0; CHUNK_BYTES];
+    for size in sizes {
+        match read(&mut buffer[..size.min(CHUNK_BYTES)]) {
+            Ok(count) if count > 0 && to.send(&buffer[..count]).is_ok() => {}
+            Ok(_) => break,
+            // As `nohup` leaves standard input, when it was a terminal.
+            Err(error) if error.raw_os_error() == Some(Errno::BADF.raw_os_error()) => break,
+            Err(error) => {
+                to.abort();
+                return Err(error);
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn read(file: impl AsFd, buffer: &mut [u8]) -> io::Result<usize> {
+    patiently(file.as_fd(), PollFlags::IN, || rustix::io::read(&file, &mut *buffer))
+}
+
+pub fn write_all(file: impl AsFd, mut data: &[u8]) -> io::Result<()> {
+    while !data.is_empty() {
+        data = &data[patiently(file.as_fd(), PollFlags::OUT, || rustix::io::write(&file, data))?..];
+    }
+    Ok(())
+}
+
+/// Until `from` ends, or nobody reads `to`; then its writer gets the broken pipe. The loss of a
+/// writer is not reported here, as that is a stage, and is missed anyway.
+pub fn drain(from: Portable, to: impl AsFd) -> Result<()> {
+    let from = Arc::new(from);
+    let _watching = close_when_unread(from.clone(), to.as_fd())?;
+    loop {
+        let data = match from.receive(CHUNK_BYTES) {
+            Ok(Some(message)) => message.data,
+            Ok(None) => return Ok(()),
+            Err(error) if error.cause() == Cause::WriterLost => continue,
+            Err(error) => return Err(error).context("the output is cut short"),
+        };
+        match write_all(&to, &data) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+            written => written.context("cannot write the output")?,
+        }
+    }
+}
+
+/// Closes the stream once nobody reads `file`, so that even a stage which writes nothing learns of
+/// that from `poll`. The file is watched until the result is dropped.
+fn close_when_unread(stream: Arc<Portable>, file: BorrowedFd) -> io::Result<impl Sized + use<>> {
+    let ((dropped, watching), file) = (io::pipe()?, file.try_clone_to_owned()?);
+    thread::spawn(move || {
+        let hang_up = PollFlags::empty();
+        let mut both = [PollFd::new(&file, hang_up), PollFd::new(&dropped, hang_up)];
+        let polled = rustix::io::retry_on_intr(|| poll(&mut both, None));
+        if polled.is_ok() && !both[0].revents().is_empty() {
+            stream.close();
+        }
+    });
+    Ok(watching)
+}
+
+/// A descriptor that we share with the caller may have been made non-blocking.
+fn patiently(
+    file: BorrowedFd,
+    until: PollFlags,
+    mut call: impl FnMut() -> rustix::io::Result<usize>,
+) -> io::Result<usize> {
+    loop {
+        match call() {
+            Err(Errno::INTR | Errno::AGAIN) => drop(poll(&mut [PollFd::new(&file, until)], None)),
+            result => return Ok(result?),
+        }
+    }
+}

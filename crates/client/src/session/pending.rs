@@ -1,0 +1,418 @@
+//! The calls that a process has in progress, and where each reply is to go. All of it moves with the
+//! process.
+//!
+//! A reply that takes something from a stream goes to the descriptor's lane and not to the caller.
+//! So a caller can go away at any moment, and the next one finds what it would have had.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::task::{Poll, Waker};
+
+use bytes::Bytes;
+use driftline_api::local::{Cause, Encoder, Frame, Kind};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// How far writes may run ahead of being saved, on one descriptor: twice a node's own window, or
+/// enough writes to keep each leg of the journey busy. More would only wait in the node.
+const AHEAD_BYTES_MAX: usize = 512 << 10;
+const AHEAD_WRITES_MIN: usize = 3;
+const AHEAD_WRITES_MAX: usize = 1024;
+/// How long to wait before offering again a write that the node had no room for.
+pub(crate) const RETRY_MICROS: u64 = 2_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PendingCalls {
+    calls_made: u64,
+    pending: BTreeMap<u64, Purpose>,
+    /// Replies that wait for their callers.
+    replies: BTreeMap<u64, Result<Reply>>,
+    lanes: BTreeMap<u64, Lane>,
+    /// Under tokio, the descriptors that the program has been given and that are not closed yet.
+    #[serde(skip)]
+    pub held: BTreeSet<u64>,
+    #[serde(skip)]
+    wakers: BTreeMap<u64, Waker>,
+    /// Why there is no node any more.
+    #[serde(skip)]
+    pub gone: Option<Error>,
+    #[serde(skip)]
+    pub outgoing: Encoder,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub values: Vec<u64>,
+    pub data: Bytes,
+    /// `values` are new descriptors.
+    opens: bool,
+    pub is_end: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Purpose {
+    /// `delivers`: if the node vanishes, nobody knows whether the call's data arrived.
+    Caller {
+        delivers: bool,
+    },
+    Nobody,
+    Slot(u64, Slot),
+    Ahead(u64),
+    Retry(u64),
+}
+
+/// The calls of which a descriptor has one in progress at most.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Slot {
+    Read,
+    Recover,
+    Accept,
+    Shutdown,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Lane {
+    slots: [Option<Asked>; 4],
+    /// Writes that are not yet saved, each with its call unless it is to be sent again.
+    ahead: VecDeque<(Bytes, Option<u64>)>,
+    ahead_bytes: usize,
+    /// How many of `ahead` have no call.
+    unsent: usize,
+    retrying: bool,
+    failure: Option<Error>,
+    /// It is to be lost, so must not be closed in good order.
+    doomed: bool,
+    #[serde(skip)]
+    wakers: Vec<Waker>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Asked {
+    Waiting { call: u64, cancelled: bool },
+    Answered(Result<Reply>),
+}
+
+impl PendingCalls {
+    /// Numbers a call whose frame the caller sends.
+    pub fn enter(&mut self, kind: Kind, numbers: &[u64]) -> Result<u64> {
+        self.check()?;
+        // Among writes ahead it would break their chain, and a later one could pass a refused one.
+        if kind == Kind::Write && self.has_writes_ahead(numbers[0]) {
+            return Err(Error::new(Cause::Overloaded, "other writes are in flight; try again"));
+        }
+        let delivers = matches!(kind, Kind::Write | Kind::Close | Kind::Exit);
+        Ok(self.number(Purpose::Caller { delivers }))
+    }
+
+    pub fn fire(&mut self, kind: Kind, numbers: &[u64]) {
+        self.make(kind, numbers, &[], Purpose::Nobody);
+    }
+
+    pub fn poll_reply(&mut self, call: u64, waker: Option<&Waker>) -> Poll<Result<Reply>> {
+        self.replies.remove(&call).map(Poll::Ready).unwrap_or_else(|| {
+            self.wakers.extend(waker.map(|waker| (call, waker.clone())));
+            Poll::Pending
+        })
+    }
+
+    /// The caller has gone away. A write goes on; anything else ends as soon as it can.
+    pub fn forget(&mut self, call: u64) {
+        self.wakers.remove(&call);
+        if let Some(reply) = self.replies.remove(&call) {
+            self.discard(reply, Kind::Close);
+        } else if let Some(purpose) = self.pending.get_mut(&call)
+            && let Purpose::Caller { delivers: false } = std::mem::replace(purpose, Purpose::Nobody)
+        {
+            self.outgoing.push(Kind::Cancel, &[call], &[]);
+        }
+    }
+
+    /// Makes the call unless it is in progress or answered, and takes up to `max` bytes of its reply.
+    pub fn poll_slot(
+        &mut self,
+        slot: Slot,
+        numbers: &[u64],
+        max: usize,
+        waker: Option<&Waker>,
+    ) -> Poll<Result<Reply>> {
+        let descriptor = numbers[0];
+        let asked = &mut self.lane(descriptor).slots[slot as usize];
+        match asked.take() {
+            Some(Asked::Answered(Ok(mut reply))) if reply.data.len() > max => {
+                let rest = Reply { data: reply.data.split_off(max), ..Reply::default() };
+                *asked = Some(Asked::Answered(Ok(rest)));
+                return Poll::Ready(Ok(reply));
+            }
+            Some(Asked::Answered(result)) => return Poll::Ready(result),
+            Some(waiting) => *asked = Some(waiting),
+            None => {
+                self.check()?;
+                let kind = [Kind::Read, Kind::Recover, Kind::Accept, Kind::Shutdown][slot as usize];
+                let call = self.make(kind, numbers, &[], Purpose::Slot(descriptor, slot));
+                let waiting = Asked::Waiting { call, cancelled: false };
+                self.lane(descriptor).slots[slot as usize] = Some(waiting);
+            }
+        }
+        self.lane(descriptor).wait(waker)
+    }
+
+    /// Asks that the call end now, so that it takes nothing that another sharer could have.
+    pub fn cancel_slot(&mut self, descriptor: u64, slot: Slot) {
+        let Some(lane) = self.lanes.get_mut(&descriptor) else { return };
+        match &mut lane.slots[slot as usize] {
+            Some(Asked::Waiting { call, cancelled: cancelled @ false }) => {
+                *cancelled = true;
+                self.outgoing.push(Kind::Cancel, &[*call], &[]);
+            }
+            asked => {
+                drop(asked.take_if(|it| matches!(it, Asked::Answered(Err(e)) if e.is_expiry())))
+            }
+        }
+    }
+
+    /// Cancels the call, and says whether a reply is left to be taken.
+    pub fn poll_settled(
+        &mut self,
+        descriptor: u64,
+        slot: Slot,
+        waker: Option<&Waker>,
+    ) -> Poll<bool> {
+        self.cancel_slot(descriptor, slot);
+        let Some(lane) = self.lanes.get_mut(&descriptor) else { return Poll::Ready(false) };
+        match &lane.slots[slot as usize] {
+            Some(Asked::Waiting { .. }) => lane.wait(waker),
+            asked => Poll::Ready(asked.is_some()),
+        }
+    }
+
+    pub fn is_reading(&self, descriptor: u64, call: u64) -> bool {
+        matches!(self.pending.get(&call), Some(&Purpose::Slot(it, Slot::Read)) if it == descriptor)
+    }
+
+    /// The read's data has gone straight to its caller.
+    pub fn on_diverted(&mut self, descriptor: u64, call: u64) {
+        self.pending.remove(&call);
+        self.lane(descriptor).slots[Slot::Read as usize] = None;
+    }
+
+    /// Sends a write without waiting for it, once there is room.
+    pub fn poll_write_ahead(
+        &mut self,
+        descriptor: u64,
+        data: impl FnOnce() -> Bytes,
+        waker: Option<&Waker>,
+    ) -> Poll<Result<()>> {
+        self.lane(descriptor).check()?;
+        self.check()?;
+        let lane = self.lane(descriptor);
+        let writes_max =
+            if lane.ahead_bytes < AHEAD_BYTES_MAX { AHEAD_WRITES_MAX } else { AHEAD_WRITES_MIN };
+        if lane.ahead.len() >= writes_max || lane.unsent > 0 {
+            return lane.wait(waker);
+        }
+        let (data, chained) = (data(), !lane.ahead.is_empty());
+        let call = self.write(descriptor, &data, chained);
+        let lane = self.lane(descriptor);
+        lane.ahead_bytes += data.len();
+        lane.ahead.push_back((data, Some(call)));
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn poll_flush(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
+        match self.lanes.get_mut(&descriptor) {
+            Some(lane) if !lane.ahead.is_empty() => lane.wait(waker),
+            lane => Poll::Ready(lane.map_or(Ok(()), |lane| lane.check())),
+        }
+    }
+
+    /// Cancels all that the descriptor has in progress, since only an idle one can be abandoned.
+    pub fn doom(&mut self, descriptor: u64) {
+        for slot in [Slot::Read, Slot::Recover, Slot::Accept] {
+            self.cancel_slot(descriptor, slot);
+        }
+        let lane = self.lanes.entry(descriptor).or_default();
+        if !std::mem::replace(&mut lane.doomed, true) {
+            for call in lane.ahead.iter().filter_map(|write| write.1) {
+                self.outgoing.push(Kind::Cancel, &[call], &[]);
+            }
+        }
+    }
+
+    pub fn poll_idle(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<()> {
+        let lane = self.lane(descriptor);
+        let asking = lane.slots.iter().any(|it| matches!(it, Some(Asked::Waiting { .. })));
+        if asking || lane.ahead.len() > lane.unsent { lane.wait(waker) } else { Poll::Ready(()) }
+    }
+
+    /// The descriptor is no longer this process's.
+    pub fn strike(&mut self, descriptor: u64) {
+        self.held.remove(&descriptor);
+        let Some(lane) = self.lanes.remove(&descriptor) else { return };
+        for (at, asked) in lane.slots.into_iter().enumerate() {
+            if let Some(Asked::Answered(reply)) = asked {
+                self.discard(reply, parting(at == Slot::Accept as usize));
+            }
+        }
+    }
+
+    /// The descriptors that it would be a lie to close in good order yet.
+    pub fn unsettled(&self) -> impl Iterator<Item = u64> {
+        self.lanes.iter().filter(|(_, it)| it.doomed || !it.ahead.is_empty()).map(|(&at, _)| at)
+    }
+
+    /// Whether a task awaits the reply to a call that no later task could take up.
+    pub fn has_callers(&self) -> bool {
+        !self.replies.is_empty()
+            || self.pending.values().any(|it| matches!(it, Purpose::Caller { .. }))
+    }
+
+    pub fn has_writes_ahead(&self, descriptor: u64) -> bool {
+        self.lanes.get(&descriptor).is_some_and(|lane| !lane.ahead.is_empty())
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.gone.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn on_reply(&mut self, Frame { kind, mut numbers, data }: Frame) {
+        if numbers.is_empty() {
+            return;
+        }
+        let call = numbers.remove(0);
+        let result = if kind == Kind::Failed {
+            let cause = numbers.first().and_then(|&number| Cause::from_number(number));
+            Err(Error::new(cause.unwrap_or(Cause::Invalid), String::from_utf8_lossy(&data)))
+        } else {
+            let opens = matches!(kind, Kind::Opened | Kind::Data);
+            Ok(Reply { values: numbers, data, opens, is_end: kind == Kind::End })
+        };
+        self.deliver(call, result);
+    }
+
+    /// Fails every call, now and from now on.
+    pub fn on_gone(&mut self, reason: &str) {
+        let gone = self.gone.get_or_insert(Error::new(Cause::Disconnected, reason)).clone();
+        let unknown =
+            Error::new(Cause::Unknown, format!("{gone}; the write may have been delivered"));
+        self.outgoing = Encoder::default();
+        while let Some((&call, purpose)) = self.pending.first_key_value() {
+            let delivers =
+                matches!(purpose, Purpose::Caller { delivers: true } | Purpose::Ahead(_));
+            self.deliver(call, Err(if delivers { unknown.clone() } else { gone.clone() }));
+        }
+    }
+
+    fn deliver(&mut self, call: u64, result: Result<Reply>) {
+        match self.pending.remove(&call) {
+            Some(Purpose::Caller { .. }) => {
+                self.replies.insert(call, result);
+                self.wakers.remove(&call).into_iter().for_each(Waker::wake);
+            }
+            Some(Purpose::Slot(descriptor, slot)) => {
+                let Some(lane) = self.lanes.get_mut(&descriptor) else {
+                    return self.discard(result, parting(slot == Slot::Accept));
+                };
+                let asked = &mut lane.slots[slot as usize];
+                let withdrawn = matches!(asked, Some(Asked::Waiting { cancelled: true, .. }))
+                    && result.as_ref().is_err_and(Error::is_expiry);
+                *asked = (!withdrawn).then_some(Asked::Answered(result));
+                lane.wake();
+            }
+            Some(Purpose::Ahead(descriptor)) => {
+                let refused = self.lane(descriptor).on_write_ended(call, result.err());
+                self.advance(descriptor, refused);
+            }
+            Some(Purpose::Retry(descriptor)) if self.lanes.contains_key(&descriptor) => {
+                self.lane(descriptor).retrying = false;
+                self.advance(descriptor, false);
+            }
+            Some(Purpose::Nobody | Purpose::Retry(_)) | None => self.discard(result, Kind::Close),
+        }
+    }
+
+    /// Once every write in flight has ended, those that were refused go again, one at a time.
+    fn advance(&mut self, descriptor: u64, refused: bool) {
+        let gone = self.gone.clone();
+        let lane = self.lane(descriptor);
+        lane.wake();
+        if lane.unsent == 0 || lane.unsent < lane.ahead.len() || lane.retrying {
+            return;
+        }
+        lane.failure = lane.failure.take().or(gone);
+        if lane.failure.is_some() || lane.doomed {
+            (lane.ahead, lane.ahead_bytes, lane.unsent) = Default::default();
+        } else if refused {
+            lane.retrying = true;
+            self.make(Kind::Wait, &[RETRY_MICROS], &[], Purpose::Retry(descriptor));
+        } else {
+            lane.unsent -= 1;
+            let data = lane.ahead[0].0.clone();
+            self.lane(descriptor).ahead[0].1 = Some(self.write(descriptor, &data, false));
+        }
+    }
+
+    fn write(&mut self, descriptor: u64, data: &Bytes, chained: bool) -> u64 {
+        let numbers = [descriptor, u64::MAX, chained.into()];
+        self.make(Kind::Write, &numbers, std::slice::from_ref(data), Purpose::Ahead(descriptor))
+    }
+
+    fn discard(&mut self, reply: Result<Reply>, parting: Kind) {
+        for descriptor in reply.into_iter().filter(|it| it.opens).flat_map(|it| it.values) {
+            self.fire(parting, &[descriptor]);
+        }
+    }
+
+    fn make(&mut self, kind: Kind, numbers: &[u64], data: &[Bytes], purpose: Purpose) -> u64 {
+        self.outgoing.push(kind, numbers, data);
+        self.number(purpose)
+    }
+
+    fn number(&mut self, purpose: Purpose) -> u64 {
+        self.pending.insert(self.calls_made, purpose);
+        self.calls_made += 1;
+        self.calls_made - 1
+    }
+
+    fn lane(&mut self, descriptor: u64) -> &mut Lane {
+        self.lanes.entry(descriptor).or_default()
+    }
+}
+
+impl Lane {
+    /// Says whether the write is to be sent again.
+    fn on_write_ended(&mut self, call: u64, error: Option<Error>) -> bool {
+        let Some(at) = self.ahead.iter().position(|write| write.1 == Some(call)) else {
+            return false;
+        };
+        if error.as_ref().is_some_and(Error::is_for_lack_of_room) {
+            self.ahead[at].1 = None;
+            self.unsent += 1;
+            return true;
+        }
+        self.ahead_bytes -= self.ahead.remove(at).map_or(0, |write| write.0.len());
+        if error.as_ref().is_some_and(Error::is_unknown) || self.failure.is_none() {
+            self.failure = error;
+        }
+        false
+    }
+
+    /// A failure is final, for a later write would leave a gap.
+    fn check(&self) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn wait<T>(&mut self, waker: Option<&Waker>) -> Poll<T> {
+        let new = waker.filter(|waker| !self.wakers.iter().any(|known| known.will_wake(waker)));
+        self.wakers.extend(new.cloned());
+        Poll::Pending
+    }
+
+    fn wake(&mut self) {
+        self.wakers.drain(..).for_each(Waker::wake);
+    }
+}
+
+/// A connection that was accepted for nobody is reset, so that its maker does not take it as served.
+fn parting(accepted: bool) -> Kind {
+    if accepted { Kind::Abandon } else { Kind::Close }
+}

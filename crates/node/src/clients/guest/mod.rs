@@ -1,0 +1,499 @@
+//! The program that stands for one client in the host: it passes calls and replies between the
+//! socket and the core, and takes the client through its part of a move.
+//!
+//! Every reply goes through the core, refusals too. So none can follow a `Freeze` and be missing
+//! from the state that answers it.
+
+mod moves;
+
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use driftline_api::local::{Cause, Command, Frame, Kind, Malformed, VERSION};
+use driftline_arbiter::complain;
+use driftline_core::{Account, CallError, CallId, Descriptor, NodeId, Reply, Request};
+use serde::{Deserialize, Serialize};
+
+use self::moves::{NOT_MOVABLE, State};
+use super::account::{Calls, Charge};
+use super::child::Child;
+use super::reply::{self, Failure};
+use super::wire::{Received, Trouble, Wire};
+use super::{Message, SharedState, message, naming};
+use crate::program::{Anchor, CLIENT, Context, Launch, Program, Readiness, Ticket};
+use crate::transfer::{Offer, Outflow};
+use crate::users::{REASON_CHARS_MAX, visible};
+
+/// What one client may bring in one go, before the others have theirs.
+const FRAMES_PER_GO: usize = 128;
+const BYTES_PER_GO: usize = 1 << 20;
+const TITLE_CHARS_MAX: usize = 200;
+
+const RESUME: u64 = 0;
+const PATIENCE: u64 = 1;
+/// No process ever holds this one.
+const NO_DESCRIPTOR: Descriptor = Descriptor(u64::MAX);
+
+pub(super) struct Guest {
+    shared_state: Rc<SharedState>,
+    guest_state: GuestState,
+    phase: Phase,
+    wire: Option<Wire>,
+    child: Option<Child>,
+    state: State,
+    greeted: bool,
+    freezes: u64,
+    exit: Option<CallId>,
+}
+
+/// What travels, besides the client's own state.
+#[derive(Serialize, Deserialize)]
+struct GuestState {
+    /// How to start it. None if it has said that it cannot move.
+    command: Option<Command>,
+    inherited: u64,
+    calls: Calls,
+    state: Whereabouts,
+}
+
+/// Where the client's own state is.
+#[derive(Serialize, Deserialize)]
+enum Whereabouts {
+    /// Behind the papers.
+    Follows,
+    /// It is large, and to be fetched from the source.
+    Offered(Offer),
+    /// The papers are only a notice, and the client is still running on its source.
+    NotYetSaved,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Running,
+    Saving,
+    /// It is being started for a move whose state has yet to be saved.
+    Starting,
+    Restoring,
+    /// It has done its part of a move, and is not listened to until the move is decided.
+    Waiting,
+    Over,
+}
+
+impl GuestState {
+    fn new(command: Option<Command>, inherited: u64, calls: Calls) -> Self {
+        Self { command, inherited, calls, state: Whereabouts::Follows }
+    }
+
+    /// Returns what follows them as well.
+    fn read(saved: &Bytes) -> Result<(Self, Bytes), String> {
+        let (guest_state, rest): (Self, _) = driftline_codec::take(saved)
+            .map_err(|error| format!("its state is malformed: {error}"))?;
+        if !guest_state.calls.is_sound() {
+            return Err("its state is malformed: its calls do not add up".to_owned());
+        }
+        Ok((guest_state, saved.slice_ref(rest)))
+    }
+}
+
+impl Guest {
+    pub fn connected(
+        shared_state: Rc<SharedState>,
+        uid: u32,
+        payer: Account,
+        socket: UnixStream,
+    ) -> Self {
+        let wire = Wire::new(shared_state.clone(), socket, uid, payer);
+        let guest_state = GuestState::new(None, 0, Calls::default());
+        let mut guest = Self::new(shared_state, guest_state);
+        guest.wire = Some(wire);
+        guest
+    }
+
+    pub fn launch(shared_state: Rc<SharedState>, arguments: Bytes) -> Result<Self, String> {
+        let mut guest = Self::restore(shared_state, arguments)?;
+        guest.phase = Phase::Running;
+        Ok(guest)
+    }
+
+    pub fn restore(shared_state: Rc<SharedState>, saved: Bytes) -> Result<Self, String> {
+        let (guest_state, state) = GuestState::read(&saved)?;
+        let is_notice = matches!(guest_state.state, Whereabouts::NotYetSaved);
+        let mut guest = Self::new(shared_state, guest_state);
+        (guest.phase, guest.state) =
+            (if is_notice { Phase::Starting } else { Phase::Restoring }, State::Here(state));
+        Ok(guest)
+    }
+
+    fn new(shared_state: Rc<SharedState>, guest_state: GuestState) -> Self {
+        Self {
+            shared_state,
+            guest_state,
+            phase: Phase::Running,
+            wire: None,
+            child: None,
+            state: State::NONE,
+            greeted: false,
+            freezes: 0,
+            exit: None,
+        }
+    }
+
+    /// Puts its calls on this node's books, and says whether its user has room for them.
+    fn enrol(&mut self, cx: &Context) -> bool {
+        let payer = cx.tenants.users.account_of(cx.owner);
+        self.shared_state.accounts.borrow_mut().assume(&mut self.guest_state.calls, payer)
+    }
+
+    /// Starts the client, unless it came by itself, and greets it.
+    fn welcome(&mut self, cx: &mut Context) -> std::io::Result<()> {
+        if let Some(command) = &self.guest_state.command {
+            let uid = cx.owner.uid;
+            self.shared_state
+                .accounts
+                .borrow()
+                .check_place(uid, self.guest_state.calls.payer())
+                .map_err(std::io::Error::other)?;
+            let permit =
+                self.shared_state.accounts.borrow_mut().permit(self.guest_state.calls.payer())?;
+            let confinement = (cx.run_as(), cx.cgroup().clone());
+            let (child, socket) =
+                Child::start(command, confinement, &self.shared_state.socket, permit)?;
+            let wire =
+                Wire::new(self.shared_state.clone(), socket, uid, self.guest_state.calls.payer());
+            (self.child, self.wire) = (Some(child), Some(wire));
+        }
+        let (id, arriving) = (cx.process().0, self.is_arriving());
+        let wire = self.wire.as_mut().ok_or(std::io::ErrorKind::NotFound)?;
+        wire.watch(cx)?;
+        let numbers = [VERSION, id.birth.0, id.serial, self.guest_state.inherited, arriving.into()];
+        wire.send(cx, Kind::Welcome, &numbers, &[cx.node().name.clone().into()]);
+        Ok(())
+    }
+
+    fn send(&mut self, cx: &mut Context, kind: Kind, numbers: &[u64], data: &[Bytes]) {
+        self.wire.iter_mut().for_each(|wire| wire.send(cx, kind, numbers, data));
+    }
+
+    fn listen(&mut self, cx: &mut Context) -> Result<(), Trouble> {
+        let mut allowed = BYTES_PER_GO;
+        for _ in 0..if cx.is_backlogged() { 1 } else { FRAMES_PER_GO } {
+            let listening = !matches!(self.phase, Phase::Waiting | Phase::Over);
+            let Some(wire) = self.wire.as_mut().filter(|it| listening && !it.is_behind()) else {
+                return Ok(());
+            };
+            if let Some(until) =
+                self.shared_state.throttle.borrow_mut().rest(self.guest_state.calls.payer())
+            {
+                cx.set_timer(RESUME, until);
+                return Ok(());
+            }
+            match wire.receive(&mut allowed)? {
+                Received::Frame(frame) => self.on_frame(cx, frame)?,
+                Received::LargeState { .. } if !self.greeted => {
+                    return Err(Malformed::Frame(Kind::State).into());
+                }
+                Received::LargeState { bytes, first } => {
+                    let outflow = Outflow::offer(cx, bytes);
+                    self.finish_saving(cx, outflow.map(|it| State::Leaving(Box::new(it), first)));
+                }
+                Received::Drained => return Ok(()),
+                Received::Later(delay) => {
+                    cx.set_timer(RESUME, Instant::now() + delay);
+                    return Ok(());
+                }
+            }
+        }
+        cx.set_timer(RESUME, Instant::now());
+        Ok(())
+    }
+
+    fn on_frame(&mut self, cx: &mut Context, frame: Frame) -> Result<(), Trouble> {
+        let out_of_place = Malformed::Frame(frame.kind);
+        let restoring = self.phase == Phase::Restoring;
+        if self.guest_state.calls.payer() != Account::UNLIMITED {
+            message::check_command_size(&frame).map_err(Trouble::Misbehaved)?;
+            self.guest_state.calls.pay_for(&frame, &mut self.shared_state.throttle.borrow_mut());
+        }
+        match Message::parse(frame)? {
+            Message::OtherVersion(theirs) => {
+                let problem = format!("it speaks version {theirs}, and the node version {VERSION}");
+                return Err(Trouble::Misbehaved(problem));
+            }
+            Message::Hello { movable, command } if !self.greeted => {
+                self.on_hello(cx, movable, command)
+            }
+            Message::Hello { .. } => return Err(out_of_place.into()),
+            _ if !self.greeted => return Err(out_of_place.into()),
+            Message::Restored(result) if restoring && (result.is_err() || self.has_its_state()) => {
+                self.finish_restoring(cx, result)
+            }
+            Message::Restored(_) => return Err(out_of_place.into()),
+            _ if restoring => return Err(out_of_place.into()),
+            Message::Saved { freeze, state } if freeze == self.freezes => {
+                self.finish_saving(cx, state.map(State::Here))
+            }
+            Message::Saved { .. } => {}
+            Message::Cancel(call) => cx.cancel(call),
+            _ if self.guest_state.calls.is_flooded(&self.shared_state.accounts.borrow()) => {
+                return Err(Trouble::Misbehaved("it has too many calls in progress".to_owned()));
+            }
+            Message::Call(request, timeout) => self.call(cx, request, timeout),
+            // The host kills a child that nothing will run, and so loses what it was given.
+            Message::Abandon(it) => self.call(cx, Request::Spawn { give: vec![it] }, None),
+            Message::Spawn { give, on, command } => self.spawn(cx, give, on, command),
+            Message::Launch { give, on, kind, title, arguments } => {
+                let child = crate::program::offered(
+                    &visible(&kind, TITLE_CHARS_MAX),
+                    visible(&title, TITLE_CHARS_MAX),
+                    arguments,
+                );
+                self.bear(cx, give, child, Ok(Some(on)));
+            }
+            Message::Nodes => self.list_nodes(cx),
+        }
+        Ok(())
+    }
+
+    fn on_hello(&mut self, cx: &mut Context, movable: bool, command: Command) {
+        self.greeted = true;
+        if self.child.is_none() {
+            cx.rename(title(&command));
+        }
+        // A program that the node started is started the same way again, with any wrapper that it had.
+        self.guest_state.command =
+            movable.then(|| self.guest_state.command.take().unwrap_or(command));
+        if !movable {
+            self.finish_saving(cx, Err(NOT_MOVABLE.to_owned()));
+            self.finish_restoring(cx, Err(NOT_MOVABLE.to_owned()));
+        } else if self.phase == Phase::Starting {
+            self.finish_restoring(cx, Ok(()));
+        }
+    }
+
+    fn call(&mut self, cx: &mut Context, mut request: Request, timeout: Option<Duration>) {
+        let charge = match naming::resolve(&cx.tenants.users, cx.owner, &mut request) {
+            Ok(()) => {
+                self.guest_state.calls.quote(&self.shared_state.accounts.borrow(), &request, 0)
+            }
+            Err(reason) => Charge::refused(Failure(Cause::Denied, reason)),
+        };
+        let exits = request == Request::Exit;
+        let call = match (&charge.refusal, request) {
+            (None, request) => cx.call_within(request, timeout),
+            // The core must see this write fail, to refuse those that are chained to it.
+            (Some(_), Request::Write { to, .. }) => {
+                let (data, pass) = (Bytes::new(), vec![NO_DESCRIPTOR]);
+                cx.call(Request::Write { to, data, pass, chained: false })
+            }
+            (Some(_), _) => cx.call(Request::Status(NO_DESCRIPTOR)),
+        };
+        if exits {
+            self.exit.get_or_insert(call);
+            self.finish_saving(cx, Err("it is exiting".to_owned()));
+        }
+        self.guest_state.calls.begin(&mut self.shared_state.accounts.borrow_mut(), call, charge);
+    }
+
+    fn spawn(&mut self, cx: &mut Context, give: Vec<Descriptor>, on: Option<String>, it: Command) {
+        let child = launch(it, give.len());
+        let find = |name: String| {
+            let message = format!("no node is named `{name}`; `driftline nodes` lists them");
+            self.shared_state.names.find(&name).ok_or(Failure(Cause::NoSuchNode, message))
+        };
+        let target = on.map(find).transpose();
+        self.bear(cx, give, child, target);
+    }
+
+    fn bear(
+        &mut self,
+        cx: &mut Context,
+        give: Vec<Descriptor>,
+        child: Launch,
+        on: Result<Option<NodeId>, Failure>,
+    ) {
+        let mut accounts = self.shared_state.accounts.borrow_mut();
+        let request = Request::Spawn { give: give.clone() };
+        let place = cx.tenants.check_place(cx.owner, cx.spawns);
+        let (charge, target) = match place.map_err(|why| Failure(Cause::OverQuota, why)).and(on) {
+            Ok(target) => {
+                (self.guest_state.calls.quote(&accounts, &request, child.arguments.len()), target)
+            }
+            Err(failure) => (Charge::refused(failure), None),
+        };
+        let call = match charge.refusal {
+            None => cx.spawn(give, child, target),
+            Some(_) => cx.call(Request::Status(NO_DESCRIPTOR)),
+        };
+        self.guest_state.calls.begin(&mut accounts, call, charge);
+    }
+
+    /// The core knows no such call, so one that it answers at once stands in for it.
+    fn list_nodes(&mut self, cx: &mut Context) {
+        let call = cx.call(Request::Status(NO_DESCRIPTOR));
+        let mut accounts = self.shared_state.accounts.borrow_mut();
+        self.guest_state.calls.begin(&mut accounts, call, Charge::listing());
+    }
+
+    fn on_trouble(&mut self, cx: &mut Context, trouble: Trouble) {
+        let reason = match trouble {
+            Trouble::Gone => self.child.as_ref().map(Child::fate),
+            Trouble::Misbehaved(reason) => Some(reason),
+        };
+        if self.is_arriving() {
+            return self.finish_restoring(cx, Err(reason.unwrap_or_default()));
+        }
+        self.enter(Phase::Over);
+        // A client that has asked to exit need not stay for the answer.
+        if self.exit.is_some() {
+            return self.wire = None;
+        }
+        if let (Some(reason), Some(mut wire)) = (reason, self.wire.take()) {
+            let (user, words) = (cx.owner.uid, visible(&reason, REASON_CHARS_MAX));
+            complain!(user, "client {} is lost: {words}", cx.process());
+            wire.send_last(Kind::Goodbye, reason.into());
+        }
+        cx.abort();
+    }
+}
+
+impl Program for Guest {
+    fn start(&mut self, cx: &mut Context) {
+        self.enrol(cx);
+        if let Err(error) = self.welcome(cx) {
+            complain!(user = cx.owner.uid, "cannot start client {}: {error}", cx.process());
+            cx.abort();
+        }
+    }
+
+    fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
+        let lists_nodes = self.guest_state.calls.lists_nodes(call);
+        let result =
+            self.guest_state.calls.end(&mut self.shared_state.accounts.borrow_mut(), call, result);
+        let (kind, numbers, data) = if lists_nodes {
+            reply::nodes(call, cx.node().id, self.shared_state.names.open())
+        } else {
+            reply::frame(call, result)
+        };
+        self.send(cx, kind, &numbers, &data);
+        if self.exit == Some(call) {
+            self.child.iter_mut().for_each(Child::release);
+        }
+    }
+
+    fn ready(&mut self, cx: &mut Context) {
+        if let Some(wire) = self.wire.as_mut().filter(|wire| wire.is_awaiting_room()) {
+            wire.flush(cx);
+        }
+        if let Err(trouble) = self.listen(cx).and_then(|()| self.pump(cx)) {
+            self.on_trouble(cx, trouble);
+        }
+    }
+
+    fn timer(&mut self, cx: &mut Context, key: u64) {
+        self.ready(cx);
+        if key == PATIENCE {
+            self.lose_patience(cx);
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context) {
+        let Some(wire) = &mut self.wire else { return };
+        let (was_behind, was_full) = (wire.is_behind(), wire.is_awaiting_room());
+        wire.flush(cx);
+        let may_pump = was_full && self.phase == Phase::Restoring && !wire.is_awaiting_room();
+        if may_pump || (was_behind && !wire.is_behind()) {
+            cx.set_timer(RESUME, Instant::now());
+        }
+    }
+
+    fn pid(&self) -> Option<u32> {
+        self.child.as_ref().map_or_else(|| self.wire.as_ref()?.peer_pid(), Child::pid)
+    }
+
+    fn anchor(&self) -> Option<Anchor> {
+        (self.greeted && self.guest_state.command.is_none()).then_some(Anchor::Client)
+    }
+
+    fn give_notice(&self, into: &mut Vec<u8>) {
+        if let Some(guest_state) = self.notice() {
+            driftline_codec::append(&guest_state, into).expect("a guest's state can be encoded");
+        }
+    }
+
+    fn catch_up(&mut self, saved: Bytes) -> bool {
+        GuestState::read(&saved)
+            .is_ok_and(|(guest_state, state)| self.take_papers(guest_state, state))
+    }
+
+    fn freeze(&mut self, cx: &mut Context) -> Readiness {
+        self.begin_saving(cx);
+        Readiness::Later
+    }
+
+    fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
+        driftline_codec::append(&self.guest_state, into).map_err(|error| error.to_string())?;
+        if let State::Here(state) = &self.state {
+            into.extend_from_slice(state);
+        }
+        Ok(())
+    }
+
+    fn is_fetched(&self) -> bool {
+        matches!(self.state, State::Leaving(..))
+    }
+
+    fn fetched(&mut self, cx: &mut Context, ticket: Ticket, tunnel: OwnedFd) {
+        if let State::Leaving(outflow, _) = &mut self.state {
+            outflow.on_fetched(cx, ticket, tunnel);
+        }
+    }
+
+    fn thawed(&mut self, cx: &mut Context) {
+        self.go_on(cx);
+    }
+
+    fn departed(&mut self) {
+        self.wire.iter_mut().for_each(|wire| wire.send_last(Kind::Departed, Bytes::new()));
+    }
+
+    fn prepare(&mut self, cx: &mut Context) -> Readiness {
+        if !self.is_arriving() {
+            return Readiness::Now;
+        }
+        if let Err(reason) = self.begin_restoring(cx) {
+            self.finish_restoring(cx, Err(reason));
+        }
+        Readiness::Later
+    }
+
+    fn arrived(&mut self, cx: &mut Context) {
+        self.go_on(cx);
+    }
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        self.shared_state.accounts.borrow_mut().write_off(&self.guest_state.calls);
+    }
+}
+
+/// How to start `command` as a client that is given so many descriptors.
+pub fn launch(command: Command, inherited: usize) -> Launch {
+    let (title, calls) = (title(&command), Calls::inheriting(inherited));
+    let guest_state = GuestState::new(Some(command), inherited as u64, calls);
+    let arguments =
+        driftline_codec::encode(&guest_state).expect("a guest's state can be encoded").into();
+    Launch { kind: CLIENT.to_owned(), command: title, arguments }
+}
+
+/// What `ps` shows.
+fn title(command: &Command) -> String {
+    let program = Path::new(&command.program).file_name().unwrap_or_default();
+    let words = [program].into_iter().chain(command.arguments.iter().map(AsRef::as_ref));
+    let words: Vec<_> = words.take(TITLE_CHARS_MAX).map(|word| word.to_string_lossy()).collect();
+    visible(&words.join(" "), TITLE_CHARS_MAX)
+}

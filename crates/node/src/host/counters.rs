@@ -1,0 +1,118 @@
+//! What the host counts for operators: each process's load, and the node's.
+
+use std::time::Instant;
+
+use driftline_core::{Call, CallError, CallId, MoveOutcome, ProcessId, Reply, Request};
+
+use super::Host;
+use crate::control::{HostUsage, ProcessInfo};
+use crate::load::{Meter, Used, Window, daemon_cpu_us};
+
+/// One write in this many is timed.
+const WRITES_A_SAMPLE: u64 = 16;
+
+pub(super) struct Counters {
+    window: Window,
+    meter: Meter,
+    pub usage: HostUsage,
+}
+
+/// One process's page in them.
+pub(super) struct Entry {
+    meter: Meter,
+    timed_write: Option<(CallId, Instant)>,
+    frozen_at: Option<Instant>,
+}
+
+impl Counters {
+    pub fn new() -> Self {
+        Self {
+            window: Window::first(Instant::now()),
+            meter: Meter::new(),
+            usage: HostUsage::default(),
+        }
+    }
+
+    pub fn on_call(&mut self, entry: &mut Entry, call: &Call) {
+        let Request::Write { data, .. } = &call.request else { return };
+        for meter in [&mut self.meter, &mut entry.meter] {
+            meter.written.add(&self.window, data.len() as u64);
+        }
+        self.usage.writes += 1;
+        if self.usage.writes.is_multiple_of(WRITES_A_SAMPLE) {
+            entry.timed_write.get_or_insert_with(|| (call.id, Instant::now()));
+        }
+    }
+
+    pub fn on_complete(
+        &mut self,
+        entry: &mut Entry,
+        call: CallId,
+        result: &Result<Reply, CallError>,
+    ) {
+        if let Some((_, began)) = entry.timed_write.take_if(|timed| timed.0 == call) {
+            self.usage.write_time.record(began.elapsed());
+        }
+        if let Ok(Reply::Data { chunks, .. }) = result {
+            let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+            for meter in [&mut self.meter, &mut entry.meter] {
+                meter.read.add(&self.window, bytes);
+            }
+        }
+    }
+
+    pub fn on_move_ended(&mut self, outcome: &MoveOutcome) {
+        match outcome {
+            MoveOutcome::Completed => self.usage.moves_completed += 1,
+            MoveOutcome::Refused(_) => self.usage.moves_refused += 1,
+            MoveOutcome::Unconfirmed => {}
+        }
+    }
+
+    /// It has left, or goes on here.
+    pub fn on_unfrozen(&mut self, entry: &mut Entry) {
+        if let Some(since) = entry.frozen_at.take() {
+            self.usage.frozen_time.record(since.elapsed());
+        }
+    }
+}
+
+impl Entry {
+    pub fn new() -> Self {
+        Self { meter: Meter::new(), timed_write: None, frozen_at: None }
+    }
+
+    pub fn on_frozen(&mut self) {
+        self.frozen_at = Some(Instant::now());
+    }
+}
+
+impl Host {
+    pub fn keep_books(&mut self, now: Instant) {
+        if self.counters.window.roll(now) {
+            self.counters.meter.note_cpu(daemon_cpu_us());
+        }
+    }
+
+    pub fn usage(&mut self) -> HostUsage {
+        let Counters { window, meter, usage } = &mut self.counters;
+        HostUsage { load: meter.load(window, Some(Used::by_daemon())), ..*usage }
+    }
+
+    pub fn describe(&mut self, id: ProcessId) -> Option<ProcessInfo> {
+        let process = self.processes.get_mut(&id)?;
+        let pid = process.pid();
+        Some(ProcessInfo {
+            id,
+            command: process.host_state.command.clone(),
+            moves: process.host_state.moves,
+            frozen: process.frozen.is_some(),
+            anchor: process.anchor(),
+            owner: Some(process.host_state.owner.uid),
+            shared_with: process.host_state.shared_with.to_vec(),
+            came_through: process.host_state.came_through.clone(),
+            pid,
+            load: process.counters.meter.load(&self.counters.window, pid.map(Used::by_family)),
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! Turning a new process of the operating system into its user's.
+
+use std::io;
+use std::process::Command;
+
+use rustix::process::{
+    Gid, Pid, Resource, Rlimit, Uid, dumpable_behavior, geteuid, getrlimit,
+    parent_process_death_signal, set_dumpable_behavior, set_parent_process_death_signal, setrlimit,
+};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+use serde::{Deserialize, Serialize};
+
+use super::{Owner, Quota};
+use crate::cgroup::Cgroup;
+use crate::sys;
+
+/// As whom a program is to run, and within what.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunAs {
+    pub owner: Owner,
+    pub(super) quota: Option<Quota>,
+    pub(super) cgroup: Box<Cgroup>,
+}
+
+impl RunAs {
+    /// Whether this process could become the user's.
+    pub fn check(&self) -> io::Result<()> {
+        let (Owner { uid, gid, groups, .. }, ours) = (&self.owner, geteuid().as_raw());
+        // To the kernel, all ones means "leave it as it is".
+        let has_blank = [uid, gid].into_iter().chain(groups).any(|&id| id == u32::MAX);
+        if has_blank || (ours != 0 && ours != *uid) {
+            let problem = format!("it is user {uid}'s, and this node runs as user {ours}");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
+        }
+        Ok(())
+    }
+
+    /// Puts this process, which must have one thread, in the program's cgroup. Call it first in
+    /// whatever is to become or to restore the program, while that still has the node's rights.
+    pub fn join_cgroup(&self) -> io::Result<()> {
+        self.cgroup.join()
+    }
+
+    /// As `join_cgroup`, but faster, and under another pid. See `Cgroup::be_reborn_in`.
+    pub(crate) fn be_reborn_in_cgroup(&self) -> io::Result<()> {
+        self.cgroup.be_reborn_in()
+    }
+
+    /// Starts `command` in the program's cgroup, faster than it could join. See `Cgroup::spawn`.
+    pub fn spawn_in_cgroup(&self, command: &mut Command) -> io::Result<Pid> {
+        self.cgroup.spawn(command)
+    }
+
+    /// The most memory that the program may have.
+    pub fn memory_bytes_max(&self) -> Option<u64> {
+        self.quota?.program_bytes
+    }
+
+    /// The process must have one thread.
+    pub fn assume(&self) -> io::Result<()> {
+        self.check()?;
+        let Owner { uid, gid, ref groups, .. } = self.owner;
+        lower(Resource::Data, self.quota.and_then(|quota| quota.program_bytes))?;
+        lower(Resource::Nproc, self.quota.map(|quota| quota.tasks))?;
+        if uid != geteuid().as_raw() {
+            set_thread_groups(&groups.iter().copied().map(Gid::from_raw).collect::<Vec<_>>())?;
+            set_thread_gid(Gid::from_raw(gid))?;
+            set_thread_uid(Uid::from_raw(uid))?;
+        }
+        Ok(())
+    }
+}
+
+impl Owner {
+    /// Runs `work` with the user's id and first group as those that own whatever it makes, which is how
+    /// a firewall knows whose a socket is.
+    pub(crate) fn impersonate<T>(&self, work: impl FnOnce() -> T) -> T {
+        if !geteuid().is_root() || self.uid == 0 {
+            return work();
+        }
+        // The kernel resets these two whenever an id changes.
+        let (dumpable, signal) = (dumpable_behavior(), parent_process_death_signal());
+        let ours = sys::swap_file_ids((self.uid, self.gid));
+        let result = work();
+        sys::swap_file_ids(ours);
+        dumpable.and_then(set_dumpable_behavior).ok();
+        signal.and_then(set_parent_process_death_signal).ok();
+        result
+    }
+}
+
+fn lower(resource: Resource, to: Option<u64>) -> io::Result<()> {
+    let Some(to) = to else { return Ok(()) };
+    let limit = Some(getrlimit(resource).maximum.map_or(to, |ours| ours.min(to)));
+    Ok(setrlimit(resource, Rlimit { current: limit, maximum: limit })?)
+}

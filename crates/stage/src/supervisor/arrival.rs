@@ -1,0 +1,179 @@
+//! The target's side of a move: fetching the image through the tunnel, and restoring it.
+//!
+//! Nothing is restored until the source has said that all of it was sent, and the node reports the
+//! move as restored only after that. From then on the program needs nothing of the source.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::process::Command;
+
+use rustix::event::PollFlags;
+use rustix::fs::OFlags;
+use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
+use rustix::process::Pid;
+
+use super::clocks::Clocks;
+use super::criu::{Criu, Gate};
+use super::holdings::field;
+use super::inodes::Inodes;
+use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
+use super::tree::Tree;
+use super::{Root, Supervisor, copies, locks};
+
+const INODES: &str = "inodes";
+
+impl Supervisor {
+    /// The program is left stopped.
+    pub(super) fn arrive(
+        &mut self,
+        tree: &Tree,
+        mut given: Vec<OwnedFd>,
+        tunnel: OwnedFd,
+    ) -> io::Result<()> {
+        self.namespaces.check_movable()?;
+        self.paths.check_covers(&tree.paths).map_err(io::Error::other)?;
+        if let Some(scratch) = &tree.scratch
+            && self.scratch.as_ref().is_none_or(|ours| ours.path() != scratch)
+        {
+            let scratch = scratch.display();
+            return Err(io::Error::other(format!(
+                "the target cannot put its $TMPDIR in {scratch}"
+            )));
+        }
+        let criu = self.criu(self.room_for(tree.memory_bytes)?)?;
+        copies::check(&tree.copies, &self.user)?;
+        copies::check_directories(&tree.directories, &self.user)?;
+        if let Some(locks) = &tree.locks {
+            let (other_copy, files) = locks::take(locks, self)?;
+            self.other_copy = Some(other_copy);
+            self.handed_over = locks.files.clone();
+            given.extend(files);
+        }
+        given.extend(self.remake_unix(&tree.unix)?);
+        self.clocks = Clocks::resume(tree.clocks)?;
+        let mut restore = criu.restore(tree, &given)?;
+        self.is_criu_at_work = true;
+        // A CRIU that can wait at a gate gets ready while the source is dumping.
+        let gate = criu.can_wait().then(|| Gate::before(&mut restore)).transpose()?;
+        let early = gate.as_ref().map(|_| self.spawn_in_cgroup(&mut restore)).transpose()?;
+        self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull => {
+                io::Error::other("the target has too little memory for it")
+            }
+            _ => error,
+        })?;
+        criu.mend_image(tree)?;
+        gate.iter().for_each(Gate::open);
+        let restorer = early.map_or_else(|| self.spawn_in_cgroup(&mut restore), Ok)?;
+        let is_restored = self.await_tool(restorer)?;
+        self.is_criu_at_work = false;
+        self.learn_from(&criu)?;
+        if !is_restored {
+            return Err(criu.complaint());
+        }
+        if !self.await_stopped_again()? {
+            return Err(io::Error::other("the target is too busy to run it"));
+        }
+        self.restorer = Some(criu);
+        self.namespaces.set_last_pid(tree.last_pid);
+        self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });
+        Ok(())
+    }
+
+    /// The most that an image may take here, if that is enough.
+    fn room_for(&self, needed: u64) -> io::Result<u64> {
+        let (free, quota) = (memory_available()?, self.user.run_as.memory_bytes_max());
+        let (room, limit) = match quota {
+            Some(quota) if quota < free => (quota, "the target's --quota-program-memory allows"),
+            _ => (free, "the target has room for"),
+        };
+        if needed > room {
+            let (needed, room) = (needed >> 20, room >> 20);
+            let why =
+                format!("it has {needed} MiB in memory and in $TMPDIR, and {limit} {room} MiB");
+            return Err(io::Error::other(why));
+        }
+        Ok(room)
+    }
+
+    fn fetch(&mut self, criu: &Criu, mut tunnel: Tunnel) -> io::Result<()> {
+        let mut unpacker: Option<(Pid, OwnedFd)> = None;
+        let mut inodes = Inodes::default();
+        let not_unpacked = || io::Error::other("its $TMPDIR does not fit on the target");
+        loop {
+            match tunnel.receive(self)? {
+                Part::Bytes(Destination::Image(name), count) => {
+                    tunnel.receive_into(criu.images.append(&name)?.as_fd(), count, self)?;
+                }
+                Part::Bytes(Destination::Inodes, count) => {
+                    // In a file first, so that its size is bounded as the image's is.
+                    tunnel.receive_into(criu.images.append(INODES)?.as_fd(), count, self)?;
+                    let mut encoded = Vec::new();
+                    File::from(criu.images.open(INODES, OFlags::RDONLY)?)
+                        .read_to_end(&mut encoded)?;
+                    inodes = driftline_codec::decode(&encoded).map_err(io::Error::other)?;
+                    self.scratch.iter().try_for_each(|it| it.reserve(&inodes, &self.user))?;
+                }
+                Part::Bytes(Destination::Scratch, count) => {
+                    let (_, input) = match &unpacker {
+                        Some(tar) => tar,
+                        None => unpacker.insert(self.spawn_unpacker()?),
+                    };
+                    tunnel.receive_into(input.as_fd(), count, self).map_err(|error| {
+                        if error.kind() == io::ErrorKind::BrokenPipe {
+                            not_unpacked()
+                        } else {
+                            error
+                        }
+                    })?;
+                }
+                Part::End(result) => break result.map_err(io::Error::other)?,
+            }
+        }
+        let Some((tar, input)) = unpacker else { return Ok(()) };
+        drop(input);
+        self.await_tool(tar)?.then_some(()).ok_or_else(not_unpacked)?;
+        self.scratch.iter().try_for_each(|it| inodes.check(&it.tmpdir()))
+    }
+
+    fn spawn_unpacker(&mut self) -> io::Result<(Pid, OwnedFd)> {
+        let scratch = self.scratch.as_ref().ok_or_else(|| io::Error::other("it has no $TMPDIR"))?;
+        let ((reader, writer), mut tar) =
+            (pipe_with(PipeFlags::CLOEXEC)?, scratch.unpack(&self.user));
+        fcntl_setpipe_size(&writer, PIPE_BYTES).ok();
+        tar.stdin(reader);
+        Ok((self.spawn_in_cgroup(&mut tar)?, writer))
+    }
+
+    /// What these tools make is the program's, and counts against its quota.
+    fn spawn_in_cgroup(&mut self, tool: &mut Command) -> io::Result<Pid> {
+        let pid = self.user.run_as.spawn_in_cgroup(tool)?;
+        self.tools.insert(pid, None);
+        Ok(pid)
+    }
+
+    /// Says whether it succeeded.
+    pub(super) fn await_tool(&mut self, tool: Pid) -> io::Result<bool> {
+        loop {
+            match self.has_succeeded(tool) {
+                Some(verdict) => return Ok(verdict),
+                None => self.watch(&[], None)?,
+            };
+        }
+    }
+}
+
+/// The target's supervisor ends when a move is called off, so it may wait for as long as it lives.
+impl Wait for Supervisor {
+    fn until(&mut self, socket: BorrowedFd, ready: PollFlags) -> io::Result<()> {
+        self.watch(&[(socket, ready)], None).map(drop)
+    }
+}
+
+/// A tenth is left for what runs here already.
+pub(super) fn memory_available() -> io::Result<u64> {
+    let table = fs::read_to_string("/proc/meminfo")?;
+    let kib = field(&table, "MemAvailable:").and_then(|it| it.parse::<u64>().ok());
+    kib.map(|kib| (kib << 10) / 10 * 9).ok_or_else(|| io::Error::other("no MemAvailable in /proc"))
+}

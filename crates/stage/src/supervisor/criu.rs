@@ -1,0 +1,256 @@
+//! One run of CRIU, as the program's user.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::OnceLock;
+
+use bytes::{Buf, BufMut, Bytes};
+use prost::Message;
+use rustix::fs::{MemfdFlags, OFlags, memfd_create};
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::net::SendFlags;
+use rustix::process::Pid;
+use rustix::thread::CapabilitySet;
+
+use super::images::Images;
+use super::tree::Tree;
+use super::user::User;
+
+/// In the node's environment, the path of CRIU.
+const VARIABLE: &str = "DRIFTLINE_CRIU";
+const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
+const MAGIC_BYTES: usize = 8;
+/// Where CRIU keeps what it has found out about the kernel, which takes longer than a whole move.
+const FINDINGS: &str = "criu.kdat";
+const FINDINGS_BYTES_MAX: u64 = 64 << 10;
+
+/// With this variable, the CRIU that `scripts/install-criu` builds waits at a [`Gate`].
+const GATE_VARIABLE: &str = "DRIFTLINE_GATE";
+
+/// Holds a CRIU that has started, until it is opened. It is readable once CRIU is there, or has ended.
+pub(super) struct Gate(UnixStream);
+
+impl Gate {
+    pub fn before(command: &mut Command) -> io::Result<Self> {
+        let (ours, theirs) = UnixStream::pair()?;
+        command.env(GATE_VARIABLE, "1").stdin(OwnedFd::from(theirs));
+        Ok(Self(ours))
+    }
+
+    /// If CRIU has ended, its status says so.
+    pub fn open(&self) {
+        rustix::net::send(&self.0, &[0], SendFlags::NOSIGNAL).ok();
+    }
+}
+
+impl AsFd for Gate {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+pub(super) struct Criu {
+    program: PathBuf,
+    /// Tells this program from one that replaces it, and starts its findings.
+    build: Vec<u8>,
+    user: User,
+    pub images: Images,
+    log: File,
+}
+
+impl Criu {
+    /// `findings` are those of an earlier run on this node, or empty.
+    pub fn new(user: &User, findings: &[u8], image_bytes_max: u64) -> io::Result<Self> {
+        user.check_confined()?;
+        let places: Vec<PathBuf> = match std::env::var_os(VARIABLE) {
+            Some(path) => vec![path.into()],
+            None => PLACES.map(PathBuf::from).into(),
+        };
+        let Some(program) = places.iter().find(|path| path.exists()).cloned() else {
+            let place = places[0].display();
+            return Err(io::Error::other(format!(
+                "there is no CRIU at {place}; scripts/install-criu builds one"
+            )));
+        };
+        let images = Images::new(user.ids(), image_bytes_max)?;
+        let log = memfd_create("log", MemfdFlags::CLOEXEC)?.into();
+        // Each build of CRIU ignores the findings of any other.
+        let build = program.metadata().map(|it| [it.ino(), it.ctime().cast_unsigned()])?;
+        let build = build.map(u64::to_ne_bytes).concat();
+        let criu = Self { program, build, user: user.clone(), images, log };
+        if let Some(findings) = findings.strip_prefix(&criu.build[..]) {
+            File::from(criu.images.append(FINDINGS)?).write_all(findings)?;
+        }
+        Ok(criu)
+    }
+
+    /// Any other CRIU would run through a gate. Reading it takes a millisecond, so a supervisor does that once.
+    pub fn can_wait(&self) -> bool {
+        static KNOWN: OnceLock<(Vec<u8>, bool)> = OnceLock::new();
+        let has_gate =
+            |code: Vec<u8>| memchr::memmem::find(&code, GATE_VARIABLE.as_bytes()).is_some();
+        let look = || (self.build.clone(), std::fs::read(&self.program).is_ok_and(has_gate));
+        let (build, can_wait) = KNOWN.get_or_init(look);
+        *can_wait && *build == self.build
+    }
+
+    /// The processes are stopped, and stay so whatever happens, unless CRIU is killed.
+    ///
+    /// The variables are read by the CRIU that `scripts/install-criu` builds, which says why.
+    pub fn dump(
+        &self,
+        root: Pid,
+        external: &[String],
+        deleted: &BTreeMap<String, OwnedFd>,
+    ) -> io::Result<Command> {
+        // Some systems let only this capability trace what is not a descendant.
+        let mut command = self.command("dump", CapabilitySet::SYS_PTRACE, deleted.values())?;
+        if !self.user.has_network() {
+            command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1");
+        }
+        for (identity, file) in deleted {
+            command.env(format!("DRIFTLINE_MAPPED_{identity}"), file.as_raw_fd().to_string());
+        }
+        command.args(["--leave-running", "--ghost-limit", "1024G", "--tree", &root.to_string()]);
+        for name in external.iter().filter(|name| name.starts_with("file")) {
+            command.args(["--external", name]);
+        }
+        for inode in external.iter().filter_map(|name| name.strip_prefix("socket:")) {
+            command.args(["--external", &format!("unix{inode}")]);
+        }
+        Ok(command)
+    }
+
+    /// Must be done to the whole image, before it is restored.
+    pub fn mend_image(&self, tree: &Tree) -> io::Result<()> {
+        let mut table = Vec::new();
+        File::from(self.images.open("files.img", OFlags::RDONLY)?).read_to_end(&mut table)?;
+        let mut file = File::from(self.images.open("files.img", OFlags::WRONLY)?);
+        file.write_all(&mend_externals(&table, &tree.locked_names())?)
+    }
+
+    /// The processes come back stopped, as they were dumped. Each page is freed once it is restored.
+    pub fn restore(&self, tree: &Tree, given: &[OwnedFd]) -> io::Result<Command> {
+        let mut command = self.command("restore", CapabilitySet::empty(), given.iter())?;
+        command.args(["--restore-detached", "--leave-stopped", "--auto-dedup"]);
+        for (file, name) in given.iter().zip(tree.external_names()) {
+            command.args(["--inherit-fd", &format!("fd[{}]:{name}", file.as_raw_fd())]);
+        }
+        Ok(command)
+    }
+
+    /// Does nothing but find out about the kernel.
+    pub fn explore(&self) -> io::Result<Command> {
+        let mut command = self.command("cpuinfo", CapabilitySet::empty(), [].into_iter())?;
+        command.arg("dump");
+        Ok(command)
+    }
+
+    pub fn findings(&self) -> Option<Bytes> {
+        let mut findings = self.build.clone();
+        let file = File::from(self.images.open(FINDINGS, OFlags::RDONLY).ok()?);
+        file.take(FINDINGS_BYTES_MAX).read_to_end(&mut findings).ok()?;
+        Some(findings.into())
+    }
+
+    /// Why it failed, in its own words, but for advice on flags that its user cannot give it.
+    pub fn complaint(&self) -> io::Error {
+        let mut log = Vec::new();
+        (&self.log).rewind().and_then(|()| (&self.log).read_to_end(&mut log)).ok();
+        let log = String::from_utf8_lossy(&log);
+        let errors = log.lines().filter_map(|line| line.split_once("Error (")?.1.split_once("): "));
+        // It says this of its own limit wherever that cannot be raised, and carries on.
+        let first = errors.map(|(_, why)| why).find(|why| !why.contains("RLIMIT_NOFILE for self"));
+        let clauses = first
+            .or(log.lines().last())
+            .unwrap_or("it gave no reason")
+            .split_inclusive([',', '.', '(']);
+        let why: String = clauses.take_while(|clause| !clause.contains(" --")).collect();
+        let why = why.trim().trim_end_matches([',', '.', '(', ' ']);
+        io::Error::other(format!("CRIU failed: {why}"))
+    }
+
+    fn command<'a>(
+        &self,
+        action: &str,
+        more: CapabilitySet,
+        given: impl Iterator<Item = &'a OwnedFd>,
+    ) -> io::Result<Command> {
+        // These two capabilities repair a TCP socket, and hold only over the stage's own network.
+        let for_tcp = CapabilitySet::NET_ADMIN | CapabilitySet::NET_RAW;
+        let more = if self.user.has_network() { more | for_tcp } else { more };
+        let mut command = self.user.tool(&self.program, CapabilitySet::CHECKPOINT_RESTORE | more);
+        let images = self.images.as_fd().as_raw_fd();
+        let directory = format!("/proc/self/fd/{images}");
+        command.args([action, "--unprivileged", "--no-default-config", "--manage-cgroups=ignore"]);
+        if self.user.has_network() {
+            // The node sends no packet meanwhile, and offers again what the program has not accepted.
+            command.args(["--tcp-established", "--network-lock", "skip", "--skip-in-flight"]);
+        }
+        // A program has chosen its instructions by what the processor had when it started.
+        command.arg("--cpu-cap=fpu,ins");
+        // The default validation would read from every open file, a stream too.
+        command.args(["--file-validation", "filesize", "--file-locks", "--images-dir", &directory]);
+        command.env("XDG_RUNTIME_DIR", directory).stderr(self.log.try_clone()?);
+        let inherited: Vec<_> = given.map(AsRawFd::as_raw_fd).chain([images]).collect();
+        // SAFETY: the descriptors are open until the command has been spawned.
+        let keep =
+            |number| fcntl_setfd(unsafe { BorrowedFd::borrow_raw(number) }, FdFlags::empty());
+        // SAFETY: the closure only makes system calls.
+        unsafe { command.pre_exec(move || Ok(inherited.iter().copied().try_for_each(keep)?)) };
+        Ok(command)
+    }
+}
+
+/// All that CRIU's `file_entry` holds for a regular file.
+#[derive(Message)]
+struct FileEntry {
+    #[prost(int32, required, tag = 1)]
+    kind: i32,
+    #[prost(uint32, required, tag = 2)]
+    id: u32,
+    #[prost(bytes = "vec", optional, tag = 3)]
+    regular: Option<Vec<u8>>,
+}
+
+/// The part of its `reg_file_entry` that matters here.
+#[derive(Message)]
+struct RegularFile {
+    #[prost(uint64, optional, tag = 3)]
+    position: Option<u64>,
+    #[prost(bytes = "vec", optional, tag = 6)]
+    name: Option<Vec<u8>>,
+    #[prost(bool, optional, tag = 9)]
+    external: Option<bool>,
+}
+
+/// CRIU opens each external file anew, and seeks in it unless the position is all ones. Our FUSE files
+/// cannot seek. A locked file must not be opened anew, and is not if its name looks like a path.
+/// The image is a series of protocol buffers, in which a later value wins.
+fn mend_externals(mut image: &[u8], locked: &[String]) -> io::Result<Vec<u8>> {
+    let truncated = || io::Error::other("CRIU's image of the files is cut short");
+    let mut patched = image.split_off(..MAGIC_BYTES).ok_or_else(truncated)?.to_vec();
+    while let Ok(size) = image.try_get_u32_ne() {
+        let mut bytes = image.split_off(..size as usize).ok_or_else(truncated)?.to_vec();
+        let mut entry = FileEntry::decode(&bytes[..])?;
+        if let Some(regular) = &mut entry.regular
+            && let RegularFile { external: Some(true), name: Some(name), .. } =
+                RegularFile::decode(&regular[..])?
+        {
+            let is_locked = locked.iter().any(|it| it.as_bytes() == name);
+            let name = is_locked.then(|| [b"/", &name[..]].concat());
+            RegularFile { position: Some(u64::MAX), name, external: None }.encode(regular)?;
+            bytes = entry.encode_to_vec();
+        }
+        patched.put_u32_ne(bytes.len() as u32);
+        patched.extend(bytes);
+    }
+    Ok(patched)
+}

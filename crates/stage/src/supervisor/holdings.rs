@@ -1,0 +1,407 @@
+//! What a stage's processes hold, and whether all of it would be the same after a move.
+//!
+//! CRIU restores many things that it cannot keep whole: a listening socket without its callers, a
+//! FIFO with its contents doubled, a file by its path alone. So only what is known to be safe passes,
+//! and each refusal tells the user what to change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{
+    AtFlags, CWD, FileType, MemfdFlags, Mode, OFlags, StatxFlags, fstat, major, makedev,
+    memfd_create, minor, statx,
+};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use super::declared::Declarations;
+use super::namespaces;
+use super::user::User;
+use crate::{Paths, preload};
+
+const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+/// Descriptors that refer to nothing outside their processes.
+const SELF_CONTAINED: [&str; 5] =
+    ["[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[pidfd]"];
+/// The positions of a directory's start and end. Those between differ from copy to copy.
+const LISTING_ENDS: [i64; 3] = [0, i32::MAX as i64, i64::MAX];
+const DELETED: &[u8] = b" (deleted)";
+
+pub(super) struct Rules<'a> {
+    pub paths: &'a Paths,
+    pub scratch: Option<&'a Path>,
+    pub has_temporary_files: bool,
+    /// Where the stage was started, which might as well have been on any node.
+    pub directory: &'a Path,
+    /// What CRIU calls the descriptors that the node serves.
+    pub streams: &'a [String],
+    /// Locked files that came from another node. They were opened in another mount namespace, so
+    /// the kernel no longer knows their paths, and they can only be passed on.
+    pub handed_over: &'a BTreeMap<String, PathBuf>,
+    pub declared: &'a Declarations,
+    pub user: &'a User,
+}
+
+/// What a move must provide for.
+#[derive(Default)]
+pub(super) struct Holdings {
+    /// An estimate.
+    pub memory_bytes: u64,
+    /// Files that are open or mapped, and of which each node has a copy.
+    pub copies: BTreeSet<PathBuf>,
+    /// The highest inode number of a file in `TMPDIR` that is open.
+    pub highest_inode: u64,
+    /// Open directories whose device and inode numbers must be the same on the target.
+    pub directories: BTreeMap<PathBuf, (u64, u64)>,
+    /// Open files that the target opens by their paths.
+    pub files: Vec<OpenFile>,
+    /// One of those on which it has a lock.
+    pub locked_path: Option<PathBuf>,
+    /// Files that are mapped and have no name, by device and inode. Only root can get at them.
+    pub deleted: BTreeMap<String, OwnedFd>,
+    /// The declared FIFOs that it has open for reading.
+    pub fifos_read: BTreeSet<String>,
+    /// A process that has each socket, and its number there, by the socket's link in `/proc`.
+    sockets: BTreeMap<PathBuf, (i32, i32)>,
+}
+
+impl Holdings {
+    /// The socket with this inode, if a process has it.
+    pub fn socket(&self, inode: u64) -> Option<io::Result<OwnedFd>> {
+        let &(pid, number) = self.sockets.get(Path::new(&format!("socket:[{inode}]")))?;
+        Some(duplicate(pid, number))
+    }
+}
+
+pub(super) struct OpenFile {
+    pid: i32,
+    number: i32,
+    pub path: PathBuf,
+    /// What CRIU calls it.
+    pub name: String,
+    /// It must go to the target as it is, since a lock belongs to this opening of it.
+    pub is_passed: bool,
+}
+
+impl OpenFile {
+    pub fn duplicate(&self) -> io::Result<OwnedFd> {
+        duplicate(self.pid, self.number)
+    }
+
+    /// Whether the two descriptors come from one call of `open`.
+    pub fn is_same(&self, other: &Self) -> bool {
+        const KCMP_FILE: i32 = 0;
+        // SAFETY: the call takes five numbers.
+        unsafe {
+            libc::syscall(
+                libc::SYS_kcmp,
+                self.pid,
+                other.pid,
+                KCMP_FILE,
+                self.number as u64,
+                other.number as u64,
+            ) == 0
+        }
+    }
+}
+
+/// Completes "it ..." with what a process does that keeps the stage here.
+type Objection = Option<String>;
+
+impl Rules<'_> {
+    /// If the processes are running, the answer may be out of date at once.
+    pub fn check(&self, processes: impl Iterator<Item = i32>) -> io::Result<Holdings> {
+        let mut held = Holdings::default();
+        for pid in processes {
+            let process = PathBuf::from(format!("/proc/{pid}"));
+            let objection = match self.inspect(pid, &process, &mut held) {
+                Err(error) if is_gone(&error) => None,
+                Err(error) => Some(format!("cannot be inspected ({error})")),
+                Ok(objection) => objection,
+            };
+            if let Some(objection) = objection {
+                let name = fs::read_to_string(process.join("comm")).unwrap_or_default();
+                return Err(io::Error::other(format!("`{}` {objection}", name.trim_end())));
+            }
+        }
+        for kind in ["shm", "sem", "msg"] {
+            let table = fs::read_to_string(format!("/proc/sysvipc/{kind}")).unwrap_or_default();
+            if table.lines().count() > 1 {
+                return Err(io::Error::other("it uses System V IPC, which cannot move"));
+            }
+        }
+        Ok(held)
+    }
+
+    fn inspect(&self, pid: i32, process: &Path, held: &mut Holdings) -> io::Result<Objection> {
+        let status = String::from_utf8_lossy(&fs::read(process.join("status"))?).into_owned();
+        let number = |name| field(&status, name).and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+        held.memory_bytes += (number("RssAnon:") + number("RssShmem:") + number("VmSwap:")) << 10;
+        if let Some(objection) = self.judge_status(&status) {
+            return Ok(Some(objection));
+        }
+        // Some kernels say this of a process that has just been reaped.
+        let handle = pidfd_open(Pid::from_raw(pid).expect("it is positive"), PidfdFlags::empty())
+            .map_err(|error| if error == Errno::INVAL { Errno::SRCH } else { error })?;
+        for entry in fs::read_dir(process.join("fd"))? {
+            match self.judge_descriptor(
+                (pid, &handle),
+                process,
+                entry?.file_name().to_string_lossy().parse().map_err(io::Error::other)?,
+                held,
+            ) {
+                Err(error) if is_gone(&error) => {}
+                Ok(None) => {}
+                objection => return objection,
+            }
+        }
+        let directory = fs::read_link(process.join("cwd"))?;
+        // A process that runs may be in the middle of `exec`, when nothing has been loaded yet.
+        let may_notice = self.has_temporary_files || held.highest_inode > 0;
+        if may_notice && namespaces::state(pid) == Some(b'T') && !preload::reaches(process)? {
+            return Ok(Some(
+                "is static, written in Go, or without Driftline's LD_PRELOAD, so it would see the \
+                 files in $TMPDIR get another device number; it moves while there are none, or with \
+                 a TMPDIR under the node's --shared-paths"
+                    .to_owned(),
+            ));
+        }
+        if !self.is_readable_everywhere(&directory) && !self.directory.starts_with(&directory) {
+            return Ok(Some(only_here("works in", &directory)));
+        }
+        let maps = fs::read(process.join("maps"))?;
+        if namespaces::state(pid) == Some(b'T') && memchr::memmem::find(&maps, b"[vdso]").is_none()
+        {
+            return Ok(Some(
+                "has unmapped the kernel's vDSO, as valgrind does, and cannot move".into(),
+            ));
+        }
+        Ok(maps
+            .split(|&byte| byte == b'\n')
+            .find_map(|line| self.judge_mapping(process, line, held)))
+    }
+
+    fn judge_status(&self, status: &str) -> Objection {
+        let owner = self.user.run_as.owner.uid.to_string();
+        let uids = status.lines().find_map(|line| line.strip_prefix("Uid:")).unwrap_or_default();
+        if field(status, "TracerPid:").is_some_and(|it| it != "0" && it != own_pid()) {
+            Some("is being traced by a debugger".to_owned())
+        } else if self.user.is_root() {
+            None
+        } else if uids.split_whitespace().any(|uid| uid != owner) {
+            Some("runs as another user, as a set-user-ID program does".to_owned())
+        } else {
+            let is_filtered = field(status, "Seccomp:").is_some_and(|mode| mode != "0");
+            is_filtered
+                .then(|| "has a seccomp sandbox, with which only root's programs move".into())
+        }
+    }
+
+    fn judge_descriptor(
+        &self,
+        (pid, handle): (i32, &OwnedFd),
+        process: &Path,
+        number: i32,
+        held: &mut Holdings,
+    ) -> io::Result<Objection> {
+        let link = process.join(format!("fd/{number}"));
+        let path = fs::read_link(&link)?;
+        let name = path.to_string_lossy();
+        if name.starts_with("pipe:") {
+            return Ok(None);
+        } else if name.starts_with("socket:") {
+            return match held.sockets.insert(path, (pid, number)) {
+                None => self
+                    .judge_socket(process, &pidfd_getfd(handle, number, PidfdGetfdFlags::empty())?),
+                Some(_) => Ok(None),
+            };
+        } else if let Some(kind) = name.strip_prefix("anon_inode:") {
+            let objection = || format!("uses {}, which cannot move", kind.trim_matches(['[', ']']));
+            return Ok((!SELF_CONTAINED.contains(&kind)).then(objection));
+        }
+        // From the cache, since asking a FUSE file would wait for its server.
+        let file = statx(CWD, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?;
+        let info = String::from_utf8_lossy(&fs::read(process.join(format!("fdinfo/{number}")))?)
+            .into_owned();
+        let mount = field(&info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+        let known_as = format!("file[{mount:x}:{:x}]", file.stx_ino);
+        if self.streams.contains(&known_as) {
+            return Ok(None);
+        }
+        let old_path = self.handed_over.get(&known_as);
+        let path = old_path.unwrap_or(&path).clone();
+        let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
+        let writes = OFlags::from_bits_retain(flags.unwrap_or(0)).intersects(OFlags::ACCMODE);
+        if let Some(fifo) = self.streams.iter().find(|it| **it == *path.to_string_lossy()) {
+            let reads = flags.is_some_and(|it| it & OFlags::WRONLY.bits() == 0);
+            held.fifos_read.extend(reads.then(|| fifo.clone()));
+            return Ok(None);
+        }
+        let (is_own, shown) = (self.is_own(&path), path.display());
+        let kind = FileType::from_raw_mode(file.stx_mode.into());
+        if is_own && path.parent() != self.scratch {
+            held.highest_inode = held.highest_inode.max(file.stx_ino);
+        }
+        if kind == FileType::Directory && !path.starts_with("/proc") {
+            let is_shared = self.paths.is_shared(&path);
+            let position = field(&info, "pos:").and_then(|it| it.parse().ok());
+            if !is_shared && !position.is_some_and(|it| LISTING_ENDS.contains(&it)) {
+                return Ok(Some(format!(
+                    "is halfway through listing {shown}, and would miss or repeat names on another \
+                     node; it can move once it has read them all"
+                )));
+            }
+            let keeps_numbers = is_own || is_shared && preload::reaches(process)?;
+            if !keeps_numbers {
+                let device = makedev(file.stx_dev_major, file.stx_dev_minor);
+                held.directories.insert(path.clone(), (device, file.stx_ino));
+            }
+        }
+        Ok(match kind {
+            FileType::CharacterDevice if DEVICES.iter().any(|it| path == Path::new(it)) => None,
+            FileType::CharacterDevice | FileType::BlockDevice => {
+                Some(format!("has the device {shown} open"))
+            }
+            // A file without a name is carried in the image.
+            FileType::RegularFile if file.stx_nlink == 0 => {
+                held.memory_bytes += if is_own { 0 } else { file.stx_blocks * 512 };
+                None
+            }
+            _ if is_own => None,
+            FileType::Fifo => Some(format!(
+                "has the FIFO {shown} open, which others may use too; one in $TMPDIR would move, as would \
+                 one declared with `run --read-fifo` or `--write-fifo`"
+            )),
+            _ if path.starts_with("/proc") => None,
+            _ => self.judge_path("has open", &path, writes, held).or_else(|| {
+                let file =
+                    OpenFile { pid, number, path, name: known_as, is_passed: old_path.is_some() };
+                self.judge_locks(file, &info, held)
+            }),
+        })
+    }
+
+    /// See `locks` for those that can be handed over.
+    fn judge_locks(&self, mut file: OpenFile, info: &str, held: &mut Holdings) -> Objection {
+        for line in info.lines().filter(|line| line.starts_with("lock:")) {
+            let words: Vec<_> = line.split_whitespace().collect();
+            match (self.paths.is_shared(&file.path), words.get(2..5)) {
+                (true, Some(["FLOCK" | "OFDLCK", _, _])) => file.is_passed = true,
+                (true, Some(["POSIX", _, "READ"])) => {}
+                _ => {
+                    return Some(format!(
+                        "holds a lock on {}, which another program could take during a move; it \
+                         can move once it lets go, or if the file is in $TMPDIR",
+                        file.path.display()
+                    ));
+                }
+            }
+            held.locked_path = Some(file.path.clone());
+        }
+        if file.is_passed {
+            held.locked_path = Some(file.path.clone());
+        }
+        held.files.push(file);
+        None
+    }
+
+    fn judge_mapping(&self, process: &Path, line: &[u8], held: &mut Holdings) -> Objection {
+        let (head, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
+        let words: Vec<_> = str::from_utf8(head).ok()?.split_whitespace().collect();
+        let [range, access, offset, device, inode] = words[..] else { return None };
+        let Some(name) = path.strip_suffix(DELETED) else {
+            let (path, writes) = (Path::new(OsStr::from_bytes(path)), access == "rw-s");
+            return self
+                .judge_path("has mapped", path, writes, held)
+                .filter(|_| path != "/dev/zero");
+        };
+        let name = String::from_utf8_lossy(name);
+        if self.user.is_root() || name == "/dev/zero" && hexadecimal(offset) == 0 {
+            return None;
+        }
+        if name.starts_with("/SYSV") {
+            return Some("uses System V IPC, which cannot move".to_owned());
+        }
+        // CRIU asks a `memfd` for its seals, which it cannot do through a mere path.
+        let access = if is_memory(device) { OFlags::RDONLY } else { OFlags::PATH };
+        let ((start, end), (major, minor)) = (range.split_once('-')?, device.split_once(':')?);
+        let link =
+            process.join(format!("map_files/{:x}-{:x}", hexadecimal(start), hexadecimal(end)));
+        match rustix::fs::open(link, access | OFlags::CLOEXEC, Mode::empty()) {
+            Ok(file) => {
+                let identity = format!("{}_{}_{inode}", hexadecimal(major), hexadecimal(minor));
+                held.deleted.insert(identity, file);
+                None
+            }
+            Err(error) if is_gone(&error.into()) => None,
+            Err(_) => Some(format!(
+                "has {name} mapped, which has been deleted; that moves only from a node that runs as root"
+            )),
+        }
+    }
+
+    fn judge_path(&self, verb: &str, path: &Path, writes: bool, held: &mut Holdings) -> Objection {
+        if self.is_own(path) || self.paths.is_shared(path) {
+            return None;
+        }
+        held.copies.insert(path.into());
+        if writes {
+            return Some(format!(
+                "is writing {}, which only this node has; work in $TMPDIR, or under one of the \
+                 node's --shared-paths",
+                path.display()
+            ));
+        }
+        (!self.is_readable_everywhere(path)).then(|| only_here(verb, path))
+    }
+
+    fn is_own(&self, path: &Path) -> bool {
+        self.scratch.is_some_and(|scratch| path.starts_with(scratch))
+    }
+
+    fn is_readable_everywhere(&self, path: &Path) -> bool {
+        self.is_own(path) || self.paths.is_everywhere(path)
+    }
+}
+
+fn only_here(verb: &str, path: &Path) -> String {
+    format!(
+        "{verb} {}, which other nodes may not have; it is under none of the node's --shared-paths \
+         and --same-paths",
+        path.display()
+    )
+}
+
+/// The first word after `name`, in a file of `/proc` that has a line for each field.
+pub(super) fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next())
+}
+
+pub(super) fn duplicate(pid: i32, number: i32) -> io::Result<OwnedFd> {
+    let process = pidfd_open(Pid::from_raw(pid).expect("it is positive"), PidfdFlags::empty())?;
+    Ok(pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
+}
+
+/// Whether this device, as `/proc/PID/maps` writes it, is that of `memfd`s and of shared memory.
+fn is_memory(device: &str) -> bool {
+    let ours = memfd_create("", MemfdFlags::CLOEXEC).and_then(fstat).map(|it| it.st_dev);
+    ours.is_ok_and(|it| device == format!("{:02x}:{:02x}", major(it), minor(it)))
+}
+
+fn hexadecimal(digits: &str) -> u64 {
+    u64::from_str_radix(digits, 16).unwrap_or(0)
+}
+
+fn own_pid() -> String {
+    std::process::id().to_string()
+}
+
+fn is_gone(error: &io::Error) -> bool {
+    let code = error.raw_os_error();
+    error.kind() == ErrorKind::NotFound || matches!(code, Some(libc::ESRCH | libc::EBADF))
+}

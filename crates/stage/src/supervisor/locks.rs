@@ -1,0 +1,128 @@
+//! Handing over locks on shared files, which must not be free for an instant.
+//!
+//! That can be done only within one kernel. A lock by `flock` belongs to an open file, so the target
+//! is passed that very file. A POSIX lock belongs to a process, so the target takes another while the
+//! source still has its own, which only readers can. For a moment both copies of the program then
+//! hold the locks, so the one that goes on first waits for the other to end.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{
+    AddressFamily, SocketAddrUnix, SocketFlags, SocketType, accept_with, bind, connect, listen,
+    socket_with,
+};
+use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
+
+use super::holdings::{Holdings, OpenFile};
+use super::transfer::Wait;
+use super::tree::Locks;
+use crate::supervisor_socket::SupervisorSocket;
+
+/// Past this, the other copy's node is paused, and the program must not wait for it.
+const TWIN_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
+/// The source's side, until the target has come.
+pub(super) struct Offer {
+    listener: OwnedFd,
+    files: Vec<OwnedFd>,
+}
+
+/// The other copy of the program, as the first process of its namespace, which is the last to end.
+pub(super) struct OtherCopy(OwnedFd);
+
+impl Offer {
+    /// `None` if the program has no such lock. It must be stopped.
+    pub fn of(holdings: &Holdings) -> io::Result<Option<(Self, Locks)>> {
+        let Some(example) = holdings.locked_path.clone() else { return Ok(None) };
+        let locked = holdings.files.iter().filter(|file| file.is_passed);
+        let locked: BTreeMap<_, _> = locked.map(|file| (&file.name, file)).collect();
+        // CRIU would put the file that we pass in the place of every opening of it.
+        let is_second = |it: &&OpenFile| locked.get(&it.name).is_some_and(|file| !it.is_same(file));
+        if let Some(it) = holdings.files.iter().find(is_second) {
+            let why = format!("it holds a lock on {}, and has that open twice", it.path.display());
+            return Err(io::Error::other(why));
+        }
+        let (listener, address) = (socket()?, format!("driftline-locks-{:x}", fastrand::u128(..)));
+        bind(&listener, &SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
+        listen(&listener, 16)?;
+        let files = locked.values().map(|file| file.duplicate()).collect::<io::Result<_>>()?;
+        let paths = locked.values().map(|file| (file.name.clone(), file.path.clone())).collect();
+        Ok(Some((Self { listener, files }, Locks { address, files: paths, example })))
+    }
+
+    pub fn give(self, wait: &mut impl Wait) -> io::Result<OtherCopy> {
+        let target = loop {
+            wait.until(self.listener.as_fd(), PollFlags::IN)?;
+            // Anyone on the machine can find the address.
+            match accept_with(&self.listener, SocketFlags::CLOEXEC) {
+                Ok(caller) if is_ours(&caller) => break SupervisorSocket(caller),
+                _ => {}
+            }
+        };
+        let other_copy = meet(&target, wait)?;
+        self.files.iter().try_for_each(|file| send(&target, file.as_fd()))?;
+        Ok(other_copy)
+    }
+}
+
+/// The target's side. Returns the files that are passed.
+pub(super) fn take(locks: &Locks, wait: &mut impl Wait) -> io::Result<(OtherCopy, Vec<OwnedFd>)> {
+    let source = SupervisorSocket(socket()?);
+    let address = SocketAddrUnix::new_abstract_name(locks.address.as_bytes())?;
+    if connect(&source, &address).is_err() || !is_ours(&source.0) {
+        return Err(io::Error::other(format!(
+            "it holds a lock on {}, which cannot be handed to another machine; it can move there \
+             once it lets go, or if the file is in $TMPDIR",
+            locks.example.display()
+        )));
+    }
+    let other_copy = meet(&source, wait)?;
+    let files = locks.files.iter().map(|_| receive(&source, wait));
+    Ok((other_copy, files.collect::<io::Result<_>>()?))
+}
+
+impl OtherCopy {
+    /// Waits for the other copy to end. Otherwise the program could let go of a lock, and then find it still taken.
+    pub fn outlive(self) {
+        let mut ended = [PollFd::new(&self.0, PollFlags::IN)];
+        rustix::io::retry_on_intr(|| poll(&mut ended, Some(&TWIN_PATIENCE))).ok();
+    }
+}
+
+fn meet(other: &SupervisorSocket, wait: &mut impl Wait) -> io::Result<OtherCopy> {
+    send(other, pidfd_open(Pid::INIT, PidfdFlags::empty())?.as_fd())?;
+    receive(other, wait).map(OtherCopy)
+}
+
+fn send(to: &SupervisorSocket, file: BorrowedFd) -> io::Result<()> {
+    to.send(&true, &[file])
+}
+
+fn receive(from: &SupervisorSocket, wait: &mut impl Wait) -> io::Result<OwnedFd> {
+    loop {
+        match from.receive::<bool>()? {
+            Some((_, mut files)) => return Ok(files.pop().ok_or(rustix::io::Errno::MFILE)?),
+            None => wait.until(from.as_fd(), PollFlags::IN)?,
+        }
+    }
+}
+
+fn socket() -> io::Result<OwnedFd> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    Ok(socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?)
+}
+
+/// `rustix` cannot describe a peer that has no pid in our namespace.
+fn is_ours(socket: &OwnedFd) -> bool {
+    let mut peer = libc::ucred { pid: 0, uid: u32::MAX, gid: 0 };
+    let mut size = size_of_val(&peer) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes.
+    unsafe {
+        let into = (&raw mut peer).cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, into, &mut size)
+    };
+    peer.uid == geteuid().as_raw()
+}

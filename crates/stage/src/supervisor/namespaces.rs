@@ -1,0 +1,257 @@
+//! The namespaces that keep a program's processes together, and the view of those processes.
+//!
+//! Three processes of ours stand behind a stage. The one that the node starts stays outside and
+//! waits. The *init* is the first process of the stage's user, pid, mount and IPC namespaces. It
+//! only watches the node's socket, and its exit makes the kernel kill everything inside, so nothing
+//! that the supervisor may be waiting for can keep a stage alive. The supervisor joins those namespaces, but
+//! not the user namespace if it can do without: it then keeps the rights of the node.
+//!
+//! Where no namespaces can be made, the supervisor kills its descendants itself, and nothing moves.
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::{fs, io};
+
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
+use rustix::pipe::{PipeFlags, pipe_with};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitOptions, getegid, geteuid, getpid, kill_process, pidfd_open,
+    set_child_subreaper, set_parent_process_death_signal, waitpid,
+};
+use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
+
+const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
+const KINDS: Kinds =
+    Kinds::PROCESS_ID.union(Kinds::MOUNT).union(Kinds::INTER_PROCESS_COMMUNICATION);
+
+pub(super) struct Namespaces {
+    namespaces: Result<(), Errno>,
+    /// What a child must join to have capabilities over this stage and over nothing else.
+    pub user_namespace: Option<OwnedFd>,
+    /// A child of the supervisor's that runs beside the program, and is no part of it.
+    pub guest: Option<Pid>,
+}
+
+impl Namespaces {
+    /// If the namespaces can be made, this returns in a child, and the caller only waits for that.
+    pub fn enter(socket: BorrowedFd) -> io::Result<Self> {
+        // SAFETY: the call takes three numbers. Descriptors that the node inherited must not reach
+        // the program.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+        let made = Init::start(KINDS | Kinds::USER, socket).or_else(|_| Init::start(KINDS, socket));
+        let namespaces = match made {
+            Err(error) => Self { namespaces: Err(error), user_namespace: None, guest: None },
+            Ok(mut init) => {
+                // SAFETY: the process has one thread.
+                match unsafe { libc::fork() } {
+                    -1 => return Err(io::Error::last_os_error()),
+                    0 => Self {
+                        namespaces: Ok(()),
+                        user_namespace: init.user_namespace.take(),
+                        guest: None,
+                    },
+                    supervisor => {
+                        retry_on_intr(|| waitpid(Pid::from_raw(supervisor), WaitOptions::empty()))
+                            .ok();
+                        end(init.pid);
+                        std::process::exit(0);
+                    }
+                }
+            }
+        };
+        set_child_subreaper(Some(getpid()))?;
+        Ok(namespaces)
+    }
+
+    pub fn has_namespaces(&self) -> bool {
+        self.namespaces.is_ok()
+    }
+
+    pub fn check_movable(&self) -> io::Result<()> {
+        if !cfg!(target_arch = "x86_64") {
+            return Err(io::Error::other("unmodified programs move only on x86-64"));
+        }
+        self.namespaces.map_err(|error| {
+            io::Error::other(format!(
+                "moves need namespaces, and this node may not make them ({error}); run it as root, \
+                 or allow its user to make user namespaces"
+            ))
+        })
+    }
+
+    /// Scripts name temporary files after their pid, so stages must not all have the same one. The
+    /// lowest are left for CRIU.
+    pub fn scatter_pids(&self) {
+        let max = fs::read_to_string("/proc/sys/kernel/pid_max").ok();
+        let max = max.and_then(|max| max.trim().parse().ok()).unwrap_or(0).max(32_768);
+        self.set_last_pid(fastrand::i32(1_000..max.min(4_000_000) - 1_000));
+    }
+
+    pub fn last_pid(&self) -> io::Result<i32> {
+        fs::read_to_string(LAST_PID)?.trim().parse().map_err(io::Error::other)
+    }
+
+    pub fn set_last_pid(&self, pid: i32) {
+        if self.has_namespaces() {
+            fs::write(LAST_PID, pid.to_string()).ok();
+        }
+    }
+
+    /// To the program's process group, as a terminal would. What a move stopped is all continued.
+    pub fn signal(&self, leader: Pid, signal: i32) {
+        let all = signal == libc::SIGCONT && self.has_namespaces();
+        send(if all { -1 } else { -leader.as_raw_pid() }, signal);
+    }
+
+    pub fn children(&self) -> io::Result<Vec<Pid>> {
+        let list = fs::read_to_string("/proc/thread-self/children")?;
+        let all = list.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
+        Ok(all.filter(|&pid| Some(pid) != self.guest).collect())
+    }
+
+    /// Each process of the namespace but the init, the supervisor and its guest.
+    pub fn processes(&self) -> io::Result<impl Iterator<Item = i32> + use<>> {
+        let ours = [1, getpid().as_raw_pid(), Pid::as_raw(self.guest)];
+        Ok(numbers(fs::read_dir("/proc")?).filter(move |pid| !ours.contains(pid)))
+    }
+
+    /// Each thread of those, after its process.
+    pub fn threads(&self) -> io::Result<impl Iterator<Item = (i32, i32)> + use<>> {
+        Ok(self.processes()?.flat_map(move |pid| {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flat_map(numbers);
+            threads.map(move |thread| (pid, thread))
+        }))
+    }
+
+    /// The process of each thread that is not known to be stopped or dead. One that has just gone
+    /// may have left a child that the listing missed.
+    pub fn running(&self) -> io::Result<Vec<i32>> {
+        let is_running = |&(_, thread): &(i32, i32)| !matches!(state(thread), Some(b'T' | b'Z'));
+        Ok(self.threads()?.filter(is_running).map(|(pid, _)| pid).collect())
+    }
+
+    pub fn kill_all(&self) {
+        if self.has_namespaces() {
+            return send(-1, libc::SIGKILL);
+        }
+        // The children of each one that dies become ours.
+        while let Some(children) = self.children().ok().filter(|children| !children.is_empty()) {
+            for &child in &children {
+                send(-child.as_raw_pid(), libc::SIGKILL);
+                kill_process(child, Signal::KILL).ok();
+            }
+            children.into_iter().for_each(|it| _ = waitpid(Some(it), WaitOptions::empty()));
+        }
+    }
+}
+
+struct Init {
+    pid: Pid,
+    user_namespace: Option<OwnedFd>,
+}
+
+impl Init {
+    /// On success, the caller's next child is born in the new namespaces. A failure changes nothing.
+    fn start(kinds: Kinds, socket: BorrowedFd) -> Result<Self, Errno> {
+        let (report, reporter) = pipe_with(PipeFlags::CLOEXEC)?;
+        let flags = u64::from(kinds.bits()) | libc::SIGCHLD as u64;
+        // SAFETY: without a stack this is `fork`, and the process has one thread.
+        let pid = match unsafe { libc::syscall(libc::SYS_clone, flags, 0, 0, 0, 0) } {
+            -1 => return Err(errno(&io::Error::last_os_error())),
+            0 => be_init(&reporter, socket),
+            pid => Pid::from_raw(pid as i32).expect("it is positive"),
+        };
+        drop(reporter);
+        let join = || {
+            if kinds.contains(Kinds::USER) {
+                map_ids(pid).map_err(|error| errno(&error))?;
+            }
+            let mut code = [Errno::CHILD.raw_os_error() as u8];
+            retry_on_intr(|| rustix::io::read(&report, &mut code))?;
+            if code != [0] {
+                return Err(Errno::from_raw_os_error(code[0].into()));
+            }
+            let init = pidfd_open(pid, PidfdFlags::empty())?;
+            let user = fs::File::open(format!("/proc/{pid}/ns/user")).ok();
+            let user = user.filter(|_| kinds.contains(Kinds::USER)).map(OwnedFd::from);
+            match move_into_thread_name_spaces(init.as_fd(), KINDS) {
+                Err(Errno::PERM) => {
+                    move_into_thread_name_spaces(init.as_fd(), kinds).map(|()| None)
+                }
+                joined => joined.map(|()| user),
+            }
+        };
+        join().map(|user_namespace| Self { pid, user_namespace }).inspect_err(|_| end(pid))
+    }
+}
+
+fn be_init(reporter: &OwnedFd, socket: BorrowedFd) -> ! {
+    let furnish = || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+        let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+        mount("proc", "/proc", "proc", flags, None)
+    };
+    let code = furnish().map_or_else(|error| error.raw_os_error() as u8, |()| 0);
+    rustix::io::write(reporter, &[code]).ok();
+    retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::empty())], None)).ok();
+    // The kernel would kill the supervisor first, and the program could take that for the end of its input.
+    send(-1, libc::SIGSTOP);
+    // SAFETY: the call takes a number.
+    unsafe { libc::_exit(0) }
+}
+
+/// Every id means what it means outside. A node that is not root may map only its own.
+fn map_ids(init: Pid) -> io::Result<()> {
+    for (map, own) in [("uid_map", geteuid().as_raw()), ("gid_map", getegid().as_raw())] {
+        let ours = fs::read_to_string(format!("/proc/self/{map}"))?;
+        let range = |line: &str| {
+            let words: Vec<_> = line.split_whitespace().collect();
+            format!("{0} {0} {1}\n", words[0], words[2])
+        };
+        let file = format!("/proc/{init}/{map}");
+        if fs::write(&file, ours.lines().map(range).collect::<String>()).is_err() {
+            fs::write(format!("/proc/{init}/setgroups"), "deny")?;
+            fs::write(&file, format!("{own} {own} 1"))?;
+        }
+    }
+    Ok(())
+}
+
+fn end(init: Pid) {
+    kill_process(init, Signal::KILL).ok();
+    retry_on_intr(|| waitpid(Some(init), WaitOptions::empty())).ok();
+}
+
+fn errno(error: &io::Error) -> Errno {
+    Errno::from_io_error(error).unwrap_or(Errno::IO)
+}
+
+fn numbers(entries: fs::ReadDir) -> impl Iterator<Item = i32> {
+    entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
+}
+
+/// The letter that `ps` shows for the thread.
+pub(super) fn state(thread: i32) -> Option<u8> {
+    let stat = fs::read(format!("/proc/{thread}/task/{thread}/stat")).ok()?;
+    stat.rsplit(|&byte| byte == b')').next()?.get(1).copied()
+}
+
+pub(super) fn children_of(thread: i32) -> Vec<i32> {
+    let list = fs::read_to_string(format!("/proc/{thread}/task/{thread}/children"));
+    list.unwrap_or_default().split_whitespace().flat_map(str::parse).collect()
+}
+
+pub(super) fn resume(pid: i32) {
+    send(pid, libc::SIGCONT);
+}
+
+pub(super) fn stop(pid: i32) {
+    send(pid, libc::SIGSTOP);
+}
+
+fn send(to: i32, signal: i32) {
+    // SAFETY: the call takes two numbers.
+    unsafe { libc::kill(to, signal) };
+}

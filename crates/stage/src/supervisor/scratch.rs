@@ -1,0 +1,111 @@
+//! A stage's own `TMPDIR`: a file system in memory that only the stage sees, and that moves with it.
+
+use std::fs::{self, DirBuilder};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::fs::{chown, statvfs};
+use rustix::mount::{MountFlags, mount};
+use rustix::process::geteuid;
+use rustix::thread::CapabilitySet;
+
+use super::inodes::Inodes;
+use super::user::User;
+
+/// In blocks of 512 bytes: how much `tar` reads or writes at a time.
+const TAR_BLOCKS: &str = "--blocking-factor=512";
+
+pub(super) struct Scratch {
+    /// The path is the same on every node. Outside a stage it is an empty directory.
+    path: PathBuf,
+}
+
+impl Scratch {
+    /// The supervisor must have a mount namespace of its own.
+    pub fn mount(user: &User) -> io::Result<Self> {
+        let ours = geteuid().as_raw();
+        let path = PathBuf::from(match ours {
+            0 => "/run/driftline-stage".to_owned(),
+            uid => format!("/tmp/driftline-stage-{uid}"),
+        });
+        Self::mount_at(path.clone(), user).map_err(|error| {
+            io::Error::other(format!("cannot make its $TMPDIR in {}: {error}", path.display()))
+        })
+    }
+
+    fn mount_at(path: PathBuf, user: &User) -> io::Result<Self> {
+        match DirBuilder::new().mode(0o755).create(&path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        let found = fs::symlink_metadata(&path)?;
+        if !found.is_dir() || found.uid() != geteuid().as_raw() {
+            return Err(io::Error::other("that is another user's"));
+        }
+        let size = user.run_as.memory_bytes_max().map_or("50%".to_owned(), |it| it.to_string());
+        let options = std::ffi::CString::new(format!("mode=755,size={size}"))?;
+        mount("tmpfs", &path, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, &*options)?;
+        let (scratch, (uid, gid)) = (Self { path }, user.ids());
+        DirBuilder::new().mode(0o700).create(scratch.tmpdir())?;
+        chown(scratch.tmpdir(), uid, gid)?;
+        Ok(scratch)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn tmpdir(&self) -> PathBuf {
+        self.path.join("tmp")
+    }
+
+    pub fn preload(&self) -> PathBuf {
+        self.path.join(crate::preload::FILE_NAME)
+    }
+
+    pub fn has_files(&self) -> io::Result<bool> {
+        Ok(fs::read_dir(self.tmpdir())?.next().is_some())
+    }
+
+    /// With the files that are open and have no name.
+    pub fn used_bytes(&self) -> io::Result<u64> {
+        let usage = statvfs(&self.path)?;
+        Ok((usage.f_blocks - usage.f_bfree) * usage.f_frsize)
+    }
+
+    /// Writes an archive to its standard output.
+    pub fn pack(&self, user: &User) -> Command {
+        let mut tar = self.tar(user);
+        // This format keeps times to the nanosecond, which `make` compares.
+        tar.args(["--create", "--format=posix", "--sparse", "--warning=none", "."]);
+        tar
+    }
+
+    /// Makes the files for `unpack` to fill. The library is the last file that was made here.
+    pub fn reserve(&self, inodes: &Inodes, user: &User) -> io::Result<()> {
+        let last = self.preload().metadata()?.ino();
+        user.with_file_rights(|| inodes.reserve(&self.tmpdir(), last))
+    }
+
+    /// Reads such an archive from its standard input.
+    pub fn unpack(&self, user: &User) -> Command {
+        let mut tar = self.tar(user);
+        tar.args([
+            "--extract",
+            "--overwrite",
+            "--same-permissions",
+            "--read-full-records",
+            "--warning=none",
+        ]);
+        tar
+    }
+
+    fn tar(&self, user: &User) -> Command {
+        let mut tar = user.tool("tar", CapabilitySet::empty());
+        tar.args(["--file=-", "--numeric-owner", "--xattrs", TAR_BLOCKS, "--directory"]);
+        tar.arg(self.tmpdir());
+        tar
+    }
+}

@@ -1,0 +1,83 @@
+//! Starting a program as its owner, in a session of its own, with nothing of the node's.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use rustix::fs::Mode;
+use rustix::io::fcntl_dupfd_cloexec;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::CapabilitySet;
+
+use super::user::User;
+use crate::Plan;
+
+pub(super) fn start(
+    plan: &Plan,
+    user: &User,
+    environment: Vec<(OsString, OsString)>,
+    mut streams: Vec<OwnedFd>,
+) -> io::Result<Pid> {
+    let numbers = plan.inherited.iter().map(|it| it.number);
+    let inherited: Vec<_> = numbers.zip(streams.split_off(3)).collect();
+    let [input, output, errors] = streams.try_into().expect("three are left");
+    // Each of those numbers is kept in use, or `spawn` might take it for a pipe of its own.
+    let reserve = |(number, stream): &(i32, OwnedFd)| fcntl_dupfd_cloexec(stream, *number);
+    let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
+    let mut command = Command::new(&plan.program);
+    command.args(&plan.arguments).env_clear().envs(environment);
+    command.stdin(input).stdout(output).stderr(errors);
+    let (user, directory, umask) = (user.clone(), plan.directory.clone(), plan.umask);
+    // A set-user-ID program would take what is mounted over the declared paths for the machine's.
+    let has_mounts = !plan.sockets.paths.is_empty();
+    let settle = move || {
+        user.run_as.join_cgroup()?;
+        rustix::process::setsid()?;
+        // CRIU moves one tree, so orphans must stay in it, as they do under a container's first process.
+        rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+        rustix::process::umask(Mode::from_bits_truncate(umask));
+        // A node that a script put in the background ignores SIGINT, and its children would too.
+        for signal in 1..libc::SIGRTMIN() {
+            // SAFETY: the default action is no code of ours.
+            unsafe { libc::signal(signal, libc::SIG_DFL) };
+        }
+        leave_descriptors_for_criu()?;
+        user.assume(CapabilitySet::empty())?;
+        if has_mounts {
+            rustix::thread::set_no_new_privs(true)?;
+        }
+        // After that, so that it takes the owner's rights to get there.
+        std::env::set_current_dir(&directory)?;
+        renumber(&inherited)
+    };
+    // SAFETY: the supervisor has one thread, so its child may do anything.
+    unsafe { command.pre_exec(settle) };
+    command.spawn().map(|child| Pid::from_child(&child)).map_err(|error| {
+        io::Error::other(format!("cannot start in {}: {error}", plan.directory.display()))
+    })
+}
+
+/// CRIU needs some numbers above the program's highest, and valgrind for one takes the highest it may.
+fn leave_descriptors_for_criu() -> io::Result<()> {
+    const SPARE: u64 = 256;
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let Some(most) = maximum.filter(|&it| it > 4 * SPARE).map(|it| it - SPARE) else {
+        return Ok(());
+    };
+    let current = Some(current.map_or(most, |it| it.min(most)));
+    Ok(setrlimit(Resource::Nofile, Rlimit { current, maximum: Some(most) })?)
+}
+
+/// Gives each stream its number. They are copied first, as one may have the number of another.
+fn renumber(streams: &[(i32, OwnedFd)]) -> io::Result<()> {
+    let copies = streams.iter().map(|(_, stream)| stream.try_clone());
+    for ((number, _), copy) in streams.iter().zip(copies.collect::<io::Result<Vec<_>>>()?) {
+        // SAFETY: the process is about to exec, and has no more use for what had this number.
+        if unsafe { libc::dup2(copy.as_raw_fd(), *number) } == -1 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}

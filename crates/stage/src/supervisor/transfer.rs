@@ -1,0 +1,233 @@
+//! The bulk of a move, on the tunnel between two supervisors: CRIU's files, and an archive of `TMPDIR`.
+//!
+//! After a mark come parts, each a 32-bit length and its postcard encoding. The bytes that a part
+//! announces follow it. No supervisor holds more than a pipeful of them.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, tee};
+use serde::{Deserialize, Serialize};
+
+/// What the kernel lets any user have in a pipe.
+pub(super) const PIPE_BYTES: usize = 1 << 20;
+/// Anything else at the start is a node's refusal of the tunnel.
+const MARK: [u8; 4] = *b"PAGE";
+const PART_BYTES_MAX: usize = 16 << 10;
+const BATCH_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Part {
+    /// This many bytes follow, to be appended there.
+    Bytes(Destination, u64),
+    /// The last. Only an `Ok` says that what came is whole.
+    End(Result<(), String>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Destination {
+    Image(String),
+    /// The encoded `Inodes` of its `TMPDIR`, which come before the archive.
+    Inodes,
+    Scratch,
+}
+
+/// Returns when the socket may be ready. Fails if the move is off.
+pub(super) trait Wait {
+    fn until(&mut self, socket: BorrowedFd, ready: PollFlags) -> io::Result<()>;
+}
+
+/// Around a socket that does not block.
+pub(super) struct Tunnel {
+    socket: OwnedFd,
+    is_marked: bool,
+    /// `splice` needs a pipe on one side.
+    through: (OwnedFd, OwnedFd),
+}
+
+impl Tunnel {
+    pub fn new(socket: OwnedFd) -> io::Result<Self> {
+        let through = pipe_with(PipeFlags::CLOEXEC)?;
+        fcntl_setpipe_size(&through.0, PIPE_BYTES).ok();
+        rustix::net::sockopt::set_socket_send_buffer_size(&socket, PIPE_BYTES).ok();
+        Ok(Self { socket, is_marked: false, through })
+    }
+
+    pub fn send(&mut self, part: &Part, wait: &mut impl Wait) -> io::Result<()> {
+        let header = self.header(part)?;
+        self.write(&header, wait)
+    }
+
+    pub fn send_bytes(
+        &mut self,
+        to: &Destination,
+        bytes: &[u8],
+        wait: &mut impl Wait,
+    ) -> io::Result<()> {
+        self.send(&Part::Bytes(to.clone(), bytes.len() as u64), wait)?;
+        self.write(bytes, wait)
+    }
+
+    /// The pipe must hold at least so many bytes. Nothing is sent for none.
+    pub fn send_piped(
+        &mut self,
+        to: &Destination,
+        pipe: &OwnedFd,
+        count: usize,
+        wait: &mut impl Wait,
+    ) -> io::Result<()> {
+        if count > 0 {
+            self.send(&Part::Bytes(to.clone(), count as u64), wait)?;
+        }
+        let step =
+            |done| splice(pipe, None, &self.socket, None, count - done, SpliceFlags::empty());
+        self.repeat(count, PollFlags::OUT, wait, step)
+    }
+
+    /// Small files go many to a write, since an image has one for each TCP connection.
+    pub fn send_files(
+        &mut self,
+        files: impl Iterator<Item = io::Result<(Destination, OwnedFd)>>,
+        wait: &mut impl Wait,
+    ) -> io::Result<()> {
+        let mut batch = Vec::new();
+        for file in files {
+            let (to, file) = file?;
+            let size = rustix::fs::fstat(&file)?.st_size as usize;
+            batch.extend(self.header(&Part::Bytes(to, size as u64))?);
+            if batch.len() + size <= BATCH_BYTES_MAX {
+                let start = batch.len();
+                batch.resize(start + size, 0);
+                File::from(file).read_exact(&mut batch[start..])?;
+                continue;
+            }
+            self.write(&std::mem::take(&mut batch), wait)?;
+            let step = |done| rustix::fs::sendfile(&self.socket, &file, None, size - done);
+            self.repeat(size, PollFlags::OUT, wait, step)?;
+        }
+        self.write(&batch, wait)
+    }
+
+    pub fn receive(&mut self, wait: &mut impl Wait) -> io::Result<Part> {
+        let mut word = [0; 4];
+        self.read(&mut word, wait)?;
+        let is_refusal = !std::mem::replace(&mut self.is_marked, true) && word != MARK;
+        if word == MARK {
+            self.read(&mut word, wait)?;
+        }
+        let mut encoded = vec![0; PART_BYTES_MAX.min(u32::from_le_bytes(word) as usize)];
+        self.read(&mut encoded, wait)?;
+        if is_refusal {
+            let why = driftline_api::control::refusal_in(&encoded);
+            return Err(io::Error::other(format!("its memory could not be fetched: {why}")));
+        }
+        driftline_codec::decode(&encoded).map_err(io::Error::other)
+    }
+
+    /// Takes the bytes that a part announced.
+    pub fn receive_into(&self, to: BorrowedFd, count: u64, wait: &mut impl Wait) -> io::Result<()> {
+        let (count, (reader, writer), flags) =
+            (count as usize, &self.through, SpliceFlags::empty());
+        self.repeat(count, PollFlags::IN, wait, |done| {
+            let taken = splice(&self.socket, None, writer, None, count - done, flags)?;
+            let mut left = taken;
+            while left > 0 {
+                left -= rustix::io::retry_on_intr(|| splice(reader, None, to, None, left, flags))?;
+            }
+            Ok(taken)
+        })
+    }
+
+    fn header(&mut self, part: &Part) -> io::Result<Vec<u8>> {
+        let encoded = driftline_codec::encode(part).map_err(io::Error::other)?;
+        let mark = if std::mem::replace(&mut self.is_marked, true) { &[][..] } else { &MARK };
+        Ok([mark, &(encoded.len() as u32).to_le_bytes(), &encoded].concat())
+    }
+
+    fn write(&self, bytes: &[u8], wait: &mut impl Wait) -> io::Result<()> {
+        let step = |done: usize| rustix::io::write(&self.socket, &bytes[done..]);
+        self.repeat(bytes.len(), PollFlags::OUT, wait, step)
+    }
+
+    fn read(&self, into: &mut [u8], wait: &mut impl Wait) -> io::Result<()> {
+        let count = into.len();
+        self.repeat(count, PollFlags::IN, wait, |done| {
+            rustix::io::read(&self.socket, &mut into[done..])
+        })
+    }
+
+    /// Until `step`, which is told how many bytes are done, has done them all.
+    fn repeat(
+        &self,
+        count: usize,
+        ready: PollFlags,
+        wait: &mut impl Wait,
+        mut step: impl FnMut(usize) -> Result<usize, Errno>,
+    ) -> io::Result<()> {
+        let mut done = 0;
+        while done < count {
+            match step(done) {
+                Ok(0) | Err(Errno::CONNRESET) => {
+                    let why = "the connection between the two nodes ended before all had crossed";
+                    return Err(io::Error::new(ErrorKind::ConnectionAborted, why));
+                }
+                Ok(more) => done += more,
+                Err(Errno::AGAIN | Errno::INTR) => wait.until(self.socket.as_fd(), ready)?,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Copies bytes out of pipes whose contents are sure only for as long as the writer has them open.
+pub(super) struct Copier {
+    peephole: (File, OwnedFd),
+    sink: File,
+    copy: Vec<u8>,
+}
+
+impl Copier {
+    pub fn new() -> io::Result<Self> {
+        let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
+        fcntl_setpipe_size(&reader, PIPE_BYTES).ok();
+        let sink = File::options().write(true).open("/dev/null")?;
+        Ok(Self { peephole: (reader.into(), writer), sink, copy: vec![0; PIPE_BYTES] })
+    }
+
+    /// The pipe must be ready. If it has lost its writer, this returns `None` and takes nothing.
+    pub fn take_while_open(&mut self, pipe: &OwnedFd) -> io::Result<Option<&[u8]>> {
+        fcntl_setpipe_size(pipe, PIPE_BYTES).ok();
+        let count = tee(pipe, &self.peephole.1, PIPE_BYTES, SpliceFlags::NONBLOCK)?;
+        self.peephole.0.read_exact(&mut self.copy[..count])?;
+        let mut hangup = [PollFd::new(pipe, PollFlags::empty())];
+        if rustix::io::retry_on_intr(|| poll(&mut hangup, Some(&Timespec::default())))? > 0 {
+            return Ok(None);
+        }
+        let mut left = count;
+        while left > 0 {
+            left -= splice(pipe, None, &self.sink, None, left, SpliceFlags::NONBLOCK)?;
+        }
+        Ok(Some(&self.copy[..count]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_left_when_the_writer_closes_is_read_later() {
+        let ((reader, writer), mut copier) =
+            (pipe_with(PipeFlags::CLOEXEC).unwrap(), Copier::new().unwrap());
+        rustix::io::write(&writer, b"early").unwrap();
+        assert_eq!(copier.take_while_open(&reader).unwrap(), Some(&b"early"[..]));
+        rustix::io::write(&writer, b"late").unwrap();
+        drop(writer);
+        assert_eq!(copier.take_while_open(&reader).unwrap(), None);
+        assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(4));
+    }
+}

@@ -1,0 +1,112 @@
+//! Running something as the stage's owner: the program, and every tool that touches its files.
+//!
+//! A user can change where a path leads, so whatever follows one of the program's paths must have the
+//! user's rights and no more. CRIU gets capabilities besides, but only in the stage's user namespace.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use driftline_node::users::RunAs;
+use rustix::fs::{Gid, Uid};
+use rustix::process::geteuid;
+use rustix::thread::{
+    CapabilitySet, CapabilitySets, configure_capability_in_ambient_set, move_into_link_name_space,
+    set_capabilities, set_keep_capabilities,
+};
+
+const TOOLS: &str = "/usr/local/bin:/usr/bin:/bin";
+
+#[derive(Clone)]
+pub(super) struct User {
+    pub run_as: RunAs,
+    /// Root does not join it, and so keeps its rights over the machine.
+    namespace: Option<Arc<OwnedFd>>,
+    /// The stage's network, if it has one of its own.
+    network: Option<Arc<OwnedFd>>,
+}
+
+impl User {
+    pub fn new(run_as: RunAs, namespace: Option<OwnedFd>) -> io::Result<Self> {
+        // An error from between a fork and its exec would lose its words.
+        run_as.check()?;
+        let namespace = namespace.filter(|_| run_as.owner.uid != 0).map(Arc::new);
+        Ok(Self { run_as, namespace, network: None })
+    }
+
+    pub fn confine_to_network(&mut self, network: OwnedFd) {
+        self.network = Some(Arc::new(network));
+    }
+
+    pub fn on_machines_network(&self) -> Self {
+        Self { network: None, ..self.clone() }
+    }
+
+    pub fn has_network(&self) -> bool {
+        self.network.is_some()
+    }
+
+    /// Joins the stage's network and its user namespace, where it has them. The calling process must
+    /// have one thread.
+    pub fn join_namespaces(&self) -> io::Result<()> {
+        let mut namespaces = self.network.iter().chain(&self.namespace);
+        Ok(namespaces.try_for_each(|it| move_into_link_name_space(it.as_fd(), None))?)
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.run_as.owner.uid == 0
+    }
+
+    /// What to give `chown`. A node that is not root has only its own ids to give.
+    pub fn ids(&self) -> (Option<Uid>, Option<Gid>) {
+        let (owner, may) = (&self.run_as.owner, geteuid().is_root());
+        (may.then(|| Uid::from_raw(owner.uid)), may.then(|| Gid::from_raw(owner.gid)))
+    }
+
+    /// Whether capabilities given to this user would end at the stage.
+    pub fn check_confined(&self) -> io::Result<()> {
+        if self.is_root() || self.namespace.is_some() || !geteuid().is_root() {
+            return Ok(());
+        }
+        Err(io::Error::other(
+            "this machine allows no user namespaces, without which only root's programs move",
+        ))
+    }
+
+    /// The calling process must have one thread.
+    pub fn assume(&self, capabilities: CapabilitySet) -> io::Result<()> {
+        self.join_namespaces()?;
+        if self.is_root() || capabilities.is_empty() {
+            return self.run_as.assume();
+        }
+        set_keep_capabilities(true)?;
+        self.run_as.assume()?;
+        let (effective, permitted, inheritable) = (capabilities, capabilities, capabilities);
+        set_capabilities(None, CapabilitySets { effective, permitted, inheritable })?;
+        Ok(capabilities.iter().try_for_each(|it| configure_capability_in_ambient_set(it, true))?)
+    }
+
+    /// Runs `work` in the supervisor, with the user's id and first group for every file that it opens.
+    pub fn with_file_rights<T>(&self, work: impl FnOnce() -> T) -> T {
+        let owner = &self.run_as.owner;
+        // SAFETY: each call takes a number, and returns the one before.
+        let (gid, uid) = unsafe { (libc::setfsgid(owner.gid), libc::setfsuid(owner.uid)) };
+        let result = work();
+        // SAFETY: as above.
+        unsafe { (libc::setfsuid(uid.cast_unsigned()), libc::setfsgid(gid.cast_unsigned())) };
+        result
+    }
+
+    /// It gets nothing of the node's environment, nor of the user's.
+    pub fn tool(&self, program: impl AsRef<OsStr>, capabilities: CapabilitySet) -> Command {
+        let (mut command, user) = (Command::new(program), self.clone());
+        command.env_clear().env("PATH", TOOLS).current_dir("/");
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+        // SAFETY: the supervisor has one thread, so its child may do anything.
+        unsafe { command.pre_exec(move || user.assume(capabilities)) };
+        command
+    }
+}

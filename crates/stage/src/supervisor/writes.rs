@@ -1,0 +1,272 @@
+//! Which files a stage has changed outside the shared paths, as fanotify reports it.
+//!
+//! Only a watch on a whole file system hears of names being made and removed. It hears of every
+//! process on the machine, but the kernel gives a pid of zero for those outside our pid namespace.
+//! What is written through a mapping is not reported until that ends; `holdings` finds those.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{CString, OsStr};
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Buf;
+use rustix::io::Errno;
+use rustix::thread::CapabilitySet;
+
+use super::user::User;
+use crate::Paths;
+
+const MADE: u64 = libc::FAN_CREATE;
+const REMOVED: u64 = libc::FAN_DELETE | libc::FAN_MOVED_FROM;
+/// `truncate` by path, and setting only the time of modification, are reported as `FAN_MODIFY` alone.
+const CHANGED: u64 =
+    libc::FAN_MODIFY | libc::FAN_CLOSE_WRITE | libc::FAN_ATTRIB | libc::FAN_MOVED_TO;
+/// A stage that has changed more than this is not expected to undo it all.
+const CHANGES_MAX: usize = 4096;
+/// File systems of these types hold no files of a program's.
+const KERNEL_FILE_SYSTEMS: &str = "autofs binfmt_misc bpf cgroup cgroup2 configfs debugfs devpts \
+    devtmpfs efivarfs fusectl hugetlbfs mqueue nfsd nsfs proc pstore rpc_pipefs securityfs \
+    selinuxfs sysfs tracefs";
+
+pub(super) struct Writes {
+    /// Whatever is written under these is on the target too.
+    portable: Vec<PathBuf>,
+    group: io::Result<OwnedFd>,
+    /// The device of each watched file system, by the id that events give it.
+    watched: BTreeMap<u64, String>,
+    mounts: Vec<Mount>,
+    /// By path and by file, since one name may be given to several files in turn.
+    changes: BTreeMap<(PathBuf, Option<Handle>), Change>,
+    /// Devices that are not watched, and need not be, as the user cannot get at them.
+    unreachable: BTreeSet<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Change {
+    /// It did not exist before, so removing it leaves no trace.
+    Made,
+    Changed,
+    Removed,
+}
+
+/// The id of a file system, and a `file_handle` in it.
+type Handle = (u64, Vec<u8>);
+
+struct Mount {
+    device: String,
+    point: PathBuf,
+}
+
+impl Writes {
+    /// `None` if every path is shared.
+    pub fn watch(paths: &Paths, scratch: Option<&Path>) -> io::Result<Option<Self>> {
+        if paths.is_shared(Path::new("/")) {
+            return Ok(None);
+        }
+        let portable = paths.shared().iter().map(PathBuf::as_path).chain(scratch);
+        let portable = portable.map(PathBuf::from).collect();
+        let (group, mounts) = (open_group(), writable_mounts()?);
+        let (watched, changes, unreachable) = Default::default();
+        let mut writes = Self { portable, group, watched, mounts, changes, unreachable };
+        if let Ok(group) = &writes.group {
+            let local = writes.mounts.iter().filter(|it| !writes.is_portable(&it.point));
+            let marked = local.filter_map(|it| Some((mark(group, &it.point)?, it.device.clone())));
+            writes.watched = marked.collect();
+        }
+        Ok(Some(writes))
+    }
+
+    /// These paths are the stage's own.
+    pub fn ignore<'a>(&mut self, paths: impl Iterator<Item = &'a Path>) {
+        self.portable.extend(paths.map(PathBuf::from));
+    }
+
+    /// Takes in what the kernel has queued, which must be done now and then to bound the queue.
+    pub fn catch_up(&mut self) -> io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
+        while let Ok(group) = &self.group {
+            let mut events = match rustix::io::read(group, &mut buffer) {
+                Err(Errno::AGAIN) => break,
+                size => &buffer[..size?],
+            };
+            while !events.is_empty() {
+                let (event, rest) = events.split_at((&events[..]).get_u32_ne() as usize);
+                self.on_event(event);
+                events = rest;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails, with the path, if the stage has left a trace on this node that it would miss elsewhere.
+    pub fn check(&mut self, user: &User, paths: &Paths) -> io::Result<()> {
+        self.catch_up()?;
+        let is_full = self.changes.len() >= CHANGES_MAX;
+        // A file may have been changed through a second name, which is gone again.
+        let is_linked = |handle: &Handle| {
+            self.open(handle).any(|it| it.metadata().is_ok_and(|it| it.nlink() > 0))
+        };
+        let lasts = |&((path, file), change): &(&(PathBuf, Option<Handle>), &Change)| {
+            is_full
+                || *change == Change::Removed
+                || path.symlink_metadata().is_ok()
+                || file.as_ref().is_some_and(is_linked)
+        };
+        let mut changes = self.changes.iter();
+        if let Some(((path, _), change)) = changes.find(lasts) {
+            let verb = if *change == Change::Removed { "removed" } else { "written" };
+            return Err(io::Error::other(format!(
+                "it has {verb} {}, which only this node has; work in $TMPDIR, or under one of the \
+                 node's --shared-paths",
+                path.display()
+            )));
+        }
+        self.check_watched(user, paths)
+    }
+
+    /// For a mount that is declared the same everywhere, the operator's word must do.
+    fn check_watched(&mut self, user: &User, paths: &Paths) -> io::Result<()> {
+        if let Err(error) = &self.group {
+            return Err(io::Error::other(format!(
+                "this node cannot tell which files it has written ({error}); that takes root and \
+                 one of fs.fanotify.max_user_groups for each stage, or --shared-paths /"
+            )));
+        }
+        for Mount { device, point } in writable_mounts()? {
+            let is_known = self.watched.values().chain(&self.unreachable).any(|it| *it == device);
+            if is_known || self.is_portable(&point) || paths.is_everywhere(&point) {
+                continue;
+            }
+            let mut test = user.tool("test", CapabilitySet::empty());
+            if test.arg("-x").arg(&point).status()?.success() {
+                return Err(io::Error::other(format!(
+                    "this node cannot tell what it has written under {}, which was mounted since \
+                     it came or does not support fanotify; if all nodes share that, add it to \
+                     --shared-paths",
+                    point.display()
+                )));
+            }
+            self.unreachable.insert(device);
+        }
+        Ok(())
+    }
+
+    /// The layout is `fanotify_event_metadata`, and then records: a `fanotify_event_info_fid` and a
+    /// handle, for the directory with a name after it, and for the file.
+    fn on_event(&mut self, event: &[u8]) {
+        let (mask, pid) = ((&event[8..]).get_u64_ne(), (&event[20..]).get_i32_ne());
+        if pid == 0 || self.changes.len() >= CHANGES_MAX {
+            return;
+        }
+        let (mut records, mut place, mut file) = (&event[24..], None, None);
+        while !records.is_empty() {
+            let (record, rest) = records.split_at((&records[2..]).get_u16_ne().into());
+            let (handle, name) = record[12..].split_at(8 + (&record[12..]).get_u32_ne() as usize);
+            let handle = ((&record[4..]).get_u64_ne(), handle.to_vec());
+            match record[0] {
+                libc::FAN_EVENT_INFO_TYPE_DFID_NAME => place = Some((handle, name)),
+                _ => file = Some(handle),
+            }
+            records = rest;
+        }
+        // A change to a file's count of links comes without a place, beside an event that has one.
+        let Some((directory, name)) = place else { return };
+        let name = OsStr::from_bytes(name.split(|&byte| byte == 0).next().unwrap_or_default());
+        // A file system may be mounted in several places. If the directory is in none, it has been
+        // removed since, which is an event of its own.
+        let paths: Vec<PathBuf> = (self.open(&directory).filter_map(|it| path_of(&it)))
+            .map(|directory| directory.join(name).components().collect())
+            .collect();
+        if let Some(path) = paths.first()
+            && !paths.iter().any(|path| self.is_portable(path))
+        {
+            let first = if mask & MADE != 0 { Change::Made } else { Change::Changed };
+            let change = self.changes.entry((path.clone(), file)).or_insert(first);
+            if *change == Change::Changed && mask & REMOVED != 0 {
+                *change = Change::Removed;
+            }
+        }
+    }
+
+    /// Opens the file through each mount of its file system.
+    fn open(&self, (system, handle): &Handle) -> impl Iterator<Item = File> {
+        let mounts = self.mounts.iter().filter(|it| self.watched.get(system) == Some(&it.device));
+        mounts.filter_map(|it| open_handle(&it.point, handle))
+    }
+
+    fn is_portable(&self, path: &Path) -> bool {
+        self.portable.iter().any(|top| path.starts_with(top))
+    }
+}
+
+fn open_group() -> io::Result<OwnedFd> {
+    let flags = libc::FAN_CLOEXEC | libc::FAN_NONBLOCK | libc::FAN_UNLIMITED_QUEUE;
+    // SAFETY: the call takes two numbers, and returns a new descriptor.
+    unsafe {
+        match libc::fanotify_init(flags | libc::FAN_REPORT_DFID_NAME_TARGET, 0) {
+            -1 => Err(io::Error::last_os_error()),
+            group => Ok(OwnedFd::from_raw_fd(group)),
+        }
+    }
+}
+
+/// Returns the id of the file system, if it can be watched.
+fn mark(group: &OwnedFd, point: &Path) -> Option<u64> {
+    let path = CString::new(point.as_os_str().as_bytes()).ok()?;
+    let flags = libc::FAN_MARK_ADD | libc::FAN_MARK_FILESYSTEM;
+    let mask = MADE | REMOVED | CHANGED | libc::FAN_ONDIR;
+    // SAFETY: the path ends in a zero, and outlives the call.
+    let failed = unsafe {
+        libc::fanotify_mark(group.as_raw_fd(), flags, mask, libc::AT_FDCWD, path.as_ptr()) != 0
+    };
+    (!failed).then(|| Some(rustix::fs::statvfs(point).ok()?.f_fsid))?
+}
+
+fn open_handle(point: &Path, handle: &[u8]) -> Option<File> {
+    let mount = File::open(point).ok()?;
+    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    // SAFETY: the handle is whole, as the kernel wrote it, and the call returns a new descriptor.
+    unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), handle.as_ptr(), flags)
+        {
+            -1 => None,
+            file => Some(File::from_raw_fd(file as i32)),
+        }
+    }
+}
+
+/// `None` if the directory is not under the mount through which it was opened.
+fn path_of(directory: &File) -> Option<PathBuf> {
+    let path = fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).ok()?;
+    let identity = |it: fs::Metadata| (it.dev(), it.ino());
+    (identity(path.metadata().ok()?) == identity(directory.metadata().ok()?)).then_some(path)
+}
+
+fn writable_mounts() -> io::Result<Vec<Mount>> {
+    // A later mount hides an earlier one in the same place.
+    let mut mounts = BTreeMap::new();
+    for line in fs::read("/proc/self/mountinfo")?.split(|&byte| byte == b'\n') {
+        let words: Vec<_> = line.split(|&byte| byte == b' ').collect();
+        let Some(kind) = words.iter().skip_while(|&&word| word != b"-").nth(1) else { continue };
+        let is_kernels = KERNEL_FILE_SYSTEMS.split_whitespace().any(|it| it.as_bytes() == *kind);
+        let device = String::from_utf8_lossy(words[2]).into_owned();
+        let is_writable = words[5].starts_with(b"rw") && !is_kernels;
+        mounts.insert(unescape(words[4]), is_writable.then_some(device));
+    }
+    Ok(mounts.into_iter().filter_map(|(point, it)| Some(Mount { device: it?, point })).collect())
+}
+
+/// The kernel writes a blank in a path as a backslash and three octal digits.
+fn unescape(word: &[u8]) -> PathBuf {
+    let mut parts = word.split(|&byte| byte == b'\\');
+    let mut path = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsStr::from_bytes(&path).into()
+}

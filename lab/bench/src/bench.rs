@@ -1,0 +1,193 @@
+//! One run of a workload, from starting its cluster to its report.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Duration;
+
+use driftline_cluster::{ArbiterKind, Cluster, Network, Plan};
+use driftline_history::Nanos;
+use tempfile::TempDir;
+
+use crate::archive::Archive;
+use crate::clock::Timeline;
+use crate::error::BenchError;
+use crate::faults;
+use crate::harness::{Harness, Observations};
+use crate::machines::{Fleet, MachinesOptions, Survey};
+use crate::meter::{self, Readings};
+use crate::overload::Watcher;
+use crate::priority::Raised;
+use crate::process::python;
+use crate::progress::Progress;
+use crate::report::{Report, Run};
+use crate::site::Site;
+use crate::trend;
+use crate::workload::{Scale, Workload};
+
+pub struct BenchOptions {
+    pub workload: PathBuf,
+    pub scale: Scale,
+    pub seed: u64,
+    /// Where to keep the history.
+    pub history: Option<PathBuf>,
+    /// The `driftline-lab` binary, which the nodes run.
+    pub binary: PathBuf,
+    /// Added to each packet between nodes.
+    pub delay: Duration,
+    /// `None` means etcd if the workload has faults, so that they strike the arbiter too.
+    pub arbiter: Option<ArbiterKind>,
+    /// How long a backlog may take to clear after an overload. `None` is ten times the load's length.
+    pub drain_limit: Option<Duration>,
+    /// `None` runs it all on this machine.
+    pub machines: Option<MachinesOptions>,
+    /// Show progress, if standard error is a terminal.
+    pub progress: bool,
+}
+
+/// Call this on the main thread, before any other exists: it may enter a network namespace.
+pub fn bench(mut options: BenchOptions) -> Result<Report, BenchError> {
+    let workload = Workload::load(&options.workload)?.scaled(options.scale)?;
+    if let Some(path) = &options.history {
+        File::create(path)
+            .map_err(|cause| BenchError::HistoryPath { path: path.clone(), cause })?;
+    }
+    if options.machines.is_some() && !workload.faults.is_empty() {
+        let problem = "on other machines the faults are yours to make; leave out every [[fault]]";
+        return Err(BenchError::Machines(problem.to_owned()));
+    }
+    if workload.has_python_processes() && workload.surge.is_some() {
+        return Err(std::io::Error::other("Python processes take no surge").into());
+    }
+    if options.machines.is_some() && workload.has_real_processes() {
+        let problem = "other machines start no real processes; leave out every `program`";
+        return Err(BenchError::Machines(problem.to_owned()));
+    }
+    let network = faults::network(&workload, options.delay)?;
+    let progress = Progress::new(options.progress, options.machines.is_some());
+    progress.say(format!("starting {} nodes", workload.nodes));
+    let (_scratch, site, archive) = start(&workload, &mut options, network)?;
+    // A run with real faults cannot be had again, so whatever goes wrong keeps its evidence.
+    match run(&workload, &options, &site, &archive, &progress) {
+        Ok(report) if report.violations == 0 => Ok(report),
+        Ok(report) => Ok(Report { kept: archive.keep().ok(), ..report }),
+        Err(cause) => {
+            site.cluster().into_iter().for_each(Cluster::kill_all);
+            match archive.keep() {
+                Ok(kept) => Err(BenchError::Kept { cause: Box::new(cause), kept }),
+                Err(_) => Err(cause),
+            }
+        }
+    }
+}
+
+fn run(
+    workload: &Workload,
+    options: &BenchOptions,
+    site: &Site,
+    archive: &Archive,
+    progress: &Progress,
+) -> Result<Report, BenchError> {
+    let (seed, raised) = (options.seed, Raised::new());
+    let harness = Harness::new(workload, seed, site, archive, progress)?;
+    let drain_limit = options.drain_limit.map(|limit| limit.as_nanos() as Nanos);
+    let (timeline, mut observations, mut readings) =
+        drive(workload, harness, site.cluster(), drain_limit)?;
+    let survey = finish(site, archive, &mut observations)?;
+    drop(raised);
+    if let Some(survey) = &survey {
+        readings.cluster = survey.usage(timeline, &reading_times(workload, timeline));
+    }
+    progress.say("checking the history".to_owned());
+    let files = archive.files()?;
+    let checked = thread::scope(|scope| {
+        let merge = |path| driftline_history::write_file(&files, path);
+        let merging = options.history.as_deref().map(|path| scope.spawn(move || merge(path)));
+        let checked = driftline_history::check_files(&files);
+        merging.map(join).transpose().and(checked)
+    })?;
+    Ok(Report::of(&Run { workload, seed, timeline, observations, readings, checked, survey })?)
+}
+
+/// The archive is in the cluster's directory, or else in the one that is returned.
+fn start(
+    workload: &Workload,
+    options: &mut BenchOptions,
+    network: Option<Network>,
+) -> Result<(Option<TempDir>, Site, Archive), BenchError> {
+    if let Some(machines) = options.machines.take() {
+        let scratch = TempDir::with_prefix("driftline-run-")?;
+        let archive = Archive::create(scratch.path())?;
+        let fleet = Fleet::start(machines, workload.nodes, &archive)?;
+        return Ok((Some(scratch), Site::Machines(Arc::new(fleet)), archive));
+    }
+    let plan = Plan::new(workload.nodes as usize, options.binary.clone());
+    let usual = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
+    let arbiter = options.arbiter.unwrap_or(usual);
+    let cluster = Cluster::start(Plan { network, arbiter, same_addresses: true, ..plan })?;
+    let archive = Archive::create(cluster.dir())?;
+    if workload.has_python_processes() {
+        python::install(cluster.dir())?;
+    }
+    let (cluster, _raised) = (Arc::new(cluster), Raised::new());
+    let watcher = Arc::new(Watcher::start(&cluster, workload.has_real_processes())?);
+    Ok((None, Site::Here(cluster, watcher), archive))
+}
+
+/// Ends the nodes, and leaves their files.
+fn finish(
+    site: &Site,
+    archive: &Archive,
+    observations: &mut Observations,
+) -> Result<Option<Survey>, BenchError> {
+    match site {
+        Site::Here(cluster, _) => {
+            cluster.kill_all();
+            cluster.crashed().iter().for_each(|crash| observations.violate(0, crash.to_string()));
+            python::transcribe(cluster.dir())?;
+            Ok(None)
+        }
+        Site::Machines(fleet) => {
+            let survey = fleet.finish(archive)?;
+            survey.violations().into_iter().for_each(|evidence| observations.violate(0, evidence));
+            observations.faults_injected = survey.seen.outages.len() as u64;
+            observations.outages.clone_from(&survey.seen.outages);
+            Ok(Some(survey))
+        }
+    }
+}
+
+fn reading_times(workload: &Workload, timeline: Timeline) -> Vec<Nanos> {
+    let split = workload.quiet_s().map(|time_s| timeline.at(time_s));
+    [Some(timeline.zero), split, Some(timeline.end)].into_iter().flatten().collect()
+}
+
+fn drive(
+    workload: &Workload,
+    mut harness: Harness,
+    cluster: Option<&Cluster>,
+    drain_limit: Option<Nanos>,
+) -> Result<(Timeline, Observations, Readings), BenchError> {
+    let timeline = harness.open()?;
+    let times = reading_times(workload, timeline);
+    thread::scope(|scope| {
+        let (running, abort) = mpsc::channel();
+        let meter = scope
+            .spawn(move || meter::measure(cluster, workload.has_real_processes(), &times, &abort));
+        let (sampling, abort) = mpsc::channel();
+        // Sampling costs the nodes a little, which a run that measures speed should not pay.
+        let sampler = cluster
+            .filter(|_| !workload.faults.is_empty())
+            .map(|cluster| scope.spawn(move || trend::follow(cluster, timeline, &abort)));
+        let observations = harness.run(timeline, drain_limit)?;
+        drop(sampling);
+        let readings = Readings { trend: sampler.map(join).unwrap_or_default(), ..join(meter) };
+        drop(running);
+        Ok((timeline, observations, readings))
+    })
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,70 @@
+//! The report and the history of one run of `driftline bench`.
+
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+
+use serde_json::Value;
+
+use crate::sandbox::{Sandbox, text};
+
+/// Reads like the report. The history goes with it, unless the test is failing: a run with real
+/// faults cannot be had again.
+pub struct Benched {
+    pub report: Value,
+    pub history: PathBuf,
+}
+
+impl Sandbox {
+    /// Makes a run in which no promise broke, but for known failures. While that is kept, `history`
+    /// here leads to its history.
+    #[track_caller]
+    pub fn bench(&self, workload: &str, flags: &str) -> Benched {
+        self.write("workload.toml", workload);
+        let mut run = Benched::new();
+        std::os::unix::fs::symlink(&run.history, self.path().join("history")).unwrap();
+        let output =
+            self.run(&format!("bench workload.toml --quiet --history history {flags} --json"));
+        let said = format!("{}{}", text(&output.stdout), text(&output.stderr));
+        run.report = serde_json::from_slice(&output.stdout).expect(&said);
+        run.assert_only_known_failures(output.status, &said);
+        run
+    }
+}
+
+impl Benched {
+    /// Every violation must match an entry of the list of known failures. Prints how many did.
+    #[track_caller]
+    pub fn assert_only_known_failures(&self, status: std::process::ExitStatus, said: &str) {
+        let by_known_failure = self["violations_by_known_failure"].as_object().expect(said);
+        let known: u64 = by_known_failure.values().filter_map(Value::as_u64).sum();
+        println!("{known} violations are known failures: {by_known_failure:?}");
+        assert_eq!(self["violations"], known, "{said}");
+        assert_eq!(status.code(), Some(i32::from(known > 0)), "{said}");
+    }
+
+    /// For a run that is yet to be made.
+    pub fn new() -> Self {
+        let test = thread::current().name().unwrap_or_default().replace("::", "-");
+        let name = format!("{test}-{}.history", std::process::id());
+        Self { report: Value::Null, history: Path::new(env!("CARGO_TARGET_TMPDIR")).join(name) }
+    }
+}
+
+impl Deref for Benched {
+    type Target = Value;
+
+    fn deref(&self) -> &Value {
+        &self.report
+    }
+}
+
+impl Drop for Benched {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("the run's history is kept: driftline check {}", self.history.display());
+        } else {
+            let _ = fs::remove_file(&self.history);
+        }
+    }
+}

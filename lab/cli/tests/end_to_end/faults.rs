@@ -1,0 +1,160 @@
+//! Workloads with real faults, on etcd.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use driftline_history::{Failure, Fault, Node, Reply, Request, What, read_files};
+use serde_json::Value;
+
+use crate::sandbox::{Sandbox, text};
+
+const SECOND: u64 = 1_000_000_000;
+
+/// Reads the history by itself, so that it does not rest on the checker.
+#[test]
+fn a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end() {
+    let sandbox = Sandbox::new();
+    let workload = r#"
+        nodes = 6
+        warmup_s = 1
+        duration_s = 8
+        group = [{ name = "slow", kind = "pipeline", on = [4, 5], bulk = true, read_bytes_s = 150000 }]
+        fault = [{ kind = "kill", victim = "host", role = "source", at_s = 1 }]
+    "#;
+    let _run = sandbox.bench(workload, "");
+    sandbox.ok("check history");
+    let mut events = Vec::new();
+    read_files(&[sandbox.path().join("history")], |event| events.push(event)).unwrap();
+
+    let crash = events.iter().find_map(|event| match event.what {
+        What::Struck { fault: Fault::Crash(node), began, .. } => Some((node, began)),
+        _ => None,
+    });
+    let (victim, killed): (Node, _) = crash.unwrap();
+    // The pipeline is replaced once it is lost, so only its first writer and reader count.
+    let (mut writer, mut reader, mut reads) = (None, None, BTreeSet::new());
+    let (mut saved, mut read, mut read_by_then, mut endings) = (0, 0, 0, Vec::new());
+    for event in &events {
+        match &event.what {
+            What::Call { process, call, request: Request::Read { .. }, .. }
+                if reader.get_or_insert(process) == &process =>
+            {
+                reads.insert(call);
+            }
+            What::Return { process, result: Ok(Reply::Saved { .. }), .. }
+                if writer.get_or_insert(process) == &process =>
+            {
+                assert_eq!(event.node, victim);
+                saved += 4096;
+            }
+            What::Return { process, call, result }
+                if reader == Some(process) && reads.contains(call) =>
+            {
+                match result {
+                    Ok(Reply::Data { len, .. }) if endings.is_empty() => {
+                        read += u64::from(*len);
+                        read_by_then = if event.at < killed { read } else { read_by_then };
+                    }
+                    ending => {
+                        assert!(event.at - killed < 5 * SECOND, "{event}");
+                        endings.push(ending.clone());
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    assert!(read_by_then < saved, "the kill must find saved bytes unread");
+    // The write in flight may have been delivered too.
+    assert!(read == saved || read == saved + 4096, "{saved} were saved, and {read} read");
+    assert_eq!(endings, [Err(Failure::WriterLost), Ok(Reply::End)]);
+}
+
+/// A run in which the faults never came, or broke nothing, would prove nothing.
+fn assert_struck(report: &Value, injected: u64) {
+    let faults = &report["faults"];
+    assert_eq!(faults["injected"], injected, "{faults}");
+    assert!(faults["error_delay"]["count"].as_u64().unwrap() > 0, "{faults}");
+    assert!(faults["error_delay"]["max"].as_f64().unwrap() <= 5e6, "{faults}");
+}
+
+#[test]
+fn crashes_during_handoffs() {
+    assert_struck(&Sandbox::new().bench(include_str!("workloads/handoff-crashes.toml"), ""), 8);
+}
+
+/// The delay makes every move outlast the time within which its kill comes.
+#[test]
+fn crashes_during_handoffs_on_a_slow_network() {
+    let report =
+        Sandbox::new().bench(include_str!("workloads/handoff-crashes.toml"), "--delay 5ms");
+    assert_struck(&report, 8);
+    assert!(report["faults"]["hit_a_move"].as_u64().unwrap() > 0);
+    assert!(report["writes"]["wait"]["p50"].as_f64().unwrap() >= 5e3);
+}
+
+#[test]
+fn crashes_that_take_the_arbiters_memory_too() {
+    let workload = include_str!("workloads/arbiter-crashes.toml");
+    let report = Sandbox::new().bench(workload, "--delay 3ms");
+    assert!(report["faults"]["hit_a_move"].as_u64().unwrap() >= 2, "{}", report["faults"]);
+}
+
+#[test]
+fn members_that_die_in_turn_leave_the_arbiters_forgetting_in_the_history() {
+    let sandbox = Sandbox::new();
+    let _run = sandbox.bench(include_str!("workloads/members-in-turn.toml"), "");
+    let mut forgettings = 0;
+    read_files(&[sandbox.path().join("history")], |event| {
+        forgettings +=
+            u32::from(matches!(event.what, What::Struck { fault: Fault::ArbiterForgets, .. }))
+    })
+    .unwrap();
+    assert_eq!(forgettings, 1);
+}
+
+#[test]
+fn partitions_and_pauses() {
+    assert_struck(&Sandbox::new().bench(include_str!("workloads/partitions.toml"), ""), 9);
+}
+
+#[test]
+fn without_the_privilege_for_a_fault_nothing_runs() {
+    let sandbox = Sandbox::new();
+    sandbox.write("workload.toml", include_str!("workloads/partitions.toml"));
+    // A user who is unknown in its own namespace has no privilege, and can make no further one.
+    let mut command = Command::new("unshare");
+    command.args(["--user", env!("CARGO_BIN_EXE_driftline-lab"), "bench"]);
+    let output = command.arg(sandbox.path().join("workload.toml")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(text(&output.stderr).contains("run as root"), "{}", text(&output.stderr));
+}
+
+#[test]
+fn real_processes_in_both_languages_stop_and_die_with_their_nodes() {
+    let report = Sandbox::new().bench(include_str!("workloads/real-processes.toml"), "");
+    // The checker judges when each error came. A real process learns of a loss only in a call on that
+    // stream, so the report's longest delay says nothing here.
+    assert_eq!(report["faults"]["injected"], 2);
+    assert!(report["faults"]["error_delay"]["count"].as_u64().unwrap() > 0, "{}", report["faults"]);
+    assert!(report["moves"]["completed"].as_u64().unwrap() > 10, "{}", report["moves"]);
+    for group in ["rust", "python", "python-queue"] {
+        let writes = &report["groups"][group]["writes"];
+        assert!(writes["saved"].as_u64().unwrap() > 100, "{group}: {writes}");
+    }
+}
+
+#[test]
+fn a_large_state_takes_the_way_round_a_cut() {
+    let workload = r#"
+        nodes = 5
+        warmup_s = 0.5
+        duration_s = 8
+        group = [{ name = "large", kind = "pipeline", on = [3, 4], rate = 50, state_bytes = 4000000 }]
+        fault = [{ kind = "cut", victim = "host", at_s = 0.5, for_s = 7 }]
+        move = [{ role = "sink", at_s = 5, rate = 1, until_s = 6.5 }]
+    "#;
+    let report = Sandbox::new().bench(workload, "");
+    assert_eq!(report["faults"]["injected"], 1);
+    assert_eq!(report["moves"]["completed"], 2, "{}", report["moves"]);
+}

@@ -1,0 +1,260 @@
+//! What the faults of a shared stream's holder and standby may do to one of its users.
+//!
+//! The stream must outlive any one of them. So the failure of a node excuses a loss only together
+//! with that of the other copy, or with a lack of the arbiter. That is limit C.
+
+use super::PROMISED;
+use super::dependencies::LINGER;
+use super::reach::{lasts, maybe_cut_from};
+use crate::id::{Nanos, Node};
+use crate::model::{Duty, Model, Process, SHORT_FAULT, Stream, Strike, Tenure};
+use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
+
+/// A silence of this length can start a failover, and so leave one copy for a moment.
+const FAILOVER_FROM: Nanos = 300 * MILLISECOND;
+/// A new copy counts once it is this old, when its holder and the stream's users know of it.
+const COPY_SETTLES: Nanos = 500 * MILLISECOND;
+/// After a fault, a standby may stay in its holder's zone for this long.
+const SPREADING: Nanos = 6 * PROMISED;
+
+/// A node with a copy crashed, was paused, or lost its path to a user or to another copy.
+struct Failure<'a> {
+    tenure: &'a Tenure,
+    during: Span,
+    crash: Option<&'a Strike>,
+    /// The other node with a copy, if it was only from that one that it was cut.
+    rival: Option<Node>,
+    /// When the latest cut of its node that was then in force had struck.
+    cut_by: Option<Nanos>,
+}
+
+/// When `user` may have been cut off from a holder that could go on without it. A holder that has
+/// lost its standby and cannot replace it is no such one: the stream must then fail over.
+pub fn maybe_off_holder(model: &Model, stream: &Stream, user: &Process, window: Span) -> Spans {
+    let faults = &model.faults;
+    let mut apart = Spans::NONE;
+    for (holder, during) in holders(stream).map(|(node, during)| (node, during.within(window))) {
+        let mut cut_off = maybe_cut_from(faults, user, holder, during);
+        for standby in stream.tenures_as(Duty::Standby).filter(|it| it.during.meets(during)) {
+            if !cut_off.is_empty() {
+                let helpless = faults.alone(holder).or(faults.arbiter_out(holder));
+                let parted =
+                    faults.maybe_cut_off(holder, standby.node, standby.during.within(during));
+                cut_off = cut_off.without(&parted.and(&helpless));
+            }
+        }
+        apart = apart.or(&cut_off);
+    }
+    apart
+}
+
+/// When the holder of the moment crashed, or began to be paused or cut from the others. It has not
+/// failed just because `user` or its standby is cut off.
+pub fn holder_faults(model: &Model, stream: &Stream, user: &Process, window: Span) -> Vec<Nanos> {
+    let mut failures = failures(model, stream, user, window);
+    failures.retain(|it| {
+        let is_alone = |node| model.faults.alone(node).meets(it.during);
+        it.crash.is_some()
+            || model.faults.pauses(it.tenure.node, it.during).next().is_some()
+            || is_alone(it.tenure.node)
+            || it.rival.is_some_and(|rival| !is_alone(rival))
+    });
+    let of_holder = failures.iter().filter(|failure| {
+        failure.tenure.duty == Duty::Holder
+            && failure.during.from <= failure.tenure.during.to + COPY_SETTLES
+    });
+    // A standby that is about to take over is the only holder that there is.
+    let of_heir = failures.iter().filter(|failure| {
+        let at = Span::at(failure.during.from);
+        let in_order = |holder: &Tenure| {
+            holder.during.covers(at)
+                && !failures.iter().any(|it| it.tenure.node == holder.node && it.during.meets(at))
+        };
+        failure.tenure.duty == Duty::Standby
+            && failure.tenure.during.meets(at)
+            && !stream.tenures_as(Duty::Holder).any(in_order)
+    });
+    let struck = |it: &Failure| it.crash.map_or(it.during.from, |crash| crash.surely.from);
+    let mut struck: Vec<Nanos> = of_holder.chain(of_heir).map(struck).collect();
+    struck.sort_unstable();
+    struck
+}
+
+/// Whether a holder may have gone without an answer from a standby at some time in `window`.
+pub fn were_parted(model: &Model, stream: &Stream, window: Span) -> bool {
+    let then =
+        |duty| stream.tenures_as(duty).filter(|it| it.during.widened(0, PROMISED).meets(window));
+    let faults = &model.faults;
+    then(Duty::Standby).any(|standby| {
+        faults.crash(standby.node, standby.during.from).is_some_and(|it| it.maybe.from < window.to)
+            || faults.pauses(standby.node, window).next().is_some()
+            || faults.strained(standby.node).meets(window)
+            || then(Duty::Holder)
+                .any(|it| faults.cuts(it.node, standby.node, window).next().is_some())
+    })
+}
+
+/// Whether `user` may have gone without an answer from the holder at some time in `window`.
+pub fn was_holder_silent(model: &Model, stream: &Stream, user: &Process, window: Span) -> bool {
+    let faults = &model.faults;
+    let mut holders = stream.tenures_as(Duty::Holder).filter(|_| stream.is_shared());
+    holders.any(|Tenure { node, during, .. }| {
+        let is_cut = |own| faults.cuts(own, *node, window).next().is_some();
+        during.widened(0, PROMISED).meets(window)
+            && (faults.crash(*node, during.from).is_some_and(|it| it.maybe.from < window.to)
+                || faults.pauses(*node, window).next().is_some()
+                || user.nodes_in(window).chain([*node]).any(|it| faults.strained(it).meets(window))
+                || user.nodes_in(window).any(is_cut))
+    })
+}
+
+/// Whether, for `user`, both copies failed, or one did and no verdict could be had.
+pub fn may_have_failed(model: &Model, stream: &Stream, user: &Process, window: Span) -> bool {
+    let (faults, lately) = (&model.faults, window.widened(PROMISED, 0));
+    if !faults.any_crash().meets(window) && !lasts(&faults.any_silence().within(lately)) {
+        return false;
+    }
+    let failures = failures(model, stream, user, lately);
+    failures.iter().filter(|it| it.is_severe() && it.during.meets(window)).any(|severe| {
+        lacks_verdict(model, stream, &failures, severe, window.to)
+            || failures.iter().any(|other| leave_no_copy(model, stream, &failures, [severe, other]))
+    })
+}
+
+impl Failure<'_> {
+    fn is_severe(&self) -> bool {
+        self.crash.is_some() || self.during.length() >= SHORT_FAULT
+    }
+}
+
+/// Only a copy that the user can still reach is of any use to it, so only that one's access counts.
+fn lacks_verdict(
+    model: &Model,
+    stream: &Stream,
+    all: &[Failure],
+    failure: &Failure,
+    until: Nanos,
+) -> bool {
+    let election = span(failure.during.from, until.min(failure.during.from + PROMISED));
+    let is_gone = |node| {
+        let mut own = all.iter().filter(|it| it.tenure.node == node && it.rival.is_none());
+        own.any(|it| it.is_severe() && it.during.meets(election))
+    };
+    let mut candidates = stream.tenures.iter().filter(|it| {
+        matches!(it.duty, Duty::Holder | Duty::Standby)
+            && it.during.meets(election)
+            && !is_gone(it.node)
+    });
+    model.faults.arbiter_forgot(election.widened(PROMISED, 0))
+        || candidates.any(|candidate| {
+            let out = model.faults.arbiter_out(candidate.node);
+            // What the arbiter forgot in an outage, or just before one, can be made good only after that.
+            let mut lately = out.meeting(election.widened(PROMISED, 0));
+            lasts(&out.within(election))
+                || lately.any(|it| {
+                    model.faults.arbiter_forgot(it.widened(SECOND, 0).within(span(0, election.to)))
+                })
+        })
+}
+
+/// Whether the two failures struck the holder and another copy, with no new copy made in between.
+fn leave_no_copy(model: &Model, stream: &Stream, all: &[Failure], mut two: [&Failure; 2]) -> bool {
+    two.sort_by_key(|failure| failure.during.from);
+    let [first, second] = two;
+    let between = span(first.during.from, second.during.from);
+    let is_new_copy = |standby: &Tenure| {
+        let failed = |it: &Failure| {
+            it.tenure.node == standby.node && it.during.meets(between.widened(0, PROMISED))
+        };
+        let settled = standby.during.from + COPY_SETTLES;
+        between.covers(span(standby.during.from, settled))
+            && standby.during.to > between.to
+            && !all.iter().any(failed)
+    };
+    let one_zone = first.crash.zip(second.crash).is_some_and(|(first, second)| {
+        model.faults.are_one_zones_loss(first, second, between.from.saturating_sub(SPREADING))
+    });
+    // A cut between the copies shows at both, and is one fault with what else that cut does.
+    let one_cut = match (first.rival, second.rival) {
+        (None, None) => false,
+        (Some(_), Some(_)) => true,
+        _ => {
+            first.during.meets(second.during)
+                && first.cut_by.is_some_and(|it| Some(it) == second.cut_by)
+        }
+    };
+    let distinct = first.tenure.node != second.tenure.node && !one_cut;
+    distinct
+        && two.iter().any(|it| it.tenure.duty == Duty::Holder)
+        && (first.is_severe() || first.during.length() >= FAILOVER_FROM)
+        && second.is_severe()
+        && between.length() <= PROMISED
+        && !one_zone
+        && !stream.tenures_as(Duty::Standby).any(is_new_copy)
+}
+
+fn failures<'a>(
+    model: &'a Model,
+    stream: &'a Stream,
+    user: &Process,
+    window: Span,
+) -> Vec<Failure<'a>> {
+    let faults = &model.faults;
+    let needed = |tenure: &Tenure| tenure.during.widened(0, LINGER).within(window);
+    let is_exposed = |during: Span| {
+        !during.is_empty()
+            && (faults.any_silence().meets(during) || faults.any_crash().meets(during))
+    };
+    let copies: Vec<&Tenure> = stream.tenures.iter().filter(|it| is_exposed(needed(it))).collect();
+    let mut failures = Vec::new();
+    for &tenure in &copies {
+        let (node, during) = (tenure.node, needed(tenure));
+        let failure = |during: Span, rival: Option<Node>| {
+            let began = span(during.from, during.from + 1);
+            let others = rival.into_iter().chain(user.nodes_in(began).filter(|_| rival.is_none()));
+            let cuts = others.flat_map(|other| faults.cuts(node, other, began));
+            Failure {
+                tenure,
+                during,
+                crash: None,
+                rival,
+                cut_by: cuts.map(|cut| cut.maybe.from).max(),
+            }
+        };
+        let crash =
+            faults.crash(node, tenure.during.from).filter(|it| it.disturbance().meets(during));
+        failures.extend(crash.map(|it| Failure {
+            crash,
+            cut_by: None,
+            ..failure(it.disturbance(), None)
+        }));
+        let pauses = faults.pauses(node, during).map(|pause| pause.maybe.within(during)).collect();
+        let silent = maybe_cut_from(faults, user, node, during).or(&pauses);
+        failures.extend(joined(&silent).map(|during| failure(during, None)));
+        for other in copies.iter().filter(|it| it.node != node) {
+            let both = during.within(needed(other));
+            if !both.is_empty() && [tenure.duty, other.duty].contains(&Duty::Holder) {
+                let parted = faults.maybe_cut_off(node, other.node, both);
+                failures.extend(joined(&parted).map(|during| failure(during, Some(other.node))));
+            }
+        }
+    }
+    failures
+}
+
+/// Each of the spans, and if short ones add up to a long fault, that as well.
+fn joined(spans: &Spans) -> impl Iterator<Item = Span> + '_ {
+    let adding_up = spans.iter().filter_map(|first| {
+        let soon = spans.within(span(first.from, first.from + PROMISED));
+        let last = soon.iter().next_back()?;
+        (first.length() < SHORT_FAULT && lasts(&soon)).then_some(span(first.from, last.to))
+    });
+    spans.iter().chain(adding_up)
+}
+
+/// Each holder in turn, until it stopped or the next began.
+pub fn holders(stream: &Stream) -> impl Iterator<Item = (Node, Span)> {
+    let tenures = stream.tenures_as(Duty::Holder);
+    let next = tenures.clone().skip(1).map(|next| next.during.from).chain([NEVER]);
+    tenures.zip(next).map(|(holder, next)| (holder.node, holder.during.within(span(0, next))))
+}

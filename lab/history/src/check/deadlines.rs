@@ -1,0 +1,281 @@
+//! Promises 2 and 13: from when each hold was surely without a peer. No write is saved after that,
+//! and `watch` sees to it that the hold is told in time.
+
+use rustc_hash::FxHashMap;
+
+use super::delivery::Delivery;
+use super::hindrances::{self, calm};
+use super::limits::{Case, Limit};
+use super::reach::{could_answer, maybe_reaches, surely_apart};
+use super::watch::Watch;
+use super::{PROMISED, Verdict, breach};
+use crate::call::Direction;
+use crate::id::Nanos;
+use crate::model::{Cargo, Duty, Hold, Kind, Model, Read, Stream, Tenure, Write};
+use crate::report::Broken;
+use crate::span::{NEVER, Span, Spans, span};
+
+/// `watches` is given what each hold must be told, and from when.
+pub fn check<'a>(case: &Case, delivery: &Delivery<'a>, watches: &mut Vec<Watch<'a>>) -> Verdict {
+    let Delivery { model, stream, .. } = *delivery;
+    let (readers, writers) = (model.holds_of(&stream.readers), model.holds_of(&stream.writers));
+    let (mut writes, mut reads) =
+        (FxHashMap::<_, Vec<_>>::default(), FxHashMap::<_, Vec<_>>::default());
+    stream.writes.iter().for_each(|write| writes.entry(write.hold).or_default().push(write));
+    stream.reads.iter().for_each(|read| reads.entry(read.hold).or_default().push(read));
+    // When each writer was surely gone, and the times at which one was surely lost.
+    let (mut all_gone, mut losses) = (None, Vec::new());
+    let deserted = readers.clone().map(|reader| gone(model, reader)).max().unwrap_or(NEVER);
+    let last_bytes = delivery.taken.last().map_or(0, |taken| taken.read.during.to);
+    let mut verdict = Ok(());
+    for (writer, &row) in writers.clone().zip(&stream.writers) {
+        let writes = writes.remove(&row).unwrap_or_default();
+        let alone = out_of_reach(model, writer, readers.clone(), Cargo::Heartbeats);
+        verdict = verdict.and_then(|()| check_copies(model, stream, writer, &writes, &alone));
+        let doomed = first_long(&alone, writer, readers.clone());
+        let doomed = last_close_before_healing(model, writer, readers.clone(), doomed);
+        let doomed = first_stuck(case, delivery, row, doomed);
+        let closes = |reader: &Hold| {
+            reader.is_unseen()
+                || span(doomed.min(deserted), doomed)
+                    .widened(2 * PROMISED, PROMISED)
+                    .meets(span(reader.closing, reader.closed))
+        };
+        let looks = if readers.clone().any(closes) { NEVER } else { doomed };
+        watches.push(Watch { row, writes, reads: Vec::new(), calls: doomed, looks, last_bytes });
+        let lost = if writer.is_unseen() { NEVER } else { doomed.min(gone(model, writer)) };
+        all_gone = all_gone.max(Some(lost.min(gone(model, writer))));
+        if writer.opened < lost && writer.closing > (lost + PROMISED).min(writer.told_lost) {
+            losses.push(lost);
+        }
+    }
+    let writerless = |reader| out_of_reach(model, reader, writers.clone(), Cargo::Heartbeats);
+    let writerless: Vec<Spans> =
+        readers.clone().filter(|_| stream.kind != Kind::Datagrams).map(writerless).collect();
+    for (&row, without_writers) in stream.readers.iter().zip(&writerless) {
+        let (reader, reads) = (&model.holds[row], reads.remove(&row).unwrap_or_default());
+        // Another reader that reaches both may have the queue, and pass the bytes on.
+        let mut alone = without_writers.clone();
+        for (other, its_own) in readers.clone().zip(&writerless) {
+            let bridged = alone.without(its_own);
+            if let Some(window) = bridged.hull() {
+                alone = alone.without(&bridged.without(&absent(
+                    model,
+                    reader,
+                    other,
+                    window,
+                    Cargo::Heartbeats,
+                )));
+            }
+        }
+        let alone = alone.iter().filter(|&part| {
+            !without_writers
+                .meeting(part)
+                .any(|all| passes_unseen(model, stream, reader, &reads, all))
+        });
+        let isolated = first_long(&alone.collect(), reader, writers.clone());
+        let door_died = if reader.outside { model.owner(reader).died } else { NEVER };
+        let calls = all_gone.unwrap_or(NEVER).min(isolated).min(door_died).max(reader.opened);
+        let looks =
+            losses.iter().copied().filter(|&lost| lost > reader.opened).min().unwrap_or(NEVER);
+        watches.push(Watch { row, writes: Vec::new(), reads, calls, looks, last_bytes });
+    }
+    watches.iter().fold(verdict, |verdict, watch| verdict.and_then(|()| watch.check(case)))
+}
+
+/// From when the hold surely serves its stream no more. A TCP client's close has yet to reach the door.
+fn gone(model: &Model, hold: &Hold) -> Nanos {
+    let died = model.owner(hold).died;
+    match (hold.outside, hold.is_unseen()) {
+        (true, _) => died,
+        // A copy that no process got is closed by its node, and nothing says when.
+        (false, true) => (hold.closed + PROMISED).min(NEVER),
+        (false, false) if hold.opened == NEVER => died.min(hold.closed + PROMISED),
+        (false, false) => died.min(hold.closed).min(hold.told_lost),
+    }
+}
+
+/// When every one of `others` was surely not there yet, gone, or cut off from `hold`.
+fn out_of_reach<'a>(
+    model: &Model,
+    hold: &Hold,
+    others: impl Iterator<Item = &'a Hold>,
+    cargo: Cargo,
+) -> Spans {
+    let mut all = Spans::of(span(hold.opened, NEVER));
+    for other in others {
+        // Only the parts of its life that are still in question are worth going through.
+        let open = all.within(span(other.asked, gone(model, other)));
+        for window in open.iter() {
+            all =
+                all.without(&Spans::of(window).without(&absent(model, hold, other, window, cargo)));
+        }
+    }
+    all
+}
+
+/// When in `window` `other` was surely not there yet, gone, or cut off from `hold`.
+fn absent(model: &Model, hold: &Hold, other: &Hold, window: Span, cargo: Cargo) -> Spans {
+    let there = span(other.asked, gone(model, other));
+    let both = span(hold.opened.max(other.opened), there.to.min(hold.closed)).within(window);
+    let away = Spans::of(there).gaps(window);
+    if model.faults.is_empty() || both.is_empty() {
+        return away;
+    }
+    let (faults, stream) = (&model.faults, &model.streams[hold.stream]);
+    let ends = [model.owner(hold), model.owner(other)];
+    let mut apart = surely_apart(faults, ends[0], ends[1], both, cargo);
+    // The holder of several readers' stream need not be on the node of any, and may join two
+    // processes that have no path of their own.
+    for holder in
+        stream.tenures.iter().filter(|it| it.duty == Duty::Holder && stream.readers.len() > 1)
+    {
+        let Some(window) = apart.hull() else { break };
+        let [one, other] = ends.map(|end| maybe_reaches(faults, end, holder, window, cargo));
+        apart = apart.without(&one.and(&other));
+    }
+    away.or(&apart)
+}
+
+/// The start of the first span that lasts out the deadline, once the stream has had a peer.
+fn first_long<'a>(spans: &Spans, hold: &Hold, peers: impl Iterator<Item = &'a Hold>) -> Nanos {
+    let joined = peers.map(|peer| peer.opened).min().unwrap_or(NEVER).max(hold.opened);
+    let mut since_joined = spans.iter().map(|alone| alone.within(span(joined, NEVER)));
+    since_joined.find(|alone| alone.length() >= PROMISED).map_or(NEVER, |alone| alone.from)
+}
+
+/// A fault that heals in time needs no error. If a reader closed in good order while it lasted, it is
+/// that close which leaves the writer alone, and not the fault that began at `parted`.
+fn last_close_before_healing<'a>(
+    model: &Model,
+    writer: &Hold,
+    readers: impl Iterator<Item = &'a Hold>,
+    parted: Nanos,
+) -> Nanos {
+    let due = (parted + PROMISED).min(NEVER);
+    let is_orderly = |reader: &&Hold| {
+        (parted..due).contains(&reader.closed)
+            && !(reader.close_failed || reader.outside || reader.is_unseen())
+            && gone(model, reader) == reader.closed
+    };
+    let healed = |reader: &&Hold| {
+        let during = span(reader.closed, due);
+        model.place(reader).nodes_in(Span::at(reader.closed)).any(|node| {
+            let (owner, left) = (model.owner(writer), Tenure { node, duty: Duty::Holder, during });
+            !maybe_reaches(&model.faults, owner, &left, during, Cargo::Heartbeats).is_empty()
+        })
+    };
+    readers.filter(is_orderly).filter(healed).map(|reader| reader.closed).max().unwrap_or(parted)
+}
+
+/// From when heartbeats alone got through to the writer's readers, if that was before `doomed`.
+/// Under limit E the time runs only from a write that was sent into that, with none ahead of it.
+fn first_stuck(case: &Case, delivery: &Delivery, row: usize, doomed: Nanos) -> Nanos {
+    let (writer, readers) = (&case.holds[row], case.holds_of(&delivery.stream.readers));
+    if !case.faults.has_data_cuts() || writer.outside {
+        return doomed;
+    }
+    let stuck = |len| out_of_reach(case, writer, readers.clone(), Cargo::Bytes(len));
+    let largest = stuck(u32::MAX);
+    let began = first_long(&largest, writer, readers.clone());
+    if began >= doomed || !case.allows(Limit::DataStuck) {
+        return doomed.min(began);
+    }
+    let mut all_read = 0;
+    for (write, fate) in delivery.stream.writes.iter().zip(&delivery.fates) {
+        if write.hold != row || delivery.is_refused(write) && write.during.length() < PROMISED {
+            continue;
+        }
+        let waits = Span::at(write.during.from).widened(0, PROMISED);
+        let covers = |spans: &Spans| spans.meeting(waits).any(|stuck| stuck.covers(waits));
+        // Links have more than one kind of packet, so a write may get through all the same.
+        let has_crossed = matches!(write.result, Some(Ok(_))) && write.during.length() < PROMISED;
+        if all_read < waits.from
+            && !has_crossed
+            && covers(&largest)
+            && covers(&stuck(write.record.len))
+        {
+            return doomed.min(waits.from);
+        }
+        all_read = all_read.max(fate.read.map_or(NEVER, |(at, _)| at));
+    }
+    doomed
+}
+
+/// A FIFO ends only for a reader that looks between two writers. One that waits is owed the end.
+fn passes_unseen(
+    model: &Model,
+    stream: &Stream,
+    reader: &Hold,
+    reads: &[&Read],
+    alone: Span,
+) -> bool {
+    let opens = |hold: &&Hold| hold.direction == Direction::Write && hold.original.is_none();
+    let mut openings = model.ends(stream).filter(opens).map(|writer| writer.asked);
+    // A writer that was lost may be back in reach before the next one comes.
+    let is_next = |&at: &Nanos| {
+        at == alone.to
+            || at > alone.to
+                && !reads.iter().any(|it| it.during.meets(span(alone.from + PROMISED, at)))
+    };
+    let next = openings.find(is_next);
+    let waits = |read: &&Read| {
+        let waited = read.during.within(alone);
+        waited.length() > PROMISED
+            && calm(&hindrances::of_hold(model, reader, waited), waited).next().is_some()
+    };
+    next.is_some() && !reads.iter().any(waits)
+}
+
+fn check_copies(
+    model: &Model,
+    stream: &Stream,
+    writer: &Hold,
+    writes: &[&Write],
+    alone: &Spans,
+) -> Verdict {
+    let (owner, faults) = (model.owner(writer), &model.faults);
+    for write in writes.iter().filter(|write| write.is_saved() && !writer.outside) {
+        let isolation = |node| {
+            let mut cuts =
+                faults.of(node, write.during).filter(|cut| cut.is_total() && cut.isolates(node));
+            cuts.find(|cut| cut.surely.covers(write.during)).map(|cut| cut.surely)
+        };
+        let isolated = owner.nodes_in(write.during).map(isolation).reduce(Option::and).flatten();
+        // It may have got through one way to a reader that then closed, and the receipt found another.
+        let missed = |reader: &Hold| {
+            let apart = || {
+                surely_apart(faults, owner, model.place(reader), write.during, Cargo::Heartbeats)
+            };
+            gone(model, reader) <= write.during.from
+                || reader.asked > write.during.to
+                || apart().gaps(write.during).is_empty()
+        };
+        // A reader that has just come out of a message counts as being where the message was, until
+        // word of its delivery gets back there.
+        let arrived = |reader: &Hold| {
+            reader.adrift && span(reader.opened, reader.opened + PROMISED).meets(write.during)
+        };
+        let answered = |reader: &Hold| {
+            // An inbox whose reader has closed may go to any node, and confirm from there.
+            let relayed = reader.closing < write.during.to;
+            // A shared stream's holder confirms what a standby on the reader's node has.
+            let holders = stream.tenures_as(Duty::Holder).filter(|_| stream.is_shared());
+            let holders = holders.filter(|it| it.during.meets(write.during)).map(|it| it.node);
+            let ends = (owner, model.place(reader));
+            could_answer(faults, ends, write.during, &Vec::from_iter(holders), relayed)
+                && gone(model, reader) > write.during.from
+                && reader.asked <= write.during.from
+        };
+        let missed = |reader: &Hold| missed(reader) && !arrived(reader) && !answered(reader);
+        let alone = alone.meeting(write.during).find(|alone| alone.covers(write.during));
+        let why = match (alone.filter(|_| model.holds_of(&stream.readers).all(missed)), isolated) {
+            (Some(alone), _) => format!("no reader was within its reach {alone}"),
+            (None, Some(during)) => format!("its node was isolated {during}"),
+            (None, None) => continue,
+        };
+        let evidence = format!("{write}, by {}; but {why}", model.name(writer));
+        return breach(Broken::SavedWithoutCopy, write.during.to, evidence);
+    }
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! Which nodes a stream, a call or a move depended on, and what struck them meanwhile.
+//!
+//! Every excuse for a wait or a refusal comes from here, so a fault elsewhere excuses nothing.
+
+use rustc_hash::FxHashMap;
+
+use super::PROMISED;
+use crate::call::Request;
+use crate::event::Fault;
+use crate::id::{Nanos, Node};
+use crate::model::{Call, Duty, Kind, Model, Process, Stream, Strike, Tenure};
+use crate::span::{Span, Spans, span};
+
+/// A node still counts for this long after it has given a duty or a process up: others may not have
+/// heard yet, and it may have been the one to tell them.
+pub const LINGER: Nanos = PROMISED;
+/// A fault that heals in time holds things up for this long at most. By then the node must have been
+/// passed over, and the five seconds begin.
+const PASSING_OVER: Nanos = PROMISED / 2;
+
+#[derive(Clone)]
+pub struct Dependencies<'a> {
+    model: &'a Model,
+    window: Span,
+    nodes: FxHashMap<Node, Vec<Span>>,
+    needs_arbiter: bool,
+}
+
+/// A crash or a pause of one of the nodes, or a cut between two of them, while they were depended on.
+pub struct Trouble<'a> {
+    pub strike: &'a Strike,
+    pub during: Span,
+}
+
+impl<'a> Dependencies<'a> {
+    /// Nothing yet. What is added counts if it bears on `window`.
+    pub fn new(model: &'a Model, window: Span) -> Self {
+        let window = window.widened(PROMISED, 0);
+        Self { model, window, nodes: FxHashMap::default(), needs_arbiter: false }
+    }
+
+    pub fn node(mut self, node: Node, during: Span) -> Self {
+        let during = during.widened(0, LINGER);
+        if during.meets(self.window) && node != Node::OUTSIDE {
+            self.nodes.entry(node).or_default().push(during);
+        }
+        self
+    }
+
+    /// Where the process was, and where it was about to go.
+    pub fn process(self, process: &Process) -> Self {
+        let (model, lately) = (self.model, self.window.widened(LINGER, 0));
+        let stays = process.stays_in(lately).iter();
+        let stays = stays.flat_map(|stay| stay.nodes().map(|node| (node, stay.during)));
+        let attempts = model.processes.attempts_in(process, lately);
+        let targets = attempts.map(|it| (it.target, span(it.begun, it.stopped().to.min(it.ended))));
+        stays.chain(targets).fold(self, |all, (node, during)| all.node(node, during))
+    }
+
+    /// The nodes that had its queue or a copy, or that matched a listener's callers.
+    pub fn stream(self, stream: &Stream) -> Self {
+        let model = self.model;
+        match stream.readers[..] {
+            // The queue travels with its only reader, whose node may not have said so yet.
+            [reader] if stream.kind != Kind::Listener => {
+                self.process(model.place(&model.holds[reader]))
+            }
+            _ => self,
+        }
+        .tenures(&stream.tenures)
+    }
+
+    /// The arbiter, the nodes that kept the name, and those of whatever it stood for.
+    pub fn name(mut self, name: &str) -> Self {
+        let model = self.model;
+        self.needs_arbiter = true;
+        // A listener's keepers are all its sharers' nodes, and a caller needs none in particular.
+        let is_listener = model.named(name).any(|stream| stream.kind == Kind::Listener);
+        let keepers = if is_listener { &[] } else { model.keepers(name) };
+        model.named(name).fold(self.tenures(keepers), Self::stream)
+    }
+
+    /// The caller, and whatever the call acts on.
+    pub fn call(self, call: &Call) -> Self {
+        let model = self.model;
+        let passes = matches!(&call.request, Request::Write { pass, .. } if !pass.is_empty());
+        if passes || call.request == Request::Exit {
+            return self.everything_of(call.process);
+        }
+        let streams = model.holds_of(&call.holds).map(|hold| &model.streams[hold.stream]);
+        let all = streams.fold(self.process(&model.processes.all[call.process]), Self::stream);
+        call.request.name().into_iter().fold(all, Self::name)
+    }
+
+    /// The process, the streams that it had open or was closing, and the names that it was opening.
+    pub fn everything_of(self, row: usize) -> Self {
+        let (model, window) = (self.model, self.window);
+        let process = &model.processes.all[row];
+        let holds = model.holds_of(&process.holds);
+        let open = holds.filter(|hold| span(hold.asked, hold.closed + LINGER).meets(window));
+        let all =
+            open.fold(self.process(process), |all, hold| all.stream(&model.streams[hold.stream]));
+        let names = model.openings_of(row, window).filter_map(|call| call.request.name());
+        names.fold(all, Self::name)
+    }
+
+    /// The processes at the stream's ends.
+    pub fn ends(self, stream: &Stream) -> Self {
+        let (model, window) = (self.model, self.window);
+        let open =
+            model.ends(stream).filter(|end| span(end.asked, end.closed + LINGER).meets(window));
+        open.fold(self, |all, end| all.process(model.owner(end)).process(model.place(end)))
+    }
+
+    pub fn tenures(self, tenures: &[Tenure]) -> Self {
+        tenures.iter().fold(self, |all, tenure| {
+            // A node may be asked for a copy just after it has failed, and before that is known.
+            let unaware = if tenure.duty == Duty::Recruit { PROMISED } else { 0 };
+            all.node(tenure.node, tenure.during.widened(unaware, 0))
+        })
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + '_ {
+        self.nodes.keys().copied()
+    }
+
+    pub fn troubles(&self) -> Vec<Trouble<'a>> {
+        let faults = &self.model.faults;
+        let mut struck = FxHashMap::<*const Strike, (&Strike, Vec<Node>)>::default();
+        for &node in self.nodes.keys() {
+            for strike in
+                faults.of(node, self.window).filter(|it| it.stops() || it.sides().is_some())
+            {
+                struck.entry(strike).or_insert((strike, Vec::new())).1.push(node);
+            }
+        }
+        let mut troubles = Vec::new();
+        for (strike, victims) in struck.into_values() {
+            let needed = |nodes: &mut dyn Iterator<Item = &Node>| -> Spans {
+                nodes
+                    .flat_map(|node| &self.nodes[node])
+                    .map(|it| it.within(strike.disturbance()))
+                    .collect()
+            };
+            // All the victims of a partition are cut from the same nodes.
+            let groups = victims.chunks(if strike.is_partition { victims.len() } else { 1 });
+            let spans = groups.fold(Spans::NONE, |all, group| {
+                let own = needed(&mut group.iter());
+                if strike.stops() || own.is_empty() {
+                    return all.or(&own);
+                }
+                all.or(&own
+                    .and(&needed(&mut self.nodes.keys().filter(|&&it| strike.cuts(group[0], it)))))
+            });
+            troubles.extend(spans.meeting(self.window).map(|during| Trouble { strike, during }));
+        }
+        troubles.sort_by_key(|trouble| (trouble.during, trouble.strike.maybe));
+        troubles
+    }
+
+    /// When one of the nodes was overloaded, or its links were slow.
+    pub fn strained(&self) -> Spans {
+        self.whenever(|node| self.model.faults.strained(node))
+    }
+
+    pub fn is_strained(&self) -> bool {
+        self.nodes.iter().any(|(&node, needed)| {
+            let strained = self.model.faults.strained(node);
+            needed.iter().any(|during| strained.meets(during.within(self.window)))
+        })
+    }
+
+    /// When something may rightly have held the work up. The five seconds start again after each.
+    pub fn hindrances(&self) -> Spans {
+        self.faulted().or(&self.strained())
+    }
+
+    /// The same, but for overload and slow links, which are no faults.
+    pub fn faulted(&self) -> Spans {
+        let faults = &self.model.faults;
+        if faults.is_empty() {
+            return Spans::NONE;
+        }
+        let held_up = |Trouble { strike, during }| match strike.fault {
+            Fault::DataCut { .. } if self.has_no_way_round(strike) => during,
+            _ => delay_from(during, strike.disturbance().to),
+        };
+        let alone = self.whenever(|node| faults.alone(node));
+        let alone = alone.iter().map(|during| delay_from(during, during.to));
+        let faulted: Spans = self.troubles().into_iter().map(held_up).chain(alone).collect();
+        if self.needs_arbiter {
+            faulted.or(&self.whenever(|node| faults.arbiter_shaken(node)))
+        } else {
+            faulted
+        }
+    }
+
+    fn has_no_way_round(&self, cut: &Strike) -> bool {
+        let (faults, nodes) = (&self.model.faults, self.nodes.keys().copied());
+        nodes.clone().filter(|&a| cut.strikes(a)).any(|a| {
+            let mut beyond = nodes.clone().filter(|&b| cut.cuts(a, b));
+            beyond
+                .any(|b| faults.maybe_cut_off(a, b, cut.maybe).longer_than(PASSING_OVER).is_some())
+        })
+    }
+
+    fn whenever(&self, of: impl Fn(Node) -> &'a Spans) -> Spans {
+        let mut found = Vec::new();
+        for (&node, needed) in &self.nodes {
+            let spans = of(node);
+            for during in needed.iter().map(|during| during.within(self.window)) {
+                found.extend(spans.meeting(during).map(|it| it.within(during)));
+            }
+        }
+        found.into_iter().collect()
+    }
+}
+
+/// The part of a fault after which the five seconds begin. One that lasts them out is owed an error
+/// or a way round, and the time for either runs from its start.
+fn delay_from(during: Span, healed: Nanos) -> Span {
+    during.first(if healed > during.from + PROMISED { 1 } else { PASSING_OVER })
+}

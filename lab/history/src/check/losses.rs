@@ -1,0 +1,241 @@
+//! Promises 10, 11, 12 and 15: every report of a loss or of a closed peer has a relevant cause.
+
+use super::causes::{count_parted, may_all_be_gone, may_be_detached, may_be_lost, may_have_lost};
+use super::limits::{Case, Limit};
+use super::naming::may_be_astray;
+use super::refusals::may_be_reset;
+use super::{Verdict, breach, copies};
+use crate::call::{Direction, Failure, Request, Status};
+use crate::id::Nanos;
+use crate::model::{Asks, Call, Got, Hold, Kind, Model, Saw, Stream};
+use crate::report::Broken;
+use crate::span::{NEVER, SECOND, Span, span};
+
+pub fn check_call(case: &Case, call: &Call) -> Verdict {
+    let Some(failure) = call.failure.filter(|&f| f.is_loss() || f == Failure::BrokenPipe) else {
+        return Ok(());
+    };
+    let (at, mut holds) = (call.during.to, case.holds_of(&call.holds));
+    // A loss is final, and was judged when it was first told.
+    let repeats = |hold: &Hold| hold.told_lost < at && !hold.outside;
+    if matches!(failure, Failure::Lost | Failure::Unknown) && holds.clone().any(repeats) {
+        return Ok(());
+    }
+    let explains = |hold: &Hold| {
+        let stream = &case.streams[hold.stream];
+        match (failure, hold.direction) {
+            _ if hold.outside => client_may_be_reset(case, hold, at),
+            (Failure::BrokenPipe, _) => may_be_broken(case, stream, call.during),
+            (Failure::WriterLost, _) => {
+                may_all_be_gone(case, &stream.writers, call.during)
+                    && may_have_lost_writers(case, stream, 1, at)
+            }
+            (_, Direction::Write) => writing_may_be_lost(case, hold, call.during),
+            (_, Direction::Read) => reading_may_be_lost(case, hold, at),
+        }
+    };
+    // A process that writes where it shut down is told that the pipe is broken, as in POSIX.
+    let own_doing = call.misdirected && failure == Failure::BrokenPipe;
+    // These have no stream yet, and are judged as refusals.
+    let connecting = call.request.name().is_some();
+    let exits = call.request == Request::Exit;
+    // An exit also closes what its unfinished calls had half opened, wherever that leads.
+    let half_opened = || exits && may_be_astray(case, call.process, call.during);
+    // And it reports on the closes that it had to wait for.
+    let closing = || {
+        case.holds_of(&case.processes.all[call.process].holds)
+            .filter(|hold| exits && hold.closed > call.during.from)
+            .any(explains)
+    };
+    // Among those are the duplicates that it cancelled.
+    let cancelled = || {
+        let ends = case.holds_of(&case.processes.all[call.process].holds);
+        let mut ends = ends.filter(|_| exits).flat_map(|it| case.ends(&case.streams[it.stream]));
+        let is_own = |it: &Hold| it.process == call.process && it.opened == NEVER && !it.adrift;
+        ends.any(|it| is_own(it) && it.closed >= call.during.from && explains(it))
+    };
+    if own_doing
+        || connecting
+        || holds.clone().any(explains)
+        || closing()
+        || cancelled()
+        || half_opened()
+    {
+        return Ok(());
+    }
+    let process = case.processes.all[call.process].id;
+    let evidence = format!("{process:?} got {failure:?} for {:?}", call.request);
+    let lost_reader =
+        |hold: &Hold| may_all_be_gone(case, &case.streams[hold.stream].readers, call.during);
+    if failure == Failure::BrokenPipe && holds.clone().any(lost_reader) {
+        return breach(Broken::CrashLookedClean, at, format!("{evidence}, but no reader closed"));
+    }
+    let scene = holds.next().map(|hold| scene(case, &case.streams[hold.stream], at));
+    breach(Broken::ErrorWithoutCause, at, format!("{evidence}{}", scene.unwrap_or_default()))
+}
+
+/// Checks what statuses and waits showed.
+pub fn check_stream(case: &Case, stream: &Stream) -> Verdict {
+    for hold in case.ends(stream) {
+        let mut shown = Saw::Nothing;
+        for look in &hold.looks {
+            let explained = match look.saw {
+                saw if saw == shown => continue,
+                Saw::Nothing | Saw::NoLoss => continue,
+                Saw::Status(status) => status_is_explained(case, hold, status, look.during),
+                Saw::Loss => {
+                    let mut both = [hold].into_iter().chain(case.holds_of(hold.sibling.as_slice()));
+                    both.any(|hold| may_show_loss(case, hold, look.during))
+                }
+            };
+            if !explained {
+                let (name, at) = (case.name(hold), look.during.to);
+                let evidence = format!("{name} saw {:?}{}", look.saw, scene(case, stream, at));
+                return breach(Broken::ErrorWithoutCause, at, evidence);
+            }
+            shown = look.saw;
+        }
+    }
+    Ok(())
+}
+
+/// Whether the reader may have left with a grant that its process never got. If it was told that it was
+/// lost, whether that had a cause is judged there.
+pub fn may_drop_grant(case: &Case, reader: &Hold, at: Nanos) -> bool {
+    reader.closed_in_read && reader.closing < at
+        || reader.told_lost < NEVER
+        || may_be_lost(case, reader, at)
+}
+
+fn status_is_explained(case: &Case, hold: &Hold, status: Status, during: Span) -> bool {
+    let (stream, at) = (&case.streams[hold.stream], during.to);
+    match hold.direction {
+        Direction::Read => {
+            (status.writers_lost == 0
+                || may_have_lost_writers(case, stream, status.writers_lost as usize, at)
+                || status.reading_lost
+                    && status.writers_lost as usize <= count_parted(case, hold, at))
+                && (status.set_aside == 0 || may_set_aside(case, stream, at))
+                && (!status.reading_lost || reading_may_be_lost(case, hold, at))
+        }
+        Direction::Write => {
+            (!status.writing_lost || writing_may_be_lost(case, hold, during))
+                && (!status.broken || may_be_broken(case, stream, during))
+        }
+    }
+}
+
+fn may_show_loss(case: &Case, hold: &Hold, during: Span) -> bool {
+    let (stream, at) = (&case.streams[hold.stream], during.to);
+    match hold.direction {
+        Direction::Read => {
+            may_have_lost_writers(case, stream, 1, at)
+                || may_set_aside(case, stream, at)
+                || reading_may_be_lost(case, hold, at)
+        }
+        Direction::Write => writing_may_be_lost(case, hold, during),
+    }
+}
+
+fn may_have_lost_writers(case: &Case, stream: &Stream, count: usize, at: Nanos) -> bool {
+    count == 1 && case.holds_of(&stream.writers).any(|writer| client_aborted(case, writer, at))
+        || may_have_lost(case, &stream.writers, count, at)
+}
+
+fn may_set_aside(case: &Case, stream: &Stream, at: Nanos) -> bool {
+    stream.is_shared() && case.holds_of(&stream.readers).any(|r| may_drop_grant(case, r, at))
+}
+
+fn reading_may_be_lost(case: &Case, reader: &Hold, at: Nanos) -> bool {
+    let stream = &case.streams[reader.stream];
+    // Its writers are lost, which owes it an error. Only which error is open, for want of a copy to ask.
+    let is_cut_short = || {
+        let lately = Span::at(at).widened(SECOND, 0);
+        (copies::were_parted(case, stream, lately)
+            || copies::was_holder_silent(case, stream, case.owner(reader), lately))
+            && may_all_be_gone(case, &stream.writers, Span::at(at))
+            && may_have_lost(case, &stream.writers, 1, at)
+            && may_be_empty(case, reader, at)
+    };
+    stream.kind != Kind::Listener && (may_be_detached(case, reader, at) || is_cut_short())
+}
+
+/// Whether each saved byte was read in the end, or may have gone with another sharer's read by `at`.
+/// Otherwise an error to `reader` stands in for bytes that it is owed.
+fn may_be_empty(model: &Model, reader: &Hold, at: Nanos) -> bool {
+    let stream = &model.streams[reader.stream];
+    let saved = stream.writes.iter().filter(|it| it.is_saved() && !model.holds[it.hold].outside);
+    let taken = stream.reads.iter().map(|read| match (read.got, read.asks) {
+        (Got::Data(chunk), _) => u64::from(chunk.len),
+        (Got::Nothing | Got::Failed(Failure::Lost | Failure::Cancelled), Asks::Bytes(max))
+            if read.during.from < at && !std::ptr::eq(&model.holds[read.hold], reader) =>
+        {
+            max.into()
+        }
+        _ => 0,
+    });
+    saved.map(|write| u64::from(write.record.len)).sum::<u64>() <= taken.sum()
+}
+
+fn writing_may_be_lost(case: &Case, writer: &Hold, during: Span) -> bool {
+    let (readers, at) = (&case.streams[writer.stream].readers, during.to);
+    may_be_detached(case, writer, at)
+        || may_all_be_gone(case, readers, during) && may_have_lost(case, readers, 1, at)
+        || case.holds_of(readers).any(|reader| client_aborted(case, reader, at))
+}
+
+fn may_be_broken(case: &Case, stream: &Stream, during: Span) -> bool {
+    case.holds_of(&stream.readers).any(|reader| reader.may_have_closed(during.to + case.skew))
+        && may_all_be_gone(case, &stream.readers, during)
+}
+
+/// A TCP client that closes before it has read everything resets its connection.
+fn client_aborted(model: &Model, hold: &Hold, at: Nanos) -> bool {
+    let mut both = [hold].into_iter().chain(model.holds_of(hold.sibling.as_slice()));
+    both.any(|hold| {
+        let stream = &model.streams[hold.stream];
+        let written = || stream.writes.iter().map(|write| u64::from(write.record.len)).sum::<u64>();
+        let read = || stream.pieces.iter().map(|piece| u64::from(piece.len)).sum::<u64>();
+        hold.outside && hold.direction == Direction::Read && hold.closing < at && read() < written()
+    })
+}
+
+/// TCP has one error for both directions, and for a connection that was refused.
+fn client_may_be_reset(case: &Case, client: &Hold, at: Nanos) -> bool {
+    if case.owner(client).dying <= at {
+        return case.allows(Limit::DoorDied);
+    }
+    let mut both = [client].into_iter().chain(case.holds_of(client.sibling.as_slice()));
+    both.any(|hold| {
+        let stream = &case.streams[hold.stream];
+        let ends = case.ends(stream);
+        if ends.clone().any(Hold::is_unseen) {
+            let refused = |name| may_be_reset(case, name, case.owner(hold), span(hold.asked, at));
+            return stream.name.as_deref().is_some_and(refused);
+        }
+        let unread = |reader: &Hold| {
+            let ended = stream.reads.iter().any(|read| read.got == Got::End);
+            !reader.outside && reader.closing < at && !ended
+        };
+        ends.clone().any(|hold| may_be_lost(case, hold, at))
+            || case.holds_of(&stream.readers).any(unread)
+    })
+}
+
+/// Says where the stream's ends were, for a person to compare with the faults.
+fn scene(model: &Model, stream: &Stream, at: Nanos) -> String {
+    let list = |end: &[usize]| {
+        let open = model.holds_of(end).filter(|hold| hold.opened < at).take(8);
+        let places = open.map(|hold| {
+            let nodes: Vec<_> = model.owner(hold).nodes_in(span(at, at)).collect();
+            let closed = if hold.closing < at { ", closed" } else { "" };
+            format!("{} on {nodes:?}{closed}", model.name(hold))
+        });
+        places.collect::<Vec<_>>().join("; ")
+    };
+    let (readers, writers) = (list(&stream.readers), list(&stream.writers));
+    format!(
+        "; no fault explains it for {:?}'s readers ({readers}) and writers ({writers})",
+        stream.id
+    )
+}

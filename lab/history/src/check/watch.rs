@@ -1,0 +1,206 @@
+//! Promise 13: within 5 s of a hold's being without a peer, every call on it ends and every status
+//! shows it. Only limits A and D give it longer.
+
+use super::dependencies::Dependencies;
+use super::hindrances::{self, calm, stopped};
+use super::limits::{Case, Limit};
+use super::{Breach, Lateness, PROMISED, Verdict, copies};
+use crate::call::{Direction, Failure};
+use crate::event::Seconds;
+use crate::id::Nanos;
+use crate::model::{Asks, Got, Hold, Model, Read, Saw, Write};
+use crate::report::Broken;
+use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
+
+/// A call that is made after the deadline fails within this.
+const PROMPT: Nanos = SECOND;
+/// A process that was paused or frozen at its deadline must be told once it has run for this long.
+const WAKING: Nanos = 500 * MILLISECOND;
+const WATCH: &str = "watch for a loss";
+
+/// What one hold must be told.
+pub struct Watch<'a> {
+    pub row: usize,
+    pub writes: Vec<&'a Write>,
+    pub reads: Vec<&'a Read>,
+    /// From when its reads or writes have no peer left.
+    pub calls: Nanos,
+    /// From when its status has a loss to show.
+    pub looks: Nanos,
+    /// When any reader last got bytes of the stream.
+    pub last_bytes: Nanos,
+}
+
+/// One call that could have told of the loss.
+struct Chance {
+    during: Span,
+    since: Nanos,
+    what: &'static str,
+    caller: usize,
+    /// It was answered as if all were well.
+    denied: bool,
+}
+
+impl Watch<'_> {
+    pub fn check(&self, case: &Case) -> Verdict {
+        let hold = &case.holds[self.row];
+        if self.calls.min(self.looks) >= case.end {
+            return Ok(());
+        }
+        // A TCP client outlives its door, and must then be told by the kernel.
+        let watched = if hold.outside { case.end } else { case.owner(hold).dying.min(case.end) };
+        for chance in self.chances(case).filter(|it| it.since < NEVER) {
+            let ended = chance.during.to.min(watched).min(hold.closing);
+            let is_late = |due: Nanos, patience: Nanos| ended > due.max(patience);
+            let (due, patience) = (chance.since + PROMISED, chance.during.from + PROMPT);
+            if !(is_late(due, patience) || chance.denied && chance.during.from > due) {
+                continue;
+            }
+            let (due, patience) = allowance(case, hold, &chance);
+            let how = if is_late(due, patience) {
+                "was still waiting"
+            } else if chance.denied && chance.during.from > due {
+                "showed nothing wrong"
+            } else {
+                continue;
+            };
+            // An orderly close is no emergency, and its news may wait as any message does.
+            let closed = was_closed(case, hold, chance.since);
+            let waited = span(chance.since, chance.during.to.min(watched));
+            if closed && calm(&before_ending(case, hold, waited), waited).next().is_none() {
+                continue;
+            }
+            let Chance { what, during, caller, since, .. } = chance;
+            let late = Lateness { caller, during: span(since, ended), of_watch: what == WATCH };
+            let (name, since) = (case.name(hold), Seconds(since));
+            let evidence =
+                format!("{name} had no peer from {since}, but its {what} {during} {how}");
+            let broken = if closed { Broken::Hang } else { Broken::LateError };
+            return Err(Breach { broken, at: due, evidence, late: Some(late) });
+        }
+        Ok(())
+    }
+
+    fn chances<'a>(&'a self, model: &'a Model) -> impl Iterator<Item = Chance> + 'a {
+        let (hold, since) = (&model.holds[self.row], self.calls);
+        let is_shared = model.streams[hold.stream].is_shared();
+        let waits = |failure| matches!(failure, Failure::WouldBlock | Failure::TimedOut);
+        let writes = self.writes.iter().filter(|_| !hold.outside).map(move |write| Chance {
+            during: write.during,
+            since,
+            what: "write",
+            caller: write.process,
+            denied: write.failure().is_some_and(waits),
+        });
+        let mut busy_until = 0;
+        let reads = self.reads.iter().filter_map(move |read| {
+            let is_queued = read.during.from < busy_until;
+            busy_until = read.during.to.max(busy_until);
+            // A sharer has to ask the holder. It cannot while its last read or its own move is in the
+            // way, and the ending waits for the last bytes, which another may be reading.
+            let may_not_know = || {
+                is_queued
+                    || read.asks == Asks::Readiness
+                    || read.during.from < self.last_bytes + PROMPT
+                    || model.processes.is_moving(read.process, read.during)
+            };
+            // Saved bytes come before the error, and whether they came in time is judged as a hang.
+            // Those of a later writer are no such thing.
+            let is_served = is_shared
+                && matches!(read.got, Got::Data(_))
+                && model.holds_of(&model.streams[hold.stream].writers).all(|it| it.asked <= since);
+            (read.asks != Asks::SetAside && !is_served).then(|| Chance {
+                during: read.during,
+                since,
+                what: "read",
+                caller: read.process,
+                denied: matches!(read.got, Got::Failed(failure) if waits(failure))
+                    && !(is_shared && may_not_know()),
+            })
+        });
+        let looks = hold.looks.iter().map(move |look| {
+            let showed_close = hold.direction == Direction::Write
+                && matches!(look.saw, Saw::Status(it) if it.broken);
+            Chance {
+                during: look.during,
+                since: self.looks,
+                what: WATCH,
+                caller: look.process,
+                denied: look.saw != Saw::Nothing
+                    && !look.shows_loss(hold.direction)
+                    && !showed_close,
+            }
+        });
+        writes.chain(reads).chain(looks)
+    }
+}
+
+/// By when the hold must know of the loss, and by when this call must end if that is later.
+fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
+    // The descriptor may have been given to a child since.
+    let (caller, stream) = (&case.processes.all[chance.caller], &case.streams[hold.stream]);
+    let (mut due, mut patience) = (chance.since + PROMISED, chance.during.from + PROMPT);
+    if stream.is_shared() {
+        let faults =
+            copies::holder_faults(case, stream, caller, span(chance.since, chance.during.to));
+        for struck in faults.into_iter().filter(|&at| at > chance.since) {
+            if struck < due && case.allows(Limit::HolderFailed) {
+                due = struck + PROMISED;
+            }
+        }
+    }
+    // A later call is served like any other, so overload or a further fault can hold it up.
+    if chance.what != WATCH && patience > due {
+        let needs = Dependencies::new(case, chance.during).process(caller).stream(stream);
+        let further = needs.troubles().into_iter().filter(|it| it.strike.maybe.from > chance.since);
+        let is_served = stream.is_shared() || was_closed(case, hold, chance.since);
+        let further = further.filter(|_| is_served).map(|it| it.during.first(1));
+        for hindrance in needs.strained().or(&further.collect()).iter() {
+            if hindrance.from < patience {
+                patience = patience.max(hindrance.to + PROMISED);
+            }
+        }
+    }
+    let stopped = stopped(case, caller, span(chance.since, NEVER));
+    let (waking, patient) = (after_waking(&stopped, due), after_waking(&stopped, patience));
+    if (waking > due || patient > patience) && case.allows(Limit::NotRunning) {
+        (waking, patient)
+    } else {
+        (due, patience)
+    }
+}
+
+/// Whether what left the hold without a peer at `at` was an orderly close.
+fn was_closed(model: &Model, hold: &Hold, at: Nanos) -> bool {
+    let stream = &model.streams[hold.stream];
+    let peers = if hold.direction == Direction::Read { &stream.writers } else { &stream.readers };
+    let mut closes =
+        model.holds_of(peers).map(|peer| if peer.close_failed { NEVER } else { peer.closed });
+    closes.clone().all(|closed| closed <= at) || closes.any(|closed| closed == at)
+}
+
+/// What may have held up the news of a close. The ending waits for what other readers were granted.
+fn before_ending(model: &Model, hold: &Hold, waited: Span) -> Spans {
+    let stream = &model.streams[hold.stream];
+    let readers = model.holds_of(&stream.readers).filter(|it| it.closed > waited.from);
+    let readers =
+        readers.fold(Dependencies::new(model, waited), |all, it| all.process(model.owner(it)));
+    // A writer needs no second node in order to be told that nobody reads.
+    let own = match hold.direction {
+        Direction::Read => hindrances::of_hold(model, hold, waited),
+        Direction::Write => hindrances::but_for_solitude(model, hold, waited),
+    };
+    own.or(&readers.hindrances())
+}
+
+/// `deadline`, put off by as long as the process stood still around it.
+fn after_waking(stopped: &Spans, deadline: Nanos) -> Nanos {
+    let mut owed = WAKING;
+    for ran in stopped.gaps(span(deadline - WAKING, NEVER)).iter() {
+        if ran.length() >= owed {
+            return ran.from + owed;
+        }
+        owed -= ran.length();
+    }
+    NEVER
+}

@@ -1,0 +1,346 @@
+//! Which faults were in force when, and what they did to each node.
+//!
+//! A real fault takes time to strike and to heal. So it excuses for as long as it *may* have been in
+//! force, and obliges only for as long as it *surely* was.
+//!
+//! Every question that can grant an excuse is about a named node, since a fault elsewhere excuses
+//! nothing, and a large run has too many to go through for each call.
+
+use std::sync::OnceLock;
+
+use rustc_hash::FxHashMap;
+
+use super::strike::{SHORT_FAULT, Strike};
+use crate::event::{Fault, Nodes};
+use crate::id::{Nanos, Node};
+use crate::span::{MILLISECOND, Span, Spans, span};
+
+/// How long the arbiter's members take to do without one of them, and its clients to follow.
+const ELECTION: Nanos = 3_000 * MILLISECOND;
+
+/// How long a change of the roster takes to get round.
+const ROSTER_NEWS: Nanos = 1_000 * MILLISECOND;
+
+#[derive(Default)]
+pub struct Faults {
+    all: Vec<Strike>,
+    unhealed: FxHashMap<u32, usize>,
+    /// Every node that the history mentions. The cluster may have more.
+    nodes: FxHashMap<Node, OfNode>,
+    /// The strikes that list no victims, such as an outage of the whole arbiter.
+    unlisted: Vec<usize>,
+    arbiter: Vec<Node>,
+    has_data_cuts: bool,
+    /// These cover the whole history, and are worked out when first asked for.
+    any_silence: OnceLock<Spans>,
+    any_crash: OnceLock<Spans>,
+}
+
+#[derive(Default)]
+struct OfNode {
+    /// The strikes that list it.
+    strikes: Vec<usize>,
+    crashes: Vec<usize>,
+    zone: Option<u32>,
+    overloads: Vec<Span>,
+    /// These cover the whole history, and are worked out when first asked for.
+    strained: OnceLock<Spans>,
+    alone: OnceLock<Spans>,
+    silenced: OnceLock<Spans>,
+    arbiter_out: OnceLock<Spans>,
+    arbiter_shaken: OnceLock<Spans>,
+    not_in_roster: OnceLock<Spans>,
+}
+
+static NO_SPANS: Spans = Spans::NONE;
+
+/// Building.
+impl Faults {
+    pub fn note_node(&mut self, node: Node) {
+        if node != Node::OUTSIDE {
+            self.nodes.entry(node).or_default();
+        }
+    }
+
+    pub fn strike(&mut self, id: u32, fault: Fault, began: Nanos, at: Nanos) {
+        let (row, strike) = (self.all.len(), Strike::new(fault, began, at));
+        strike.mentioned().for_each(|node| self.note_node(node));
+        let listed = strike.listed();
+        for node in &listed {
+            self.nodes.get_mut(node).into_iter().for_each(|it| it.strikes.push(row));
+        }
+        if let Fault::Crash(node) = strike.fault {
+            self.nodes.get_mut(&node).into_iter().for_each(|it| it.crashes.push(row));
+        }
+        if listed.is_empty() {
+            self.unlisted.push(row);
+        }
+        self.has_data_cuts |= matches!(strike.fault, Fault::DataCut { .. });
+        self.unhealed.insert(id, row);
+        self.all.push(strike);
+    }
+
+    /// False if no such fault is in force.
+    pub fn heal(&mut self, id: u32, began: Nanos, at: Nanos) -> bool {
+        let Some(row) = self.unhealed.remove(&id) else { return false };
+        self.all[row].maybe.to = at;
+        self.all[row].surely.to = began.min(at);
+        true
+    }
+
+    pub fn add_overload(&mut self, node: Node, during: Span) {
+        self.note_node(node);
+        let Some(OfNode { overloads, .. }) = self.nodes.get_mut(&node) else { return };
+        match overloads.last_mut() {
+            Some(last) if last.meets(during) => *last = span(last.from.min(during.from), during.to),
+            _ => overloads.push(during),
+        }
+    }
+
+    pub fn add_arbiter_member(&mut self, node: Node) {
+        self.note_node(node);
+        self.arbiter.push(node);
+    }
+
+    pub fn set_zone(&mut self, node: Node, zone: u32) {
+        self.note_node(node);
+        self.nodes.get_mut(&node).into_iter().for_each(|it| it.zone = Some(zone));
+    }
+}
+
+/// What struck one node, or two.
+impl Faults {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn has_data_cuts(&self) -> bool {
+        self.has_data_cuts
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + Clone + '_ {
+        self.nodes.keys().copied()
+    }
+
+    /// The strikes of `window` that list `node`, or list nobody. A cut between the node and a listed
+    /// victim is among the victim's. A crashed node counts until it restarts.
+    pub fn of(&self, node: Node, window: Span) -> impl Iterator<Item = &Strike> + Clone {
+        let listed = self.nodes.get(&node).into_iter().flat_map(|it| &it.strikes);
+        let strikes = listed.chain(&self.unlisted).map(|&row| &self.all[row]);
+        strikes.filter(move |strike| strike.maybe.meets(window))
+    }
+
+    /// The first crash of `node` that can have hit what was there at `since`.
+    pub fn crash(&self, node: Node, since: Nanos) -> Option<&Strike> {
+        let crashes = &self.nodes.get(&node)?.crashes;
+        let earlier = crashes.partition_point(|&row| self.all[row].surely.from <= since);
+        crashes.get(earlier).map(|&row| &self.all[row])
+    }
+
+    pub fn pauses(&self, node: Node, window: Span) -> impl Iterator<Item = &Strike> {
+        self.of(node, window).filter(|strike| matches!(strike.fault, Fault::Pause(_)))
+    }
+
+    /// The cuts of the direct path between the two, in either direction. One may come twice.
+    pub fn cuts(&self, a: Node, b: Node, window: Span) -> impl Iterator<Item = &Strike> {
+        self.of(a, window).chain(self.of(b, window)).filter(move |cut| cut.cuts(a, b))
+    }
+
+    /// Whether this cordon or this drained state of `node` may have held during `window`.
+    pub fn has_maintenance(&self, node: Node, kind: fn(Node) -> Fault, window: Span) -> bool {
+        self.of(node, window).any(|strike| strike.fault == kind(node))
+    }
+
+    /// Whether `node` in particular was short of CPU at some time in `window`.
+    pub fn is_starved(&self, node: Node, window: Span) -> bool {
+        let is_aimed = |it: &Strike| matches!(it.fault, Fault::Overload(Nodes::Only(_)));
+        self.of(node, window).any(is_aimed)
+            || self
+                .nodes
+                .get(&node)
+                .is_some_and(|it| it.overloads.iter().any(|it| it.meets(window)))
+    }
+
+    /// When `node` was overloaded, or its links were slow or lossy.
+    pub fn strained(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.strained,
+            |it| {
+                let imposed = self.of(node, Span::ALWAYS).filter(|strike| strike.strains(node));
+                imposed.map(|strike| strike.maybe).chain(it.overloads.iter().copied()).collect()
+            },
+        )
+    }
+
+    /// Whether the two are crashes that the loss of one zone brought together, in a cluster that
+    /// had another zone to keep a copy in, and nothing else to contend with since `calm_from`.
+    pub fn are_one_zones_loss(&self, first: &Strike, second: &Strike, calm_from: Nanos) -> bool {
+        let zone = |strike: &Strike| match strike.fault {
+            Fault::Crash(node) => self.nodes.get(&node)?.zone,
+            _ => None,
+        };
+        let Some(lost) = zone(first).filter(|&it| Some(it) == zone(second)) else { return false };
+        let began = first.maybe.from.min(second.maybe.from);
+        let is_other = |strike: &Strike| {
+            strike.maybe.meets(span(calm_from, began))
+                && (zone(strike) != Some(lost) || strike.maybe.from + SHORT_FAULT < began)
+        };
+        self.nodes.values().any(|it| it.zone.is_some_and(|zone| zone != lost))
+            && !self.all.iter().any(is_other)
+    }
+
+    fn cached(
+        &self,
+        node: Node,
+        cell: fn(&OfNode) -> &OnceLock<Spans>,
+        make: impl FnOnce(&OfNode) -> Spans,
+    ) -> &Spans {
+        self.nodes.get(&node).map_or(&NO_SPANS, |it| cell(it).get_or_init(|| make(it)))
+    }
+}
+
+/// Upper bounds, which rule an excuse out before it is searched for. They never grant one.
+impl Faults {
+    /// When any node at all may have been paused or cut.
+    pub fn any_silence(&self) -> &Spans {
+        self.any_silence
+            .get_or_init(|| self.all.iter().filter(|it| it.silences()).map(|it| it.maybe).collect())
+    }
+
+    /// When any node at all may have crashed.
+    pub fn any_crash(&self) -> &Spans {
+        self.any_crash.get_or_init(|| {
+            self.all.iter().filter(|it| it.is_crash()).map(Strike::disturbance).collect()
+        })
+    }
+
+    /// When `node` may have been paused, a cut's victim, or left with no other node. Two nodes are out
+    /// of touch only while this holds of one of them.
+    pub fn silenced(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.silenced,
+            |_| {
+                let strikes = self.of(node, Span::ALWAYS).filter(|strike| strike.silences());
+                strikes.map(|strike| strike.maybe).chain(self.alone(node).iter()).collect()
+            },
+        )
+    }
+}
+
+/// The arbiter, and the roster that it keeps.
+impl Faults {
+    /// When `node` may have had no other node at all to turn to.
+    pub fn alone(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.alone,
+            |_| {
+                let others = self.nodes().filter(|&other| other != node);
+                let mut alone =
+                    if self.nodes.len() > 1 { Spans::of(Span::ALWAYS) } else { Spans::NONE };
+                for other in others {
+                    let cuts = self.cuts(node, other, Span::ALWAYS).map(|cut| cut.maybe).collect();
+                    alone = alone.and(&self.of_no_use(other, node).or(&cuts));
+                    if alone.is_empty() {
+                        break;
+                    }
+                }
+                let isolating = self.of(node, Span::ALWAYS).filter(|cut| cut.isolates(node));
+                alone.or(&isolating.map(|cut| cut.maybe).collect())
+            },
+        )
+    }
+
+    /// When `other` may have been down, paused or drained, or unknown to `node`.
+    pub fn of_no_use(&self, other: Node, node: Node) -> Spans {
+        let stops = self.of(other, Span::ALWAYS).filter(|strike| {
+            matches!(strike.fault, Fault::Crash(_) | Fault::Pause(_) | Fault::Drained(_))
+        });
+        // A node that starts knows only those that the arbiter has heard from.
+        let deaf = self.not_in_roster(node);
+        let unlisted = self.after_restarts(node, &deaf.or(self.not_in_roster(other)));
+        let stopped: Spans = stops.map(|strike| strike.maybe).collect();
+        stopped.or(&self.after_restarts(other, deaf)).or(&unlisted)
+    }
+
+    /// When the arbiter may have been slow to answer `node`: one member's trouble means an election.
+    pub fn arbiter_shaken(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.arbiter_shaken,
+            |_| {
+                let mut shaken = self.arbiter_out(node).clone();
+                for &member in &self.arbiter {
+                    let own = self.of(member, Span::ALWAYS).filter(|strike| strike.strikes(member));
+                    let strikes = own.chain(self.cuts(member, node, Span::ALWAYS));
+                    shaken = shaken.or(&strikes
+                        .map(|it| Span::at(it.maybe.from).widened(0, ELECTION))
+                        .collect());
+                }
+                shaken
+            },
+        )
+    }
+
+    /// When `node` may have been without a majority of the arbiter.
+    pub fn arbiter_out(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.arbiter_out,
+            |_| {
+                // `at_least[n]` is when at least `n` of the members so far were silent.
+                let mut at_least = vec![Spans::NONE; self.arbiter.len() / 2 + 2];
+                at_least[0] = Spans::of(Span::ALWAYS);
+                for &member in &self.arbiter {
+                    let stops = self.of(member, Span::ALWAYS).filter(|strike| strike.stops());
+                    let strikes = stops.chain(self.cuts(member, node, Span::ALWAYS));
+                    let silent: Spans = strikes.map(|strike| strike.maybe).collect();
+                    for count in (1..at_least.len()).rev() {
+                        at_least[count] = at_least[count].or(&at_least[count - 1].and(&silent));
+                    }
+                }
+                let outages = self.of(node, Span::ALWAYS).filter(|it| it.bars_arbiter(node));
+                at_least[at_least.len() - 1].or(&outages.map(|outage| outage.maybe).collect())
+            },
+        )
+    }
+
+    /// When a member of the arbiter was overloaded, or its links were slow.
+    pub fn is_arbiter_strained(&self, window: Span) -> bool {
+        self.arbiter.iter().any(|&member| self.strained(member).meets(window))
+    }
+
+    /// Whether the arbiter lost its memory during `window`.
+    pub fn arbiter_forgot(&self, window: Span) -> bool {
+        self.of(Node::OUTSIDE, window).any(|strike| strike.fault == Fault::ArbiterForgets)
+    }
+
+    /// The outages of the whole arbiter, after each of which every lease starts afresh.
+    pub fn whole_outages(&self, window: Span) -> impl Iterator<Item = &Strike> {
+        self.of(Node::OUTSIDE, window)
+            .filter(|it| matches!(it.fault, Fault::ArbiterOut(Nodes::All) | Fault::ArbiterForgets))
+    }
+
+    /// When a change of the roster may have failed to reach `node`, or to come from it.
+    fn not_in_roster(&self, node: Node) -> &Spans {
+        self.cached(
+            node,
+            |it| &it.not_in_roster,
+            |_| {
+                let pauses = self.pauses(node, Span::ALWAYS).map(|pause| pause.maybe);
+                let spans = self.arbiter_out(node).iter().chain(pauses);
+                spans.map(|span| span.widened(ROSTER_NEWS, 0)).collect()
+            },
+        )
+    }
+
+    /// From each restart of `node` to the end of the span of `deaf` in which it falls.
+    fn after_restarts(&self, node: Node, deaf: &Spans) -> Spans {
+        let ends = self.of(node, Span::ALWAYS);
+        let ends = ends.filter(|it| matches!(it.fault, Fault::Crash(_) | Fault::Drained(_)));
+        let unknown = |at| Some(span(at, deaf.meeting(Span::at(at)).next()?.to));
+        ends.filter_map(|crash| unknown(crash.maybe.to)).collect()
+    }
+}

@@ -1,0 +1,16 @@
+//! Tests the checker: each good history passes, and the same history with one promise broken fails
+//! for that reason.
+
+mod bounds;
+mod bytes;
+mod connections;
+mod excuses;
+mod facts;
+mod failures;
+mod gaps;
+mod hangs;
+mod known;
+mod limits;
+mod moves;
+mod script;
+mod sharing;

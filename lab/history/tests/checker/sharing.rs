@@ -1,0 +1,265 @@
+//! Several readers of one pipe.
+
+use driftline_history::Broken::*;
+use driftline_history::*;
+
+use crate::script::*;
+
+/// A writer on n0, and readers on n1 and n2. The holder is n2, and the standby n3.
+pub fn shared(s: &mut Script) -> [End; 3] {
+    let (writer, reader) = s.pipe(0, 1);
+    s.copies(reader, 2, 3);
+    [writer, reader, s.share(reader, 2)]
+}
+
+#[test]
+fn a_byte_goes_to_two_sharers() {
+    planted(TwoSharers, |s, bug| {
+        let [writer, one, other] = shared(s);
+        let record = s.write(writer);
+        s.gets(one, data(&[part(record, 0, 40)]));
+        s.gets(other, data(&[part(record, if bug { 32 } else { 40 }, 64)]));
+    });
+}
+
+#[test]
+fn only_concurrent_reads_may_return_out_of_order() {
+    planted(Reordered, |s, bug| {
+        let [writer, one, other] = shared(s);
+        let [first, second] = [s.write(writer), s.write(writer)];
+        let early = (!bug).then(|| s.begin_read(one));
+        s.read(other, &[second]);
+        let read = early.unwrap_or_else(|| s.begin_read(one));
+        s.end(read, data(&[first.whole()]));
+    });
+}
+
+#[test]
+fn a_dead_sharer_takes_more_than_its_read_asked_for() {
+    planted(Gap, |s, bug| {
+        let [writer, survivor, victim] = shared(s);
+        let records = [(); 4].map(|()| s.write(writer));
+        s.begin_read(victim);
+        s.crash(2);
+        s.read(survivor, &records[if bug { 3 } else { 2 }..]);
+    });
+}
+
+#[test]
+fn bytes_are_spent_on_a_sharer_that_was_already_dead() {
+    planted(Gap, |s, bug| {
+        let [writer, survivor, victim] = shared(s);
+        s.begin_read(victim);
+        if bug {
+            s.crash(2);
+            s.wait(101);
+        }
+        s.write(writer);
+        s.crash(2);
+        let next = s.write(writer);
+        s.read(survivor, &[next]);
+    });
+}
+
+#[test]
+fn set_aside_bytes_hide_that_they_were_delivered() {
+    planted(SetAsideWrongly, |s, bug| {
+        let [writer, survivor, victim] = shared(s);
+        let record = s.write(writer);
+        s.read(victim, &[record]);
+        s.crash(2);
+        s.status(survivor, Status { set_aside: 1, ..Status::default() });
+        let reply = Reply::SetAside {
+            len: record.len,
+            pieces: vec![record.whole()],
+            maybe_delivered: !bug,
+        };
+        s.call(survivor.process, Request::Recover(survivor.descriptor), Ok(reply));
+    });
+}
+
+#[test]
+fn one_sharers_fault_breaks_the_pipe_for_the_others() {
+    for fault in [Fault::Crash(Node(2)), Fault::Pause(Node(2)), isolate(2)] {
+        for writes in [false, true] {
+            planted(ErrorWithoutCause, |s, bug| {
+                let [writer, reader, _] = shared(s);
+                s.strike(fault.clone());
+                if !bug {
+                    s.crash(3);
+                }
+                s.wait(4_000);
+                if writes {
+                    s.try_write(writer, Some(Failure::Lost));
+                } else {
+                    s.gets(reader, Err(Failure::Lost));
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn an_isolated_sharer_is_not_told() {
+    planted(LateError, |s, bug| {
+        let [_, _, reader] = shared(s);
+        let read = s.begin_read(reader);
+        s.strike(isolate(2));
+        s.wait(if bug { 5_100 } else { 4_900 });
+        s.end(read, Err(Failure::Lost));
+    });
+}
+
+#[test]
+fn a_sharer_waits_while_bytes_are_kept_for_a_stalled_one() {
+    planted(Hang, |s, bug| {
+        let [writer, idle, stalled] = shared(s);
+        s.begin_read(idle);
+        let record = s.write(writer);
+        s.wait(if bug { 6_000 } else { 1 });
+        s.read(stalled, &[record]);
+        s.wait(6_000);
+    });
+}
+
+#[test]
+fn the_unread_tail_of_a_record_is_not_missing() {
+    planted(Gap, |s, bug| {
+        let [writer, survivor, victim] = shared(s);
+        let record = s.write(writer);
+        s.begin(victim.process, Request::Read { from: victim.descriptor, max: 8 });
+        s.crash(2);
+        s.gets(survivor, data(&[part(record, if bug { 16 } else { 8 }, 24)]));
+    });
+}
+
+#[test]
+fn a_lost_zone_excuses_no_more_than_one_crash() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let [_, survivor, _] = shared(s);
+        s.note(What::Zone(Node(2), 0));
+        s.note(What::Zone(Node(1), 1));
+        s.note(What::Zone(Node(3), if bug { 0 } else { 1 }));
+        s.crash(2);
+        s.crash(3);
+        s.wait(4_400);
+        s.gets(survivor, Err(Failure::Lost));
+    });
+}
+
+#[test]
+fn a_lasting_fault_of_a_copy_holds_a_shared_pipe_up_only_when_it_strikes() {
+    for fault in [isolate(3), Fault::Pause(Node(3)), cut(0, 2)] {
+        planted(Hang, |s, bug| {
+            let [writer, reader, _] = shared(s);
+            let (read, record) = (s.begin_read(reader), s.record());
+            let write = s.begin_write(writer, record, &[]);
+            s.wait(2_000);
+            s.strike(fault.clone());
+            s.wait(if bug { 5_100 } else { 4_900 });
+            s.end(write, Ok(Reply::Saved { redirects: 0 }));
+            s.end(read, data(&[record.whole()]));
+        });
+    }
+}
+
+#[test]
+fn only_the_holders_fault_puts_a_watch_off() {
+    planted(LateError, |s, bug| {
+        let [_, reader, _] = shared(s);
+        let interest = vec![(reader.descriptor, Interest::Loss)];
+        let watch = s.begin(reader.process, Request::Wait(interest.clone()));
+        s.crash(0);
+        s.wait(2_900);
+        s.crash(if bug { 3 } else { 2 });
+        s.wait(2_500);
+        s.end(watch, Ok(Reply::Ready(interest)));
+    });
+}
+
+#[test]
+fn a_holder_has_not_failed_because_a_sharer_or_its_standby_is_cut_off() {
+    for healthy in [1, 3] {
+        planted(LateError, |s, bug| {
+            s.cluster(6);
+            let [_, reader, _] = shared(s);
+            let interest = vec![(reader.descriptor, Interest::Loss)];
+            let watch = s.begin(reader.process, Request::Wait(interest.clone()));
+            s.crash(0);
+            s.wait(2_900);
+            s.strike(isolate(if bug { healthy } else { 2 }));
+            s.wait(2_500);
+            s.end(watch, Ok(Reply::Ready(interest)));
+        });
+    }
+}
+
+#[test]
+fn a_sharer_that_polls_is_not_told_of_the_loss_though_all_has_been_read() {
+    planted(LateError, |s, bug| {
+        let [writer, one, other] = shared(s);
+        let record = s.write(writer);
+        s.crash(0);
+        s.wait(6_000);
+        let read = s.begin_read(other);
+        if bug {
+            s.end(read, data(&[record.whole()]));
+            s.wait(1_100);
+        }
+        s.poll(one.process, Request::Read { from: one.descriptor, max: 8 });
+        if !bug {
+            s.end(read, data(&[record.whole()]));
+        }
+    });
+}
+
+#[test]
+fn a_sharer_that_looks_once_is_turned_away_only_while_another_is_being_served() {
+    planted(Hang, |s, bug| {
+        let [writer, reader, other] = shared(s);
+        let record = s.write(writer);
+        s.wait(6_000);
+        let rival = (!bug).then(|| s.begin_read(other));
+        s.poll(reader.process, Request::Read { from: reader.descriptor, max: 8 });
+        if let Some(rival) = rival {
+            s.cancel(rival);
+            s.end(rival, Err(Failure::Cancelled));
+        }
+        s.read(reader, &[record]);
+    });
+}
+
+#[test]
+fn a_sharer_that_closes_in_the_middle_of_a_read_keeps_bytes_from_another_only_for_a_moment() {
+    planted(Hang, |s, bug| {
+        let [writer, reader, other] = shared(s);
+        let record = s.write(writer);
+        s.wait(6_000);
+        let rival = s.begin_read(other);
+        let close = s.begin(other.process, Request::Close(other.descriptor));
+        s.end(rival, Err(Failure::Cancelled));
+        s.wait(if bug { 1_100 } else { 20 });
+        s.poll(reader.process, Request::Read { from: reader.descriptor, max: 8 });
+        s.end(close, Ok(Reply::Done));
+        s.read(reader, &[record]);
+    });
+}
+
+#[test]
+fn a_slow_copy_may_change_the_error_for_a_lost_writer_but_excuses_no_saved_byte() {
+    for trouble in [Fault::Pause(Node(3)), Fault::Overload(only(&[1])), cut(2, 3)] {
+        planted(ErrorWithoutCause, |s, bug| {
+            let [writer, reader, other] = shared(s);
+            s.close(other);
+            s.wait(6_000);
+            let record = s.write(writer);
+            if !bug {
+                s.read(reader, &[record]);
+            }
+            s.crash(0);
+            s.wait(3_500);
+            s.suffer(trouble.clone(), 10);
+            s.gets(reader, Err(Failure::Lost));
+        });
+    }
+}

@@ -1,0 +1,260 @@
+//! One seed's run: random processes under random faults, then more of them in a healed world.
+
+mod maintenance;
+mod nemesis;
+mod profile;
+mod program;
+mod vigil;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use driftline_core::Marks;
+use fastrand::Rng;
+
+use self::maintenance::{Next, Operator};
+pub use self::nemesis::Weather;
+pub use self::profile::{FIRST_STRAINED, FIRST_VIGIL, FIRST_WITH_CHANNELS};
+use self::profile::{Op, Profile};
+use self::program::{Intent, Program};
+use crate::failure::{Checked, Failure};
+use crate::finale;
+use crate::time::{Agenda, MS, Micros, SECOND, spread};
+use crate::world::{Fault, FaultId, Machine, Notice, Tally, Trace, World};
+
+/// How many actions show that a healed world serves again.
+const AFTERMATH: u32 = 25;
+/// Two brief faults that are closer than this might count as one long one.
+const RESPITE: Micros = 3 * SECOND;
+
+pub struct Outcome {
+    pub weather: Weather,
+    pub steps: u64,
+    pub marks: Marks,
+    pub tally: Tally,
+    pub failure: Option<Failure>,
+}
+
+/// Everything that happens follows from the seed.
+pub fn run_seed(seed: u64, trace: Trace) -> Outcome {
+    let mut rng = Rng::with_seed(seed).fork();
+    let profile = Profile::draw(seed, &mut rng);
+    let mut world = World::new(profile.setup.clone(), trace);
+    world.note(format_args!("{profile:?}"));
+    let mut run = Run {
+        rng,
+        profile: &profile,
+        world: &mut world,
+        agenda: Agenda::new(),
+        left: Left::default(),
+        operator: Operator::new(seed, &profile),
+    };
+    let result = catch_unwind(AssertUnwindSafe(|| run.run())).unwrap_or_else(|panic| {
+        let text = panic
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(panic.downcast_ref::<&str>().copied());
+        Err(Failure { rule: "panic", evidence: text.unwrap_or_default().to_owned() })
+    });
+    if result.is_err() {
+        world.note_state();
+    }
+    Outcome {
+        weather: profile.weather,
+        steps: world.steps(),
+        marks: world.marks(),
+        tally: world.tally().clone(),
+        failure: result.err(),
+    }
+}
+
+struct Run<'a> {
+    rng: Rng,
+    profile: &'a Profile,
+    world: &'a mut World,
+    agenda: Agenda<Action>,
+    left: Left,
+    operator: Operator,
+}
+
+/// What the present stretch of the run may still spend.
+#[derive(Default)]
+struct Left {
+    actions: u32,
+    sequels: u32,
+    faults: u32,
+    /// No fault strikes before this.
+    respite: Micros,
+}
+
+enum Action {
+    Improvise,
+    Perform(Intent),
+    /// At the first of these machines, in its dealings with the second.
+    Strike([Machine; 2]),
+    Heal(FaultId),
+    /// The operator looks after the drain of this machine.
+    Tend(Machine),
+    Ambush,
+}
+
+impl Run<'_> {
+    fn run(&mut self) -> Checked {
+        self.stretch(self.profile.actions, self.profile.faults)?;
+        finale::settle(self.world)?;
+        if self.world.has_had_faults() {
+            self.stretch(AFTERMATH, 0)?;
+        }
+        finale::wind_down(self.world)
+    }
+
+    /// Goes on until the actions are spent and every fault has run its course.
+    fn stretch(&mut self, actions: u32, faults: u32) -> Checked {
+        self.left = Left { actions, sequels: actions, faults, respite: 0 };
+        self.plan(0, Action::Improvise);
+        while let Some(next) = self.agenda.next_at() {
+            if !self.world.step(next)?
+                && let Some((_, action)) = self.agenda.pop_until(next)
+            {
+                self.act(action)?;
+            }
+            while let Some(notice) = self.world.next_notice() {
+                self.react(notice);
+            }
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, action: Action) -> Checked {
+        match action {
+            Action::Improvise if self.left.actions == 0 => {}
+            Action::Improvise => {
+                self.left.actions -= 1;
+                self.program().improvise()?;
+                let lull = spread(&mut self.rng, 10..=self.profile.lull);
+                self.plan(lull, Action::Improvise);
+                let victim = self.rng.usize(..self.world.machines());
+                let other = self.other_than(victim);
+                self.tempt(0.4, [victim, other]);
+                if let Some(machine) = self.operator.perhaps_drain(self.world, self.left.actions)? {
+                    self.plan(0, Action::Tend(machine));
+                }
+            }
+            Action::Perform(intent) => _ = self.program().perform(intent)?,
+            Action::Strike(machines) => self.strike(machines)?,
+            Action::Heal(fault) => self.world.heal(fault),
+            Action::Tend(machine) => match self.operator.tend(self.world, machine)? {
+                Next::Again(delay) => self.plan(delay, Action::Tend(machine)),
+                Next::Restart(delay, crash) => self.plan(delay, Action::Heal(crash)),
+                Next::Done => {}
+            },
+            Action::Ambush => self.ambush()?,
+        }
+        Ok(())
+    }
+
+    fn react(&mut self, notice: Notice) {
+        match notice {
+            Notice::Completed { process, call, result } => {
+                if let Some(intent) = self.program().sequel(process, &call, &result) {
+                    self.follow(intent);
+                }
+            }
+            Notice::Running(process) if self.rng.u8(..3) == 0 => {
+                let op = [Op::Move, Op::Write, Op::Read][self.rng.usize(..3)];
+                self.follow(Intent { process, op, on: None });
+            }
+            Notice::MoveStep { source, target, .. } => {
+                self.tempt(0.6, [source, target]);
+                // Calls that meet a move are the ones that matter.
+                let living: Vec<_> = self.world.living().map(|(id, _)| id).collect();
+                if let Some(process) = self.rng.choice(living).filter(|_| self.rng.u8(..3) == 0) {
+                    let op = self.profile.ops[self.rng.usize(..self.profile.ops.len())];
+                    self.follow(Intent { process, op, on: None });
+                }
+            }
+            Notice::Delivered { kind, from, to } => self.tempt(nemesis::lure(kind), [from, to]),
+            Notice::Proposed(machine) => {
+                let other = self.other_than(machine);
+                self.tempt(15.0, [machine, other]);
+            }
+            Notice::Running(_) | Notice::MoveEnded { .. } => {}
+        }
+    }
+
+    fn follow(&mut self, intent: Intent) {
+        if let Some(left) = self.left.sequels.checked_sub(1) {
+            self.left.sequels = left;
+            let delay = self.soon();
+            self.plan(delay, Action::Perform(intent));
+        }
+    }
+
+    /// Perhaps plans a fault between the two, so that the run's faults last about as long as its actions.
+    fn tempt(&mut self, weight: f32, mut machines: [Machine; 2]) {
+        let chance = weight * self.left.faults as f32 / (self.left.actions + 10) as f32;
+        if self.world.now() >= self.left.respite && self.rng.f32() < chance {
+            self.rng.shuffle(&mut machines);
+            let delay = self.soon();
+            self.plan(delay, Action::Strike(machines));
+        }
+    }
+
+    fn strike(&mut self, machines: [Machine; 2]) -> Checked {
+        if self.left.faults == 0 || self.world.now() < self.left.respite {
+            return Ok(());
+        }
+        self.left.faults -= 1;
+        let Profile { hazards, weather, setup, .. } = self.profile;
+        let hazard = hazards[self.rng.usize(..hazards.len())];
+        let length = hazard.length(&mut self.rng, *weather);
+        if self.profile.vigil {
+            self.keep_vigil()?;
+        }
+        for fault in hazard.faults(&mut self.rng, self.world, &setup.zones, machines) {
+            if self.world.can_strike(&fault) {
+                let id = self.world.strike(fault)?;
+                self.plan(length, Action::Heal(id));
+            }
+        }
+        // The arbiter's members fail with the nodes, and need an election afterwards.
+        if *weather == Weather::Harsh && self.rng.u8(..8) == 0 {
+            let outage = self.world.strike(Fault::ArbiterDown)?;
+            let election = self.rng.u64(..2 * SECOND);
+            self.plan(length + election, Action::Heal(outage));
+        }
+        if matches!(weather, Weather::Brief | Weather::Slow) {
+            self.left.respite = self.world.now() + length + RESPITE;
+        }
+        // However brisk the run, things must also happen late in the fault and around its healing.
+        for at in [
+            self.rng.u64(..=length),
+            length.saturating_sub(5 * MS),
+            length + self.rng.u64(..SECOND),
+        ] {
+            let living: Vec<_> = self.world.living().map(|(id, _)| id).collect();
+            for process in living {
+                let op = self.profile.ops[self.rng.usize(..self.profile.ops.len())];
+                let delay = at + spread(&mut self.rng, 0..=50 * MS);
+                self.plan(delay, Action::Perform(Intent { process, op, on: None }));
+            }
+        }
+        Ok(())
+    }
+
+    /// At once, or within a few messages' time.
+    fn soon(&mut self) -> Micros {
+        self.rng.u64(..2) * self.rng.u64(..=3 * self.profile.setup.conditions.latency.end())
+    }
+
+    fn other_than(&mut self, machine: Machine) -> Machine {
+        (machine + self.rng.usize(1..self.world.machines())) % self.world.machines()
+    }
+
+    fn plan(&mut self, delay: Micros, action: Action) {
+        self.agenda.plan(self.world.now() + delay, action);
+    }
+
+    fn program(&mut self) -> Program<'_> {
+        Program { rng: &mut self.rng, profile: self.profile, world: self.world }
+    }
+}

@@ -1,0 +1,206 @@
+//! What kind of run a seed is.
+//!
+//! Each seed draws a few of the operations and a few of the faults, and leaves out the rest. A bug
+//! that needs three things together is then met far sooner than if every run did a little of all.
+
+use driftline_core::Limits;
+use fastrand::Rng;
+
+use super::nemesis::{Hazard, Weather};
+use crate::time::{MS, Micros, SECOND, spread};
+use crate::world::{Conditions, Setup};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Op {
+    /// A new process that holds nothing.
+    Start,
+    Pipe,
+    SocketPair,
+    Duplicate,
+    Spawn,
+    Write,
+    /// A write that takes descriptors along.
+    Pass,
+    Read,
+    Recover,
+    Shutdown,
+    Close,
+    Status,
+    Wait,
+    WatchForLoss,
+    OpenFifo,
+    BindDatagram,
+    /// Connects to a datagram socket.
+    SendTo,
+    Listen,
+    Join,
+    Accept,
+    Connect,
+    Exit,
+    Cancel,
+    Move,
+    /// A call that must be refused.
+    Misuse,
+}
+
+/// The next thousand million seeds are *vigils*, which test the five seconds: at each fault every process
+/// starts to watch for a loss, and just before that is due, moves and further faults get in its way.
+pub const FIRST_VIGIL: u64 = 1_000_000_000;
+/// The seeds from here on add slow links, starved nodes, and cuts that only some packets meet.
+pub const FIRST_STRAINED: u64 = 2_000_000_000;
+/// From here on the three kinds come again, with links that begin on channels. It serves for the runs
+/// of the meshes alone too.
+pub const FIRST_WITH_CHANNELS: u64 = 3_000_000_000;
+
+#[derive(Debug)]
+pub(super) struct Profile {
+    pub setup: Setup,
+    pub weather: Weather,
+    pub vigil: bool,
+    /// Each as many times as its weight.
+    pub ops: Vec<Op>,
+    pub hazards: Vec<Hazard>,
+    pub actions: u32,
+    pub faults: u32,
+    /// The longest pause between two actions.
+    pub lull: Micros,
+    /// The chance that a reader reads again, and a writer writes again, as soon as it can.
+    pub eagerness: f32,
+    /// The share of calls that have a timeout.
+    pub timeouts: f32,
+    pub write_bytes: u64,
+    /// Sizes are multiples of this. The history needs 8 wherever a stream may have several readers.
+    pub grain: u64,
+    pub processes_max: usize,
+    pub names: u8,
+}
+
+impl Profile {
+    pub fn draw(seed: u64, rng: &mut Rng) -> Self {
+        let (channels, kind) = (seed >= FIRST_WITH_CHANNELS, seed % FIRST_WITH_CHANNELS);
+        let (vigil, strained) =
+            ((FIRST_VIGIL..FIRST_STRAINED).contains(&kind), kind >= FIRST_STRAINED);
+        let weather = match rng.u8(..100) {
+            _ if vigil => Weather::Harsh,
+            0..60 if strained => Weather::Slow,
+            0..12 => Weather::Calm,
+            12..32 => Weather::Brief,
+            _ => Weather::Harsh,
+        };
+        let ops = draw_ops(rng);
+        let shares = [Op::Duplicate, Op::Pass, Op::OpenFifo].iter().any(|op| ops.contains(op));
+        let write_bytes = spread(rng, 16..=2048);
+        let machines = [2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 8][rng.usize(..11)];
+        let zones = if rng.bool() { machines } else { rng.u32(1..=machines) };
+        let setup = Setup {
+            seed,
+            zones: (0..machines).map(|machine| machine % zones).collect(),
+            // So few references make no real crowd, but are served as one.
+            limits: Limits {
+                crowd: [32, 32, 2][seed as usize % 3],
+                ..draw_limits(rng, write_bytes)
+            },
+            conditions: Conditions { channels, ..draw_conditions(rng, weather) },
+            random_ids: true,
+            lossless: weather != Weather::Harsh,
+        };
+        Self {
+            setup,
+            weather,
+            vigil,
+            ops,
+            hazards: draw_hazards(rng, weather, strained),
+            actions: rng.u32(40..=260),
+            faults: if weather == Weather::Calm { 0 } else { spread(rng, 1..=8) as u32 },
+            lull: spread(rng, 20 * MS..=SECOND),
+            eagerness: [0.0, 0.5, 0.8, 0.95][rng.usize(..4)],
+            timeouts: [0.0, 0.0, 0.1, 0.5][rng.usize(..4)],
+            write_bytes,
+            grain: if shares { 8 } else { 1 },
+            processes_max: rng.usize(2..=9),
+            names: rng.u8(1..=2),
+        }
+    }
+}
+
+fn draw_ops(rng: &mut Rng) -> Vec<Op> {
+    let mut ops = Vec::new();
+    let mut add = |rng: &mut Rng, chance: f32, group: &[(Op, usize)]| {
+        let drawn = rng.f32() < chance;
+        for &(op, weight) in group.iter().filter(|_| drawn) {
+            ops.extend(std::iter::repeat_n(op, rng.usize(weight.div_ceil(3)..=weight)));
+        }
+        drawn
+    };
+    add(rng, 1.0, &[(Op::Write, 24), (Op::Read, 18), (Op::Spawn, 2)]);
+    add(rng, 0.95, &[(Op::Move, 18)]);
+    let streams = [
+        add(rng, 0.3, &[(Op::SocketPair, 3)]),
+        add(rng, 0.25, &[(Op::OpenFifo, 6), (Op::Start, 2)]),
+        add(rng, 0.2, &[(Op::BindDatagram, 2), (Op::SendTo, 4), (Op::Start, 2)]),
+        add(
+            rng,
+            0.3,
+            &[(Op::Listen, 2), (Op::Join, 3), (Op::Accept, 8), (Op::Connect, 6), (Op::Start, 2)],
+        ),
+    ];
+    add(rng, if streams.contains(&true) { 0.3 } else { 1.0 }, &[(Op::Pipe, 3)]);
+    add(rng, 0.6, &[(Op::Duplicate, 6)]);
+    add(rng, 0.25, &[(Op::Pass, 6), (Op::SocketPair, 2)]);
+    add(rng, 0.6, &[(Op::Close, 3)]);
+    add(rng, 0.3, &[(Op::Shutdown, 2)]);
+    add(rng, 0.3, &[(Op::Exit, 1), (Op::Start, 1)]);
+    add(rng, 0.3, &[(Op::Cancel, 5)]);
+    add(rng, 0.4, &[(Op::Wait, 5)]);
+    add(rng, 0.4, &[(Op::Status, 2), (Op::Recover, 2)]);
+    add(rng, 0.1, &[(Op::Misuse, 3)]);
+    ops
+}
+
+fn draw_hazards(rng: &mut Rng, weather: Weather, strained: bool) -> Vec<Hazard> {
+    let all = match weather {
+        Weather::Calm | Weather::Brief => Hazard::BRIEF,
+        Weather::Slow => Hazard::SLOW,
+        Weather::Harsh if strained => {
+            &[Hazard::ALL, Hazard::SLOW, &[Hazard::DataIsolation; 3]].concat()
+        }
+        Weather::Harsh => Hazard::ALL,
+    };
+    (0..spread(rng, 1..=8)).map(|_| all[rng.usize(..all.len())]).collect()
+}
+
+fn draw_limits(rng: &mut Rng, write_bytes: u64) -> Limits {
+    let mut limits = Limits::default();
+    if rng.bool() {
+        limits.window_bytes = spread(rng, 8..=8 * write_bytes);
+        limits.inbox_bytes = spread(rng, 8..=16 * write_bytes);
+    }
+    if rng.u8(..4) == 0 {
+        limits.budget_bytes = spread(rng, 2 * write_bytes..=64 * write_bytes);
+    }
+    if rng.u8(..12) == 0 {
+        limits.references_max = rng.usize(3..=16);
+    }
+    limits
+}
+
+fn draw_conditions(rng: &mut Rng, weather: Weather) -> Conditions {
+    let latency = spread(rng, 40..=20 * MS);
+    let slowest = if weather == Weather::Harsh { 100 * MS } else { 30 * MS };
+    Conditions {
+        channels: false,
+        latency: rng.u64(1..=latency)..=latency,
+        hiccups: [0.0, 0.01, 0.1][rng.usize(..3)],
+        hiccup: latency..=slowest,
+        datagram_loss: [0.0, 0.0, 0.02, 0.1][rng.usize(..4)],
+        large_bytes: [0, 64, 1024, 64 << 10][rng.usize(..4)],
+        large_delay: 1..=spread(rng, 100..=slowest),
+        encode: rng.u8(..8) == 0,
+        tick_lag: spread(rng, 0..=10 * MS),
+        checkpoint: 0..=spread(rng, 10..=300 * MS),
+        checkpoint_failures: if rng.u8(..8) == 0 { 0.15 } else { 0.0 },
+        state_bytes: spread(rng, 0..=512) as usize,
+        lease: rng.u64(5 * SECOND..=10 * SECOND),
+        first_era: spread(rng, SECOND..=60 * SECOND),
+    }
+}

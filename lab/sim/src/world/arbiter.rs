@@ -1,0 +1,312 @@
+//! A model of the arbiter: verdicts by era, names, and a roster kept by leases.
+//!
+//! It is one linearizable object. What a real one adds is only ways of not answering, and those are
+//! here too: queries that are lost, answered too late, or carried out after their asker gave up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftline_core::{
+    Answer, Binding, Duty, Era, Input, KEEPERS_NAMED, NodeId, Query, QueryId, Question, Roster,
+    Zone,
+};
+
+use super::env::{Env, Event, HostId, Life, Machine};
+use crate::time::{MS, Micros, SECOND, spread};
+
+const ERA: Micros = 60 * SECOND;
+const ERAS_KEPT: u64 = 3;
+/// In a new generation, a free name is held back this long for those who kept it before.
+const RECLAIMING: Micros = 4 * SECOND;
+/// A node that has been silent for this long leaves the roster when another says that it is lost.
+const SILENCE: Micros = 4 * SECOND;
+const ROUND: Micros = 500 * MS;
+/// A node that is entered anew keeps the absent in its own roster for so many rounds in which it is
+/// served, unless their machines have started others. The real client does so for no less.
+const DOUBT_ROUNDS: u32 = 15;
+/// How long a driver waits before it answers `Unavailable`.
+const PATIENCE: Micros = SECOND;
+
+pub(super) struct Arbiter {
+    era: Era,
+    era_ends: Micros,
+    verdicts: BTreeMap<Question, NodeId>,
+    /// Each name's keepers, the latest last.
+    names: BTreeMap<String, (Binding, Vec<NodeId>)>,
+    /// What each host has ever kept, as its client remembers.
+    kept: BTreeSet<(HostId, Binding)>,
+    reclaiming_until: Micros,
+    /// When each member of the roster was last heard.
+    leases: BTreeMap<HostId, Micros>,
+    roster_version: u64,
+    /// What each host has announced, and what of that the roster shows.
+    duties: BTreeMap<HostId, (Duty, Duty)>,
+    zones: Vec<u32>,
+    /// What each host has been told, and when the last of it arrives.
+    told: Vec<(Era, u64, Micros)>,
+    /// Each host's own roster, and for how many more rounds it keeps the absent there.
+    views: BTreeMap<HostId, (BTreeSet<HostId>, u32)>,
+    /// How many faults keep the whole arbiter down, keep each machine from it, or lose its answers.
+    pub outages: i32,
+    pub cuts: Vec<i32>,
+    pub muted: i32,
+}
+
+impl Arbiter {
+    pub fn new(env: &mut Env, zones: Vec<u32>) -> Self {
+        env.after(ROUND, Event::ArbiterRound);
+        Self {
+            era: Era { generation: 1, number: ERAS_KEPT },
+            era_ends: env.conditions.first_era,
+            verdicts: BTreeMap::new(),
+            names: BTreeMap::new(),
+            kept: BTreeSet::new(),
+            reclaiming_until: 0,
+            leases: BTreeMap::new(),
+            roster_version: 0,
+            duties: BTreeMap::new(),
+            told: Vec::new(),
+            views: BTreeMap::new(),
+            outages: 0,
+            cuts: vec![0; zones.len()],
+            muted: 0,
+            zones,
+        }
+    }
+
+    pub fn serves(&self, machine: Machine) -> bool {
+        self.outages == 0 && self.cuts[machine] == 0
+    }
+
+    pub fn has_ruled_for(&self, node: NodeId) -> bool {
+        self.verdicts.values().any(|&winner| winner == node)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.names.keys()
+    }
+
+    /// Enters a host that is about to start.
+    pub fn enrol(&mut self, env: &Env, host: HostId) {
+        self.leases.insert(host, env.now);
+        self.roster_version += 1;
+        self.told.push((self.era, 0, 0));
+    }
+
+    /// It takes effect when the host is next heard.
+    pub fn announce(&mut self, host: HostId, duty: Duty) {
+        self.duties.entry(host).or_default().0 = duty;
+    }
+
+    /// What a host starts with.
+    pub fn briefing(&mut self, env: &Env, host: HostId) -> (Era, Roster) {
+        self.told[host] = (self.era, self.roster_version, env.now);
+        (self.era, self.roster(env, host))
+    }
+
+    pub fn ask(&mut self, env: &mut Env, from: HostId, id: QueryId, query: Query) {
+        let query = Box::new(query);
+        if self.serves(env.hosts[from].machine) {
+            let delay = env.latency() + env.latency();
+            return env.after(delay, Event::Query { from, id: Some(id), query });
+        }
+        let delay = spread(&mut env.rng, MS..=2 * PATIENCE);
+        match env.rng.u8(..3) {
+            0 => unavailable(env, from, id),
+            // It sits in some queue, and may find the arbiter back.
+            _ if delay < PATIENCE => env.after(delay, Event::Query { from, id: Some(id), query }),
+            _ => {
+                unavailable(env, from, id);
+                env.after(delay, Event::Query { from, id: None, query });
+            }
+        }
+    }
+
+    pub fn receive(&mut self, env: &mut Env, from: HostId, id: Option<QueryId>, query: Query) {
+        let answer = self.serves(env.hosts[from].machine).then(|| self.decide(env, from, query));
+        match (id, answer) {
+            (None, _) => {}
+            (Some(id), Some(answer)) if self.muted == 0 => {
+                let delay = env.latency();
+                env.after(delay, Event::Input(from, Box::new(Input::Answer { query: id, answer })));
+            }
+            (Some(id), _) => unavailable(env, from, id),
+        }
+    }
+
+    /// Renews and ends leases, advances the era, and tells every host what it has missed.
+    pub fn round(&mut self, env: &mut Env) {
+        env.after(ROUND, Event::ArbiterRound);
+        if self.outages > 0 {
+            // A newly elected leader starts every lease afresh.
+            return self.leases.values_mut().for_each(|heard| *heard = env.now);
+        }
+        if env.now >= self.era_ends {
+            self.advance(env.now, 1);
+        }
+        for host in 0..env.hosts.len() {
+            if self.hears(env, host) {
+                self.renew(env, host);
+            } else if self.leases.get(&host).is_some_and(|at| env.now - at > env.conditions.lease) {
+                self.expel(env, host);
+            }
+        }
+        self.tell_all(env);
+    }
+
+    pub fn tell_all(&mut self, env: &mut Env) {
+        for host in 0..env.hosts.len() {
+            if !self.hears(env, host) || !self.leases.contains_key(&host) {
+                continue;
+            }
+            if std::mem::replace(&mut self.told[host].0, self.era) != self.era {
+                self.tell(env, host, Input::Era(self.era));
+            }
+            if std::mem::replace(&mut self.told[host].1, self.roster_version) != self.roster_version
+            {
+                let roster = self.roster(env, host);
+                self.tell(env, host, Input::Roster(roster));
+                for node in self.superseded(env) {
+                    self.tell(env, host, Input::Superseded(node));
+                }
+            }
+        }
+    }
+
+    pub fn advance(&mut self, now: Micros, eras: u64) {
+        self.era.number += eras;
+        self.era_ends = now + ERA;
+        self.verdicts.retain(|question, _| question.era.number + ERAS_KEPT > self.era.number);
+    }
+
+    /// Starts a new generation, which knows nothing and nobody.
+    pub fn forget(&mut self, env: &mut Env) {
+        self.era = Era { generation: env.rng.u64(2..), number: ERAS_KEPT };
+        self.verdicts.clear();
+        self.names.clear();
+        self.reclaiming_until = env.now + RECLAIMING;
+        self.leases.clear();
+        self.roster_version += 1;
+    }
+
+    /// The nodes on whose machines a later one has joined.
+    fn superseded(&self, env: &Env) -> Vec<NodeId> {
+        let is_superseded = |&old: &HostId| {
+            self.leases
+                .keys()
+                .any(|&new| new > old && env.hosts[new].machine == env.hosts[old].machine)
+        };
+        (0..env.hosts.len()).filter(is_superseded).map(|old| env.hosts[old].id).collect()
+    }
+
+    fn hears(&self, env: &Env, host: HostId) -> bool {
+        let runs = matches!(env.hosts[host].life, Life::Up | Life::Busy { .. });
+        runs && self.serves(env.hosts[host].machine)
+    }
+
+    fn renew(&mut self, env: &mut Env, host: HostId) {
+        let stranger = !self.leases.contains_key(&host);
+        // Nodes do not all come back at once, so some see a roster with others missing.
+        if stranger && env.rng.u8(..4) == 0 {
+            return;
+        }
+        self.leases.insert(host, env.now);
+        if let Some((announced, shown)) = self.duties.get_mut(&host) {
+            self.roster_version += u64::from(std::mem::replace(shown, *announced) != *announced);
+        }
+        let doubt = &mut self.views.entry(host).or_default().1;
+        if *doubt == 1 {
+            self.told[host].1 = 0;
+        }
+        *doubt = if stranger { DOUBT_ROUNDS } else { doubt.saturating_sub(1) };
+        if stranger {
+            self.roster_version += 1;
+            self.tell(env, host, Input::Reregistered);
+        }
+    }
+
+    fn expel(&mut self, env: &Env, host: HostId) {
+        self.leases.remove(&host);
+        self.roster_version += 1;
+        self.names.retain(|_, (_, keepers)| {
+            keepers.retain(|&keeper| keeper != env.hosts[host].id);
+            !keepers.is_empty()
+        });
+    }
+
+    /// News reaches a host in order.
+    fn tell(&mut self, env: &mut Env, host: HostId, input: Input) {
+        let arrives = &mut self.told[host].2;
+        *arrives = (*arrives).max(env.now + env.latency());
+        env.agenda.plan(*arrives, Event::Input(host, Box::new(input)));
+    }
+
+    fn roster(&mut self, env: &Env, of: HostId) -> Roster {
+        let machine = |host: &HostId| env.hosts[*host].machine;
+        let (view, doubt) = self.views.entry(of).or_default();
+        view.retain(|old| *doubt > 0 && self.leases.keys().all(|new| machine(new) != machine(old)));
+        view.extend(self.leases.keys());
+        let members = view.iter().map(|&host| &env.hosts[host]);
+        let roster: Roster = members.map(|it| (it.id, Zone(self.zones[it.machine]))).collect();
+        let listed = self.duties.iter().filter(|(host, _)| view.contains(host));
+        roster.with_duties(listed.map(|(&host, &(_, shown))| (env.hosts[host].id, shown)))
+    }
+
+    fn decide(&mut self, env: &Env, from: HostId, query: Query) -> Answer {
+        let node = env.hosts[from].id;
+        if let Query::Keep { lost, .. } | Query::Resolve { lost, .. } = &query {
+            for host in lost.iter().filter_map(|&node| env.host_of(node)) {
+                if self.leases.get(&host).is_some_and(|heard| env.now - heard >= SILENCE) {
+                    self.expel(env, host);
+                }
+            }
+        }
+        let held_back = |name| env.now < self.reclaiming_until && !self.names.contains_key(name);
+        match query {
+            Query::Resolve { ref name, .. } if held_back(name) => Answer::Unavailable,
+            Query::Keep { ref name, binding, .. }
+                if held_back(name) && !self.kept.contains(&(from, binding)) =>
+            {
+                Answer::Unavailable
+            }
+            Query::Propose(question) if self.answers_for(question.era) => {
+                Answer::Verdict(*self.verdicts.entry(question).or_insert(node))
+            }
+            Query::Propose(_) => Answer::Refused,
+            Query::Keep { .. } if !self.leases.contains_key(&from) => Answer::Unavailable,
+            Query::Keep { name, binding, .. } => {
+                let (bound, keepers) = self.names.entry(name.clone()).or_insert((binding, vec![]));
+                if *bound == binding {
+                    keepers.retain(|&keeper| keeper != node);
+                    keepers.push(node);
+                    self.kept.insert((from, binding));
+                }
+                self.resolve(&name)
+            }
+            Query::Release { name, binding } => {
+                self.names.retain(|known, (bound, keepers)| {
+                    keepers.retain(|&keeper| (known, *bound, keeper) != (&name, binding, node));
+                    !keepers.is_empty()
+                });
+                Answer::Released
+            }
+            Query::Resolve { name, .. } => self.resolve(&name),
+        }
+    }
+
+    fn resolve(&self, name: &str) -> Answer {
+        self.names.get(name).map_or(Answer::Unbound, |(binding, keepers)| Answer::Bound {
+            binding: *binding,
+            keepers: keepers.iter().rev().take(KEEPERS_NAMED).copied().collect(),
+        })
+    }
+
+    fn answers_for(&self, era: Era) -> bool {
+        era.generation == self.era.generation && era.number + ERAS_KEPT > self.era.number
+    }
+}
+
+fn unavailable(env: &mut Env, host: HostId, query: QueryId) {
+    let input = Input::Answer { query, answer: Answer::Unavailable };
+    let delay = spread(&mut env.rng, 100 * MS..=PATIENCE);
+    env.after(delay, Event::Input(host, Box::new(input)));
+}

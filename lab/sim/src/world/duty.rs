@@ -1,0 +1,66 @@
+//! Cordons and drains: the daemon's part in them, and what must hold of a node that is drained.
+
+use driftline_core::{Duty, Input};
+
+use super::World;
+use super::env::{HostId, Machine};
+use super::faults::Fault;
+use crate::failure::{Checked, ensure};
+
+impl World {
+    /// The machine must be up.
+    pub fn set_duty(&mut self, machine: Machine, duty: Duty) -> Checked {
+        if self.node(machine).duty() == duty {
+            return Ok(());
+        }
+        self.feed(self.tenants[machine], Input::Duty(duty))
+    }
+
+    pub fn is_open(&self, machine: Machine) -> bool {
+        self.is_alive(machine) && self.node(machine).duty() == Duty::Open
+    }
+
+    /// Asks for a move of each process on the machine that is not moving already.
+    pub fn evacuate(&mut self, machine: Machine) -> Checked {
+        let targets: Vec<_> = (0..self.machines()).filter(|&it| self.is_open(it)).collect();
+        let here = |&id: &_| self.machine_of(id) == machine && self.can_act(id);
+        let idle = |id: &_| self.moving().all(|moving| moving != *id);
+        let processes: Vec<_> = self.living().map(|(id, _)| id).filter(here).filter(idle).collect();
+        for process in processes {
+            if let Some(&target) = self.env.rng.choice(&targets) {
+                self.ask_move(process, target)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a cut is in force.
+    pub fn has_cut(&self) -> bool {
+        self.faults.iter().any(|(fault, in_force)| *in_force && matches!(fault, Fault::Cut { .. }))
+    }
+
+    pub(super) fn announce(&mut self, host: HostId, duty: Duty) -> Checked {
+        let machine = self.env.hosts[host].machine;
+        self.arbiter.announce(host, duty);
+        self.recording.duty(self.env.now, machine, duty);
+        let living =
+            || (0..self.machines()).filter(|&it| duty == Duty::Drained && self.is_alive(it));
+        let mut pairs = living().flat_map(|a| living().map(move |b| (a, b)));
+        let relayed =
+            pairs.find(|&(a, b)| [self.relay(a, b), self.relay(b, a)] == [Some(machine); 2]);
+        ensure!(relayed.is_none(), "drained", "machine {machine} relays between {relayed:?}");
+        Ok(())
+    }
+
+    /// A drained node has no part in anything, whatever has come since.
+    pub(super) fn check_drained(&self, host: HostId) -> Checked {
+        let core = &self.hosts[host].core;
+        if core.duty() != Duty::Drained {
+            return Ok(());
+        }
+        let usage = core.usage();
+        let held = usage.processes + usage.references + usage.inboxes + usage.mirrors + usage.names;
+        ensure!(held + usage.buffered_bytes == 0, "drained", "node {} has {usage:?}", core.id());
+        Ok(())
+    }
+}

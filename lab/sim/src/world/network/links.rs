@@ -1,0 +1,238 @@
+//! What a host's link layer does: it carries out the mesh's orders, and reports what arrives.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use driftline_mesh::{Greeting, Order, PeerEvent, Route, Stall};
+
+use super::connection::{Connection, Finding, Purpose, Side};
+use super::heart::{host_of, id};
+use super::wire::Item;
+use super::{Network, Payload, Treatment};
+use crate::time::{MS, Micros, SECOND};
+use crate::world::env::{Env, HostId, Life, Step};
+
+const REDIAL: RangeInclusive<Micros> = 50 * MS..=SECOND;
+/// How soon to look again at something that waits for a main loop which stands still.
+const RECHECK: Micros = 20 * MS;
+
+impl<F: Payload> Network<F> {
+    /// Returns what the order has for the core.
+    pub(super) fn obey(
+        &mut self,
+        env: &mut Env,
+        host: HostId,
+        order: Order,
+    ) -> Option<(HostId, PeerEvent)> {
+        let relay =
+            |route| if let Route::Via(node) = route { Some(host_of(env, node)) } else { None };
+        match order {
+            Order::Dial { peer, route, epoch, tested } => {
+                let (hosts, relay) = ([host, host_of(env, peer)], relay(route));
+                self.dial(env, hosts, relay, Purpose::Link { epoch, tested }, 0);
+            }
+            Order::Begin { peer, epoch, is_stalled } => {
+                self.begin(env, [host, host_of(env, peer)], epoch, is_stalled);
+            }
+            Order::StopDialling { peer } => {
+                for dial in std::mem::take(&mut self.link(host, host_of(env, peer)).dials) {
+                    self.connections[dial].close(env, 0);
+                }
+            }
+            Order::Test { peer, route } => {
+                let (hosts, relay) = ([host, host_of(env, peer)], relay(route));
+                self.dial(env, hosts, relay, Purpose::Test, 0);
+            }
+            Order::Open { peer, connection, is_padded, .. } => {
+                self.open(env, host, host_of(env, peer), connection as usize, is_padded);
+            }
+            Order::Refuse { connection } => {
+                let connection = connection as usize;
+                self.hang_up(env, connection, self.connections[connection].side_of(host));
+            }
+            Order::Close { peer, event } => {
+                self.drop_link(env, host, host_of(env, peer));
+                return event.map(|event| (host_of(env, peer), event));
+            }
+            Order::Report { peer, event } => return Some((host_of(env, peer), event)),
+            Order::Carry { peer, datagram } => {
+                let open = self.links.get(&(host, host_of(env, peer)))?.open?;
+                self.push(env, open, host, Item::Carried(datagram));
+            }
+        }
+        None
+    }
+
+    /// The handshakes of TCP and TLS have had their time.
+    pub(super) fn connect(&mut self, env: &mut Env, id: usize) {
+        let connection = &mut self.connections[id];
+        if connection.sides[0] == Side::Closed {
+            return;
+        }
+        if env.stands_still(connection.hosts[0]) {
+            return env.plan(env.now + RECHECK, Step::Connect(id));
+        }
+        self.hearts[connection.hosts[0]].sent.probing += 1;
+        match connection.purpose {
+            _ if !connection.connects(env) => {
+                connection.severed = true;
+                self.hang_up(env, id, 0);
+            }
+            Purpose::Link { tested: false, .. } => connection.push(env, 0, Item::Greeting),
+            Purpose::Link { .. } | Purpose::Test => connection.push(env, 0, Item::Padding),
+        }
+    }
+
+    /// Lets the next item on a wire arrive, if it can.
+    pub(super) fn arrive(&mut self, env: &mut Env, id: usize, side: usize) -> Option<HostId> {
+        let connection = &mut self.connections[id];
+        let (from, to) = (connection.hosts[side], connection.hosts[1 - side]);
+        let item = connection.wires[side].arriving(env.now)?;
+        let treatment = self.filters.iter().find_map(|&(frames, treatment)| {
+            matches!(item, Item::Frame(frame) if frames.catches(env, frame.kind(), from, to))
+                .then_some(treatment)
+        });
+        let bytes = item.bytes();
+        if treatment == Some(Treatment::Hold) || !connection.lets_arrive(env, side, bytes) {
+            return None;
+        }
+        let item = connection.wires[side].pop()?;
+        if connection.wires[side].arriving(env.now).is_some() {
+            env.plan(env.now, Step::Arrive { connection: id, side });
+        }
+        match item {
+            Item::Close if connection.severed => return None,
+            Item::Close => return self.reset(env, id, 1 - side),
+            _ if connection.severed || connection.sides[1 - side] == Side::Closed => {
+                let at = env.now + connection.latency(env);
+                env.plan(at, Step::Reset { connection: id, side });
+                return None;
+            }
+            Item::Frame(_) if treatment.is_some() => {
+                self.tampered.push(id);
+                return None;
+            }
+            Item::Frame(frame) => self.arrived = Some((id, 1 - side, frame)),
+            Item::Preface(bytes) => self.on_preface(to, from, &bytes),
+            Item::Carried(datagram) => {
+                self.tell(env, to, from, |mesh, now, from| mesh.on_carried(now, from, datagram));
+            }
+            Item::Vanguard => {}
+            Item::Padding if side == 0 => connection.push(env, 1, Item::Padding),
+            Item::Padding | Item::Greeting => self.shake_hands(env, id, 1 - side, &item),
+        }
+        Some(to)
+    }
+
+    /// One side finds its connection dead.
+    pub(super) fn reset(&mut self, env: &mut Env, id: usize, side: usize) -> Option<HostId> {
+        let Connection { hosts, sides, purpose, .. } = self.connections[id];
+        if sides[side] != Side::Closed && env.stands_still(hosts[side]) {
+            env.plan(env.now + RECHECK, Step::Reset { connection: id, side });
+            return None;
+        }
+        self.hang_up(env, id, side);
+        let (Side::Open, Purpose::Link { epoch, .. }) = (sides[side], purpose) else { return None };
+        self.tell(env, hosts[side], hosts[1 - side], |mesh, now, peer| {
+            mesh.on_link_broken(now, peer, epoch);
+        });
+        Some(hosts[side])
+    }
+
+    pub(super) fn inspect(&mut self, env: &mut Env, id: usize, side: usize) {
+        let Connection { hosts, sides, purpose, .. } = self.connections[id];
+        if let (Side::Open, Purpose::Link { epoch, .. }) = (sides[side], purpose)
+            && env.hosts[hosts[side]].life == Life::Up
+        {
+            while let Some(finding) = self.connections[id].inspect(env, side) {
+                let true_now = env.now;
+                let round_trip = env.shortest_round_trip(hosts[0], hosts[1]);
+                self.tell(env, hosts[side], hosts[1 - side], |mesh, now, peer| match finding {
+                    Finding::Flowing => mesh.on_link_flowing(peer, epoch),
+                    Finding::Stalled { since } => {
+                        let since = now - Duration::from_micros(true_now - since);
+                        let stall = Stall {
+                            since,
+                            round_trip,
+                            shortest_round_trip: round_trip,
+                            is_congested: false,
+                        };
+                        mesh.on_link_stalled(now, peer, epoch, stall);
+                    }
+                });
+            }
+        }
+        self.connections[id].keep_inspecting(env, side);
+    }
+
+    fn dial(
+        &mut self,
+        env: &mut Env,
+        hosts: [HostId; 2],
+        relay: Option<HostId>,
+        purpose: Purpose,
+        delay: Micros,
+    ) {
+        let id = self.connections.len();
+        let connection = Connection::new(env, id, hosts, relay, purpose);
+        let handshakes: Micros = (0..4).map(|_| connection.latency(env)).sum();
+        env.plan(env.now + delay + handshakes, Step::Connect(id));
+        self.connections.push(connection);
+        self.link(hosts[0], hosts[1]).dials.push(id);
+    }
+
+    /// A test has come back to its dialler, or a greeting has come to either side.
+    fn shake_hands(&mut self, env: &mut Env, connection: usize, side: usize, item: &Item<F>) {
+        let Connection { hosts, relay, purpose, .. } = self.connections[connection];
+        let (host, peer) = (hosts[side], hosts[1 - side]);
+        let route = relay.map_or(Route::Direct, |relay| Route::Via(id(env, relay)));
+        match (purpose, item) {
+            (Purpose::Test, _) => {
+                self.hang_up(env, connection, side);
+                self.tell(env, host, peer, |mesh, now, peer| mesh.on_test_passed(now, peer, route));
+            }
+            (Purpose::Link { .. }, Item::Padding) => {
+                self.push(env, connection, host, Item::Greeting)
+            }
+            (Purpose::Link { epoch, tested }, _) => {
+                self.tell(env, host, peer, |mesh, now, peer| {
+                    let (connection, dialled) = (connection as u64, side == 0);
+                    mesh.on_greeting(
+                        now,
+                        Greeting { peer, connection, epoch, route, dialled, tested },
+                    );
+                })
+            }
+        }
+    }
+
+    fn open(&mut self, env: &mut Env, host: HostId, peer: HostId, id: usize, is_padded: bool) {
+        let link = self.link(host, peer);
+        assert!(link.open.replace(id).is_none(), "the mesh opened a second link");
+        let (dials, queue) = (std::mem::take(&mut link.dials), std::mem::take(&mut link.queue));
+        for other in dials.into_iter().filter(|&other| other != id) {
+            self.connections[other].close(env, 0);
+        }
+        let preface = env.conditions.channels.then(|| self.hand_over(host, peer));
+        let connection = &mut self.connections[id];
+        let side = connection.side_of(host);
+        assert!(connection.sides[side] == Side::Greeting, "the mesh opened a closed connection");
+        connection.sides[side] = Side::Open;
+        let welcome = (side == 1).then_some(Item::Greeting);
+        let opening = [welcome, preface, is_padded.then_some(Item::Vanguard)];
+        for item in opening.into_iter().flatten().chain(queue.into_iter().map(Item::Frame)) {
+            connection.push(env, side, item);
+        }
+    }
+
+    /// Closes one side of a connection. If that was a dial, it starts again.
+    fn hang_up(&mut self, env: &mut Env, id: usize, side: usize) {
+        let Connection { hosts, relay, purpose, sides, .. } = self.connections[id];
+        self.connections[id].close(env, side);
+        if let (0, Side::Greeting, Purpose::Link { .. }) = (side, sides[side], purpose) {
+            self.link(hosts[0], hosts[1]).dials.retain(|&dial| dial != id);
+            let delay = env.rng.u64(REDIAL);
+            self.dial(env, hosts, relay, purpose, delay);
+        }
+    }
+}

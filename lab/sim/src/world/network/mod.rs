@@ -1,0 +1,312 @@
+//! Every host's mesh and link layer, as the mesh's contract describes them, and the network between.
+//!
+//! It carries any kind of frame, so that the mesh can also be tested without a core.
+
+mod channels;
+mod connection;
+mod filters;
+mod heart;
+mod links;
+mod wire;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use driftline_core::Relaying;
+use driftline_mesh::{Epoch, Mesh, NodeId, PeerEvent, Roster, Time};
+
+use self::channels::{Channels, End, Reader};
+use self::connection::{Connection, Side};
+pub use self::filters::Frames;
+pub(crate) use self::filters::Treatment;
+pub use self::heart::Packets;
+use self::heart::{Heart, id, time};
+use self::wire::Item;
+use super::env::{Env, HostId, Life, Step};
+use crate::time::MS;
+
+/// What the network needs to know of a frame.
+pub(crate) trait Payload {
+    fn kind(&self) -> &'static str;
+    fn lane(&self) -> u64;
+    fn bytes(&self) -> usize;
+}
+
+pub(crate) struct Network<F> {
+    hearts: Vec<Heart>,
+    /// What each host's link layer has for each peer.
+    links: BTreeMap<(HostId, HostId), Link<F>>,
+    connections: Vec<Connection<F>>,
+    channels: Channels<F>,
+    filters: Vec<(Frames, Treatment)>,
+    /// The connections from which a filter has dropped a frame.
+    tampered: Vec<usize>,
+    /// The frame that has just arrived, with its connection and the side that it is for.
+    arrived: Option<(usize, usize, F)>,
+}
+
+/// Something for a core, from or about a peer.
+pub(crate) enum Delivery<F> {
+    Frame(F),
+    Event(PeerEvent),
+}
+
+struct Link<F> {
+    /// Frames that wait for `end` or `open`.
+    queue: Vec<F>,
+    dials: Vec<usize>,
+    end: Option<End>,
+    /// The epoch of the peer's latest introduction.
+    introduced: Option<Epoch>,
+    reader: Reader,
+    open: Option<usize>,
+    /// The mesh has been told that frames use this link.
+    is_used: bool,
+}
+
+impl<F: Payload> Network<F> {
+    pub fn new() -> Self {
+        Self {
+            hearts: Vec::new(),
+            links: BTreeMap::new(),
+            connections: Vec::new(),
+            channels: Channels::default(),
+            filters: Vec::new(),
+            tampered: Vec::new(),
+            arrived: None,
+        }
+    }
+
+    /// Starts the mesh of the next host.
+    pub fn boot(&mut self, env: &mut Env, roster: Arc<Roster>) {
+        self.hearts.push(Heart::new(env, self.hearts.len(), roster));
+    }
+
+    /// Starts the mesh of a host afresh, which is sound only if no other has had a session with it.
+    pub fn reboot(&mut self, env: &mut Env, host: HostId, roster: Arc<Roster>) {
+        self.hearts[host] = Heart::new(env, host, roster);
+    }
+
+    pub fn mesh(&self, host: HostId) -> &Mesh {
+        &self.hearts[host].mesh
+    }
+
+    pub fn relaying(&self, env: &Env, host: HostId) -> Relaying {
+        let is_spliced = |it: &&Connection<F>| {
+            it.relay == Some(host) && !it.severed && !it.sides.contains(&Side::Closed)
+        };
+        let links = self.connections.iter().filter(is_spliced).count() as u64;
+        Relaying { links, heartbeats: self.mesh(host).may_be_needed(time(env, host)) }
+    }
+
+    pub fn packets_sent(&self, host: HostId) -> Packets {
+        self.hearts[host].sent
+    }
+
+    pub fn set_roster(&mut self, env: &mut Env, host: HostId, roster: Arc<Roster>) {
+        self.tell(env, host, host, |mesh, now, _| mesh.set_roster(now, roster));
+    }
+
+    pub fn supersede(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        self.tell(env, host, peer, Mesh::on_superseded);
+    }
+
+    pub fn watch(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        self.tell(env, host, peer, Mesh::watch);
+    }
+
+    pub fn probe(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        self.tell(env, host, peer, Mesh::probe);
+    }
+
+    pub fn release(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        self.drop_link(env, host, peer);
+        self.tell(env, host, peer, Mesh::release);
+    }
+
+    pub fn send(&mut self, env: &mut Env, host: HostId, peer: HostId, frame: F) {
+        let link = self.use_link(env, host, peer);
+        match link.open {
+            Some(open) => self.push(env, open, host, Item::Frame(frame)),
+            None if link.end.is_some() => {
+                self.write(env, host, peer, frame);
+                env.plan(env.now, Step::Transmit { host, peer });
+            }
+            None => link.queue.push(frame),
+        }
+    }
+
+    /// Returns the host, if any, that must now be polled until it has nothing.
+    pub fn step(&mut self, env: &mut Env, step: Step) -> Option<HostId> {
+        match step {
+            Step::Beat(host) => self.hearts[host].on_beat(env),
+            Step::Datagram { from, to, datagram } => {
+                self.hearts[to].on_datagram(env, from, datagram)
+            }
+            Step::Ring(host) if env.hosts[host].life == Life::Up => {
+                self.hearts[host].is_ringing = false;
+                return Some(host);
+            }
+            Step::Ring(_) => {}
+            Step::Packet(flight) => return self.on_packet(env, *flight),
+            Step::Transmit { host, .. } if env.hosts[host].life != Life::Up => {}
+            Step::Transmit { host, peer } => self.transmit(env, host, peer),
+            Step::Timer { host, peer } => self.on_timer(env, host, peer),
+            Step::Connect(connection) => self.connect(env, connection),
+            Step::Arrive { connection, side } => return self.arrive(env, connection, side),
+            Step::Inspect { connection, side } => {
+                self.connections[connection].wires[side].is_inspected = false;
+                self.inspect(env, connection, side);
+            }
+            Step::Reset { connection, side } => return self.reset(env, connection, side),
+        }
+        None
+    }
+
+    /// Carries out the host's orders until one has something for its core. A frame that has arrived
+    /// comes after them all.
+    pub fn poll(&mut self, env: &mut Env, host: HostId) -> Option<(HostId, Delivery<F>)> {
+        while let Some(order) = self.hearts[host].mesh.poll_order() {
+            if let Some((peer, event)) = self.obey(env, host, order) {
+                return Some((peer, Delivery::Event(event)));
+            }
+        }
+        if let Some((_, peer, frame)) = self.channels.ready.pop_front_if(|it| it.0 == host) {
+            self.use_link(env, host, peer);
+            return Some((peer, Delivery::Frame(frame)));
+        }
+        let (connection, side, frame) = self.arrived.take()?;
+        let Connection { hosts, sides, .. } = self.connections[connection];
+        if sides[side] != Side::Open {
+            return None;
+        }
+        self.use_link(env, host, hosts[1 - side]);
+        if self.hearts[host].mesh.has_orders() {
+            self.arrived = Some((connection, side, frame));
+            return self.poll(env, host);
+        }
+        Some((hosts[1 - side], Delivery::Frame(frame)))
+    }
+
+    /// Whether a frame that has started a watch is waiting behind the host's orders.
+    pub fn has_frame_from(&self, host: HostId, peer: HostId) -> bool {
+        self.arrived.is_some() && self.links.get(&(host, peer)).is_some_and(|link| link.is_used)
+    }
+
+    /// The host's main loop runs again, and after a pause so does its heartbeat thread.
+    pub fn wake(&mut self, env: &mut Env, host: HostId) {
+        let links = self.links.range((host, 0)..(host + 1, 0));
+        for open in links.filter_map(|(_, link)| link.open).collect::<Vec<_>>() {
+            self.inspect(env, open, self.connections[open].side_of(host));
+        }
+        self.hearts[host].wake(env);
+        self.wake_channels(env, host);
+        self.advance_network(env);
+    }
+
+    pub fn sever(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        if let Some(open) = self.links.get(&(host, peer)).and_then(|link| link.open) {
+            self.connections[open].sever(env);
+        }
+        if let Some(end) = self.links.get_mut(&(host, peer)).and_then(|link| link.end.as_ref()) {
+            let epoch = end.epoch;
+            self.tell(env, host, peer, |mesh, now, peer| mesh.on_link_broken(now, peer, epoch));
+        }
+    }
+
+    /// The host has died. If its kernel lives, that ends the connections that it relayed.
+    pub fn bury(&mut self, env: &mut Env, host: HostId) {
+        self.links.extract_if((host, 0)..(host + 1, 0), |_, _| true).for_each(drop);
+        for connection in &mut self.connections {
+            if connection.hosts.contains(&host) {
+                connection.close(env, connection.side_of(host));
+            } else if connection.relay == Some(host) && env.hosts[host].life == Life::Dark {
+                connection.severed = true;
+            } else if connection.relay == Some(host) {
+                connection.sever(env);
+            }
+        }
+    }
+
+    pub fn filter(&mut self, frames: Frames, treatment: Treatment) {
+        self.filters.push((frames, treatment));
+    }
+
+    pub fn unfilter(&mut self, env: &mut Env, gone: impl Fn(&Frames) -> bool) {
+        self.filters.retain(|(frames, _)| !gone(frames));
+        self.advance_network(env);
+    }
+
+    /// Resets every link from which a filter has dropped a frame, as the mesh's contract requires.
+    pub fn reset_tampered(&mut self, env: &mut Env) {
+        for connection in self.tampered.drain(..) {
+            env.plan(env.now, Step::Reset { connection, side: 0 });
+        }
+    }
+
+    /// Whether a filter is holding up one of these frames now.
+    pub fn holds(&self, env: &Env, frames: Frames) -> bool {
+        self.connections.iter().any(|Connection { hosts, wires, .. }| {
+            (0..2).any(|side| {
+                matches!(wires[side].arriving(env.now), Some(Item::Frame(frame))
+                    if frames.catches(env, frame.kind(), hosts[side], hosts[1 - side]))
+            })
+        })
+    }
+
+    /// Looks again at everything that was waiting for a main loop or a filter.
+    pub fn advance_network(&mut self, env: &mut Env) {
+        let now = env.now;
+        for connection in &self.connections {
+            for side in (0..2).filter(|&side| connection.wires[side].arriving(now).is_some()) {
+                let at = now + env.rng.u64(..MS);
+                env.plan(at, Step::Arrive { connection: connection.id, side });
+            }
+        }
+    }
+
+    /// A call from the host's main loop to its mesh.
+    fn tell(
+        &mut self,
+        env: &mut Env,
+        host: HostId,
+        peer: HostId,
+        call: impl FnOnce(&mut Mesh, Time, NodeId),
+    ) {
+        call(&mut self.hearts[host].mesh, time(env, host), id(env, peer));
+        self.hearts[host].follow_up(env);
+    }
+
+    fn link(&mut self, host: HostId, peer: HostId) -> &mut Link<F> {
+        let new = || {
+            let (queue, dials, end, introduced, reader, open, is_used) = Default::default();
+            Link { queue, dials, end, introduced, reader, open, is_used }
+        };
+        self.links.entry((host, peer)).or_insert_with(new)
+    }
+
+    fn use_link(&mut self, env: &mut Env, host: HostId, peer: HostId) -> &mut Link<F> {
+        if !std::mem::replace(&mut self.link(host, peer).is_used, true) {
+            self.tell(env, host, peer, Mesh::use_link);
+        }
+        self.link(host, peer)
+    }
+
+    fn drop_link(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        let Some(link) = self.links.remove(&(host, peer)) else { return };
+        self.channels.ready.retain(|it| (it.0, it.1) != (host, peer));
+        // The introduction may be of the next link, and be why this one ends.
+        if link.introduced.is_some() {
+            self.link(host, peer).introduced = link.introduced;
+        }
+        for connection in link.dials.into_iter().chain(link.open) {
+            let connection = &mut self.connections[connection];
+            connection.close(env, connection.side_of(host));
+        }
+    }
+
+    fn push(&mut self, env: &mut Env, connection: usize, from: HostId, item: Item<F>) {
+        let connection = &mut self.connections[connection];
+        connection.push(env, connection.side_of(from), item);
+    }
+}

@@ -1,0 +1,42 @@
+//! The short form of `cargo xtask sim`.
+
+use std::sync::mpsc;
+
+use driftline_core::Mark;
+use driftline_sim::{FIRST_STRAINED, FIRST_VIGIL, FIRST_WITH_CHANNELS, Trace, run_seed, sweep};
+
+#[test]
+fn seeds_pass_and_take_every_rare_path() {
+    let summary = sweep(0..3_000, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+    let missed: Vec<_> = Mark::ALL.iter().filter(|&&mark| summary.marks.count(mark) == 0).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn vigils_pass() {
+    let summary = sweep(FIRST_VIGIL..FIRST_VIGIL + 1_500, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn seeds_of_each_kind_pass_on_channels() {
+    for first in [0, FIRST_VIGIL, FIRST_STRAINED].map(|kind| FIRST_WITH_CHANNELS + kind) {
+        let summary = sweep(first..first + 300, |_| ());
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
+#[test]
+fn a_seed_run_twice_gives_the_same_trace() {
+    for seed in 0..20 {
+        assert!(trace(seed) == trace(seed), "seed {seed} does not replay");
+    }
+    assert!(trace(0) != trace(1));
+}
+
+fn trace(seed: u64) -> Vec<String> {
+    let (sender, lines) = mpsc::channel();
+    run_seed(seed, Trace::to(move |line| sender.send(line.to_owned()).unwrap()));
+    lines.into_iter().collect()
+}

@@ -1,0 +1,302 @@
+//! A drained node can be switched off, and nothing is harmed. No run here may report a loss.
+
+use crate::support::*;
+
+/// The moves, a sweep or two, and the deadline for which tombstones are kept.
+const DRAINED_WITHIN: Micros = 9 * SECOND;
+
+/// Drains the machines together, and takes their power at the very step at which the last is drained.
+#[track_caller]
+fn retire(s: &mut Scenario, machines: &[Machine]) {
+    let drained = s.drains_within(DRAINED_WITHIN, machines);
+    assert!(drained, "{:?}", Vec::from_iter(machines.iter().map(|&it| s.node(it).holdings())));
+    machines.iter().for_each(|&machine| _ = s.strike(Fault::PowerLoss(machine)));
+}
+
+/// The living machines that have a copy of some write.
+fn keepers(s: &Scenario) -> Vec<Machine> {
+    (0..s.machines()).filter(|&it| s.is_alive(it) && !s.node(it).copies().is_empty()).collect()
+}
+
+#[test]
+fn a_cordoned_node_takes_no_process_and_keeps_those_that_it_has() {
+    let mut s = lossless(3);
+    let (writer, reader) = s.pipe(0, 1);
+    s.set_duty(1, Duty::Cordoned);
+    assert_eq!(s.move_to(writer.process, 1), MoveOutcome::Refused(MoveRefusal::Cordoned));
+    s.run(LONG);
+    assert_eq!((s.machine_of(reader.process), s.node(1).duty()), (1, Duty::Cordoned));
+    s.set_duty(1, Duty::Open);
+    assert_eq!(s.move_to(writer.process, 1), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
+fn the_outbox_of_a_writer_that_has_exited_is_handed_over() {
+    let mut s = lossless(3);
+    let (writer, reader) = s.pipe(0, 1);
+    s.write(writer, 24).unwrap();
+    s.call(writer.process, Request::Exit).unwrap();
+    assert_eq!(keepers(&s), [0, 1]);
+    retire(&mut s, &[0]);
+    assert_eq!(keepers(&s), [1, 2]);
+    assert_eq!(s.drain(reader), "24 bytes, end");
+    s.finish();
+}
+
+#[test]
+fn an_outbox_stays_until_the_mirror_that_replaces_it_has_its_snapshot() {
+    let mut s = lossless(3);
+    let (writer, _) = s.pipe(0, 1);
+    s.write(writer, 24).unwrap();
+    s.close(writer).unwrap();
+    s.hold(frames("snapshot"));
+    assert!(!s.drains_within(3 * SECOND, &[0]));
+    assert_eq!((keepers(&s), s.delivered(frames("retire")) > 0), (vec![0, 1], true));
+    s.release_all();
+    retire(&mut s, &[0]);
+    s.finish();
+}
+
+#[test]
+fn a_mirror_is_replaced_before_it_is_dismissed() {
+    let mut s = lossless(4);
+    let (writer, _) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    let [mirror] = s.mirrors()[..] else { panic!("not one mirror") };
+    s.hold(frames("snapshot"));
+    assert!(!s.drains_within(3 * SECOND, &[mirror]));
+    assert!(s.mirrors().contains(&mirror));
+    s.release_all();
+    retire(&mut s, &[mirror]);
+    assert_eq!(keepers(&s).len(), 2);
+    let write = s.start_write(writer, 8);
+    s.within(PROMPT, write).unwrap();
+    s.finish();
+}
+
+#[test]
+fn the_only_other_node_keeps_its_mirror_and_is_never_drained() {
+    let mut s = lossless(2);
+    let (writer, _) = s.pipe(0, 1);
+    s.write(writer, 24).unwrap();
+    assert!(!s.drains_within(3 * DRAINED_WITHIN, &[1]));
+    assert_eq!((s.node(1).holdings().mirrors, keepers(&s)), (1, vec![0, 1]));
+    s.write(writer, 8).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_shared_pipe_outlives_its_holder_and_its_standby_drained_at_once() {
+    let mut s = lossless(6);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    retire(&mut s, &[0, pipe.standby]);
+    assert_eq!(s.marks().count(Mark::StandbyWon) + s.marks().count(Mark::HolderWon), 0);
+    let write = s.start_write(pipe.writer, 8);
+    s.within(PROMPT, write).unwrap();
+    assert_eq!(s.read(pipe.at_standby, 64), Ok(32));
+    s.finish();
+}
+
+#[test]
+fn a_fifo_that_nobody_reads_yet_leaves_with_its_name() {
+    let mut s = lossless(4);
+    let open = |end| Request::OpenFifo { name: "jobs".into(), end };
+    let writer = s.open(0, open(Direction::Write));
+    let write = s.start_write(writer, 24);
+    retire(&mut s, &[0]);
+    let reader = s.open(3, open(Direction::Read));
+    s.within(SECOND, write).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_broken_pipe_whose_writer_lies_in_a_message_stays_broken_and_is_not_lost() {
+    let mut s = lossless(4);
+    let (sender, receiver) = s.socket_pair(Framing::Messages, 1, 2);
+    let Ok(Reply::Pair(read, write)) = s.call(sender.process, Request::Pipe) else { panic!() };
+    let [read, write] = [read, write].map(|it| End { descriptor: it.descriptor, ..sender });
+    let read = s.hand_over(read, 0);
+    let pass = s.start_pass(sender, 8, vec![write.descriptor]);
+    s.result(pass).unwrap();
+    s.close(write).unwrap();
+    s.close(read).unwrap();
+    retire(&mut s, &[0]);
+    s.run(LONG);
+    let take = s.start_read(receiver, 8);
+    let Ok(Reply::Data { passed, .. }) = s.result(take) else { panic!("no message") };
+    let writer = End { descriptor: passed[0].descriptor, ..receiver };
+    assert_eq!(s.write(writer, 8), Err(CallError::BrokenPipe));
+    s.finish();
+}
+
+#[test]
+fn an_inbox_that_carries_one_of_its_own_readers_leaves_with_the_other() {
+    let mut s = lossless(4);
+    let process = s.spawn(0);
+    let Ok(Reply::Pair(read, write)) = s.call(process, Request::Pipe) else { panic!("no pipe") };
+    let pass =
+        s.start_pass(End { process, descriptor: write.descriptor }, 8, vec![read.descriptor]);
+    s.result(pass).unwrap();
+    retire(&mut s, &[0]);
+    assert_eq!(s.read(End { process, descriptor: read.descriptor }, 8), Ok(8));
+    s.finish();
+}
+
+#[test]
+fn a_listener_takes_connections_at_once_when_its_matchmakers_and_its_keeper_are_gone() {
+    let mut s = lossless(5);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.run(SECOND);
+    let matchmaker =
+        (1..5).find(|&it| s.node(it).holdings().matchmakers > 0).expect("a second matchmaker");
+    retire(&mut s, &[0, matchmaker]);
+    let (_, connect) = s.start_connect(s.other_than(&[0, matchmaker]));
+    s.within(PROMPT, connect).unwrap();
+    s.result(accept).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_connector_still_asks_a_draining_matchmaker_of_which_the_acceptor_has_not_heard() {
+    let mut s = lossless(4);
+    let worker = s.listen(0, 8);
+    s.start_accept(worker);
+    s.run(SECOND);
+    let matchmaker =
+        (1..4).find(|&it| s.node(it).holdings().matchmakers > 0).expect("a second matchmaker");
+    [0, matchmaker].into_iter().for_each(|machine| s.set_duty(machine, Duty::Draining));
+    s.run(SECOND / 2 - s.now() % (SECOND / 2) + 1);
+    s.lose(frames("sign-in"));
+    s.run(PROMPT);
+    let (_, connect) = s.start_connect(s.other_than(&[0, matchmaker]));
+    s.within(2 * PROMPT, connect).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_drain_waits_for_the_arbiter_and_then_ends() {
+    let mut s = lossless(3);
+    let (writer, _) = s.pipe(0, 1);
+    let outage = s.strike(Fault::ArbiterDown);
+    assert!(!s.drains_within(2 * DRAINED_WITHIN, &[0]));
+    assert!(s.machine_of(writer.process) != 0 && s.node(0).holdings().unannounced);
+    s.heal(outage);
+    retire(&mut s, &[0]);
+    s.finish();
+}
+
+#[test]
+fn a_drain_whose_new_mirror_dies_finds_another() {
+    let mut s = lossless(4);
+    let (writer, reader) = s.pipe(0, 1);
+    s.write(writer, 24).unwrap();
+    s.call(writer.process, Request::Exit).unwrap();
+    s.set_duty(0, Duty::Draining);
+    s.stop_before(frames("snapshot"));
+    s.strike(Fault::PowerLoss(s.mirrors()[0]));
+    s.release_all();
+    assert!(s.drains_within(2 * DRAINED_WITHIN, &[0]));
+    s.strike(Fault::Crash(0));
+    assert_eq!(keepers(&s).len(), 2);
+    assert_eq!(s.drain(reader), "24 bytes, end");
+    s.finish();
+}
+
+#[test]
+fn a_source_is_not_drained_while_its_target_may_wait_for_the_commit() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn(0);
+    let cut = s.strike(Fault::ArbiterCut(1));
+    s.lose(frames("commit"));
+    let tag = s.start_move(process, 1);
+    s.stop_at(MoveStep::Committed);
+    let isolated = s.strike(isolation(1, 3));
+    assert_eq!(s.outcome(tag), MoveOutcome::Unconfirmed);
+    s.heal(isolated);
+    s.heal(cut);
+    s.release_all();
+    s.lose(frames("settled"));
+    assert!(!s.drains_within(DRAINED_WITHIN, &[0]));
+    assert_eq!(s.node(0).holdings().moves, 1);
+    s.release_all();
+    retire(&mut s, &[0]);
+    assert!(s.can_act(process));
+    s.finish();
+}
+
+#[test]
+fn a_source_is_not_drained_while_its_target_is_out_of_the_roster_and_may_only_be_paused() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn(0);
+    s.lose(frames("commit"));
+    let tag = s.start_move(process, 1);
+    s.stop_at(MoveStep::Committed);
+    let pause = s.strike(Fault::Pause(1));
+    assert_eq!(s.outcome(tag), MoveOutcome::Unconfirmed);
+    s.release_all();
+    assert!(!s.drains_within(30 * SECOND, &[0]));
+    // From here on only the source can say that the process is the target's.
+    s.strike(Fault::ArbiterForgets);
+    s.heal(pause);
+    retire(&mut s, &[0]);
+    assert!(s.can_act(process));
+    s.finish();
+}
+
+#[test]
+fn a_drained_node_that_is_uncordoned_serves_again() {
+    let mut s = lossless(3);
+    let (writer, reader) = s.pipe(0, 1);
+    assert!(s.drains_within(DRAINED_WITHIN, &[0]));
+    s.set_duty(0, Duty::Open);
+    retire(&mut s, &[2]);
+    s.start_move(writer.process, 0);
+    s.write(writer, 24).unwrap();
+    assert_eq!((keepers(&s), s.read(reader, 64)), (vec![0, 1], Ok(24)));
+    s.finish();
+}
+
+#[test]
+fn the_only_relay_is_not_drained() {
+    let mut s = Scenario::new(3);
+    let (writer, _reader) = s.pipe(0, 1);
+    s.strike(Fault::cut(0, 1));
+    s.write(writer, 8).expect("saved by a detour");
+    s.set_duty(2, Duty::Draining);
+    if s.drains_within(LONG, &[2]) {
+        s.strike(Fault::PowerLoss(2));
+    }
+    assert_eq!(s.write(writer, 8), Ok(()), "switching off a drained node lost a stream");
+}
+
+#[test]
+fn the_only_node_that_keeps_an_idle_pair_in_touch_is_drained_once_their_cut_has_healed() {
+    let mut s = lossless(3);
+    let (writer, _reader) = s.pipe(0, 1);
+    s.run(3 * SECOND);
+    let cut = s.strike(Fault::cut(0, 1));
+    assert!(!s.drains_within(3 * DRAINED_WITHIN, &[2]));
+    s.heal(cut);
+    retire(&mut s, &[2]);
+    s.write(writer, 8).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_detour_leaves_its_draining_relay_for_another() {
+    for seed in 0..8 {
+        let mut s = Scenario::with(Setup { seed, lossless: true, ..Setup::plain(4) });
+        let (writer, _reader) = s.pipe(0, 1);
+        s.strike(Fault::cut(0, 1));
+        s.write(writer, 8).unwrap();
+        let relay = s.relay(0, 1).expect("a detour");
+        retire(&mut s, &[relay]);
+        let write = s.start_write(writer, 8);
+        s.within(PROMPT, write).unwrap();
+        s.finish();
+    }
+}

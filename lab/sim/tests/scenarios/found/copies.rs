@@ -1,0 +1,145 @@
+//! Second copies that were dropped too soon, or made too late.
+
+use super::shared_at_home;
+use crate::support::*;
+
+#[test]
+fn a_writer_that_joins_its_reader_settles_only_once_the_mirror_has_its_writes() {
+    let mut s = Scenario::new(4);
+    let (local, reader) = s.pipe(0, 0);
+    s.write(local, 8).unwrap();
+    let remote = s.share(local, s.other_than(&[0, s.mirrors()[0]]));
+    s.hold(frames("log-append"));
+    s.write(remote, 24).unwrap();
+    let tag = s.start_move(remote.process, 0);
+    s.run(PROMPT);
+    assert_eq!(s.node(s.other_than(&[0, s.mirrors()[0]])).copies().len(), 1);
+    s.release_all();
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    assert_eq!(s.read(reader, 64), Ok(32));
+    s.finish();
+}
+
+#[test]
+fn an_outbox_keeps_a_write_whose_reading_a_failover_could_undo() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.hold(frames("log-append"));
+    s.start_read(pipe.at_holder, 64);
+    s.run(PROMPT);
+    assert!(s.node(1).copies().iter().any(|copy| copy.place == Place::Outbox));
+    s.finish();
+}
+
+#[test]
+fn one_lost_sign_does_not_cost_an_inbox_its_mirror() {
+    let mut s = lossless(2);
+    let (writer, _) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    s.run(3 * SECOND);
+    let signs =
+        Fault::Cut { from: vec![1], to: vec![0], one_way: true, traffic: Traffic::Datagrams };
+    s.endure(signs, SECOND);
+    s.run(PROMISED);
+    assert_eq!(s.marks().count(Mark::MirrorReplaced), 0);
+    s.finish();
+}
+
+#[test]
+fn a_node_that_was_slow_to_answer_is_still_a_better_mirror_than_none() {
+    let mut s = lossless(2);
+    let (writer, _) = s.pipe(0, 0);
+    let pause = s.strike(Fault::Pause(1));
+    let write = s.start_write(writer, 24);
+    s.run(600 * MS);
+    s.heal(pause);
+    s.within(500 * MS, write).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_mirror_whose_holder_never_learnt_of_its_demotion_goes_in_the_end() {
+    let mut s = Scenario::new(3);
+    let (_, _, second) = shared_at_home(&mut s);
+    let (from, to) = (s.mirrors(), vec![0]);
+    s.strike(Fault::ArbiterDown);
+    s.hold(frames("log-ack"));
+    s.start_close(second);
+    s.run(PROMPT);
+    s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::Links });
+    s.run(LONG);
+    s.finish();
+}
+
+#[test]
+fn a_roster_that_the_arbiter_lost_leaves_every_node_a_possible_mirror() {
+    for survivor in 1..6 {
+        let mut s = Scenario::new(6);
+        let (writer, _) = s.pipe(0, 0);
+        (1..6).for_each(|machine| _ = s.strike(Fault::ArbiterCut(machine)));
+        s.strike(Fault::ArbiterForgets);
+        s.run(LONG);
+        for machine in (1..6).filter(|&machine| machine != survivor) {
+            s.strike(Fault::PowerLoss(machine));
+        }
+        let write = s.start_write(writer, 24);
+        s.within(PROMISED, write).unwrap();
+    }
+}
+
+#[test]
+fn a_write_that_is_dropped_unread_before_it_has_a_second_copy_is_refused() {
+    let mut s = Scenario::new(2);
+    let (writer, reader) = s.pipe(0, 0);
+    let write = s.start_write(writer, 24);
+    s.close(reader).unwrap();
+    assert_eq!(s.result(write), Err(CallError::BrokenPipe));
+    s.finish();
+}
+
+#[test]
+fn a_mirror_is_sought_nearby_when_the_whole_other_zone_is_lost() {
+    let zones = [0, 0].into_iter().chain([1; 14]).collect();
+    let mut s = Scenario::with(Setup { zones, ..Setup::plain(16) });
+    let (writer, _) = s.pipe(0, 0);
+    (2..16).for_each(|machine| _ = s.strike(Fault::PowerLoss(machine)));
+    let write = s.start_write(writer, 24);
+    s.within(2 * SECOND, write).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_draining_node_stands_in_for_a_silent_mirror_if_no_other_is_left() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 0);
+    s.write(writer, 8).unwrap();
+    let [mirror] = s.mirrors()[..] else { panic!("not one mirror") };
+    let last = s.other_than(&[0, mirror]);
+    s.spawn(last);
+    s.set_duty(last, Duty::Draining);
+    s.run(SECOND);
+    s.strike(Fault::PowerLoss(mirror));
+    let write = s.start_write(writer, 8);
+    assert_eq!(s.read(reader, 16), Ok(16));
+    s.close(reader).unwrap();
+    s.within(3 * SECOND, write).expect("saved");
+    s.finish();
+}
+
+/// Both have been passed over, and the one that was so longer ago still has its offer and cannot answer.
+#[test]
+fn a_node_whose_offer_a_reset_has_lost_is_asked_again() {
+    for machine in [1, 2] {
+        let mut s = Scenario::new(3);
+        let (writer, _) = s.pipe(0, 0);
+        s.lose(frames("offer"));
+        let write = s.start_write(writer, 8);
+        s.run(SECOND);
+        s.release_all();
+        s.strike(Fault::BreakLink(0, machine));
+        s.within(SECOND, write).expect("saved");
+        s.release_and_reset();
+        s.finish();
+    }
+}

@@ -1,0 +1,219 @@
+//! Things that once kept news of a loss past the five seconds.
+
+use crate::support::*;
+
+/// Times for a second mishap, up to the deadline. Where that falls depends on the last heartbeat.
+fn moments() -> impl Iterator<Item = Micros> {
+    (2_000..4_500).step_by(100).map(|millis| millis * MS)
+}
+
+/// A pipe from machine 0 to machine 1, whose ends have only just heard from each other.
+fn fresh_pipe() -> (Scenario, [End; 2]) {
+    let mut s = Scenario::new(4);
+    let ends = s.pipe(0, 1).into();
+    (s, ends)
+}
+
+#[test]
+fn waking_to_a_queue_puts_off_no_loss() {
+    let (mut s, [writer, reader]) = fresh_pipe();
+    let read = s.start_read(reader, 64);
+    s.start_move(writer.process, 2);
+    s.stop_before(frames("commit"));
+    s.strike(Fault::PowerLoss(2));
+    let limit = s.now() + PROMISED;
+    s.run(SECOND);
+    s.endure(Fault::Pause(1), 2 * SECOND);
+    s.run_busy(1, SECOND / 10);
+    assert_eq!(s.within(limit - s.now(), read), Err(CallError::WriterLost));
+}
+
+#[test]
+fn a_busy_node_does_not_count_on_the_node_that_a_lost_writer_had_left() {
+    let (mut s, [writer, reader]) = fresh_pipe();
+    let read = s.start_read(reader, 64);
+    s.start_move(writer.process, 2);
+    s.stop_before(frames("commit"));
+    s.strike(Fault::PowerLoss(2));
+    s.run(SECOND);
+    s.run_busy(1, PROMISED - SECOND);
+    assert_eq!(s.poll(read), Some(&Err(CallError::WriterLost)));
+}
+
+#[test]
+fn a_move_that_stalls_does_not_keep_a_loss_from_its_process() {
+    let (source, target) = (None, Some(2));
+    for (frame, victim) in [("state", target), ("seal", target), ("commit", source)] {
+        for (mover, moment) in moments().flat_map(|moment| [(0, moment), (1, moment)]) {
+            let (mut s, ends) = fresh_pipe();
+            let loss = s.watch_for_loss(ends[mover]);
+            s.strike(Fault::PowerLoss(1 - mover));
+            let limit = s.now() + PROMISED;
+            s.run(moment);
+            s.start_move(ends[mover].process, 2);
+            s.hold(frames(frame));
+            s.run(PROMPT / 2);
+            // Until the dead peer is suspected, the target waits for it and the move is refused.
+            let is_stalled = !s.can_act(ends[mover].process);
+            assert!(is_stalled || !(2_100 * MS..3_300 * MS).contains(&moment), "{frame} {moment}");
+            // A source that still has the process would take it along.
+            s.strike(Fault::PowerLoss(victim.unwrap_or(if is_stalled { mover } else { 2 })));
+            s.within(limit - s.now(), loss).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_move_that_is_only_slow_is_not_called_off_for_a_loss() {
+    let conditions =
+        driftline_sim::Conditions { checkpoint: SECOND..=SECOND, ..Default::default() };
+    let mut s = Scenario::with(Setup { conditions, ..Setup::plain(3) });
+    let (writer, reader) = s.pipe(0, 1);
+    let tag = s.start_move(reader.process, 2);
+    s.run(PROMPT);
+    s.strike(Fault::Kill(writer.process));
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+}
+
+#[test]
+fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
+    for moment in moments() {
+        let mut s = Scenario::new(5);
+        let pipe = s.shared_pipe();
+        let losses = [pipe.at_standby, pipe.elsewhere].map(|end| s.watch_for_loss(end));
+        s.strike(Fault::PowerLoss(1));
+        let limit = s.now() + PROMISED;
+        s.run(moment);
+        s.strike(Fault::PowerLoss(0));
+        losses.into_iter().for_each(|loss| _ = s.within(limit - s.now(), loss).unwrap());
+        s.finish();
+    }
+}
+
+#[test]
+fn a_sharer_that_has_just_moved_hears_of_a_lost_writer_in_time() {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    let loss = s.watch_for_loss(pipe.elsewhere);
+    s.strike(Fault::PowerLoss(1));
+    let limit = s.now() + PROMISED;
+    s.run(3 * SECOND);
+    let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+    assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
+    s.strike(isolation(target, 6));
+    s.within(limit - s.now(), loss).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_writer_that_is_back_in_time_is_not_reported_lost() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let loss = s.watch_for_loss(pipe.elsewhere);
+    let pause = s.strike(Fault::Pause(1));
+    s.run(3 * SECOND);
+    s.heal(pause);
+    s.assert_waits(LONG, loss);
+    s.write(pipe.writer, 24).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_writer_that_a_sharer_has_reported_lost_is_lost() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let loss = s.watch_for_loss(pipe.elsewhere);
+    let pause = s.strike(Fault::Pause(1));
+    s.within(PROMISED, loss).unwrap();
+    s.heal(pause);
+    s.run(PROMPT);
+    assert_eq!(s.write(pipe.writer, 24), Err(CallError::Lost));
+    s.finish();
+}
+
+#[test]
+fn a_descriptor_whose_message_may_have_arrived_is_lost_with_the_receiver() {
+    let (mut s, [carrier, _]) = fresh_pipe();
+    let Ok(Reply::Pair(reader, writer)) = s.call(carrier.process, Request::Pipe) else { panic!() };
+    let [reader, writer] = [reader, writer].map(|it| End { descriptor: it.descriptor, ..carrier });
+    s.start_pass(carrier, 8, vec![writer.descriptor]);
+    s.stop_before(frames("write"));
+    s.strike(Fault::PowerLoss(1));
+    s.close(writer).unwrap();
+    let read = s.start_read(reader, 64);
+    assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
+}
+
+#[test]
+fn a_caller_that_its_worker_cannot_reach_keeps_no_other_waiting() {
+    connect_behind_an_unreachable_caller_within(3 * SECOND);
+}
+
+#[test]
+fn a_caller_that_its_worker_cannot_reach_keeps_another_waiting_only_until_it_is_lost() {
+    connect_behind_an_unreachable_caller_within(PROMISED);
+}
+
+fn connect_behind_an_unreachable_caller_within(limit: Micros) {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.run(PROMPT);
+    s.start_connect(1);
+    s.stop_before(frames("connection-claim"));
+    s.strike(isolation(1, 4));
+    s.release_all();
+    let (_, connect) = s.start_connect(2);
+    s.within(limit, connect).unwrap();
+    s.result(accept).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_caller_that_its_worker_reaches_only_by_a_detour_keeps_no_other_waiting() {
+    let mut s = lossless(4);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.run(PROMPT);
+    s.strike(Fault::cut(0, 1));
+    let (_, first) = s.start_connect(1);
+    s.run(PROMPT);
+    let (_, second) = s.start_connect(2);
+    let limit = s.now() + 3 * SECOND;
+    s.within(3 * SECOND, accept).unwrap();
+    let again = s.start_accept(worker);
+    [first, second, again]
+        .into_iter()
+        .for_each(|call| _ = s.within(limit - s.now(), call).unwrap());
+    s.finish();
+}
+
+#[test]
+fn a_caller_that_moves_beyond_the_arbiters_reach_keeps_its_listener() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let (caller, connect) = s.start_connect(1);
+    s.run(PROMPT);
+    s.strike(Fault::Partition(vec![0, 1, 2]));
+    assert_eq!(s.move_to(caller, 2), MoveOutcome::Completed);
+    s.start_accept(worker);
+    s.within(2 * SECOND, connect).unwrap();
+    s.finish();
+}
+
+/// The second move waits for the first to settle, which it does at the very moment of the loss.
+#[test]
+fn a_move_that_has_waited_freezes_nothing_for_a_target_that_has_died() {
+    let (mut s, [_, reader]) = fresh_pipe();
+    let read = s.start_read(reader, 64);
+    s.strike(Fault::PowerLoss(0));
+    s.run(3 * SECOND);
+    s.start_move(reader.process, 2);
+    s.until("it has moved", |s| s.machine_of(reader.process) == 2);
+    s.start_move(reader.process, 3);
+    s.run(SECOND);
+    s.strike(Fault::PowerLoss(3));
+    assert_eq!(s.within(SECOND, read), Err(CallError::WriterLost));
+    s.run(PROMPT);
+    assert!(s.can_act(reader.process));
+}

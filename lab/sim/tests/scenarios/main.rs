@@ -1,0 +1,30 @@
+//! Scripted runs, each named after the rule that it shows.
+//!
+//! `cargo xtask planted` takes the rules out one at a time, and requires these to notice. Run one
+//! with `DRIFTLINE_TRACE=1` and `--nocapture` to see every frame.
+
+mod asking;
+mod bad_input;
+mod crowds;
+mod draining;
+mod every_step;
+mod failover;
+mod flooding;
+mod found;
+mod known;
+mod late;
+mod listening;
+mod liveness;
+mod mesh;
+mod mesh_links;
+mod mesh_pauses;
+mod moving;
+mod naming;
+mod outages;
+mod overlapping;
+mod paused_holder;
+mod quotas;
+mod sharing;
+mod storm;
+mod support;
+mod writing;

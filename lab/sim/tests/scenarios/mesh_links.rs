@@ -1,0 +1,322 @@
+//! The mesh without a core: resets, stuck frames and detours.
+
+use driftline_mesh::PeerEvent::{Lost, Reset, Suspected};
+use driftline_sim::{Fault, Impairment, MS, Meshes, SECOND, Setup, Trace, Traffic};
+
+use crate::mesh::{cluster, confine, has_lost, link, run, told};
+
+const LARGE: usize = 4_000;
+
+fn cut(one_way: bool, traffic: Traffic) -> Fault {
+    Fault::Cut { from: vec![0], to: vec![1], one_way, traffic }
+}
+
+fn every_cut() -> impl Iterator<Item = (bool, Traffic)> {
+    let kinds = [Traffic::All, Traffic::Links, Traffic::Large];
+    kinds.into_iter().flat_map(|traffic| [(false, traffic), (true, traffic)])
+}
+
+/// Sends a large note from 0 to 1, which must arrive within two seconds.
+#[track_caller]
+fn flows(m: &mut Meshes) {
+    m.send(0, 1, LARGE).unwrap();
+    run(m, 2 * SECOND);
+    assert_eq!(m.waited(0, 1), None);
+    assert!(!has_lost(m, 0, 1) && !has_lost(m, 1, 0));
+}
+
+#[test]
+fn a_cut_with_a_way_round_is_a_delay_of_under_two_seconds() {
+    for (machines, is_linked) in [(3, true), (3, false), (40, true), (40, false)] {
+        for (one_way, traffic) in every_cut() {
+            let mut m = cluster(machines);
+            if is_linked {
+                link(&mut m, 0, 1);
+            }
+            m.strike(cut(one_way, traffic));
+            flows(&mut m);
+            assert!(m.relay(0, 1).is_some(), "{traffic:?}");
+        }
+    }
+}
+
+/// A stream that crosses the cut several times would otherwise wait for each search in turn.
+#[test]
+fn a_node_that_has_found_a_way_round_tries_it_at_once_for_its_other_links() {
+    for traffic in [Traffic::Links, Traffic::Large] {
+        let mut m = cluster(12);
+        (1..8).for_each(|peer| link(&mut m, 0, peer));
+        m.strike(Fault::Cut { from: vec![0], to: (1..8).collect(), one_way: false, traffic });
+        m.send(0, 1, LARGE).unwrap();
+        run(&mut m, 3 * SECOND);
+        for peer in 2..8 {
+            m.send(0, peer, LARGE).unwrap();
+            run(&mut m, 700 * MS);
+            assert_eq!(m.waited(0, peer), None, "{traffic:?} to {peer}");
+        }
+    }
+}
+
+#[test]
+fn a_cut_with_no_way_round_is_a_loss_on_both_sides_in_time() {
+    for (one_way, traffic) in every_cut() {
+        let mut m = cluster(5);
+        link(&mut m, 0, 1);
+        m.strike(Fault::Cut { from: vec![0], to: (1..5).collect(), one_way, traffic });
+        // An idle pair finds out by itself, unless its heartbeats still pass.
+        if traffic != Traffic::All {
+            m.send(0, 1, LARGE).unwrap();
+        }
+        run(&mut m, 5 * SECOND);
+        assert!(has_lost(&m, 0, 1) && has_lost(&m, 1, 0), "{traffic:?}, one way: {one_way}");
+    }
+}
+
+/// The probes that waited in its socket are all answered late, as if they had stood in a queue.
+#[test]
+fn a_pause_is_not_taken_for_congestion_that_would_put_a_detour_off() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let hiccup = m.strike(cut(false, Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 500 * MS);
+    m.heal(hiccup);
+    let pause = m.strike(Fault::Pause(1));
+    run(&mut m, 3 * SECOND);
+    m.heal(pause);
+    run(&mut m, 100 * MS);
+    m.strike(cut(false, Traffic::Links));
+    flows(&mut m);
+}
+
+#[test]
+fn a_starved_node_has_time_to_find_a_way_round() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    m.strike(cut(false, Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 500 * MS);
+    let starvation = m.strike(Fault::Starve(0, 48 * SECOND));
+    run(&mut m, 6 * SECOND);
+    m.heal(starvation);
+    run(&mut m, 50 * SECOND);
+    flows(&mut m);
+}
+
+#[test]
+fn a_detour_outlives_its_relays() {
+    let mut m = cluster(6);
+    m.strike(cut(false, Traffic::All));
+    for death in [Fault::Crash, Fault::PowerLoss, Fault::Pause] {
+        flows(&mut m);
+        m.strike(death(m.relay(0, 1).unwrap()));
+    }
+    flows(&mut m);
+}
+
+#[test]
+fn the_one_relay_among_ten_is_found() {
+    for (relay, is_linked) in (2..12).flat_map(|relay| [(relay, true), (relay, false)]) {
+        let mut m = cluster(12);
+        if is_linked {
+            link(&mut m, 0, 1);
+        }
+        // Datagrams pass everywhere, so they give no hint.
+        m.strike(confine(&m, 0, &[relay], Traffic::Links));
+        m.send(0, 1, 8).unwrap();
+        run(&mut m, 4 * SECOND);
+        assert_eq!((m.waited(0, 1), m.relay(0, 1)), (None, Some(relay)));
+    }
+}
+
+#[test]
+fn a_draining_node_relays_if_no_other_can() {
+    let mut m = cluster(3);
+    let roster = m.roster(|_| true, |it| it == 2);
+    (0..3).for_each(|machine| m.set_roster(machine, &roster));
+    m.strike(cut(false, Traffic::All));
+    flows(&mut m);
+}
+
+#[test]
+fn the_direct_path_is_taken_again_only_after_a_packet_of_full_size_has_passed() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let wrong_mtu = m.strike(cut(true, Traffic::Large));
+    (0..10).for_each(|_| flows(&mut m));
+    assert_eq!(told(&m, 0, 1), [Reset]);
+
+    m.heal(wrong_mtu);
+    run(&mut m, 4 * SECOND);
+    flows(&mut m);
+    assert_eq!((m.relay(0, 1), told(&m, 0, 1)), (None, vec![Reset; 2]));
+}
+
+#[test]
+fn a_link_that_follows_a_stall_is_not_opened_by_small_packets_alone() {
+    let mut m = cluster(3);
+    link(&mut m, 1, 0);
+    m.strike(cut(false, Traffic::Large));
+    m.send(1, 0, LARGE).unwrap();
+    // These pass, and have node 0 dial again as soon as it hears of the reset.
+    for _ in 0..2_000 {
+        m.send(0, 1, 8).unwrap();
+        run(&mut m, MS);
+    }
+    assert_eq!((m.waited(1, 0), told(&m, 0, 1)), (None, vec![Reset]));
+}
+
+/// Frames cross in the moment between the cuts, and with them perhaps new streams.
+#[test]
+fn a_link_that_opens_between_two_cuts_gives_the_second_a_whole_deadline() {
+    let cases = [(true, Traffic::All), (true, Traffic::Links), (false, Traffic::Links)];
+    // It is chance whether a test or a first dial is the first to get through.
+    let lengths = (3_050..3_350).step_by(10).map(|millis| millis * MS);
+    for (length, (is_linked, traffic)) in lengths.flat_map(|it| cases.map(|case| (it, case))) {
+        let mut m = cluster(2);
+        if is_linked {
+            link(&mut m, 0, 1);
+        }
+        let send = |m: &mut Meshes| [(0, 1), (1, 0)].map(|(a, b)| m.send(a, b, 8).unwrap());
+        let first = m.strike(cut(false, traffic));
+        send(&mut m);
+        run(&mut m, length);
+        m.heal(first);
+        while m.waited(0, 1).or(m.waited(1, 0)).is_some() {
+            run(&mut m, MS);
+        }
+        let second = m.strike(cut(false, Traffic::Links));
+        send(&mut m);
+        run(&mut m, 1_400 * MS);
+        m.heal(second);
+        flows(&mut m);
+    }
+}
+
+#[test]
+fn a_link_that_small_packets_have_opened_does_not_set_the_clock_back() {
+    let mut m = cluster(2);
+    m.strike(cut(false, Traffic::Large));
+    let whole = m.strike(cut(false, Traffic::Links));
+    m.send(0, 1, LARGE).unwrap();
+    run(&mut m, 2 * SECOND);
+    m.heal(whole);
+    run(&mut m, 3 * SECOND);
+    assert!(has_lost(&m, 0, 1));
+}
+
+#[test]
+fn a_reset_that_one_side_sees_reaches_the_other_though_nothing_is_sent() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let cut = m.strike(cut(false, Traffic::Links));
+    m.release(0, 1).unwrap();
+    run(&mut m, 100 * MS);
+    m.heal(cut);
+    assert_eq!(told(&m, 1, 0), [Reset]);
+}
+
+#[test]
+fn dials_that_cross_lose_nothing() {
+    let mut m = cluster(3);
+    m.send(0, 1, 8).unwrap();
+    link(&mut m, 1, 0);
+    assert_eq!((m.waited(0, 1), &m.events[..]), (None, &[][..]));
+}
+
+#[test]
+fn a_link_that_has_stalled_and_recovered_is_not_stuck() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let hiccup = m.strike(cut(false, Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 500 * MS);
+    m.heal(hiccup);
+    run(&mut m, 10 * SECOND);
+    assert_eq!(m.events, []);
+}
+
+#[test]
+fn a_slow_and_lossy_link_loses_nobody() {
+    let mut m = cluster(2);
+    let poor = Impairment { delay: 100 * MS, loss_percent: 5, bytes_per_second: 125_000 };
+    m.strike(Fault::Slow(0, poor));
+    m.send(0, 1, 4 << 20).unwrap();
+    for _ in 0..1_200 {
+        m.send(1, 0, 8).unwrap();
+        run(&mut m, 100 * MS);
+    }
+    assert!(!has_lost(&m, 0, 1) && !has_lost(&m, 1, 0));
+    assert_eq!(m.waited(0, 1), None);
+}
+
+#[test]
+fn one_lost_probe_on_a_long_path_is_no_reason_for_suspicion() {
+    let mut m = cluster(2);
+    m.strike(Fault::Slow(0, Impairment { delay: 100 * MS, loss_percent: 5, bytes_per_second: 0 }));
+    // With no evidence to go by, the watcher sends some 300 probes, and a tenth go unanswered.
+    m.set_roster(0, &m.roster(|it| it == 0, |_| false));
+    m.set_roster(1, &m.roster(|it| it == 1, |_| false));
+    m.watch(0, 1).unwrap();
+    run(&mut m, 600 * SECOND);
+    let suspicions = told(&m, 0, 1).into_iter().filter(|&it| it == Suspected).count();
+    assert!(suspicions < 6, "{suspicions}");
+}
+
+/// A full queue makes a path slow, and drops whatever comes for a while.
+#[test]
+fn a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion() {
+    let mut m = cluster(2);
+    m.strike(Fault::Slow(0, Impairment { delay: 100 * MS, ..Impairment::default() }));
+    m.set_roster(0, &m.roster(|it| it == 0, |_| false));
+    m.set_roster(1, &m.roster(|it| it == 1, |_| false));
+    m.watch(0, 1).unwrap();
+    for _ in 0..30 {
+        run(&mut m, 3_100 * MS);
+        let overflow = m.strike(cut(true, Traffic::All));
+        run(&mut m, 500 * MS);
+        m.heal(overflow);
+    }
+    assert!(!told(&m, 0, 1).contains(&Suspected));
+}
+
+#[test]
+fn frames_that_wait_for_a_starved_main_loop_are_not_stuck() {
+    for (starved, is_detour) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut m = cluster(3);
+        if is_detour {
+            m.strike(cut(false, Traffic::Links));
+            flows(&mut m);
+        }
+        m.send(0, 1, 8).unwrap();
+        m.strike(Fault::Starve(starved, 9 * SECOND));
+        for _ in 0..6_000 {
+            if m.is_up(0) {
+                m.send(0, 1, 8).unwrap();
+            }
+            run(&mut m, 10 * MS);
+        }
+        assert_eq!(m.events, []);
+    }
+}
+
+#[test]
+fn a_handshake_that_waits_for_a_starved_main_loop_is_not_stuck() {
+    for (starved, seed) in [0, 1].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
+        let mut m = Meshes::new(&Setup { seed, ..Setup::plain(2) }, Trace::default());
+        m.send(0, 1, 8).unwrap();
+        m.strike(Fault::Starve(starved, 9 * SECOND));
+        run(&mut m, 30 * SECOND);
+        assert_eq!((m.waited(0, 1), &m.events[..]), (None, &[][..]));
+    }
+}
+
+#[test]
+fn two_nodes_whose_datagrams_are_blocked_stay_in_touch_over_their_link() {
+    let mut m = cluster(3);
+    m.watch(0, 1).unwrap();
+    m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+    run(&mut m, 20 * SECOND);
+    flows(&mut m);
+    assert!(!told(&m, 0, 1).contains(&Lost));
+}

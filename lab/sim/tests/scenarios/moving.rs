@@ -1,0 +1,288 @@
+//! The five steps of a move, from machine 1 to machine 2, and the doubts between them.
+
+use driftline_sim::Stage;
+
+use crate::support::*;
+
+const SOURCE: Machine = 1;
+const TARGET: Machine = 2;
+
+/// A reader on the source, with 24 bytes unread from a writer on machine 0.
+fn reader_with_bytes() -> (Scenario, End, End) {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, SOURCE);
+    s.write(writer, 24).unwrap();
+    (s, writer, reader)
+}
+
+/// The target is prepared, and the source will never hear so on the link that they have.
+fn prepared_unheard(s: &mut Scenario, process: ProcessId) -> u64 {
+    let tag = s.start_move(process, TARGET);
+    s.lose(frames("prepared"));
+    s.stop_at(MoveStep::Prepared);
+    s.silence(SOURCE, TARGET);
+    s.report_link(SOURCE, TARGET, PeerEvent::OutOfStep);
+    tag
+}
+
+/// The target has won the process and is done with the move, of which the source knows nothing.
+fn won_behind_the_back_of_the_source(s: &mut Scenario) -> (ProcessId, u64) {
+    let process = s.spawn(SOURCE);
+    let tag = prepared_unheard(s, process);
+    s.lose(frames("taken"));
+    s.lose(frames("settled"));
+    s.lose(frames("doubt"));
+    (process, tag)
+}
+
+#[test]
+fn a_process_is_not_stopped_until_its_target_has_reached_its_peers() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    s.hold(all_frames(TARGET, 0));
+    let tag = s.start_move(reader.process, TARGET);
+    s.run(SECOND);
+    assert_eq!((s.stage(reader.process), s.machine_of(reader.process)), (Stage::Running, SOURCE));
+    s.write(writer, 16).unwrap();
+    s.strike(Fault::PowerLoss(0));
+    let refusal = MoveRefusal::PeerUnreachable(s.node(0).id());
+    assert_eq!(s.outcome(tag), MoveOutcome::Refused(refusal));
+    s.finish();
+}
+
+#[test]
+fn a_target_reaches_the_peers_of_its_process_by_a_detour() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    s.strike(Fault::cut(0, TARGET));
+    assert_eq!(s.move_to(reader.process, TARGET), MoveOutcome::Completed);
+    s.write(writer, 16).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(40));
+    s.finish();
+}
+
+/// No link repeats frames, so this goes beyond what the network can do.
+#[test]
+fn the_seal_of_a_move_that_was_called_off_cannot_be_used_again() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    let outage = s.strike(Fault::ArbiterDown);
+    s.start_taping();
+    let tag = prepared_unheard(&mut s, reader.process);
+    assert!(matches!(s.outcome(tag), MoveOutcome::Refused(_)));
+    s.report_link(SOURCE, TARGET, PeerEvent::InStep);
+    s.run(3 * SECOND);
+    s.heal(outage);
+    s.write(writer, 16).unwrap();
+    s.lose(frames("abort"));
+    let before = s.log.len();
+    for kind in ["reserve", "state", "seal"] {
+        s.replay(frames(kind).to(TARGET));
+        s.run(PROMPT);
+    }
+    s.run(2 * SECOND);
+    let prepares = |it: &Notice| matches!(it, Notice::MoveStep { step: MoveStep::Prepared, .. });
+    assert!(!s.log[before..].iter().any(prepares), "the target took the old seal");
+    assert_eq!(s.machine_of(reader.process), SOURCE);
+    assert_eq!(s.read(reader, 64), Ok(40));
+    // Only a broken link makes up for the frames that were dropped from it.
+    s.release_all();
+    s.strike(Fault::BreakLink(SOURCE, TARGET));
+    s.finish();
+}
+
+#[test]
+fn a_target_that_has_given_way_does_not_run_the_process_if_it_wins() {
+    for cut in [Fault::cut(SOURCE, TARGET), division(&[TARGET, 3], 4)] {
+        let (mut s, _, reader) = reader_with_bytes();
+        let outage = s.strike(Fault::ArbiterDown);
+        prepared_unheard(&mut s, reader.process);
+        s.hold(frames("doubt"));
+        s.stop_when_asked_by(TARGET);
+        s.run(1500 * MS);
+        s.release_all();
+        s.stop_after(frames("yield"));
+        s.strike(cut);
+        s.run(3 * SECOND);
+        s.heal(outage);
+        s.run(3 * SECOND);
+        assert_eq!(s.machine_of(reader.process), SOURCE);
+        assert_eq!(s.read(reader, 64), Ok(24));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_sealed_source_never_resumes_alone_however_long_it_waits() {
+    let (mut s, _, reader) = reader_with_bytes();
+    let tag = prepared_unheard(&mut s, reader.process);
+    s.strike(Fault::Partition(vec![SOURCE]));
+    s.run(11 * 60 * SECOND);
+    assert_eq!(s.outcome(tag), MoveOutcome::Unconfirmed);
+    assert_eq!(s.machine_of(reader.process), TARGET);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_target_that_is_done_with_a_move_does_not_let_its_source_resume() {
+    let mut s = Scenario::new(3);
+    s.strike(Fault::ArbiterCut(SOURCE));
+    let (process, tag) = won_behind_the_back_of_the_source(&mut s);
+    s.stop_on(Mark::TargetWon);
+    s.run(SECOND);
+    s.release_all();
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    assert_eq!(s.machine_of(process), TARGET);
+    s.finish();
+}
+
+#[test]
+fn a_source_whose_question_is_too_old_does_not_resume() {
+    let mut s = Scenario::new(3);
+    let cut = s.strike(Fault::ArbiterCut(SOURCE));
+    let (process, tag) = won_behind_the_back_of_the_source(&mut s);
+    s.stop_on(Mark::TargetWon);
+    s.strike(Fault::ErasPass(4));
+    s.heal(cut);
+    s.stop_on(Mark::QuestionRefused);
+    s.run(SECOND);
+    s.release_all();
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    assert_eq!(s.machine_of(process), TARGET);
+    s.finish();
+}
+
+#[test]
+fn a_source_that_has_proposed_itself_does_not_commit() {
+    let (mut s, _, reader) = reader_with_bytes();
+    let mute = s.strike(Fault::ArbiterMute);
+    s.start_move(reader.process, TARGET);
+    s.stop_before(frames("prepared"));
+    s.hold(frames("doubt"));
+    s.report_link(SOURCE, TARGET, PeerEvent::OutOfStep);
+    s.stop_on(Mark::SourceAsked);
+    s.run(PROMPT);
+    s.release(frames("prepared"));
+    s.run(PROMPT);
+    s.heal(mute);
+    s.run(2 * SECOND);
+    assert_eq!(s.machine_of(reader.process), SOURCE);
+    s.release_all();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn one_move_settling_does_not_settle_another() {
+    let (mut s, _, reader) = reader_with_bytes();
+    let other = s.spawn(SOURCE);
+    s.start_move(reader.process, TARGET);
+    s.stop_before(frames("attach").from(0).to(TARGET));
+    let tag = s.start_move(other, TARGET);
+    s.run(PROMPT);
+    assert!(s.node(SOURCE).copies().iter().any(|copy| copy.place == Place::Cargo));
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
+fn a_move_is_not_settled_until_its_bytes_are_on_two_nodes_again() {
+    let (mut s, _, reader) = reader_with_bytes();
+    s.hold(frames("log-ack"));
+    let tag = s.start_move(reader.process, 0);
+    s.run(PROMPT);
+    assert_eq!(s.machine_of(reader.process), 0);
+    assert!(!s.log.iter().any(|it| matches!(it, Notice::MoveEnded { tag: of, .. } if *of == tag)));
+    s.release_all();
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
+fn a_source_drops_its_copy_though_the_target_never_reports() {
+    let (mut s, _, reader) = reader_with_bytes();
+    let tag = s.start_move(reader.process, TARGET);
+    s.stop_at(MoveStep::Committed);
+    s.strike(Fault::PowerLoss(TARGET));
+    s.run(LONG);
+    assert_eq!(s.node(SOURCE).usage().buffered_bytes, 0);
+    assert_eq!(s.outcome(tag), MoveOutcome::Unconfirmed);
+    s.finish();
+}
+
+#[test]
+fn a_prepared_process_outlives_its_source() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    prepared_unheard(&mut s, reader.process);
+    s.strike(Fault::PowerLoss(SOURCE));
+    let write = s.start_write(writer, 16);
+    s.within(PROMISED, write).unwrap();
+    assert_eq!(s.machine_of(reader.process), TARGET);
+    assert_eq!(s.read(reader, 64), Ok(40));
+    s.finish();
+}
+
+#[test]
+fn a_process_that_is_not_committed_outlives_its_target() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    prepared_unheard(&mut s, reader.process);
+    s.strike(Fault::PowerLoss(TARGET));
+    let write = s.start_write(writer, 16);
+    s.within(PROMISED, write).unwrap();
+    assert_eq!(s.machine_of(reader.process), SOURCE);
+    assert_eq!(s.read(reader, 64), Ok(40));
+    s.finish();
+}
+
+#[test]
+fn a_writer_finds_an_inbox_whose_old_node_died_before_it_could_say() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    s.lose(frames("moved"));
+    s.start_move(reader.process, TARGET);
+    s.stop_after(frames("commit"));
+    s.strike(Fault::PowerLoss(SOURCE));
+    s.write(writer, 16).unwrap();
+    assert!(s.marks().count(Mark::AskedAfter) > 0);
+    assert_eq!(s.read(reader, 64), Ok(40));
+    s.finish();
+}
+
+#[test]
+fn a_move_settles_at_once_though_a_writer_left_as_it_was_sealed() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    s.hold(frames("leave"));
+    s.close(writer).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.run(PROMPT);
+    let tag = s.start_move(reader.process, TARGET);
+    s.stop_at(MoveStep::Committed);
+    s.release_all();
+    s.run(PROMPT);
+    assert_eq!(s.node(SOURCE).usage().moves, 0);
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    assert_eq!(s.drain(reader), "0 bytes, end");
+    s.finish();
+}
+
+#[test]
+fn a_move_is_not_refused_for_a_link_that_is_only_slow() {
+    let mut s = Scenario::new(3);
+    let (writer, _reader) = s.pipe(0, 1);
+    let moving = s.start_move(writer.process, 2);
+    s.stop_before(frames("seal"));
+    s.run(4 * SECOND);
+    s.release_all();
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
+fn a_few_lost_packets_do_not_call_off_the_move_of_a_process_that_has_a_loss_waiting() {
+    let (mut s, writer, reader) = reader_with_bytes();
+    s.watch_for_loss(reader);
+    let moving = s.start_move(reader.process, TARGET);
+    s.stop_before(frames("state"));
+    s.strike(Fault::Kill(writer.process));
+    s.run(SECOND);
+    s.release_all();
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    s.finish();
+}

@@ -1,0 +1,107 @@
+//! Checks the models in `models/` with Spin: each holds as it is, and fails with each rule broken.
+
+use std::path::Path;
+use std::process::Command;
+
+use rayon::prelude::*;
+
+/// The whole of it takes 2 GB and most of a minute. Its header has the command.
+const SMALL_FAILOVER: &str = "-DBYTES=1";
+
+#[test]
+fn the_move_holds_and_needs_each_of_its_rules() {
+    assert_eq!(errors("move", &[], Search::Safety), 0);
+    assert_eq!(errors("move", &[], Search::Endless), 0);
+    let broken = [
+        "-DRESUME_ALONE",
+        "-DCOMMIT_AFTER_ASK",
+        "-DT_NEVER_ASKS",
+        "-DLITERAL_CLAIM",
+        "-DNO_TICKET",
+        "-DFORGET_EARLY",
+    ];
+    broken
+        .par_iter()
+        .for_each(|flag| assert_eq!(errors("move", &[flag], Search::Safety), 1, "{flag}"));
+}
+
+#[test]
+fn the_failover_holds_and_needs_each_of_its_rules() {
+    let expected = [
+        ("-DAS_IT_IS", 0),
+        ("-DMIRROR_KEEPS_ACKING", 0),
+        ("-DEARLY_REPLY", 1),
+        ("-DNO_VERDICT", 1),
+        ("-DSEAL_WHILE_ASKING", 1),
+        ("-DTARGET_PICKS_MIRROR", 1),
+        ("-DFORGETFUL", 1),
+    ];
+    expected.into_par_iter().for_each(|(flag, count)| {
+        assert_eq!(errors("failover", &[SMALL_FAILOVER, flag], Search::Safety), count, "{flag}");
+    });
+}
+
+#[test]
+fn the_election_between_standbys_holds_and_needs_each_of_its_rules() {
+    let expected = [
+        ("-DAS_IT_IS", 0),
+        ("-DONE_QUESTION", 1),
+        ("-DNO_COMMON", 1),
+        ("-DNO_OWN", 1),
+        ("-DHASTY_RENEWAL", 1),
+        ("-DOWN_FIRST", 1),
+        ("-DALWAYS_SWAPS", 1),
+        ("-DALWAYS_PLAIN", 1),
+    ];
+    expected.into_par_iter().for_each(|(flag, count)| {
+        assert_eq!(errors("standbys", &[flag], Search::Safety), count, "{flag}");
+    });
+}
+
+#[test]
+fn asking_holds_and_needs_each_of_its_rules() {
+    let expected = [
+        ("-DAS_IT_IS", 0),
+        ("-DNO_WORD", 1),
+        ("-DFORGET_EARLY", 1),
+        ("-DTWO_NAMES", 1),
+        ("-DONE_SIDED", 1),
+        ("-DGONE_EARLY", 1),
+        ("-DANY_ANSWER", 1),
+        ("-DOLD_HINT", 1),
+    ];
+    expected.into_par_iter().for_each(|(flag, count)| {
+        assert_eq!(errors("asking", &[flag], Search::Safety), count, "{flag}");
+    });
+}
+
+enum Search {
+    Safety,
+    /// For a run that never ends.
+    Endless,
+}
+
+/// The search stops at its first error.
+fn errors(model: &str, flags: &[&str], search: Search) -> u32 {
+    let scratch = tempfile::tempdir().unwrap();
+    let run = |command: &mut Command| {
+        let output = command.current_dir(&scratch).output();
+        let output =
+            output.unwrap_or_else(|error| panic!("{command:?}: {error}; scripts/test installs it"));
+        assert!(output.status.success(), "{command:?}: {output:?}");
+        String::from_utf8_lossy(&output.stdout).into_owned()
+    };
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../models/{model}.pml"));
+    let (define, options): (_, &[&str]) = match search {
+        Search::Safety => ("-DSAFETY", &[]),
+        Search::Endless => ("-DNP", &["-l"]),
+    };
+    run(Command::new("spin").arg("-a").args(flags).arg(source));
+    run(Command::new("cc").args(["-O1", "-w", define, "-o", "pan", "pan.c"]));
+    let report = run(Command::new(scratch.path().join("pan")).args(options));
+    let count =
+        report.split_once("errors: ").and_then(|(_, rest)| rest.lines().next()?.parse().ok());
+    let cut_short = report.contains("too small") || report.contains("Search not completed");
+    assert!(count == Some(1) || !cut_short, "{report}");
+    count.unwrap_or_else(|| panic!("{report}"))
+}
