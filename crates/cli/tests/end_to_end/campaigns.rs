@@ -78,18 +78,20 @@ fn service_is_back_within_five_seconds_of_healing() {
     assert!(number(&report, "/faults/recovery/max") <= 5_000_000, "{}", report["faults"]);
 }
 
-/// Tombstones last half a minute, so they have levelled off by the first sample compared. Verdicts
-/// last too long for this; the arbiter's own tests see them go.
+/// A leak lifts even the lowest of the late samples above the highest of the early ones. Noise does not,
+/// however large it is. Verdicts last too long for this; the arbiter's own tests see them go.
 #[test]
 fn nothing_piles_up() {
     let kills = r#"{ kind = "kill", victim = "move_source", on = [8, 11], rate = 0.1, for_s = 2 }"#;
     let report = mixed(80, &[kills]);
-    for key in ["memory_bytes", "descriptors", "tombstones", "references", "inboxes", "mirrors"] {
-        let sum = |samples: [usize; 3]| -> u64 {
-            samples.iter().map(|index| number(&report, &format!("/trend/{index}/{key}"))).sum()
-        };
-        // A steady leak would have grown by three quarters.
-        let (earlier, later) = (sum([7, 8, 9]), sum([13, 14, 15]));
-        assert!(earlier > 0 && later < earlier * 3 / 2, "{key} grew from {earlier} to {later}");
-    }
+    // There are only about this many tombstones and mirrors, and a busy machine keeps each for longer.
+    let slack = 20;
+    let keys = ["memory_bytes", "descriptors", "tombstones", "references", "inboxes", "mirrors"];
+    let leaks = keys.into_iter().filter_map(|key| {
+        let sample = |index| number(&report, &format!("/trend/{index}/{key}"));
+        let (early, late) = ((1..5).map(sample).max()?, (12..16).map(sample).min()?);
+        assert!(early > 0, "nothing counts {key}");
+        (late > early * 5 / 4 + slack).then(|| format!("{key} grew from {early} to {late}"))
+    });
+    assert_eq!(leaks.collect::<Vec<_>>(), [""; 0]);
 }

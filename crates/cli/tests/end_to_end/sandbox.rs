@@ -38,11 +38,21 @@ impl Sandbox {
         fs::write(self.path().join(name), text).unwrap();
     }
 
-    /// As a shell would start it: in a process group of its own.
+    /// As an interactive shell would start it: in a process group of its own, and ignoring no signal.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
         command.args(arguments.split_whitespace()).current_dir(self.path()).process_group(0);
         command.env("TMPDIR", self.path()).env("DRIFTLINE_DIR", self.path().join("cluster"));
+        // A script that runs these tests in the background ignores SIGINT, and `nohup` ignores SIGHUP.
+        let heed_signals = || {
+            for signal in (1..32).filter(|it| ![libc::SIGKILL, libc::SIGSTOP].contains(it)) {
+                // SAFETY: the default action runs none of this program's code.
+                unsafe { libc::signal(signal, libc::SIG_DFL) };
+            }
+            Ok(())
+        };
+        // SAFETY: `signal` may be called between a fork and an exec.
+        unsafe { command.pre_exec(heed_signals) };
         command
     }
 

@@ -1,0 +1,17 @@
+# Five tests failed with no defect behind them
+
+Status: fixed
+
+**How it showed.** `campaigns::nothing_piles_up` failed 4 runs in 24, though nothing leaked. When the suite ran in a script's background, `cleanup::demo` and
+`cleanup::bench_with_a_paused_etcd` took ten minutes, and `shell::signals_reach_every_stage…` and `drains::an_interrupt_ends_the_stages…` failed.
+
+**Cause.** The first compared two sums of three samples, and a sample of tombstones swings between 8 and 53. The others send SIGINT to a command, which had
+inherited from the test's caller that SIGINT is ignored.
+
+**Fix.** The test of leaks now requires that the lowest of four late samples is not above the highest of four early ones, by more than a quarter and 20.
+A leak lifts every sample and noise does not. It notices a steady leak of 0.7% a second, where the old one needed 5%; for tombstones and mirrors both need about one a second.
+The tests' sandbox starts every command with all signals at their default actions.
+
+**Tests.** The four pass with SIGINT ignored. Each of the six things that `nothing_piles_up` counts was made to leak in the daemon, and the test named it.
+
+**Cost.** None.
