@@ -68,4 +68,5 @@ fn record_load(paths: &[PathBuf]) {
             Reply::Data { len: record.len, pieces: vec![record.whole()], passed: Vec::new() };
         call(pipe, Request::Read { from, max: 65_536 }, data);
     }
+    recorders[0].record(&What::Finished { drained: false });
 }

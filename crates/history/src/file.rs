@@ -29,6 +29,10 @@ pub enum FileError {
     Damaged { path: PathBuf, offset: usize },
     #[error("the disk filled up while {} was recorded, so the run cannot be judged; make room, or set TMPDIR to a larger disk", .0.display())]
     Abandoned(PathBuf),
+    #[error(
+        "the history lacks its last event, so it is empty, cut short or a part of one; give every file of a run that finished"
+    )]
+    Unfinished,
 }
 
 /// Gives `each` the events of all the files, in order of time.

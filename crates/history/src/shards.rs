@@ -56,7 +56,7 @@ impl<'a> Files<'a> {
             note_ties(&event.what, ties);
             *end = end.or(matches!(event.what, What::Finished { .. }).then_some(event.at));
         })?;
-        let end = ties.iter().filter_map(|&(_, end)| end).min().unwrap_or(u64::MAX);
+        let end = ties.iter().filter_map(|&(_, end)| end).min().ok_or(FileError::Unfinished)?;
         let places = Families::of(ties.into_iter().flat_map(|(ties, _)| ties)).deal(count);
         let divided =
             self.fold_each(|(parts, events): &mut (Vec<Vec<_>>, u64), event, frame| {

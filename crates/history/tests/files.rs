@@ -32,7 +32,30 @@ fn logs_merge_in_order_of_time() {
     let merged = [dir.path().join("merged")];
     write_file(&paths, &merged[0]).unwrap();
     assert!(events(&merged) == recorded);
-    assert_eq!(check_files(&merged).unwrap().events, 10_000);
+    recorders[0].record(&What::Finished { drained: false });
+    write_file(&paths, &merged[0]).unwrap();
+    assert_eq!(check_files(&merged).unwrap().events, 10_001);
+}
+
+#[test]
+fn a_history_that_lacks_its_last_event_is_not_passed() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = [dir.path().join("history")];
+    let whats = [numbered(1), numbered(2), What::Finished { drained: false }];
+    let all = whats.map(|what| Event { at: 1, node: Node(0), what });
+    let written = |count: usize| {
+        write_events(&all[..count], &path[0]).unwrap();
+        fs::read(&path[0]).unwrap()
+    };
+    let (whole, first) = (written(3), written(1));
+    let mut zeroed = whole.clone();
+    zeroed[first.len()] = 0;
+    for damaged in [Vec::new(), written(0), first, written(2), zeroed] {
+        fs::write(&path[0], damaged).unwrap();
+        assert!(matches!(check_files(&path), Err(FileError::Unfinished)));
+    }
+    fs::write(&path[0], whole).unwrap();
+    assert_eq!(check_files(&path).unwrap().events, 3);
 }
 
 #[test]
