@@ -52,6 +52,26 @@ pub(crate) fn close_inherited_on_exec() {
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
 }
 
+/// Exchanges the session keyring for an empty one. A change of user keeps the old one, and all the
+/// rights of its possessor.
+pub(crate) fn leave_session_keyring() -> io::Result<()> {
+    // SAFETY: a null name asks for a new keyring, and the call takes no other pointer.
+    let joined = unsafe { libc::syscall(libc::SYS_keyctl, libc::KEYCTL_JOIN_SESSION_KEYRING, 0) };
+    match check(joined as libc::c_int) {
+        // The kernel has no keys, or a filter that the program inherits forbids their use.
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => Ok(()),
+        joined => joined.map(drop),
+    }
+}
+
+/// As a login does, so that the process may read the keys in its user's own keyring.
+pub(crate) fn link_user_keyring() -> io::Result<()> {
+    let (user, session) = (libc::KEY_SPEC_USER_KEYRING, libc::KEY_SPEC_SESSION_KEYRING);
+    // SAFETY: the call takes only numbers.
+    check(unsafe { libc::syscall(libc::SYS_keyctl, libc::KEYCTL_LINK, user, session) } as _)
+        .map(drop)
+}
+
 /// Whoever drops a passed socket waits out its `SO_LINGER`, which the sender chose. A listener's
 /// connections inherit the refusal. It fails before Linux 6.16.
 pub(crate) fn refuse_passed_descriptors(socket: &impl AsRawFd) -> io::Result<()> {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Owner, Quota};
 use crate::cgroup::Cgroup;
+use crate::sys;
 
 /// As whom a program is to run, and within what.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,9 +55,12 @@ impl Warrant {
         lower(Resource::Data, self.quota.and_then(|quota| quota.program_bytes))?;
         lower(Resource::Nproc, self.quota.map(|quota| quota.tasks))?;
         if uid != geteuid().as_raw() {
+            // While it is still root's, since a user's quota of keys is only 200.
+            sys::leave_session_keyring()?;
             set_thread_groups(&groups.iter().copied().map(Gid::from_raw).collect::<Vec<_>>())?;
             set_thread_gid(Gid::from_raw(gid))?;
             set_thread_uid(Uid::from_raw(uid))?;
+            sys::link_user_keyring().ok();
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use crate::rig::cause;
 
 crate::tests! {
     a_program_keeps_its_umask_and_passes_it_on,
+    a_program_has_no_keyring_of_the_nodes_or_of_another_users,
     a_node_for_simulated_processes_starts_no_real_program,
     no_word_of_a_users_begins_a_line_of_the_log,
     starts_and_moves_are_logged,
@@ -52,6 +53,50 @@ fn a_program_keeps_its_umask_and_passes_it_on() {
     let _first = rig.run(0, server.env(ROLE, "server"));
     rig.move_around(rig.find("masked").1.id, 1);
     assert_eq!(umask_of(rig.find("masked").1.pid.unwrap()), "0037");
+}
+
+fn a_program_has_no_keyring_of_the_nodes_or_of_another_users() {
+    let (session, user) = (libc::KEY_SPEC_SESSION_KEYRING, libc::KEY_SPEC_USER_KEYRING);
+    // SAFETY: the calls read only these strings. The keyring is this thread's alone, and its nodes'.
+    let roots = unsafe {
+        libc::syscall(libc::SYS_keyctl, libc::KEYCTL_JOIN_SESSION_KEYRING, 0);
+        let [kind, name, secret] = [c"user", c"roots", c"secret"].map(|it| it.as_ptr());
+        libc::syscall(libc::SYS_add_key, kind, name, secret, 6_usize, session)
+    };
+    assert!(roots > 0);
+    let rig = Rig::with(USERS);
+    let python = |code: &str| {
+        let (add_key, keyctl) = (libc::SYS_add_key, libc::SYS_keyctl);
+        format!(
+            "/usr/bin/python3 -uc 'import ctypes, sys; call = ctypes.CDLL(None).syscall; \
+             put = lambda ring: call({add_key}, b\"user\", b\"own\", b\"x\", 1, ring); \
+             act = lambda how, key: call({keyctl}, how, key, None, 0) >= 0; {code}'"
+        )
+    };
+    ROOT.runs(&rig, &["cordon", "n1"]).and(ROOT.runs(&rig, &["cordon", "n2"])).unwrap();
+    let mut ann = ANN.command(&rig, &["run", &python(&format!("print(put({session})); input()"))]);
+    let mut ann = rig.run(0, ann.stdin(Stdio::piped()));
+    let said = std::io::BufReader::new(ann.0.stdout.as_mut().unwrap());
+    let anns = std::io::BufRead::lines(said).next().unwrap().unwrap();
+    assert!(anns.parse::<i32>().unwrap() > 0);
+
+    let (read, invalidate) = (libc::KEYCTL_READ, libc::KEYCTL_INVALIDATE);
+    let look = python(&format!(
+        "own = put({user}); print(\"reads\", *[act({read}, it) for it in ({roots}, {anns}, own)]); \
+         act({invalidate}, own)"
+    ));
+    assert_eq!(BOB.runs(&rig, &["run", &look]).unwrap(), "reads False False True\n");
+    let (bob, mut command) = (BOB.node(&rig, 0), Command::new("/bin/sh"));
+    bob.spawn(
+        command.args(["-c", &look.replace("own\"", "child\"")]).current_dir("/"),
+        vec![],
+        None,
+    )
+    .unwrap();
+    let log = eventually("its word", || {
+        Some(log_of(&rig, 0)).filter(|it| it.contains("\"reads F") || it.contains("\"reads T"))
+    });
+    assert_says(log, "\"reads False False True");
 }
 
 fn a_node_for_simulated_processes_starts_no_real_program() {
