@@ -70,6 +70,7 @@ fn main() -> std::io::Result<()> {
         security::reports::TESTS,
         security::reserves::TESTS,
         security::siege::TESTS,
+        security::stalls::TESTS,
         security::stolen::TESTS,
         security::users::TESTS,
     ];

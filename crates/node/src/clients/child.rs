@@ -5,8 +5,9 @@
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process;
+use std::process::{self, ExitStatus};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
@@ -162,10 +163,24 @@ fn attend(mut child: process::Child, fate: &Mutex<Fate>) {
         kill(fate);
     }
     // It stays a zombie until its fate is set, so that no signal can reach a stranger with its pid.
-    retry_on_intr(|| waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)).ok();
-    let mut fate = lock(fate);
-    let status = child.wait().map_or_else(|error| error.to_string(), |status| status.to_string());
-    *fate = Fate::Over(format!("it ended ({status}); the node's log has its output"));
+    let status = await_end(pid).map_or_else(|error| error.to_string(), |status| status.to_string());
+    *lock(fate) = Fate::Over(format!("it ended ({status}); the node's log has its output"));
+    // The loop takes that lock, so nothing may wait with it held.
+    child.wait().ok();
+}
+
+/// Leaves the child a zombie.
+fn await_end(pid: Pid) -> io::Result<ExitStatus> {
+    let wait = |options| retry_on_intr(|| waitid(WaitId::Pid(pid), options));
+    loop {
+        let Some(news) = wait(WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)? else { continue };
+        if let Some(raw) = news.exit_status().map(|code| code << 8).or(news.terminating_signal()) {
+            return Ok(ExitStatus::from_raw(raw));
+        }
+        // A child that has asked its parent to trace it reports every stop, wanted or not. This takes
+        // the report away, and fails if the child has died since.
+        wait(WaitIdOptions::STOPPED | WaitIdOptions::NOHANG).ok();
+    }
 }
 
 fn kill(fate: &Mutex<Fate>) {

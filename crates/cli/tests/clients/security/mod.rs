@@ -11,6 +11,7 @@ pub mod quotas;
 pub mod reports;
 pub mod reserves;
 pub mod siege;
+pub mod stalls;
 pub mod stolen;
 pub mod users;
 

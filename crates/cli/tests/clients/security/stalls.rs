@@ -1,0 +1,115 @@
+//! Nothing that a user holds, and nothing outside the node, makes the node's loop wait.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::ptr::null_mut;
+use std::sync::mpsc;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::*;
+
+crate::tests! {
+    a_child_that_has_its_parent_trace_it_is_not_taken_for_ended,
+    a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else,
+}
+
+/// The longest that another user's stream may stand still.
+const STALL_MAX: Duration = Duration::from_secs(5);
+
+fn state_of(pid: u32) -> Option<char> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit(") ").next()?.chars().next()
+}
+
+/// Were the stop taken for its end, the node would wait for it once more with a lock held that its
+/// loop needs. The user can make that second wait as long as they like, by winning a race.
+fn a_child_that_has_its_parent_trace_it_is_not_taken_for_ended() {
+    let rig = Rig::with(USERS);
+    let (witness, bob) = (Witness::start(&rig), BOB.node(&rig, 0));
+    let script = "import ctypes, signal\nctypes.CDLL(None).ptrace(0, 0, 0, 0)\n\
+                  signal.raise_signal(signal.SIGUSR1)";
+    let mut command = Command::new("/usr/bin/python3");
+    let child = bob.spawn(command.args(["-c", script]).current_dir("/"), vec![], None).unwrap();
+    let pid = || rig.look_for(|it| it.id == in_core(child))?.1.pid;
+    let stopped = eventually("its stop", || pid().filter(|&pid| state_of(pid) == Some('t')));
+    witness.goes_on();
+    assert_eq!((pid(), state_of(stopped)), (Some(stopped), Some('t')));
+    BOB.runs(&rig, &["kill", &child.to_string()]).unwrap();
+    eventually("it is reaped", || state_of(stopped).is_none().then_some(()));
+    assert!(witness.ends_whole() < STALL_MAX);
+}
+
+/// Returns once a thread sleeps in `splice`, which goes on until `from` or `to` fails.
+fn begin_splice<'a>(scope: &'a thread::Scope<'a, '_>, from: RawFd, to: RawFd) {
+    let (tell, told) = mpsc::channel();
+    scope.spawn(move || {
+        tell.send(rustix::thread::gettid().as_raw_pid().unsigned_abs()).unwrap();
+        // SAFETY: the call takes only numbers, and the caller keeps both descriptors open.
+        unsafe { libc::splice(from, null_mut(), to, null_mut(), 1, 0) }
+    });
+    let thread = told.recv().unwrap();
+    let call = || fs::read_to_string(format!("/proc/self/task/{thread}/syscall")).unwrap();
+    let is_splicing = || call().starts_with(&format!("{} ", libc::SYS_splice));
+    eventually("the splice", || is_splicing().then_some(()));
+}
+
+/// Ends the splices, even if the test fails.
+struct HangUp<'a>(&'a UnixStream);
+
+impl Drop for HangUp<'_> {
+    fn drop(&mut self) {
+        self.0.shutdown(Shutdown::Both).ok();
+    }
+}
+
+fn a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else() {
+    const BYTES: usize = 16 << 20;
+    let rig = Rig::with(USERS);
+    let witness = Witness::start(&rig);
+    ROOT.runs(&rig, &["cordon", "n2"]).unwrap();
+    let script = format!("import sys; sys.stdout.buffer.write(bytes({BYTES}))");
+    let line = format!("/usr/bin/python3 -c '{script}'");
+    let mut run = BOB.command(&rig, &["run", "--buffered-writes", &line]);
+    let mut run = rig.run(0, run.stdin(Stdio::null()));
+    run.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let is_stage =
+        |it: &ProcessInfo| it.command.starts_with("/usr/bin/python3") && it.pid.is_some();
+    let (node, stage) = rig.look_for(is_stage).unwrap();
+    let mut family = stage.pid.unwrap();
+    let first_child = |pid| {
+        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
+        children.split_whitespace().last().map(|it| it.parse().unwrap())
+    };
+    while let Some(child) = first_child(family) {
+        family = child;
+    }
+    kill_process(Pid::from_raw(family as i32).unwrap(), Signal::STOP).unwrap();
+    eventually("its stop", || (state_of(family) == Some('T')).then_some(()));
+
+    // One splice sleeps with the lock if the pipe has bytes, and the other if it has room.
+    let path = format!("/proc/{family}/fd/1");
+    let (reader, writer) = (File::open(&path).unwrap(), File::create(&path).unwrap());
+    let (mut socket, _idle) = UnixStream::pair().unwrap();
+    socket.set_nonblocking(true).unwrap();
+    while socket.write(&[0; 4096]).is_ok() {}
+    socket.set_nonblocking(false).unwrap();
+    thread::scope(|scope| {
+        let _hang_up = HangUp(&socket);
+        begin_splice(scope, reader.as_raw_fd(), socket.as_raw_fd());
+        begin_splice(scope, socket.as_raw_fd(), writer.as_raw_fd());
+        let (process, target) = (stage.id, id_of(&rig, 1 - node));
+        let mut mover = BOB.control(&rig, node);
+        mover.send(Request::Move { process, target });
+        mover.flush().unwrap();
+        let status = || fs::read_to_string(format!("/proc/{family}/status")).unwrap();
+        eventually("the mending", || (!status().contains("TracerPid:\t0")).then_some(()));
+        witness.goes_on();
+    });
+    drop((reader, writer));
+    assert!(witness.ends_whole() < STALL_MAX);
+    assert_eq!(run.finish().len(), BYTES - 1);
+}
