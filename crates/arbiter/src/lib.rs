@@ -34,7 +34,7 @@ pub use survey::{MemberHealth, survey};
 pub use wire::{Entry, Survey};
 
 /// The name for which the certificate of every arbiter, and of every member of one, is issued.
-pub const CERTIFICATE_NAME: &str = "arbiter";
+pub const CERTIFICATE_NAME: &str = driftline_pki::ARBITER;
 
 /// The other end of a connection is of another release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -31,8 +31,8 @@ pub async fn serve_node(
     seen: Option<Version>,
 ) -> io::Result<()> {
     entry.certificate = channel.standing.certificate();
-    if !channel.is_with(&entry.name) || channel.is_with(driftline_pki::ADMINISTRATOR) {
-        let reason = format!("its certificate was not issued for `{}`", entry.name);
+    if !channel.is_with(&entry.name) || driftline_pki::is_reserved(&entry.name) {
+        let reason = format!("its certificate was not issued for a node `{}`", entry.name);
         return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
     }
     let (reply_to, mut replies) = mpsc::unbounded_channel();

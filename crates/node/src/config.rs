@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use driftline_core::{Duty, NodeId, WRITE_BYTES_MAX};
-use driftline_pki::{ADMINISTRATOR, Credentials};
+use driftline_pki::{Credentials, is_reserved};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -45,7 +45,7 @@ impl Config {
             Err(Error::Unspecified(self.listen))
         } else if self.budget_bytes < Self::BUDGET_BYTES_MIN {
             Err(Error::Budget(self.budget_bytes))
-        } else if self.name.eq_ignore_ascii_case(ADMINISTRATOR) {
+        } else if is_reserved(&self.name) {
             Err(Error::ReservedName)
         } else if !self.credentials.is_for(&self.name)? {
             Err(Error::WrongName(self.name.clone()))

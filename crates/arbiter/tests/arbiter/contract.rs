@@ -198,6 +198,10 @@ fn no_node_speaks_for_another(rig: Rig) {
     let asked = impostor.ask(question(era, 1));
     assert_eq!(impostor.answer(asked), Answer::Unavailable);
     drop(impostor);
+    let mut arbiter = Node::start(&rig.authority, &rig.addresses, CERTIFICATE_NAME);
+    let asked = arbiter.ask(question(era, 1));
+    assert_eq!(arbiter.answer(asked), Answer::Unavailable);
+    drop(arbiter);
     assert_eq!(b.insist(question(era, 1)), Answer::Verdict(b.id()));
     assert_eq!(a.insist(keep(1)), bound(1, &a));
     assert_eq!(a.reregistrations, 0);

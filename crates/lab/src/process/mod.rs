@@ -49,14 +49,13 @@ pub(crate) const KINDS: [&str; 3] = [Simulated::KIND, Launcher::KIND, Opener::KI
 /// Teaches a node to run simulated processes. It records only within `cluster_dir`.
 pub fn register(programs: &mut Programs, cluster_dir: &Path) {
     let scribe = Rc::new(Scribe::new(cluster_dir));
-    let pinned = |_| Err("it never moves".to_owned());
     let maker = |make: Make| {
         let scribe = Rc::clone(&scribe);
         move |bytes| make(bytes, Rc::clone(&scribe))
     };
     programs.register(Simulated::KIND, maker(Simulated::launch), maker(Simulated::restore));
-    programs.register(Launcher::KIND, maker(Launcher::launch), pinned);
-    programs.register(Opener::KIND, maker(Opener::launch), pinned);
+    programs.register_pinned(Launcher::KIND, maker(Launcher::launch));
+    programs.register_pinned(Opener::KIND, maker(Opener::launch));
     let placements = scribe.clone();
     programs.observe_placements(move |it, recruit| placements.observe_placement(it, recruit));
     programs.observe(move |_, process, step| scribe.observe(process, step));

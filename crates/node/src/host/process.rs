@@ -102,10 +102,6 @@ impl Passport {
         is_real(&self.kind)
     }
 
-    pub fn may_start_programs(&self) -> bool {
-        self.stands_for_a_program() || self.spawns.values().any(|(launch, _)| is_real(&launch.kind))
-    }
-
     pub fn has_come_through(&self, node: &str) -> bool {
         self.came_through.iter().any(|it| it.eq_ignore_ascii_case(node))
     }
@@ -194,6 +190,7 @@ impl Process {
         for text in passport.came_through.iter_mut().chain([&mut passport.command]) {
             *text = visible(text, REASON_CHARS_MAX);
         }
+        programs.check_travels(&passport.kind)?;
         let rest = state.slice_ref(rest);
         let program = if passport.started {
             passport.moves = passport.moves.saturating_add(1);

@@ -18,6 +18,8 @@ pub(crate) enum Fault {
     Version(u32),
     #[error("it claims to be `{0}`, but its certificate was issued for another name")]
     Impostor(String),
+    #[error("the certificate of `{0}` is no node's")]
+    NoNode(String),
     #[error("its certificate has been revoked, or has expired")]
     Revoked,
     #[error("node {0} has ended, and another runs at its address")]

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::Epoch;
-use driftline_pki::{Credentials, Trust};
+use driftline_pki::{Certificate, Credentials, Trust, is_reserved};
 use mio::net::TcpStream;
 use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
@@ -51,6 +51,10 @@ impl Introduction {
     }
 
     fn secure(&self, socket: TcpStream, name: &str, scratch: &mut Scratch) -> Result<Stage, Fault> {
+        // The arbiter writes the roster, and could list itself in it.
+        if is_reserved(name) {
+            return Err(Fault::NoNode(name.to_owned()));
+        }
         let name = driftline_pki::server_name(name).map_err(io::Error::other)?;
         let tls = Tls::Client(UnbufferedClientConnection::new(self.client.clone(), name)?);
         let mut connection = Box::new(Connection::new(socket, tls)?);
@@ -347,11 +351,17 @@ fn on_call(
     };
     if to != us.me.id {
         turn_away(Fault::Restarted(to))
-    } else if connection.session.peer_is(&from.name)
-        && !connection.session.peer_is(driftline_pki::ADMINISTRATOR)
-    {
-        Ok(Next::Finish(purpose))
-    } else {
+    } else if !connection.session.peer_is(&from.name) {
         Err(Fault::Impostor(from.name))
+    } else if is_reserved(&from.name) {
+        Err(Fault::NoNode(from.name))
+    } else if Certificate::first_of(connection.session.peer_chain()).time_left().is_zero() {
+        // TLS checked the date, but a caller may wait for long before it greets.
+        Err(Fault::Revoked)
+    } else {
+        Ok(Next::Finish(purpose))
     }
 }
+
+#[cfg(test)]
+mod tests;

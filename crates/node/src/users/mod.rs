@@ -29,6 +29,8 @@ use crate::sys;
 
 /// Such users own the machine's services and files.
 const SYSTEM_IDS_BELOW: u32 = 1000;
+/// Root's own number is that of the account without a quota, and no user has this one.
+const ROOT_OF_A_PEER: Account = Account(u32::MAX);
 
 /// A user, as the kernel told a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,16 +151,18 @@ impl Owner {
 
 impl Users {
     pub(crate) fn is_admin(&self, user: &Owner) -> bool {
-        let is_own = || user.uid == geteuid().as_raw();
-        let is_listed = || user.uid == 0 || user.is_among(&self.admins) || is_own();
         match user.source {
-            Source::Kernel => is_listed(),
+            Source::Kernel => self.lists_as_admin(user),
             Source::AdminKey => true,
             // A peer that may start programs as root, or as the node's user, could replace the node.
-            Source::Peer(_) if self.allow_root => is_listed(),
-            Source::Peer(_) => user.uid != 0 && is_own(),
+            Source::Peer(_) if self.allow_root => self.lists_as_admin(user),
+            Source::Peer(_) => user.uid != 0 && user.uid == geteuid().as_raw(),
             Source::Claimed(_) => false,
         }
+    }
+
+    fn lists_as_admin(&self, user: &Owner) -> bool {
+        user.uid == 0 || user.is_among(&self.admins) || user.uid == geteuid().as_raw()
     }
 
     pub(crate) fn quota_of(&self, user: &Owner) -> Option<Quota> {
@@ -170,7 +174,11 @@ impl Users {
     }
 
     pub(crate) fn account_of(&self, user: &Owner) -> Account {
-        if self.is_admin(user) { Account::UNLIMITED } else { Account(user.uid) }
+        match user.uid {
+            _ if self.is_admin(user) => Account::UNLIMITED,
+            0 => ROOT_OF_A_PEER,
+            uid => Account(uid),
+        }
     }
 
     pub(crate) fn check_admits(&self, user: &Owner) -> Result<(), String> {
@@ -184,6 +192,13 @@ impl Users {
             _ if user.is_among(&self.admitted) => Ok(()),
             _ => Err(format!("user {uid} may not use this node; its `--users` says who may")),
         }
+    }
+
+    /// Whether a process that runs only inside the node may be here. Only administrators launch those,
+    /// so one comes in on a peer's word for an administrator too, but with a user's rights and quotas.
+    pub(crate) fn check_hosts(&self, user: &Owner) -> Result<(), String> {
+        let is_an_admins = matches!(user.source, Source::Peer(_)) && self.lists_as_admin(user);
+        if is_an_admins { Ok(()) } else { self.check_admits(user) }
     }
 
     /// Whether a program of the operating system may run here for this user.

@@ -15,6 +15,7 @@ use driftline_core::{
 use driftline_node::control::{
     Client, ClientError, Event, Incoming, NodeUsage, ProcessInfo, Request, Response,
 };
+use driftline_node::users::Users;
 use driftline_node::{Config, Error, Identity};
 use driftline_pki::Authority;
 use socket2::Socket;
@@ -92,7 +93,7 @@ impl Cluster {
             arbiter: vec![self.arbiter.address()],
             credentials: self.authority.issue(&name, &[]).unwrap(),
             budget_bytes: self.budget_bytes,
-            users: Default::default(),
+            users: Users { allow_root: true, ..Users::default() },
             drain_timeout: Duration::ZERO,
             spin: Duration::from_micros(250),
             name,
@@ -111,7 +112,7 @@ impl Cluster {
         self.await_roster();
     }
 
-    fn await_roster(&mut self) {
+    pub fn await_roster(&mut self) {
         let all: Vec<_> = self.nodes.iter().map(|node| node.identity.clone()).collect();
         for index in 0..all.len() {
             eventually("the roster", || match self.ask(index, Request::Roster) {
@@ -312,7 +313,7 @@ impl Cluster {
 }
 
 impl Node {
-    fn start(config: Config) -> Self {
+    pub fn start(config: Config) -> Self {
         let path = config.control.clone();
         let heap = Heap::new();
         let thread = Some(thread::spawn(|| {

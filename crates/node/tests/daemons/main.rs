@@ -7,5 +7,6 @@ mod doors;
 mod heap;
 mod links;
 mod overload;
+mod peers;
 mod programs;
 mod streams;

@@ -35,6 +35,7 @@ pub enum Role {
 pub enum Command {
     Call(Request),
     Spawn(Vec<Descriptor>, Role, NodeId),
+    Launch(Launch, Option<NodeId>),
     Finish,
 }
 
@@ -68,6 +69,7 @@ pub fn all() -> Programs {
     };
     let mut programs = Programs::default();
     programs.register("actor", make, restore);
+    programs.register_pinned("pinned actor", make);
     programs
 }
 
@@ -163,6 +165,7 @@ impl Program for Actor {
         let call = match postcard::from_bytes(&message).unwrap() {
             Command::Call(request) => cx.call(request),
             Command::Spawn(given, role, on) => cx.spawn(given, role.launch(), Some(on)),
+            Command::Launch(launch, on) => cx.spawn(Vec::new(), launch, on),
             Command::Finish => {
                 self.finishing = true;
                 if let Role::Sink { stalled: stalled @ true } = &mut self.role {
