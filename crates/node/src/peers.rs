@@ -28,6 +28,9 @@ pub(crate) struct Peers {
     /// A node that has left may only be cut off from the arbiter, and a node may dial before its
     /// joining is heard of. Each comes with the time of its last use.
     unlisted: FxHashMap<NodeId, (Arc<Entry>, Cell<Instant>)>,
+    /// The unlisted nodes that have only dialled. News of the roster can be late, so such a node
+    /// may be a later run than any that the roster brings for its address.
+    never_listed: FxHashSet<NodeId>,
     /// What the heartbeat thread has yet to be told: the nodes that are new, and those forgotten.
     pub changes: Vec<(NodeId, Option<Arc<Entry>>)>,
     pub names: Names,
@@ -61,13 +64,14 @@ impl Names {
 }
 
 impl Peers {
-    /// Returns the nodes whose addresses those that joined have taken over.
+    /// Returns the nodes that have left the roster, and whose addresses those that joined have taken over.
     pub fn update(&mut self, joined: Vec<Entry>, left: &[NodeId]) -> Vec<NodeId> {
         let now = Instant::now();
         for entry in left.iter().filter_map(|node| self.listed.remove(node)) {
             self.unlisted.insert(entry.id, (entry, Cell::new(now)));
         }
-        let taken: FxHashSet<_> = joined.iter().map(|entry| entry.address).collect();
+        let is_new = |entry: &&Entry| !self.listed.contains_key(&entry.id);
+        let taken: FxHashSet<_> = joined.iter().filter(is_new).map(|entry| entry.address).collect();
         let listing = self.names.clone();
         let Listing { nodes: names, duties } = &mut *listing.0.borrow_mut();
         if !left.is_empty() {
@@ -83,12 +87,14 @@ impl Peers {
                 duty => duties.insert(entry.id, duty),
             };
             self.unlisted.remove(&entry.id);
+            self.never_listed.remove(&entry.id);
             let entry = Arc::new(entry);
             self.publish(&entry);
             self.listed.insert(entry.id, entry);
         }
         let unlisted = self.unlisted.values().map(|(entry, _)| entry);
-        unlisted.filter(|entry| taken.contains(&entry.address)).map(|entry| entry.id).collect()
+        let departed = unlisted.filter(|entry| !self.never_listed.contains(&entry.id));
+        departed.filter(|entry| taken.contains(&entry.address)).map(|entry| entry.id).collect()
     }
 
     /// Forgets the nodes that left the roster long ago, unless they are still in use.
@@ -97,6 +103,7 @@ impl Peers {
             used.get().elapsed() >= UNLISTED_FOR_MAX && !is_in_use(node)
         });
         self.changes.extend(forgotten.map(|(node, _)| (node, None)));
+        self.never_listed.retain(|node| self.unlisted.contains_key(node));
     }
 
     /// Notes a node that has introduced itself over a link.
@@ -104,6 +111,7 @@ impl Peers {
         if self.find(entry.id).is_none() {
             let entry = Arc::new(entry);
             self.publish(&entry);
+            self.never_listed.insert(entry.id);
             self.unlisted.insert(entry.id, (entry, Cell::new(Instant::now())));
         }
     }
@@ -231,6 +239,29 @@ mod tests {
     use driftline_pki::{Authority, Which};
 
     use super::*;
+
+    #[test]
+    fn late_news_of_an_earlier_run_does_not_supersede_the_one_that_has_dialled() {
+        let certificate = Authority::generate().unwrap().issue("n1", &[]).unwrap().certificate();
+        let first = Entry {
+            id: NodeId(1),
+            name: "n1".into(),
+            zone: String::new(),
+            address: ([127, 0, 0, 1], 7400).into(),
+            sign_key: [0; 32],
+            certificate: certificate.unwrap(),
+            duty: Duty::Open,
+        };
+        let run = |id, duty| Entry { id: NodeId(id), duty, ..first.clone() };
+        let mut peers = Peers::default();
+        peers.update(vec![run(1, Duty::Open)], &[]);
+        peers.meet(run(3, Duty::Open));
+
+        assert_eq!(peers.update(vec![run(1, Duty::Draining)], &[]), []);
+        assert_eq!(peers.update(vec![run(2, Duty::Open)], &[NodeId(1)]), [NodeId(1)]);
+        assert!(peers.update(vec![run(3, Duty::Open)], &[NodeId(2)]).contains(&NodeId(2)));
+        assert!(peers.update(vec![run(4, Duty::Open)], &[NodeId(3)]).contains(&NodeId(3)));
+    }
 
     #[test]
     fn a_revoked_node_has_no_key_for_heartbeats_until_it_shows_a_new_certificate() {

@@ -447,3 +447,15 @@ fn a_fault_of_under_one_and_a_half_seconds_costs_no_loss_with_one_witness_left()
         assert!(matches!(last, None | Some(Cleared)));
     }
 }
+
+#[test]
+fn a_node_that_was_taken_for_superseded_and_has_answered_is_told_of_a_loss() {
+    let mut m = cluster(4);
+    link(&mut m, 1, 0);
+    m.supersede(0, 1);
+    run(&mut m, 5 * SECOND);
+    m.strike(confine(&m, 0, &[], Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 5 * SECOND);
+    assert!(has_lost(&m, 0, 1) && has_lost(&m, 1, 0));
+}
