@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use driftline_core::{Duty, NodeId};
+use driftline_core::NodeId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Event;
@@ -17,13 +17,13 @@ const DOUBT_RENEWALS: u8 = 4;
 
 /// Stands for a node's name, of which thousands of daemons would otherwise each keep thousands.
 type NameHash = u64;
+/// Stands for all of an entry, so that a change to any part of it is passed on.
+type EntryHash = u64;
 
 #[derive(Default)]
 pub struct View {
     /// Includes the doubted.
-    listed: HashMap<NodeId, NameHash>,
-    /// Of the few that are not open.
-    duties: HashMap<NodeId, Duty>,
+    listed: HashMap<NodeId, (NameHash, EntryHash)>,
     doubted: HashMap<NameHash, NodeId>,
     doubt_renewals: u8,
 }
@@ -33,8 +33,8 @@ pub struct View {
 struct Delta(BTreeMap<NodeId, Touched>);
 
 struct Touched {
-    /// Its duty before the first of the changes, if it was listed.
-    before: Option<Duty>,
+    /// Its entry before the first of the changes, if it was listed.
+    before: Option<EntryHash>,
     after: Option<Entry>,
 }
 
@@ -68,7 +68,7 @@ impl View {
                 Change::Joined(entry) => self.join(entry, &mut delta),
                 Change::Left(node) if self.doubt_renewals == 0 => self.remove(node, &mut delta),
                 Change::Left(node) => {
-                    self.doubted.extend(self.listed.get(&node).map(|&name| (name, node)));
+                    self.doubted.extend(self.listed.get(&node).map(|&(name, _)| (name, node)));
                 }
             }
         }
@@ -81,14 +81,12 @@ impl View {
             self.remove(namesake, delta);
         }
         self.remove(entry.id, delta);
-        self.listed.insert(entry.id, name);
-        self.duties.extend((entry.duty != Duty::Open).then_some((entry.id, entry.duty)));
+        self.listed.insert(entry.id, (name, hash(&entry)));
         delta.0.entry(entry.id).and_modify(|touched| touched.after = Some(entry));
     }
 
     fn remove(&mut self, node: NodeId, delta: &mut Delta) {
-        let duty = self.duties.remove(&node).unwrap_or_default();
-        let before = self.listed.remove(&node).map(|_| duty);
+        let before = self.listed.remove(&node).map(|(_, entry)| entry);
         delta.0.entry(node).or_insert(Touched { before, after: None }).after = None;
     }
 }
@@ -98,11 +96,43 @@ impl Delta {
         let (mut joined, mut left) = (Vec::new(), Vec::new());
         for (node, Touched { before, after }) in self.0 {
             match after {
-                Some(entry) if before != Some(entry.duty) => joined.push(entry),
+                Some(entry) if before != Some(hash(&entry)) => joined.push(entry),
                 None if before.is_some() => left.push(node),
                 Some(_) | None => {}
             }
         }
         (!joined.is_empty() || !left.is_empty()).then_some(Event::Roster { joined, left })
+    }
+}
+
+fn hash(entry: &Entry) -> EntryHash {
+    xxh3_64(&postcard::to_extend(entry, Vec::new()).expect("an entry can be encoded"))
+}
+
+#[cfg(test)]
+mod tests {
+    use driftline_core::Duty;
+    use driftline_pki::Authority;
+
+    use super::*;
+
+    #[test]
+    fn a_renewed_certificate_is_passed_on_and_an_unchanged_entry_is_not() {
+        let authority = Authority::generate().unwrap();
+        let [old, renewed] = [(); 2].map(|()| Entry {
+            id: NodeId(1),
+            name: "n1".into(),
+            zone: String::new(),
+            address: ([127, 0, 0, 1], 7400).into(),
+            sign_key: [0; 32],
+            certificate: authority.issue("n1", &[]).unwrap().certificate().unwrap(),
+            duty: Duty::Open,
+        });
+        let mut view = View::default();
+        view.apply(Update::Whole(vec![old.clone()]));
+        assert!(view.apply(Update::Whole(vec![old])).is_none());
+
+        let event = view.apply(Update::Changes(vec![Change::Joined(renewed.clone())]));
+        assert!(matches!(event, Some(Event::Roster { joined, .. }) if joined == [renewed]));
     }
 }
