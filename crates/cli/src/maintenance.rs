@@ -58,10 +58,12 @@ impl Subject {
         let DrainReport { duty, announced, moved, left, .. } = &self.report;
         let waits = if !announced || (left.unannounced && *duty == Duty::Draining) {
             ", and the arbiter has yet to tell the others"
-        } else if counts(left).iter().all(|&(count, ..)| count == 0) {
-            ", until the other ends know where its streams went"
-        } else {
+        } else if counts(left).iter().any(|&(count, ..)| count > 0) {
             ""
+        } else if left.relaying.heartbeats {
+            ", until the other nodes are known to reach each other without it"
+        } else {
+            ", until the other ends know where its streams went"
         };
         format!("{}: {moved} moved; left: {}{waits}", self.name, self.holdings())
     }
@@ -89,7 +91,7 @@ impl fmt::Display for Stays<'_> {
     }
 }
 
-fn counts(left: &Holdings) -> [(u64, &'static str, &'static str); 8] {
+fn counts(left: &Holdings) -> [(u64, &'static str, &'static str); 9] {
     [
         (left.processes, "process", "processes"),
         (left.moves, "move", "moves"),
@@ -99,6 +101,7 @@ fn counts(left: &Holdings) -> [(u64, &'static str, &'static str); 8] {
         (left.desks, "desk", "desks"),
         (left.directory_entries, "directory entry", "directory entries"),
         (left.names, "name", "names"),
+        (left.relaying.links, "relayed link", "relayed links"),
     ]
 }
 

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arbiter::{Answer, Era, Query, QueryId};
 use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
+use crate::drain::Relaying;
 use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId};
 use crate::roster::{Duty, Roster};
 use crate::wire::Frame;
@@ -46,6 +47,8 @@ pub enum Input {
     /// The operator's wish. While the node drains, its driver is to move its processes away and
     /// start no more.
     Duty(Duty),
+    /// Due before each tick of a draining node.
+    Relaying(Relaying),
     /// Every `Effect::Query` gets exactly one.
     Answer {
         query: QueryId,

@@ -79,6 +79,11 @@ impl Roster {
         self.places.get(&node).map(|&place| place as usize)
     }
 
+    /// Whether the node is draining, and others can serve in its place.
+    pub(crate) fn is_draining(&self, node: NodeId) -> bool {
+        self.draining.contains(&node)
+    }
+
     pub(crate) fn columns(&self) -> usize {
         self.columns
     }

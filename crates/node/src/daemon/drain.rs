@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use driftline_core::{Duty, Holdings, Input, MoveOutcome, MoveRefusal, NodeId, ProcessId};
+use driftline_core::{
+    Duty, Holdings, Input, MoveOutcome, MoveRefusal, NodeId, ProcessId, Relaying,
+};
 use driftline_mesh::DEADLINE;
 use tracing::{info, warn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -144,7 +146,8 @@ impl Daemon {
 
     fn stop_if_over(&mut self, waited: Duration, timeout: Duration) {
         let report = self.drain_report();
-        let left = Holdings { unannounced: false, forwards: 0, ..report.left };
+        let relaying = Relaying { heartbeats: false, ..report.left.relaying };
+        let left = Holdings { unannounced: false, forwards: 0, relaying, ..report.left };
         // Without the arbiter a drain cannot end, though there may be nothing to hand over.
         let idle = !report.announced && left == Holdings::default() && waited > DEADLINE;
         if report.is_done() || idle {

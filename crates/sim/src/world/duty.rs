@@ -33,9 +33,17 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn announce(&mut self, host: HostId, duty: Duty) {
+    pub(super) fn announce(&mut self, host: HostId, duty: Duty) -> Checked {
+        let machine = self.env.hosts[host].machine;
         self.arbiter.announce(host, duty);
-        self.recording.duty(self.env.now, self.env.hosts[host].machine, duty);
+        self.recording.duty(self.env.now, machine, duty);
+        let living =
+            || (0..self.machines()).filter(|&it| duty == Duty::Drained && self.is_alive(it));
+        let mut pairs = living().flat_map(|a| living().map(move |b| (a, b)));
+        let relayed =
+            pairs.find(|&(a, b)| [self.relay(a, b), self.relay(b, a)] == [Some(machine); 2]);
+        ensure!(relayed.is_none(), "drained", "machine {machine} relays between {relayed:?}");
+        Ok(())
     }
 
     /// A drained node has no part in anything, whatever has come since.

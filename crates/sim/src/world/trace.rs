@@ -29,7 +29,7 @@ impl Trace {
             return;
         }
         let text = match input {
-            Input::Tick => return,
+            Input::Tick | Input::Relaying(_) => return,
             Input::Frame { from, frame } => format!("<- {from} {frame:?}"),
             Input::Call { process, call } => {
                 let timeout = call.timeout.map(|span| format!(" for {span:?}")).unwrap_or_default();

@@ -239,9 +239,7 @@ fn a_drained_node_that_is_uncordoned_serves_again() {
     s.finish();
 }
 
-/// An open defect, asserted to fail: a drain does not wait for the detours through its node.
 #[test]
-#[should_panic(expected = "switching off a drained node lost a stream")]
 fn the_only_relay_is_not_drained() {
     let mut s = Scenario::new(3);
     let (writer, _reader) = s.pipe(0, 1);
@@ -252,4 +250,32 @@ fn the_only_relay_is_not_drained() {
         s.strike(Fault::PowerLoss(2));
     }
     assert_eq!(s.write(writer, 8), Ok(()), "switching off a drained node lost a stream");
+}
+
+#[test]
+fn the_only_node_that_keeps_an_idle_pair_in_touch_is_drained_once_their_cut_has_healed() {
+    let mut s = lossless(3);
+    let (writer, _reader) = s.pipe(0, 1);
+    s.run(3 * SECOND);
+    let cut = s.strike(Fault::cut(0, 1));
+    assert!(!s.drains_within(3 * DRAINED_WITHIN, &[2]));
+    s.heal(cut);
+    retire(&mut s, &[2]);
+    s.write(writer, 8).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_detour_leaves_its_draining_relay_for_another() {
+    for seed in 0..8 {
+        let mut s = Scenario::with(Setup { seed, lossless: true, ..Setup::plain(4) });
+        let (writer, _reader) = s.pipe(0, 1);
+        s.strike(Fault::cut(0, 1));
+        s.write(writer, 8).unwrap();
+        let relay = s.relay(0, 1).expect("a detour");
+        retire(&mut s, &[relay]);
+        let write = s.start_write(writer, 8);
+        s.within(PROMPT, write).unwrap();
+        s.finish();
+    }
 }

@@ -11,6 +11,7 @@ mod wire;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use driftline_core::Relaying;
 use driftline_mesh::{Datagram, Mesh, NodeId, PeerEvent, Roster, Time};
 
 use self::connection::{Connection, Side};
@@ -107,6 +108,14 @@ impl<F: Payload> Network<F> {
 
     pub fn mesh(&self, host: HostId) -> &Mesh {
         &self.hearts[host].mesh
+    }
+
+    pub fn relaying(&self, env: &Env, host: HostId) -> Relaying {
+        let is_spliced = |it: &&Connection<F>| {
+            it.relay == Some(host) && !it.severed && !it.sides.contains(&Side::Closed)
+        };
+        let links = self.connections.iter().filter(is_spliced).count() as u64;
+        Relaying { links, heartbeats: self.mesh(host).may_be_needed(time(env, host)) }
     }
 
     pub fn packets_sent(&self, host: HostId) -> Packets {
