@@ -3,6 +3,8 @@
 //! An account that has used half of its bytes is treated as a full node is: its streams carry one
 //! write at a time, and only to a reader that waits. So its pipelines go on, at nobody else's cost.
 //! Unlike the node, it then has a hard limit too, since its owner may be doing this on purpose.
+//! The larger a write is, the further short of that limit it is stopped: its reader may have to
+//! write what it has read before it can take the rest, and must find room for that.
 //! While other accounts hold much, an account has fewer bytes than its quota: see [`Shares`].
 
 use std::collections::BTreeMap;
@@ -40,8 +42,10 @@ pub struct Quota {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Held {
     pub bytes: u64,
-    /// Those of the bytes that are in inboxes and mirrors, and so are freed by reading alone.
+    /// Those of the bytes that are in inboxes, and so are freed by reading alone.
     pub queued_bytes: u64,
+    /// Those that are in mirrors. Nothing that is done on this node frees them.
+    pub mirrored_bytes: u64,
     pub references: u64,
 }
 
@@ -68,11 +72,21 @@ impl Held {
     }
 
     pub const fn bytes(bytes: u64) -> Self {
-        Self { bytes, queued_bytes: 0, references: 0 }
+        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, references: 0 }
     }
 
     pub const fn queued(bytes: u64) -> Self {
-        Self { bytes, queued_bytes: bytes, references: 0 }
+        Self { queued_bytes: bytes, ..Self::bytes(bytes) }
+    }
+
+    pub const fn mirrored(bytes: u64) -> Self {
+        Self { mirrored_bytes: bytes, ..Self::bytes(bytes) }
+    }
+
+    /// What counts towards stopping a stream altogether. If mirrors did, two nodes that mirror each
+    /// other's inboxes could stop each other for good.
+    fn own_bytes(&self) -> u64 {
+        self.bytes - self.mirrored_bytes
     }
 }
 
@@ -109,6 +123,8 @@ impl Budget {
                 held.bytes = change(held.bytes, before.bytes, after.bytes);
                 held.queued_bytes =
                     change(held.queued_bytes, before.queued_bytes, after.queued_bytes);
+                held.mirrored_bytes =
+                    change(held.mirrored_bytes, before.mirrored_bytes, after.mirrored_bytes);
                 held.references = change(held.references, before.references, after.references);
             }
             if *held == Held::NOTHING {
@@ -128,22 +144,35 @@ impl Budget {
         }
     }
 
-    /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes.
+    /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes, and
+    /// for writes that leave room for four more of their size.
     pub fn may_queue(&self, account: Account, bytes: u64) -> bool {
         let fits = |held: Held| {
             let allowed = self.bytes_allowed(held);
-            held.bytes.saturating_add(bytes) <= allowed - allowed / 4
+            let spare = bytes.saturating_mul(4).min(allowed / 4);
+            held.own_bytes().saturating_add(bytes) <= allowed - spare
         };
         bytes <= SMALL_WRITE_BYTES || self.held(account).is_none_or(fits)
     }
 
-    /// Whether its inboxes may take no write at all. Outboxes alone never make it so, or the writes
-    /// that wait would keep themselves from being read.
-    pub fn is_spent(&self, account: Account) -> bool {
-        self.held(account).is_some_and(|held| {
-            let (bytes, references) = (self.bytes_allowed(held), self.quota.references);
-            (held.bytes >= bytes && held.queued_bytes > bytes / 4)
-                || held.references / 2 > references
+    /// Whether a write that its inbox has declined may stay in its outbox. Such writes leave room
+    /// for the largest one, which their readers may have to make before they read again.
+    pub fn may_wait(&self, account: Account, bytes: u64) -> bool {
+        let fits = |held: Held| {
+            let allowed = self.bytes_allowed(held);
+            held.own_bytes() <= allowed - allowed / 4 - allowed / 16
+        };
+        bytes <= SMALL_WRITE_BYTES || self.held(account).is_none_or(fits)
+    }
+
+    /// Whether an inbox may take a write, which has to leave room for two more of its size. Outboxes
+    /// alone never forbid it, or the writes that wait would keep themselves from being read.
+    pub fn may_append(&self, account: Account, bytes: u64) -> bool {
+        self.held(account).is_none_or(|held| {
+            let allowed = self.bytes_allowed(held);
+            let spare = bytes.saturating_mul(3).min(allowed / 16 * 3);
+            (held.own_bytes() < allowed - spare || held.queued_bytes <= allowed / 4 - spare)
+                && held.references / 2 <= self.quota.references
         })
     }
 

@@ -5,12 +5,12 @@
 
 use std::mem::take;
 
-use crate::context::Context;
+use crate::context::{Context, Event};
 use crate::endpoints::Endpoints;
-use crate::id::{InboxId, NodeId};
+use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::marks::Mark;
 use crate::moving::Moves;
-use crate::stream::{Address, Party};
+use crate::stream::{Address, Custody, Party};
 use crate::wire::{Message, ToInbox};
 
 /// Those that are held. They are put again on every tick, since no write waits for one.
@@ -45,6 +45,7 @@ impl Questions {
         if moves.may_bring(party.reference)
             || endpoints.inboxes.may_carry(party.reference, party.epoch.keeper)
             || endpoints.listeners.may_open(party.reference, serial)
+            || cx.events.iter().any(|event| begins_custody(event, party.reference))
         {
             cx.mark(Mark::QuestionHeld);
             cx.tick_soon();
@@ -61,4 +62,11 @@ impl Questions {
     pub fn drop_those_of(&mut self, node: NodeId) {
         self.0.retain(|held| held.address.node != node);
     }
+}
+
+/// Whether the event will make this node the keeper of the reference. A standby that has just taken
+/// over has neither its mirror nor, until then, the references in its messages.
+fn begins_custody(event: &Event, reference: ReferenceId) -> bool {
+    matches!(event, Event::Custody(parcel, _, Custody::Begins)
+        if parcel.halves().iter().any(|half| half.reference == reference))
 }

@@ -13,8 +13,8 @@ use crate::timing::ISOLATION_PATIENCE;
 use crate::view::Blockage;
 use crate::wire::*;
 
-/// The size by which a write is judged that only the reserve may take.
-const BEYOND_ANY_BUDGET: u64 = u64::MAX / 2;
+/// Added to the size of a write that only the reserve may take.
+const BEYOND_ANY_BUDGET: u64 = 1 << 62;
 
 impl Holder {
     pub(super) fn on_write(
@@ -37,7 +37,7 @@ impl Holder {
         }
         let is_close = matches!(item, Item::Close);
         let called = self.declined.has_come(writer);
-        let size = if tight { BEYOND_ANY_BUDGET } else { item.cost() };
+        let size = item.cost() + if tight { BEYOND_ANY_BUDGET } else { 0 };
         // An invitation keeps a writer's turn, but no memory: other inboxes may have used that up,
         // and this write may be larger than the one that was declined.
         let invited = called && self.can_hold(cx, size, self.ledger.queued_bytes());
@@ -144,7 +144,9 @@ impl Holder {
             size <= cx.budget.free_bytes(self.ledger.account) && !self.replication.is_tight();
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
-        (within_budget || from_reserve) && self.can_take_any(cx)
+        let within_quota = cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET);
+        // A saved write is on a reader's node, so none is taken while no reader is here.
+        (within_budget || from_reserve) && within_quota && self.has_reader_here(cx)
     }
 
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {
@@ -164,11 +166,6 @@ impl Holder {
         } else {
             Some(Blockage::OverBudget)
         }
-    }
-
-    /// A saved write is on a reader's node, so none is taken while no reader is here.
-    fn can_take_any(&self, cx: &Context) -> bool {
-        self.has_reader_here(cx) && !cx.budget.is_spent(self.ledger.account)
     }
 
     pub(super) fn send_receipts(&mut self, cx: &mut Context) {

@@ -27,7 +27,7 @@ impl Footprint {
     }
 
     pub fn change_to(self, cx: &mut Context, after: Self) {
-        let (before, now) = (Held::queued(self.bytes), Held::queued(after.bytes));
+        let (before, now) = (self.held(), after.held());
         if self.account == after.account {
             cx.budget.record(self.account, before, now);
         } else {
@@ -41,6 +41,13 @@ impl Footprint {
         if self.name != after.name {
             cx.events.extend(after.name.map(Event::KeepName));
             cx.events.extend(self.name.map(|name| Event::ReleaseName(name, Parting::ForGood)));
+        }
+    }
+
+    fn held(&self) -> Held {
+        match self.role {
+            Some(Role::Holder(_)) => Held::queued(self.bytes),
+            _ => Held::mirrored(self.bytes),
         }
     }
 }

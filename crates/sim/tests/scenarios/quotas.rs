@@ -121,3 +121,109 @@ fn writes_that_wait_do_not_keep_themselves_from_being_read() {
     }
     s.finish();
 }
+
+/// A process that reads `reads` bytes at a time, and writes `writes` for each `reads` that it got.
+/// It tries again when it is refused, as the libraries do.
+struct Relay {
+    input: Option<End>,
+    output: Option<End>,
+    reads: usize,
+    writes: usize,
+    /// How many more times it reads and writes.
+    rounds: usize,
+    got: usize,
+    call: Option<CallId>,
+}
+
+impl Relay {
+    /// Returns whether a call has succeeded.
+    fn advance(&mut self, s: &mut Scenario) -> bool {
+        let result = self.call.map(|call| s.poll(call).cloned());
+        match &result {
+            Some(None) => return false,
+            None | Some(Some(Err(CallError::Overloaded))) => {}
+            Some(Some(Ok(Reply::Saved { .. }))) => (self.got, self.rounds) = (0, self.rounds - 1),
+            Some(Some(read)) => self.got += bytes(read.clone()),
+        }
+        if self.output.is_none() && self.got == self.reads {
+            (self.got, self.rounds) = (0, self.rounds - 1);
+        }
+        self.call = match (self.input.filter(|_| self.got < self.reads), self.output) {
+            _ if self.rounds == 0 => None,
+            (Some(input), _) => Some(s.start_read(input, (self.reads - self.got) as u32)),
+            (None, output) => output.map(|output| s.start_write(output, self.writes)),
+        };
+        matches!(result, Some(Some(Ok(_))))
+    }
+}
+
+/// The largest write and the default quota, at a sixty-fourth of their sizes.
+const LARGE: usize = 64 << 10;
+const SCALED: Quota = Quota { bytes: 16 * LARGE as u64, references: 8_192 };
+
+/// Runs 24 pipelines of one account to their ends. Each stage is given as the machines that the
+/// pipelines use for it in turn, the size of its reads and the size of its writes.
+fn run_pipelines(machines: usize, stages: &[(&[Machine], usize, usize)]) {
+    let mut s = Scenario::new(machines);
+    (0..s.machines()).for_each(|machine| s.set_quota(machine, SCALED));
+    let mut relays = Vec::new();
+    for pipeline in 0..24 {
+        let place = |machines: &[Machine]| machines[pipeline % machines.len()];
+        let (mut input, mut total) = (None, 0);
+        for (at, &(machine, reads, writes)) in stages.iter().enumerate() {
+            let next = stages.get(at + 1).map(|&(next, ..)| place(next));
+            let pipe = next.map(|next| pipe_of(&mut s, GREEDY, place(machine), next));
+            let rounds = if at == 0 { 4 } else { total / reads };
+            let output = pipe.map(|(writer, _)| writer);
+            relays.push(Relay { input, output, reads, writes, rounds, got: 0, call: None });
+            (input, total) = (pipe.map(|(_, reader)| reader), rounds * writes);
+        }
+    }
+    let mut progressed = s.now();
+    while relays.iter().any(|relay| relay.rounds > 0) {
+        for relay in &mut relays {
+            if relay.advance(&mut s) {
+                progressed = s.now();
+            }
+        }
+        assert!(s.now() - progressed < PROMISED, "the pipelines stand still");
+        s.run(50 * MS);
+    }
+}
+
+#[test]
+fn pipelines_go_on_though_large_writes_fill_the_quota_of_their_middle_stages() {
+    run_pipelines(4, &[(&[0, 2], 0, LARGE), (&[1], LARGE / 8, LARGE / 8), (&[3], LARGE, 0)]);
+}
+
+#[test]
+fn pipelines_go_on_though_all_their_stages_share_one_quota() {
+    run_pipelines(3, &[(&[0], 0, LARGE), (&[0], LARGE / 8, LARGE / 8), (&[0], LARGE, 0)]);
+}
+
+#[test]
+fn writes_that_wait_for_their_readers_leave_room_for_the_writes_of_those_readers() {
+    let mut s = Scenario::new(3);
+    s.set_quota(0, SCALED);
+    for _ in 0..24 {
+        let (writer, _) = pipe_of(&mut s, GREEDY, 0, 0);
+        s.start_write(writer, LARGE);
+        s.run(PROMPT);
+    }
+    let (writer, reader) = pipe_of(&mut s, GREEDY, 0, 1);
+    let read = s.start_read(reader, LARGE as u32);
+    assert_eq!(s.write(writer, LARGE), Ok(()));
+    assert_eq!(bytes(s.result(read)), LARGE);
+}
+
+#[test]
+fn pipelines_go_on_though_each_node_mirrors_those_of_the_other() {
+    run_pipelines(2, &[(&[0, 1], 0, LARGE), (&[0, 1], LARGE / 8, LARGE / 8), (&[0, 1], LARGE, 0)]);
+}
+
+/// Each middle stage has taken part of a large write, and must make one as large to go on.
+#[test]
+#[should_panic(expected = "the pipelines stand still")]
+fn pipelines_go_on_though_their_middle_stages_write_more_than_they_read() {
+    run_pipelines(4, &[(&[0, 2], 0, LARGE), (&[1], LARGE / 8, LARGE), (&[3], LARGE, 0)]);
+}

@@ -1,0 +1,22 @@
+# Pipelines deadlocked at the quota
+
+Status: partly fixed
+
+**How it showed.** One user ran `a | b | c` 24 times, with writes of 4 MiB and every `b` on one node. All stood still, with no fault and no error.
+
+**Cause.** The quota was filled by bytes that only `b` could free, and `b` had to write before it would read again. Three kinds of bytes did that: large
+writes in inboxes, declined writes that waited in outboxes, and mirrors of another node's inboxes.
+
+**Fix.** In `crates/core/src/budget.rs`:
+
+- The larger a write is, the further short of the quota it is stopped, in outboxes and in inboxes. So smaller ones still find room.
+- A declined write that would use up the room for the largest write is refused whole, and its library tries again.
+- Mirrors still make an account tight, but no longer stop it.
+
+**Tests.** The last five in `crates/sim/tests/scenarios/quotas.rs`.
+
+**Still open.** If each `b` has read part of a write near 4 MiB and must write as much before it reads on, they can still fill the quota between them. Bytes
+that are saved cannot be refused, so no rule with a hard limit lets every such pipeline through. It should fail with `EDQUOT`, but a node cannot tell it from a
+reader that is merely slow, for which no error is allowed. `pipelines_go_on_though_their_middle_stages_write_more_than_they_read` is expected to fail.
+
+**Cost.** Near the quota, a large write that waits is refused and repeated, and so loses its turn among the writers of its stream.
