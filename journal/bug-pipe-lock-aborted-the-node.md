@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** To finish a write that the move had cut short, the loop waited for the pipe's thread, which waited for the lock.
 
-**Fix.** The rest of the write is queued, and the warden hears that it is mended when the pipe's thread has emptied the pipe. If that takes too long, only that move is refused.
+**Fix.** The node no longer takes the rest of such a write: the thread finishes it by itself when it goes on. A pipe's lock can now delay only that stage's move.
 
 **Test.** `a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else`.
 

@@ -32,7 +32,7 @@ fn is_whole(mut job: Job) {
 }
 
 /// A number from one of a process's files in `/proc`.
-fn figure(pid: impl std::fmt::Display, file: &str, name: &str) -> i64 {
+pub fn figure(pid: impl std::fmt::Display, file: &str, name: &str) -> i64 {
     let text = fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap();
     let line = text.lines().find_map(|line| line.strip_prefix(name)).unwrap();
     line.split_whitespace().next().unwrap().parse().unwrap()

@@ -7,6 +7,7 @@
 #[path = "../end_to_end/benched.rs"]
 mod benched;
 mod builds;
+mod confinement;
 mod descriptors;
 mod drains;
 mod fifos;
@@ -20,6 +21,7 @@ mod pipelines;
 mod sandbox;
 mod serve;
 mod shell;
+mod signals;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::ops::Deref;

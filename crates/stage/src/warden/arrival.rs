@@ -4,7 +4,6 @@
 //! move as restored only after that. From then on the program needs nothing of the source.
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::process::Command;
 use std::{fs, io};
 
 use rustix::event::PollFlags;
@@ -19,7 +18,7 @@ use super::{Root, Warden, copies, locks};
 use crate::leash::Tree;
 
 impl Warden {
-    /// The program is left stopped.
+    /// The program is left held.
     pub(super) fn arrive(
         &mut self,
         tree: &Tree,
@@ -45,7 +44,7 @@ impl Warden {
             given.extend(files);
         }
         self.scratch.iter().try_for_each(|it| it.reserve(&tree.temporary, &self.user))?;
-        self.clocks = Clocks::resume(tree.clocks)?;
+        self.threads.clocks = Clocks::resume(tree.clocks)?;
         self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull => {
                 io::Error::other("the target has too little memory for it")
@@ -58,6 +57,10 @@ impl Warden {
         self.learn_from(&criu)?;
         if !is_restored {
             return Err(criu.complaint());
+        }
+        self.threads.adopt(tree.parked.clone());
+        if !self.hold_parked()? {
+            return Err(io::Error::other("one of its processes died while it was restored"));
         }
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });
@@ -116,13 +119,6 @@ impl Warden {
         fcntl_setpipe_size(&writer, PIPE_BYTES).ok();
         tar.stdin(reader);
         Ok((self.spawn_in_cgroup(tar)?, writer))
-    }
-
-    /// What these tools make is the program's, and counts against its quota.
-    fn spawn_in_cgroup(&mut self, mut tool: Command) -> io::Result<Pid> {
-        let pid = self.user.warrant.spawn_in_cgroup(&mut tool)?;
-        self.tools.insert(pid, None);
-        Ok(pid)
     }
 
     /// Says whether it succeeded.

@@ -21,6 +21,8 @@ use rustix::process::{
 };
 use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
 
+use super::trace::Thread;
+
 const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
 const KINDS: Kinds =
     Kinds::PROCESS_ID.union(Kinds::MOUNT).union(Kinds::INTER_PROCESS_COMMUNICATION);
@@ -91,10 +93,9 @@ impl Cell {
         }
     }
 
-    /// To the program's process group, as a terminal would. What a move stopped is all continued.
+    /// To the program's process group, as a terminal would.
     pub fn signal(&self, leader: Pid, signal: i32) {
-        let all = signal == libc::SIGCONT && self.has_namespaces();
-        send(if all { -1 } else { -leader.as_raw_pid() }, signal);
+        send(-leader.as_raw_pid(), signal);
     }
 
     pub fn children(&self) -> io::Result<Vec<Pid>> {
@@ -116,15 +117,11 @@ impl Cell {
         }))
     }
 
-    /// The process of each thread that is not known to be stopped or dead. One that has just gone
-    /// may have left a child that the listing missed.
-    pub fn running(&self) -> io::Result<Vec<i32>> {
-        let is_running = |&(pid, thread): &(i32, i32)| {
-            let stat = fs::read(format!("/proc/{pid}/task/{thread}/stat")).unwrap_or_default();
-            let state = stat.rsplit(|&byte| byte == b')').next().and_then(|rest| rest.get(1));
-            !matches!(state, Some(b'T' | b'Z'))
-        };
-        Ok(self.threads()?.filter(is_running).map(|(pid, _)| pid).collect())
+    /// Each thread that is not known to be dead. One that has just gone may have left a child that the
+    /// listing missed, so it stays in the list.
+    pub fn living_threads(&self) -> io::Result<Vec<Thread>> {
+        let threads = self.threads()?.map(|(_, thread)| Thread(thread));
+        Ok(threads.filter(|thread| thread.state() != Some('Z')).collect())
     }
 
     pub fn kill_all(&self) {
@@ -155,7 +152,7 @@ impl Init {
         // SAFETY: without a stack this is `fork`, and the process has one thread.
         let pid = match unsafe { libc::syscall(libc::SYS_clone, flags, 0, 0, 0, 0) } {
             -1 => return Err(errno(&io::Error::last_os_error())),
-            0 => be_init(&reporter, leash),
+            0 => be_init(kinds, &reporter, leash),
             pid => Pid::from_raw(pid as i32).expect("it is positive"),
         };
         drop(reporter);
@@ -182,13 +179,17 @@ impl Init {
     }
 }
 
-fn be_init(reporter: &OwnedFd, leash: BorrowedFd) -> ! {
+fn be_init(kinds: Kinds, reporter: &OwnedFd, leash: BorrowedFd) -> ! {
     let furnish = || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
         let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
         mount("proc", "/proc", "proc", flags, None)
     };
+    // What a user makes in the namespace also counts against the limit of whoever made that.
+    if kinds.contains(Kinds::USER) {
+        fs::write("/proc/sys/user/max_fanotify_groups", "0").ok();
+    }
     let code = furnish().map_or_else(|error| error.raw_os_error() as u8, |()| 0);
     rustix::io::write(reporter, &[code]).ok();
     retry_on_intr(|| poll(&mut [PollFd::new(&leash, PollFlags::empty())], None)).ok();
@@ -226,10 +227,6 @@ fn errno(error: &io::Error) -> Errno {
 
 fn numbers(entries: fs::ReadDir) -> impl Iterator<Item = i32> {
     entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
-}
-
-pub(super) fn stop(pid: i32) {
-    send(pid, libc::SIGSTOP);
 }
 
 fn send(to: i32, signal: i32) {

@@ -57,7 +57,7 @@ impl Criu {
         Ok(criu)
     }
 
-    /// The processes are stopped, and stay so whatever happens, unless CRIU is killed.
+    /// The processes are parked, and stay so.
     ///
     /// The variables are read by the CRIU that `scripts/install-criu` builds, which says why.
     pub fn dump(
@@ -79,14 +79,18 @@ impl Criu {
         Ok(command)
     }
 
-    /// The processes come back stopped, as they were dumped. Each page is freed once it is restored.
+    /// The processes come back parked, as they were dumped. Each page is freed once it is restored.
     pub fn restore(&self, tree: &Tree, given: &[OwnedFd]) -> io::Result<Command> {
         let mut table = Vec::new();
         File::from(self.images.open("files.img", OFlags::RDONLY)?).read_to_end(&mut table)?;
         let mut file = File::from(self.images.open("files.img", OFlags::WRONLY)?);
         file.write_all(&mend_externals(&table, &tree.locked_names())?)?;
         let mut command = self.command("restore", CapabilitySet::empty(), given.iter())?;
-        command.args(["--restore-detached", "--leave-stopped", "--auto-dedup"]);
+        command.args(["--restore-detached", "--auto-dedup"]);
+        // As CRIU's child, such a process would get that signal when CRIU ends.
+        if super::signals::heeds_parent(&self.images, tree.root)? {
+            command.arg("--restore-sibling");
+        }
         for (file, name) in given.iter().zip(tree.external_names()) {
             command.args(["--inherit-fd", &format!("fd[{}]:{name}", file.as_raw_fd())]);
         }

@@ -343,7 +343,7 @@ pub(super) fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next())
 }
 
-fn duplicate(pid: i32, number: i32) -> io::Result<OwnedFd> {
+pub(super) fn duplicate(pid: i32, number: i32) -> io::Result<OwnedFd> {
     let process = pidfd_open(Pid::from_raw(pid).expect("it is positive"), PidfdFlags::empty())?;
     Ok(pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
 }

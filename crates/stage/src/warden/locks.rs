@@ -57,7 +57,7 @@ impl Offer {
             wait.until(self.listener.as_fd(), PollFlags::IN)?;
             // Anyone on the machine can find the address.
             match accept_with(&self.listener, SocketFlags::CLOEXEC) {
-                Ok(caller) if is_ours(&caller) => break Leash(caller),
+                Ok(caller) if is_ours(&caller) => break Leash::new(caller),
                 _ => {}
             }
         };
@@ -69,9 +69,9 @@ impl Offer {
 
 /// The target's side. Returns the files that are passed.
 pub(super) fn take(locks: &Locks, wait: &mut impl Wait) -> io::Result<(Twin, Vec<OwnedFd>)> {
-    let source = Leash(socket()?);
+    let source = Leash::new(socket()?);
     let address = SocketAddrUnix::new_abstract_name(locks.address.as_bytes())?;
-    if connect(&source, &address).is_err() || !is_ours(&source.0) {
+    if connect(&source, &address).is_err() || !is_ours(&source) {
         return Err(io::Error::other(format!(
             "it holds a lock on {}, which cannot be handed to another machine; it can move there \
              once it lets go, or if the file is in $TMPDIR",
@@ -97,7 +97,7 @@ fn meet(other: &Leash, wait: &mut impl Wait) -> io::Result<Twin> {
 }
 
 fn send(to: &Leash, file: BorrowedFd) -> io::Result<()> {
-    to.send(&true, &[file])
+    to.send_now(&true, &[file])
 }
 
 fn receive(from: &Leash, wait: &mut impl Wait) -> io::Result<OwnedFd> {
@@ -115,13 +115,19 @@ fn socket() -> io::Result<OwnedFd> {
 }
 
 /// `rustix` cannot describe a peer that has no pid in our namespace.
-fn is_ours(socket: &OwnedFd) -> bool {
+fn is_ours(socket: &impl AsFd) -> bool {
     let mut peer = libc::ucred { pid: 0, uid: u32::MAX, gid: 0 };
     let mut size = size_of_val(&peer) as libc::socklen_t;
     // SAFETY: the kernel writes at most `size` bytes.
     unsafe {
         let into = (&raw mut peer).cast();
-        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, into, &mut size)
+        libc::getsockopt(
+            socket.as_fd().as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_PEERCRED,
+            into,
+            &mut size,
+        )
     };
     peer.uid == geteuid().as_raw()
 }

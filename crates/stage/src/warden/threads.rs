@@ -1,198 +1,355 @@
-//! Tracing a thread for a moment, so that its system call ends as the program expects.
+//! Tracing a program's threads, to hold them for a move and to end their calls as it expects.
+//!
+//! A move *holds* each thread by `ptrace`, which no signal undoes and which neither the thread nor its
+//! parent can see. While CRIU traces them they are parked instead (`parking`). When they go on, here
+//! or on another node, each first does the rest of the call that it was in (`calls`).
 //!
 //! A pipe raises `SIGPIPE` before it says `EPIPE`, and when it is interrupted it lets the kernel
 //! decide whether the call starts again. FUSE can only say `EINTR`, on which most programs give up,
-//! so that answer is exchanged for the pipe's.
-//!
-//! Stopping a thread also cuts a long write short, and a program that handles no signals may never
-//! look at the count. So that a move loses it nothing, a write to a FUSE file is made again from its
-//! start, and the rest of a write to a pipe is taken from the program's memory.
+//! so that answer is exchanged for the pipe's. A long write to a FUSE file that a move has cut short
+//! is made again from its start, and the node skips what it has saved already.
 
-use std::collections::HashMap;
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::collections::BTreeMap;
+use std::io;
 
-use bytes::Buf;
 use rustix::process::{Pid, WaitStatus};
+use serde::{Deserialize, Serialize};
 
-use crate::leash::{Cause, Failure, Mend, Remedy};
+use super::calls::{EINTR, ERESTARTNOINTR, ERESTARTSYS, Rest};
+use super::clocks::Clocks;
+use super::parking::{self, Context, Parked};
+use super::sleep::Sleep;
+use super::trace::{CALL_STOP, Registers, Thread};
+use crate::leash::{Cause, Failure, Mend};
 
-/// The kernel's own answers: start again unless a handler forbids it, and start again in any case.
-const ERESTARTSYS: i64 = 512;
-const ERESTARTNOINTR: i64 = 513;
-/// The node must hold the rest of a write, so one that has more left than this stays short.
-const WRITE_BYTES_MAX: u64 = 192 << 20;
+/// These have used up what they wrote, and their callers expect a short count.
+const COPIES: [i64; 3] = [libc::SYS_splice, libc::SYS_sendfile, libc::SYS_copy_file_range];
+const WRITES: [i64; 3] = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwritev2];
 
 #[derive(Default)]
 pub(super) struct Threads {
-    traced: HashMap<i32, Purpose>,
-    /// Interruptions are ours, and must not show.
-    pub stopping: bool,
+    pub clocks: Clocks,
+    /// The stage is root's, so its threads have no rights that its owner lacks.
+    is_roots: bool,
+    /// A thread that stops is to stay stopped.
+    is_holding: bool,
+    traced: BTreeMap<Thread, Traced>,
+    parked: Lot,
+    /// A parked thread was found somewhere else, so the program may have run when it must not.
+    has_strayed: bool,
 }
 
-enum Purpose {
-    Restart {
-        stream: usize,
-        is_read: bool,
-        cause: Cause,
-    },
-    Finish {
-        stream: usize,
-        call: WriteCall,
-    },
-    /// It waits for the node to take its remedy, and is then to get this signal.
-    Held(i32),
+/// The parked threads. It moves with the program.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Lot(BTreeMap<Thread, Parked>);
+
+enum Traced {
+    /// It has been interrupted. Its call on a FUSE file may be failing.
+    Stopping(Sleep, Option<Failure>),
+    Held(Held),
+    Finishing(Finishing),
+}
+
+/// A thread that does the rest of its call.
+struct Finishing {
+    context: Context,
+    is_in_call: bool,
+    failure: Option<Failure>,
+}
+
+struct Held {
+    /// `None` for a thread whose registers are not those of x86-64.
+    context: Option<Context>,
+    /// A signal has stopped its process, which is no doing of the warden's.
+    is_paused: bool,
+    awaits_mend: bool,
 }
 
 impl Threads {
-    pub fn is_idle(&self) -> bool {
-        self.traced.is_empty()
+    pub fn new(is_roots: bool) -> Self {
+        Self { is_roots, ..Self::default() }
     }
 
     /// A thread that cannot be traced is dying, or has a debugger, and gets the plain `EINTR`.
-    pub fn prepare(&mut self, Failure { stream, is_read, thread, cause, .. }: Failure) {
-        if cause == Cause::BrokenPipe {
+    pub fn prepare(&mut self, failure: Failure) {
+        let thread = Thread(failure.thread);
+        if failure.cause == Cause::BrokenPipe {
             // SAFETY: the call takes two numbers.
-            unsafe { libc::syscall(libc::SYS_tkill, thread, libc::SIGPIPE) };
-        } else {
-            self.seize(thread, Purpose::Restart { stream, is_read, cause });
+            unsafe { libc::syscall(libc::SYS_tkill, thread.0, libc::SIGPIPE) };
+            return;
+        }
+        self.interrupt(thread, Sleep::default);
+        if let Some(
+            Traced::Stopping(_, failing) | Traced::Finishing(Finishing { failure: failing, .. }),
+        ) = self.traced.get_mut(&thread)
+        {
+            *failing = Some(failure);
         }
     }
 
-    /// If the thread was stopped in a write to one of these pipes.
-    pub fn finish_write(&mut self, thread: i32, stream_names: &[String]) {
-        let Some(call) = WriteCall::of(thread) else { return };
-        let file = fs::read_link(format!("/proc/{thread}/fd/{}", call.descriptor));
-        let is_it = |&stream: &usize| {
-            file.as_ref().is_ok_and(|it| it.as_os_str() == &*stream_names[stream])
+    /// Sets about holding these threads, and says whether all of them are held by now.
+    pub fn hold(&mut self, all: &[Thread]) -> bool {
+        self.is_holding = true;
+        for &thread in all {
+            if !matches!(self.traced.get(&thread), Some(Traced::Held(_))) {
+                let is_parked = self.parked.0.contains_key(&thread);
+                self.interrupt(thread, || {
+                    if is_parked { Sleep::default() } else { Sleep::of(thread) }
+                });
+            }
+        }
+        let is_held = |it| matches!(it, Some(&Traced::Held(Held { awaits_mend: false, .. })));
+        all.iter().all(|thread| is_held(self.traced.get(thread)))
+    }
+
+    /// What the held threads will be once they are parked. Nothing is changed yet.
+    pub fn plan_parking(&self) -> io::Result<Lot> {
+        let plan = |(thread, held): (Thread, &Held)| match &held.context {
+            None => Err(io::Error::other("it has a 32-bit program, which cannot move")),
+            Some(_) if !self.may_steer(thread) => Err(io::Error::other(
+                "it has a set-user-ID or set-group-ID program, with which only root's stages move",
+            )),
+            Some(context) => Ok((thread, Parked::plan(thread, context)?)),
         };
-        if let Some(stream) = (1..stream_names.len()).find(is_it) {
-            self.seize(thread, Purpose::Finish { stream, call });
+        self.held().map(plan).collect::<io::Result<_>>().map(Lot)
+    }
+
+    pub fn park(&mut self, lot: Lot) {
+        lot.0.iter().for_each(|(&thread, parked)| parked.leave(thread));
+        self.traced.clear();
+        self.parked = lot;
+    }
+
+    /// CRIU has restored these threads, which are yet to be held.
+    pub fn adopt(&mut self, lot: Lot) {
+        self.parked = lot;
+    }
+
+    pub fn has_parked(&self) -> bool {
+        !self.parked.0.is_empty()
+    }
+
+    /// Whether each parked thread that lives sleeps in its place, as it must once CRIU has gone.
+    pub fn are_in_place(&self) -> bool {
+        self.parked.0.iter().all(|(&thread, parked)| parked.sleeps_in_place(thread))
+    }
+
+    /// All that are left of the parked threads have been held again. Says whether that was all of them.
+    pub fn close_lot(&mut self) -> bool {
+        std::mem::take(&mut self.parked).0.is_empty()
+    }
+
+    pub fn check_none_strayed(&self) -> io::Result<()> {
+        if self.has_strayed {
+            return Err(io::Error::other("something made it run in the middle of a move"));
+        }
+        Ok(())
+    }
+
+    /// The signals that a held thread would take, of those that wait for its whole process.
+    pub fn takes(&self, thread: Thread) -> u64 {
+        match self.traced.get(&thread) {
+            Some(Traced::Held(Held { context: Some(context), is_paused: false, .. })) => {
+                thread.signals("ShdPnd:") & !context.mask
+            }
+            _ => 0,
         }
     }
 
-    /// What this returns must reach the node before the thread is released.
+    /// Lets these threads go on. One that has yet to stop goes on as soon as it has.
+    pub fn release(&mut self, is_wanted: impl Fn(Thread) -> bool) {
+        self.is_holding = false;
+        let threads: Vec<_> = self.held().map(|(thread, _)| thread).collect();
+        threads.into_iter().filter(|&it| is_wanted(it)).for_each(|it| self.let_go(it));
+    }
+
+    pub fn on_mended(&mut self, thread: i32) {
+        if let Some(Traced::Held(held)) = self.traced.get_mut(&Thread(thread)) {
+            held.awaits_mend = false;
+            self.let_go(Thread(thread));
+        }
+    }
+
+    /// What this returns must reach the node, and the thread waits until `on_mended`.
     pub fn on_change(&mut self, thread: Pid, status: WaitStatus) -> Option<Mend> {
-        let thread = thread.as_raw_pid();
-        let (purpose, signal) = (self.traced.remove(&thread)?, status.stopping_signal()?);
-        let was_taking_signal = status.as_raw() >> 16 == 0;
-        self.traced.insert(thread, Purpose::Held(if was_taking_signal { signal } else { 0 }));
-        let mend = self.treat(thread, purpose);
-        if mend.is_none() {
-            self.release(thread);
-        }
-        mend
-    }
-
-    pub fn release(&mut self, thread: i32) {
-        if let Some(Purpose::Held(signal)) = self.traced.remove(&thread) {
-            trace(libc::PTRACE_DETACH, thread, 0, signal.into());
-        }
-    }
-
-    fn treat(&self, thread: i32, purpose: Purpose) -> Option<Mend> {
-        let register = RESULT_REGISTER?;
-        let result = trace(libc::PTRACE_PEEKUSER, thread, register, 0);
-        let set_result = |value| trace(libc::PTRACE_POKEUSER, thread, register, value);
-        let done = usize::try_from(result).ok().filter(|&done| done > 0);
-        match purpose {
-            Purpose::Restart { cause, .. } if result == -i64::from(libc::EINTR) => {
-                set_result(if cause == Cause::Move { -ERESTARTNOINTR } else { -ERESTARTSYS });
-                None
+        let thread = Thread(thread.as_raw_pid());
+        let (traced, signal) = (self.traced.remove(&thread), status.stopping_signal()?);
+        let (event, is_paused) = (status.as_raw() >> 16, signal != libc::SIGTRAP);
+        match (traced, event) {
+            (Some(Traced::Stopping(sleep, failure)), libc::PTRACE_EVENT_STOP) => {
+                let (context, mend) = self.on_stop(thread, &sleep, failure).unzip();
+                let mend = mend.flatten();
+                self.keep(thread, Held { context, is_paused, awaits_mend: mend.is_some() });
+                return mend;
             }
-            // These have used up what they wrote, and their callers expect a short count.
-            Purpose::Restart { .. } if is_in_a_transfer(thread) => None,
-            Purpose::Restart { stream, is_read: false, .. } if self.stopping => {
-                let remedy = Remedy::Skip(done?);
-                set_result(-ERESTARTNOINTR);
-                Some(Mend { stream, thread, remedy })
+            (Some(stopping @ Traced::Stopping(..)), 0) => {
+                thread.interrupt();
+                thread.go_on(signal);
+                self.traced.insert(thread, stopping);
             }
-            Purpose::Finish { stream, call } => {
-                let rest =
-                    call.bytes_after(thread, done? as u64).filter(|rest| !rest.is_empty())?;
-                set_result(result + rest.len() as i64);
-                Some(Mend { stream, thread, remedy: Remedy::Append(rest.into()) })
+            (Some(Traced::Finishing(Finishing { context, .. })), libc::PTRACE_EVENT_STOP) => {
+                self.keep(thread, Held { context: Some(context), is_paused, awaits_mend: false });
             }
-            Purpose::Restart { .. } | Purpose::Held(_) => None,
+            (Some(Traced::Finishing(finishing)), 0) => self.on_step(thread, finishing, signal),
+            // It has begun another program, perhaps under the id of its process's first thread.
+            _ => self.leave(thread, 0),
+        }
+        None
+    }
+
+    fn on_stop(
+        &mut self,
+        thread: Thread,
+        sleep: &Sleep,
+        failure: Option<Failure>,
+    ) -> Option<(Context, Option<Mend>)> {
+        let found = thread.registers().zip(thread.mask());
+        if let Some(parked) = self.parked.0.remove(&thread) {
+            let (registers, _) = found?;
+            let is_sound = parked.is_in_place(&registers) && self.may_steer(thread);
+            self.has_strayed |= !is_sound;
+            return is_sound.then_some((parked.context, None));
+        }
+        let (mut registers, mask) = found?;
+        let mend = failure.and_then(|it| self.undo_failure(it, &mut registers));
+        let rest = Rest::of(thread, &mut registers, sleep, self.clocks.read()[0]);
+        Some((Context { registers, mask, rest }, mend))
+    }
+
+    /// Gives a call on a FUSE file the result that it would have had on a pipe.
+    fn undo_failure(&self, failure: Failure, registers: &mut Registers) -> Option<Mend> {
+        let Failure { stream, is_read, thread, cause, .. } = failure;
+        let result = registers.result();
+        if result == EINTR {
+            registers.set_result(if cause == Cause::Move { ERESTARTNOINTR } else { ERESTARTSYS });
+        }
+        let is_ours = self.is_holding || cause == Cause::Move;
+        if result <= 0 || is_read || !is_ours || COPIES.contains(&registers.call()) {
+            return None;
+        }
+        registers.set_result(ERESTARTNOINTR);
+        Some(Mend { stream, thread, saved_bytes: result as usize })
+    }
+
+    /// A thread that does the rest of its call has entered or left a call, or has a signal.
+    fn on_step(&mut self, thread: Thread, finishing: Finishing, signal: i32) {
+        let Finishing { mut context, is_in_call, failure } = finishing;
+        let end = |context: &mut Context, result| {
+            context.registers.set_result(context.rest.result(result));
+            thread.set_registers(context.registers);
+        };
+        let is_again = matches!(context.rest, Rest::Again);
+        if signal != CALL_STOP {
+            if thread.signals("SigCgt:") >> (signal - 1) & 1 == 1 {
+                let result = if is_again { context.registers.result() } else { EINTR };
+                end(&mut context, result);
+                thread.set_mask(context.mask);
+                return self.leave(thread, signal);
+            }
+        } else if !is_in_call {
+            thread.set_mask(context.mask);
+            // Detaching wakes a thread as a signal does, which would cut a long write short.
+            if is_again && !WRITES.contains(&context.registers.call()) {
+                return self.leave(thread, 0);
+            }
+        } else if is_again {
+            return self.on_written_again(thread, context.mask, failure);
+        } else {
+            let result = thread.registers().map_or(0, |it| it.result());
+            if !(context.rest.goes_on(result) && self.set_next_call(thread, &context)) {
+                end(&mut context, result);
+                return self.leave(thread, 0);
+            }
+        }
+        if self.is_holding {
+            thread.interrupt();
+        }
+        thread.step(if signal == CALL_STOP { 0 } else { signal });
+        let is_in_call = signal == CALL_STOP && !is_in_call;
+        self.traced
+            .insert(thread, Traced::Finishing(Finishing { context, is_in_call, failure: None }));
+    }
+
+    /// Even a signal that it ignores interrupts a thread that is traced, and that must not show.
+    fn on_written_again(&mut self, thread: Thread, mask: u64, failure: Option<Failure>) {
+        let Some(mut failure) = failure else { return self.leave(thread, 0) };
+        let pending = thread.signals("SigPnd:") | thread.signals("ShdPnd:");
+        if pending & thread.signals("SigCgt:") & !mask == 0 {
+            failure.cause = Cause::Move;
+        }
+        thread.interrupt();
+        thread.go_on(0);
+        self.traced.insert(thread, Traced::Stopping(Sleep::default(), Some(failure)));
+    }
+
+    fn keep(&mut self, thread: Thread, held: Held) {
+        self.traced.insert(thread, Traced::Held(held));
+        self.let_go(thread);
+    }
+
+    /// Does nothing to a thread that must still be held.
+    fn let_go(&mut self, thread: Thread) {
+        let is_free = |it: &Traced| matches!(it, Traced::Held(Held { awaits_mend: false, .. }));
+        if self.is_holding || self.has_strayed || !self.traced.get(&thread).is_some_and(is_free) {
+            return;
+        }
+        let Some(Traced::Held(Held { context: Some(context), is_paused, .. })) =
+            self.traced.remove(&thread)
+        else {
+            return thread.detach(0);
+        };
+        if !self.set_next_call(thread, &context) {
+            thread.set_registers(context.registers);
+            thread.set_mask(context.mask);
+            return thread.detach(0);
+        }
+        // No handler may run until the thread is back in its call. One that wrote to the same stream
+        // would be taken for the call that starts again, and one that only set a flag would go unseen.
+        thread.set_mask(context.mask | thread.signals("SigCgt:"));
+        if is_paused {
+            thread.listen()
+        } else {
+            thread.step(0)
+        }
+        let finishing = Finishing { context, is_in_call: false, failure: None };
+        self.traced.insert(thread, Traced::Finishing(finishing));
+    }
+
+    fn set_next_call(&self, thread: Thread, context: &Context) -> bool {
+        let call = context.rest.next_call(thread, context.registers, self.clocks.read()[0]);
+        call.is_some_and(|registers| thread.set_registers(registers))
+    }
+
+    /// The thread needs nothing more, unless it is to be held.
+    fn leave(&mut self, thread: Thread, signal: i32) {
+        if !self.is_holding {
+            return thread.detach(signal);
+        }
+        thread.interrupt();
+        thread.go_on(signal);
+        self.traced.insert(thread, Traced::Stopping(Sleep::default(), None));
+    }
+
+    fn interrupt(&mut self, thread: Thread, look: impl FnOnce() -> Sleep) {
+        // A thread that is not traced can take over the id of one that is, by `execve`.
+        if self.traced.contains_key(&thread) && thread.interrupt() {
+            return;
+        }
+        self.traced.remove(&thread);
+        let sleep = look();
+        if thread.seize() && thread.interrupt() {
+            self.traced.insert(thread, Traced::Stopping(sleep, None));
         }
     }
 
-    fn seize(&mut self, thread: i32, purpose: Purpose) {
-        if trace(libc::PTRACE_SEIZE, thread, 0, 0) == 0 {
-            trace(libc::PTRACE_INTERRUPT, thread, 0, 0);
-            self.traced.insert(thread, purpose);
-        }
-    }
-}
-
-/// Whether the thread is stopped in a call that copies from one descriptor to another.
-fn is_in_a_transfer(thread: i32) -> bool {
-    let text = fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
-    let number = text.split_whitespace().next().and_then(|it| it.parse().ok());
-    number.is_some_and(|it| {
-        [libc::SYS_splice, libc::SYS_sendfile, libc::SYS_copy_file_range].contains(&it)
-    })
-}
-
-/// A `write` or a `writev`.
-struct WriteCall {
-    descriptor: u64,
-    address: u64,
-    count: u64,
-    is_vectored: bool,
-}
-
-impl WriteCall {
-    fn of(thread: i32) -> Option<Self> {
-        let text = fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
-        let mut words = text.split_whitespace();
-        let number = words
-            .next()?
-            .parse()
-            .ok()
-            .filter(|it| [libc::SYS_write, libc::SYS_writev].contains(it))?;
-        let mut argument = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
-        let is_vectored = number == libc::SYS_writev;
-        Some(Self {
-            descriptor: argument()?,
-            address: argument()?,
-            count: argument()?,
-            is_vectored,
+    fn held(&self) -> impl Iterator<Item = (Thread, &Held)> {
+        self.traced.iter().filter_map(|(&thread, traced)| match traced {
+            Traced::Held(held) => Some((thread, held)),
+            Traced::Stopping(..) | Traced::Finishing(_) => None,
         })
     }
 
-    fn bytes_after(&self, thread: i32, mut done: u64) -> Option<Vec<u8>> {
-        let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
-        let append = |bytes: &mut Vec<u8>, address, count: u64| {
-            let start = bytes.len();
-            bytes.resize(
-                count.checked_add(start as u64).filter(|&it| it <= WRITE_BYTES_MAX)? as usize,
-                0,
-            );
-            memory.read_exact_at(&mut bytes[start..], address).ok()
-        };
-        let mut spans = vec![(self.address, self.count)];
-        if self.is_vectored {
-            let mut list = Vec::new();
-            append(&mut list, self.address, self.count.checked_mul(16)?)?;
-            spans = list.chunks(16).map(|mut it| (it.get_u64_ne(), it.get_u64_ne())).collect();
-        }
-        let mut rest = Vec::new();
-        for (address, count) in spans {
-            let skipped = done.min(count);
-            done -= skipped;
-            append(&mut rest, address.checked_add(skipped)?, count - skipped)?;
-        }
-        Some(rest)
+    fn may_steer(&self, thread: Thread) -> bool {
+        self.is_roots || !parking::is_privileged(thread)
     }
-}
-
-#[cfg(target_arch = "x86_64")]
-const RESULT_REGISTER: Option<usize> = Some(std::mem::offset_of!(libc::user_regs_struct, rax));
-#[cfg(not(target_arch = "x86_64"))]
-const RESULT_REGISTER: Option<usize> = None;
-
-fn trace(request: libc::c_uint, thread: i32, register: usize, data: i64) -> i64 {
-    // SAFETY: none of the requests that are made here touches our own memory.
-    unsafe { libc::ptrace(request, thread, register, data) }
 }

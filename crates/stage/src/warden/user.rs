@@ -14,8 +14,8 @@ use driftline_node::users::Warrant;
 use rustix::fs::{Gid, Uid};
 use rustix::process::geteuid;
 use rustix::thread::{
-    CapabilitySet, CapabilitySets, configure_capability_in_ambient_set, move_into_link_name_space,
-    set_capabilities, set_keep_capabilities,
+    CapabilitySet, CapabilitySets, capabilities, configure_capability_in_ambient_set,
+    move_into_link_name_space, set_capabilities, set_keep_capabilities, set_thread_res_uid,
 };
 
 const TOOLS: &str = "/usr/local/bin:/usr/bin:/bin";
@@ -78,6 +78,17 @@ impl User {
         let result = work();
         // SAFETY: as above.
         unsafe { (libc::setfsuid(uid.cast_unsigned()), libc::setfsgid(gid.cast_unsigned())) };
+        result
+    }
+
+    /// Runs `work` in the warden, with all its rights, so that the kernel counts what it makes against
+    /// the user's limits and not against root's.
+    pub fn on_account<T>(&self, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let (Some(uid), _) = self.ids() else { return work() };
+        let rights = capabilities(None)?;
+        set_thread_res_uid(Uid::ROOT, uid, Uid::ROOT)?;
+        let result = set_capabilities(None, rights).map_err(Into::into).and_then(|()| work());
+        set_thread_res_uid(Uid::ROOT, Uid::ROOT, Uid::ROOT).expect("the real id is still root's");
         result
     }
 

@@ -57,13 +57,13 @@ struct Mount {
 
 impl Writes {
     /// `None` if every path is shared.
-    pub fn watch(paths: &Paths, scratch: Option<&Path>) -> io::Result<Option<Self>> {
+    pub fn watch(paths: &Paths, scratch: Option<&Path>, user: &User) -> io::Result<Option<Self>> {
         if paths.is_shared(Path::new("/")) {
             return Ok(None);
         }
         let portable = paths.shared().iter().map(PathBuf::as_path).chain(scratch);
         let portable = portable.map(PathBuf::from).collect();
-        let (group, mounts) = (open_group(), writable_mounts()?);
+        let (group, mounts) = (user.on_account(open_group), writable_mounts()?);
         let (watched, changes, unreachable) = Default::default();
         let mut writes = Self { portable, group, watched, mounts, changes, unreachable };
         if let Ok(group) = &writes.group {
@@ -114,7 +114,7 @@ impl Writes {
         if let Err(error) = &self.group {
             return Err(io::Error::other(format!(
                 "this node cannot tell which files it has written ({error}); that takes root and \
-                 one of fs.fanotify.max_user_groups for each stage, or --shared-paths /"
+                 one of fs.fanotify.max_user_groups for each stage of a user's, or --shared-paths /"
             )));
         }
         for Mount { device, point } in writable_mounts()? {

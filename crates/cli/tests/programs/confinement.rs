@@ -1,0 +1,100 @@
+//! A move gives a stage's user nothing of root's.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, getsid, kill_process};
+
+use super::shell::open_to_all;
+use super::signals::around_criu;
+use super::{Job, Rig, as_nobody};
+use crate::sandbox::eventually;
+
+fn pid_of(rig: &Rig, command: &str) -> Pid {
+    let process = rig.processes().into_iter().find(|it| it.command.trim() == command).unwrap();
+    Pid::from_raw(process.pid.to_string().parse().unwrap()).unwrap()
+}
+
+/// A program that ran there could put a set-user-ID program's file in the place of its lock file.
+#[test]
+fn a_program_cannot_be_woken_between_the_judging_of_its_files_and_their_copying() {
+    // The warden reads the stage's input between the two, and this sleeps with the lock of that pipe.
+    const DELAYER: &str = "
+import os, socket, sys, threading
+pipe, (empty, other) = os.open(sys.argv[1], os.O_WRONLY), socket.socketpair()
+splicer = threading.Thread(target=os.splice, args=(empty.fileno(), pipe, 1)); splicer.start()
+while not open(f'/proc/self/task/{splicer.native_id}/syscall').read().startswith('275 '): pass
+print(flush=True); sys.stdin.read(); other.close()
+";
+    let rig = open_to_all();
+    rig.write("job", "exec 3>lock; flock 3; echo ready; until [ -e go ]; do :; done; exec 3>other");
+    let mut job = Job::start(as_nobody(&rig, "run").arg("bash job"));
+    assert_eq!(job.read_line(), "ready");
+    let (command, pid) = (rig.move_command("bash job"), pid_of(&rig, "bash job"));
+    let mut delayer = Command::new("/usr/bin/python3");
+    delayer.args(["-c", DELAYER, &format!("/proc/{pid}/fd/0")]);
+    let mut delayer = delayer.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(delayer.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    let mut mover = rig.0.start(&command);
+    let is_still = || {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+        stat.to_lowercase().contains(") t ")
+    };
+    eventually("the program to stop", is_still);
+    rig.write("go", "");
+    // Before this returns, it has made a process that a signal had stopped runnable.
+    kill_process(pid, Signal::CONT).unwrap();
+    let has_stayed = is_still() && !rig.path().join("other").exists();
+    drop(delayer.stdin.take());
+    delayer.wait().unwrap();
+    assert!(has_stayed);
+    assert!(mover.wait().unwrap().success());
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn the_tools_of_a_move_are_not_in_the_nodes_session() {
+    let rig = open_to_all();
+    let mut job = Job::start(as_nobody(&rig, "run").arg("cat -u"));
+    job.feed(b"ready\n");
+    assert_eq!(job.read_line(), "ready");
+    let session =
+        |it: &serde_json::Value| getsid(Pid::from_raw(it["pid"].as_i64().unwrap() as i32)).unwrap();
+    let wardens = session(&rig.stage("cat"));
+    assert!(rig.list("nodes").iter().all(|node| session(node) != wardens));
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn criu_cannot_trace_the_stages_init() {
+    let seize = "import ctypes; print(ctypes.CDLL(None).ptrace(0x4206, 1, 0, 0))";
+    let rig = around_criu(&format!("/usr/bin/python3 -c '{seize}' >>seized; exec criu \"$@\""));
+    let job = Job::start(as_nobody(&rig, "run").arg("cat"));
+    rig.ok(&rig.move_command("cat"));
+    job.finish().expect(0, &[]);
+    assert_eq!(fs::read_to_string(rig.path().join("seized")).unwrap(), "-1\n-1\n");
+}
+
+#[test]
+fn a_stage_cannot_make_fanotify_groups_that_count_as_roots() {
+    let rig = open_to_all();
+    let make = "import ctypes; print(ctypes.CDLL(None).fanotify_init(0x200, 0))";
+    let job = Job::start(as_nobody(&rig, "run").arg(format!("/usr/bin/python3 -c '{make}'")));
+    assert_eq!(job.finish().expect(0, &[]), "-1\n");
+}
+
+#[test]
+fn refused_moves_leave_no_bytes_with_the_node() {
+    let rig = around_criu("exit 1");
+    let writer = "/usr/bin/python3 writer.py";
+    rig.write("writer.py", "import os; os.write(1, bytes(150 << 20))");
+    let mut job = rig.start("--buffered-writes", &format!("exec {writer}"));
+    rig.await_blocked(writer, libc::SYS_write);
+    rig.fails(&rig.move_command("exec"), 1, &["CRIU failed"]);
+    for node in rig.list("nodes") {
+        assert!(super::large::figure(&node["pid"], "status", "VmHWM:") < 100_000, "{node}");
+    }
+    job.child.stdout = None;
+    job.finish();
+}

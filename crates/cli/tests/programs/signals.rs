@@ -1,0 +1,252 @@
+//! A move is invisible to a program's sleeps, signals and long calls, and no signal undoes its hold.
+
+use std::fs;
+use std::io::Read;
+use std::process::Command;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Job, MODES, Rig};
+use crate::sandbox::eventually;
+
+pub fn compile(rig: &Rig, name: &str, source: &str) {
+    let headers = "errno fcntl linux/futex poll pthread signal stdio stdlib string sys/epoll \
+                   sys/syscall sys/time time unistd";
+    let headers: String = headers.split(' ').map(|it| format!("#include <{it}.h>\n")).collect();
+    rig.write("source.c", &format!("#define _GNU_SOURCE\n{headers}{source}"));
+    let mut cc = Command::new("cc");
+    cc.args(["-w", "-pthread", "source.c", "-o", name]).current_dir(rig.path());
+    assert!(cc.status().unwrap().success());
+}
+
+/// A cluster whose CRIU is run by this script, in which `criu` is the real one. The script works in
+/// the rig's directory.
+pub fn around_criu(script: &str) -> Rig {
+    Rig::with(|sandbox| {
+        let head = "#!/bin/bash\nPATH=/usr/local/sbin:/usr/sbin:$PATH; cd \"${0%/*}\"";
+        sandbox.write("criu.sh", &format!("{head}\n{script}\n"));
+        // A file that this process has written could still be open in a child, and would not run.
+        let mut install = Command::new("install");
+        install.args(["criu.sh", "wrapper"]).current_dir(sandbox.path());
+        assert!(install.status().unwrap().success());
+        let mut up = sandbox.command("up --detach --nodes 3 --users everyone");
+        up.env("DRIFTLINE_CRIU", sandbox.path().join("wrapper"));
+        up
+    })
+}
+
+/// Each thread waits in its own way, for as many seconds as the argument says, and then says whether
+/// the wait failed or was short.
+const WAITS: &str = r#"
+static int seconds;
+static double now(void) {
+    struct timespec it;
+    clock_gettime(CLOCK_MONOTONIC, &it);
+    return it.tv_sec + it.tv_nsec / 1e9;
+}
+static void *waits(void *way) {
+    struct timespec time = {seconds};
+    struct epoll_event event;
+    sigset_t none = {0};
+    int word = 0, poller = epoll_create1(0), is_whole;
+    double began = now();
+    switch ((long)way) {
+    case 0: is_whole = sleep(seconds) == 0; break;
+    case 1: is_whole = nanosleep(&time, 0) == 0; break;
+    case 2: is_whole = poll(0, 0, seconds * 1000) == 0; break;
+    case 3: is_whole = epoll_wait(poller, &event, 1, seconds * 1000) == 0; break;
+    case 4: is_whole = sigtimedwait(&none, 0, &time) < 0 && errno == EAGAIN; break;
+    case 5: is_whole = syscall(SYS_futex, &word, FUTEX_WAIT, 0, &time) < 0 && errno == ETIMEDOUT; break;
+    case 6: is_whole = ppoll(0, 0, &time, 0) == 0; break;
+    }
+    if (!is_whole || now() - began < seconds) printf("way %ld ended early\n", (long)way);
+}
+int main(int count, char **arguments) {
+    pthread_t threads[7];
+    seconds = atoi(arguments[1]);
+    for (long way = 0; way < 7; way++) pthread_create(&threads[way], 0, waits, (void *)way);
+    for (long way = 0; way < 7; way++) pthread_join(threads[way], 0);
+}
+"#;
+
+#[test]
+fn waits_neither_end_early_nor_begin_anew_however_often_they_move() {
+    let rig = Rig::new();
+    compile(&rig, "waits", WAITS);
+    let job = rig.start("--churn 20", "{ until read -t 0; do ./waits 2; done; }");
+    job.await_moves(8);
+    assert_eq!(job.finish().expect(0, &[]), "");
+}
+
+#[test]
+fn a_signal_that_comes_during_a_move_interrupts_the_call() {
+    const SLEEPER: &str = "
+import os, select, signal, threading, time
+class Woken(Exception): pass
+def wake(*_): raise Woken
+signal.signal(signal.SIGUSR1, wake)
+silent, _ = os.pipe()
+for _ in range(8): threading.Thread(target=os.read, args=(silent, 1), daemon=True).start()
+poller = select.poll()
+for call in (lambda: os.read(silent, 1), lambda: time.sleep(600), lambda: poller.poll(600_000),
+             lambda: select.epoll().poll(), lambda: os.write(os.pipe()[1], bytes(64 << 20))):
+    try: print('waiting'); call()
+    except Woken: pass
+";
+    // The signal comes once CRIU has read those that are pending.
+    let rig = around_criu("criu \"$@\" || exit; [ $1 = restore ] || kill -USR1 $(cat pid)");
+    rig.write("sleeper.py", SLEEPER);
+    let command = "/usr/bin/python3 -u sleeper.py";
+    let stage = format!("{{ echo $$ >pid; exec {command}; }}");
+    let mut job = rig.start("", &stage);
+    for call in [libc::SYS_read, libc::SYS_clock_nanosleep, 7, 232, libc::SYS_write] {
+        assert_eq!(job.read_line(), "waiting");
+        rig.await_blocked(command, call);
+        rig.ok(&rig.move_command("{ echo"));
+    }
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn no_timers_signal_is_lost_or_doubled() {
+    const TICKER: &str = r#"
+static volatile int rings[2];
+static void ring(int signal) { rings[signal == SIGUSR1]++; }
+int main(void) {
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGUSR1, ._sigev_un._tid = gettid()};
+    timer_t timer;
+    memset(malloc(20 << 20), 1, 20 << 20);
+    signal(SIGALRM, ring), signal(SIGUSR1, ring);
+    timer_create(CLOCK_MONOTONIC, &event, &timer);
+    for (int set = 1; poll(&(struct pollfd){0, POLLIN}, 1, 0) < 1; set++) {
+        setitimer(ITIMER_REAL, &(struct itimerval){{0}, {0, 30000}}, 0);
+        timer_settime(timer, 0, &(struct itimerspec){{0}, {0, 30000000}}, 0);
+        for (int tries = 0; rings[0] < set || rings[1] < set; usleep(1000))
+            if (++tries > 5000) return 3;
+        if (rings[0] > set || rings[1] > set) return 4;
+    }
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "ticker", TICKER);
+    let job = rig.start("--churn 20", "./ticker");
+    job.await_moves(20);
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn neither_a_program_nor_its_parent_sees_a_stop() {
+    let rig = Rig::new();
+    rig.write("job", "set -m; bash -c 'trap \"echo continued\" CONT; echo ready; cat'; echo $?");
+    let mut job = rig.start("--churn 20", "bash job");
+    assert_eq!(job.read_line(), "ready");
+    job.await_moves(job.said(&["moved from"]).len() + 5);
+    assert_eq!(job.finish().expect(0, &[]), "0\n");
+}
+
+#[test]
+fn a_process_that_was_stopped_stays_so_and_then_sleeps_on() {
+    let rig = Rig::new();
+    compile(&rig, "waits", WAITS);
+    let script = "./waits 2 & until [ $(ls /proc/$!/task | wc -l) = 8 ]; do :; done; kill -STOP $!
+        echo stopped; cat; cut -d' ' -f3 /proc/$!/stat | tr t T; kill -CONT $!; wait $!";
+    rig.write("job", script);
+    let mut job = rig.start("", "bash job");
+    assert_eq!(job.read_line(), "stopped");
+    (0..2).for_each(|_| drop(rig.ok(&rig.move_command("bash job"))));
+    assert_eq!(job.finish().expect(0, &[]), "T\n");
+}
+
+#[test]
+fn sigcont_makes_neither_copy_run_during_a_move() {
+    // CRIU is in the stage's pid namespace, so this reaches every process of the stage.
+    let rig = around_criu(
+        "criu \"$@\" || exit; was=$(wc -l <log); kill -CONT -1; sleep 0.2
+         [ $(wc -l <log) = $was ] || touch ran-in-$1",
+    );
+    rig.write("job", "echo ready; until read -t 0; do echo $((++count)) >>log; done");
+    rig.write("log", "");
+    let mut job = rig.start("", "bash job");
+    assert_eq!(job.read_line(), "ready");
+    rig.ok(&rig.move_command("bash job"));
+    job.finish().expect(0, &[]);
+    assert!(["dump", "restore"].iter().all(|it| !rig.path().join(format!("ran-in-{it}")).exists()));
+    let log = fs::read_to_string(rig.path().join("log")).unwrap();
+    assert!(log == super::numbers(log.lines().count()));
+}
+
+#[test]
+fn a_handler_that_writes_in_the_middle_of_a_moved_write_loses_nothing() {
+    const WRITER: &str = r#"
+static char bytes[16 << 20];
+static void say(int _) { write(1, "handler!", 8); }
+int main(void) {
+    signal(SIGUSR1, say);
+    memset(bytes, 'x', sizeof bytes);
+    for (long done = 0; done < sizeof bytes;) done += write(1, bytes + done, sizeof bytes - done);
+}
+"#;
+    let rig = around_criu("[ $1 = restore ] || kill -USR1 $(cat pid); exec criu \"$@\"");
+    compile(&rig, "writer", WRITER);
+    for flags in MODES {
+        let mut job = rig.start(flags, "{ echo $$ >pid; exec ./writer; }");
+        let mut head = vec![0; 3 << 20];
+        job.child.stdout.as_mut().unwrap().read_exact(&mut head).unwrap();
+        rig.await_blocked("./writer", libc::SYS_write);
+        rig.ok(&rig.move_command("{ echo"));
+        let rest = job.finish().expect(0, &[]);
+        assert_eq!((rest.replace('x', ""), rest.len()), ("handler!".to_owned(), (13 << 20) + 8));
+    }
+}
+
+#[test]
+fn a_long_write_to_a_pipe_inside_the_stage_is_not_cut_short() {
+    let rig = Rig::new();
+    let writer = "/usr/bin/python3 writer.py";
+    rig.write("writer.py", "import os; os.writev(1, [bytes(100_000), bytes(900_000)])");
+    let job = rig.start("", &format!("{{ {{ {writer} | {{ cat <&3; wc -c; }}; }} 3<&0; }}"));
+    rig.await_blocked(writer, libc::SYS_writev);
+    (0..2).for_each(|_| drop(rig.ok(&rig.move_command("{"))));
+    assert_eq!(job.finish().expect(0, &[]), "1000000\n");
+}
+
+#[test]
+fn a_parent_death_signal_is_not_set_off() {
+    let rig = Rig::new();
+    let job = rig.start("--churn 20", "exec setpriv --pdeathsig TERM cat");
+    job.await_moves(3);
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn a_thousand_threads_that_wait_to_read_move_and_can_be_stopped() {
+    const READERS: &str = r#"
+static void *reads(void *_) { return (void *)read(0, &(char){0}, 1); }
+int main(void) {
+    pthread_t threads[1000];
+    pthread_attr_t small;
+    long sum = 0, got;
+    pthread_attr_init(&small), pthread_attr_setstacksize(&small, 1 << 16);
+    for (int i = 0; i < 1000; i++) pthread_create(&threads[i], &small, reads, 0);
+    write(1, "ready\n", 6);
+    for (int i = 0; i < 1000; i++) pthread_join(threads[i], (void **)&got), sum += got;
+    printf("%ld\n", sum);
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "readers", READERS);
+    let mut job = Job::start(rig.command("sh -c").arg("./readers"));
+    assert_eq!(job.read_line(), "ready");
+    let program = rig.processes().into_iter().find(|it| it.command.trim() == "./readers").unwrap();
+    let pid = Pid::from_raw(program.pid.to_string().parse().unwrap()).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    eventually("every thread to stop", || {
+        fs::read_dir(format!("/proc/{}/task", program.pid)).unwrap().all(|thread| {
+            fs::read_to_string(thread.unwrap().path().join("stat")).unwrap().contains(") T ")
+        })
+    });
+    kill_process(pid, Signal::CONT).unwrap();
+    rig.ok(&rig.move_command("./readers"));
+    job.feed(&[0; 1000]);
+    assert_eq!(job.finish().expect(0, &[]), "1000\n");
+}

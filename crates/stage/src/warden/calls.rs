@@ -1,0 +1,279 @@
+//! What is left of a system call that was interrupted by stopping its thread.
+//!
+//! The kernel starts most calls again by itself. But it ends `epoll_wait` with `EINTR`, it returns
+//! early from a long write to a pipe, and it keeps the deadline of a sleep where no move can carry
+//! it. A program that handles no signals may never look for any of that. So the rest of such a call is
+//! worked out here, and `threads` has the thread do it before it returns to the program.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, statx};
+use serde::{Deserialize, Serialize};
+
+use super::holdings::field;
+use super::sleep::Sleep;
+use super::trace::{Registers, Thread};
+
+/// The kernel's own results for a call that it is to start again: unless a handler forbids that, in
+/// any case, unless a handler runs, and from a deadline that it has kept.
+pub(super) const ERESTARTSYS: i64 = -512;
+pub(super) const ERESTARTNOINTR: i64 = -513;
+const ERESTARTNOHAND: i64 = -514;
+const ERESTART_RESTARTBLOCK: i64 = -516;
+pub(super) const EINTR: i64 = -(libc::EINTR as i64);
+
+/// Their numbers on x86-64. Other processors do not have these calls.
+const SYS_POLL: i64 = 7;
+const SYS_EPOLL_WAIT: i64 = 232;
+/// These end with `EINTR` on a socket that has a timeout, and have then done nothing.
+const TRANSFERS: [i64; 8] = [
+    libc::SYS_read,
+    libc::SYS_readv,
+    libc::SYS_recvfrom,
+    libc::SYS_recvmsg,
+    libc::SYS_write,
+    libc::SYS_writev,
+    libc::SYS_sendto,
+    libc::SYS_sendmsg,
+];
+const WALL_CLOCKS: [i32; 4] =
+    [libc::CLOCK_REALTIME, libc::CLOCK_MONOTONIC, libc::CLOCK_BOOTTIME, libc::CLOCK_TAI];
+const SYSCALL_BYTES: u64 = 2;
+/// A function may keep data this far below its stack pointer.
+const RED_ZONE_BYTES: u64 = 128;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Rest {
+    /// The registers say all that the kernel needs.
+    Nothing,
+    /// The call starts again before any handler runs, and a signal that waits then interrupts it.
+    Again,
+    /// It waits until the program's monotonic clock shows this.
+    Until(Duration),
+    /// How many bytes are done, and the address and the length of each buffer that is left.
+    Bytes(u64, VecDeque<(u64, u64)>),
+    /// The kernel resumes a wait of some kind, which only it can do.
+    Unknown,
+}
+
+/// Which argument of a call says how long it waits.
+enum Timeout {
+    Milliseconds(usize),
+    Timespec(usize),
+    /// It waits for ever or until a given time, so it can simply start again.
+    Absent,
+}
+
+impl Rest {
+    /// The thread has just been stopped, when the program's clock showed `now`. This may change its
+    /// registers to those of a call that starts again.
+    pub fn of(thread: Thread, registers: &mut Registers, sleep: &Sleep, now: Duration) -> Self {
+        let result = registers.result();
+        if registers.call() == libc::SYS_restart_syscall && is_interruption(result) {
+            match resumed_call(&sleep.place, registers.arguments()) {
+                Some(number) => registers.set_call(number),
+                None => return Self::Unknown,
+            }
+        }
+        let (number, arguments) = (registers.call(), registers.arguments());
+        match result {
+            _ if number < 0 => Self::Nothing,
+            ERESTARTNOINTR | ERESTARTNOHAND => Self::Again,
+            EINTR | ERESTART_RESTARTBLOCK => {
+                let Some(timeout) = Timeout::of(number, arguments) else {
+                    return if result == EINTR { Self::Nothing } else { Self::Unknown };
+                };
+                registers.set_result(ERESTARTNOHAND);
+                let left = time_left(thread, registers, &timeout, sleep);
+                left.and_then(|left| now.checked_add(left)).map_or(Self::Nothing, Self::Until)
+            }
+            1.. => {
+                let Some(buffers) = buffers(thread, number, arguments) else {
+                    return Self::Nothing;
+                };
+                let mut rest = Self::Bytes(0, buffers);
+                let is_cut = rest.goes_on(result) && waits_for_all(thread, number, arguments);
+                if is_cut { rest } else { Self::Nothing }
+            }
+            _ => Self::Nothing,
+        }
+    }
+
+    /// The registers with which the thread makes its next call, or `None` if it is to make none.
+    pub fn next_call(&self, thread: Thread, at: Registers, now: Duration) -> Option<Registers> {
+        let (mut number, mut arguments) = (at.call(), at.arguments());
+        match self {
+            Self::Nothing | Self::Unknown => return None,
+            Self::Again => {}
+            Self::Until(deadline) => {
+                let left = deadline.saturating_sub(now);
+                match Timeout::of(number, arguments)? {
+                    Timeout::Milliseconds(index) => {
+                        let milliseconds = left.as_nanos().div_ceil(1_000_000);
+                        arguments[index] = milliseconds.min(i32::MAX as u128) as u64;
+                    }
+                    Timeout::Timespec(index) => {
+                        arguments[index] = at.stack().checked_sub(RED_ZONE_BYTES + 16)?;
+                        let seconds = left.as_secs().min(i64::MAX as u64);
+                        thread.write(arguments[index], &[seconds, left.subsec_nanos().into()])?;
+                    }
+                    Timeout::Absent => {}
+                }
+            }
+            Self::Bytes(_, buffers) => {
+                let ([descriptor, _, flags, ..], &(address, length)) =
+                    (arguments, buffers.front()?);
+                match number {
+                    libc::SYS_getrandom => (arguments[0], arguments[1]) = (address, length),
+                    libc::SYS_sendmsg => {
+                        number = libc::SYS_sendto;
+                        arguments = [descriptor, address, length, flags, 0, 0];
+                    }
+                    _ => {
+                        number = if number == libc::SYS_writev { libc::SYS_write } else { number };
+                        (arguments[1], arguments[2]) = (address, length);
+                    }
+                }
+            }
+        }
+        Some(at.calling(at.instruction().wrapping_sub(SYSCALL_BYTES), number, arguments))
+    }
+
+    /// Takes in the result of a call, and says whether to make another.
+    pub fn goes_on(&mut self, result: i64) -> bool {
+        let Self::Bytes(done, buffers) = self else { return is_interruption(result) };
+        let mut count = result.max(0) as u64;
+        *done = done.saturating_add(count);
+        buffers.retain_mut(|(address, length)| {
+            let part = count.min(*length);
+            (*address, *length, count) = (address.wrapping_add(part), *length - part, count - part);
+            *length > 0
+        });
+        !buffers.is_empty() && (result > 0 || is_interruption(result))
+    }
+
+    /// What the program is told. A call that has moved bytes returns their count, whatever ended it.
+    pub fn result(&self, last: i64) -> i64 {
+        if let Self::Bytes(done, _) = self { *done as i64 } else { last }
+    }
+}
+
+impl Timeout {
+    /// `None` for a call that an interruption does not leave as if it had never been made.
+    fn of(number: i64, arguments: [u64; 6]) -> Option<Self> {
+        let [first, second, ..] = arguments.map(|it| it as i32);
+        Some(match number {
+            SYS_POLL => Self::Milliseconds(2),
+            SYS_EPOLL_WAIT | libc::SYS_epoll_pwait => Self::Milliseconds(3),
+            libc::SYS_nanosleep => Self::Timespec(0),
+            libc::SYS_rt_sigtimedwait => Self::Timespec(2),
+            libc::SYS_clock_nanosleep if second & libc::TIMER_ABSTIME == 0 => {
+                if WALL_CLOCKS.contains(&first) { Self::Timespec(2) } else { Self::Absent }
+            }
+            libc::SYS_futex if second & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT => {
+                Self::Timespec(3)
+            }
+            libc::SYS_epoll_pwait2 => Self::Timespec(3),
+            libc::SYS_io_getevents => Self::Timespec(4),
+            libc::SYS_clock_nanosleep | libc::SYS_futex => Self::Absent,
+            _ if TRANSFERS.contains(&number) => Self::Absent,
+            _ => return None,
+        })
+    }
+}
+
+fn is_interruption(result: i64) -> bool {
+    result == EINTR || (ERESTART_RESTARTBLOCK..=ERESTARTSYS).contains(&result)
+}
+
+/// Never less than the truth, or `None` if the wait has no such limit.
+fn time_left(thread: Thread, at: &Registers, timeout: &Timeout, sleep: &Sleep) -> Option<Duration> {
+    let arguments = at.arguments();
+    let time_at = |address| {
+        let [seconds, nanoseconds] = thread.words(address)?;
+        Some(Duration::new(seconds, (nanoseconds % 1_000_000_000) as u32))
+    };
+    let whole = match *timeout {
+        Timeout::Milliseconds(index) => {
+            Duration::from_millis(u64::try_from(arguments[index] as i32).ok()?)
+        }
+        Timeout::Timespec(index) => {
+            // A sleep can ask to be told what is left.
+            let is_sleep = [libc::SYS_nanosleep, libc::SYS_clock_nanosleep].contains(&at.call());
+            if is_sleep && arguments[index + 1] != 0 {
+                return time_at(arguments[index + 1]);
+            }
+            time_at(arguments[index])?
+        }
+        Timeout::Absent => return None,
+    };
+    Some(whole.saturating_sub(sleep.length(thread)))
+}
+
+/// A wait that was stopped and continued has lost its number, but not its arguments. `place` is the
+/// function of the kernel's in which it slept.
+fn resumed_call(place: &str, [first, ..]: [u64; 6]) -> Option<i64> {
+    if place.contains("nanosleep") {
+        let is_clock = (first as i64) < 4096;
+        Some(if is_clock { libc::SYS_clock_nanosleep } else { libc::SYS_nanosleep })
+    } else if place.contains("futex") {
+        Some(libc::SYS_futex)
+    } else {
+        place.contains("poll").then_some(SYS_POLL)
+    }
+}
+
+fn buffers(thread: Thread, number: i64, arguments: [u64; 6]) -> Option<VecDeque<(u64, u64)>> {
+    let [first, second, third, ..] = arguments;
+    let [list, count] = match number {
+        libc::SYS_getrandom => return Some([(first, second)].into()),
+        libc::SYS_read | libc::SYS_write | libc::SYS_sendto | libc::SYS_recvfrom => {
+            return Some([(second, third)].into());
+        }
+        libc::SYS_writev => [second, third],
+        libc::SYS_sendmsg => thread.words(second.checked_add(16)?)?,
+        _ => return None,
+    };
+    let bytes = thread.read(list, 16 * count.min(libc::UIO_MAXIOV as u64) as usize)?;
+    let word = u64::from_ne_bytes;
+    Some(bytes.as_chunks().0.chunks_exact(2).map(|it| (word(it[0]), word(it[1]))).collect())
+}
+
+/// Whether only a signal or an error makes the call return before it has done all that it was asked.
+fn waits_for_all(thread: Thread, number: i64, arguments: [u64; 6]) -> bool {
+    let [descriptor, _, third, fourth, ..] = arguments.map(|it| it as i32);
+    let link = format!("/proc/{}/fd/{descriptor}", thread.0);
+    // From the cache, since asking a FUSE file would wait for its server.
+    let file = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok();
+    let kind = file.map(|it| FileType::from_raw_mode(it.stx_mode.into()));
+    let info = thread.text(&format!("fdinfo/{descriptor}"));
+    let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
+    let blocks = flags.is_some_and(|it| it & OFlags::NONBLOCK.bits() == 0);
+    // These are `/dev/zero`, `/dev/full` and the two random ones.
+    let is_endless = kind == Some(FileType::CharacterDevice)
+        && file
+            .is_some_and(|it| it.stx_rdev_major == 1 && [5, 7, 8, 9].contains(&it.stx_rdev_minor));
+    match number {
+        libc::SYS_getrandom => true,
+        libc::SYS_read => is_endless,
+        libc::SYS_write | libc::SYS_writev => {
+            blocks && matches!(kind, Some(FileType::Fifo | FileType::Socket))
+        }
+        libc::SYS_sendto => blocks && fourth & libc::MSG_DONTWAIT == 0,
+        libc::SYS_sendmsg => blocks && third & libc::MSG_DONTWAIT == 0,
+        _ => {
+            let asked = fourth & (libc::MSG_WAITALL | libc::MSG_DONTWAIT | libc::MSG_PEEK);
+            blocks && asked == libc::MSG_WAITALL && is_a_stream(thread, descriptor)
+        }
+    }
+}
+
+/// A short datagram is whole, whatever the flags of the call that received it.
+fn is_a_stream(thread: Thread, descriptor: i32) -> bool {
+    let process = field(&thread.text("status"), "Tgid:").and_then(|it| it.parse().ok());
+    let socket = process.and_then(|pid| super::holdings::duplicate(pid, descriptor).ok());
+    socket.is_some_and(|it| {
+        rustix::net::sockopt::socket_type(it) == Ok(rustix::net::SocketType::STREAM)
+    })
+}

@@ -1,0 +1,88 @@
+//! Holding a whole program still, and letting it go on. `threads` does each thread's part.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use super::Warden;
+use super::holdings::field;
+use super::trace::Thread;
+
+const LOOK_EVERY: Duration = Duration::from_micros(200);
+/// The parent of a `vfork` cannot stop while its child is held, so after this long everything is
+/// released, and the next try has twice the time.
+const STOP_PATIENCE: Duration = Duration::from_millis(25);
+const STOP_TRIES: u32 = 8;
+/// A parked thread needs only its turn on a processor.
+const PARKED_PATIENCE: Duration = Duration::from_secs(60);
+/// So does a thread that has a signal to take, unless more keep coming.
+const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Warden {
+    pub(super) fn hold(&mut self) -> io::Result<()> {
+        for patience in (0..STOP_TRIES).map(|tries| STOP_PATIENCE * (1 << tries)) {
+            if self.wait_until(patience, Self::is_held)? {
+                return self.reap();
+            }
+            self.release()?;
+            self.watch(&[], Some(LOOK_EVERY))?;
+        }
+        Err(io::Error::other("it would not stop; it may be waiting for a disk"))
+    }
+
+    /// Holds the threads that are parked, once CRIU has ended. Says whether none has died. After a
+    /// failure the program cannot go on.
+    pub(super) fn hold_parked(&mut self) -> io::Result<bool> {
+        if self.threads.has_parked() && !self.wait_until(PARKED_PATIENCE, Self::is_held)? {
+            return Err(io::Error::other("it could not be held again after CRIU had run"));
+        }
+        self.threads.check_none_strayed()?;
+        Ok(self.threads.close_lot())
+    }
+
+    /// For a dump that did not end by itself. CRIU's code in the program leaves when CRIU has gone.
+    pub(super) fn await_parked(&mut self) -> io::Result<bool> {
+        self.wait_until(PARKED_PATIENCE / 6, |warden| Ok(warden.threads.are_in_place()))
+    }
+
+    /// The kernel offers a process's signal to its first thread, and programs count on that: Python
+    /// acts on signals only there. So such a thread takes what has come meanwhile before the others go on.
+    pub(super) fn release(&mut self) -> io::Result<()> {
+        let firsts = self.cell.processes()?.map(Thread);
+        let takers: Vec<_> =
+            firsts.map(|it| (it, self.threads.takes(it))).filter(|(_, it)| *it != 0).collect();
+        self.threads.release(|thread| takers.iter().any(|(it, _)| *it == thread));
+        let mut left = takers;
+        self.wait_until(SIGNAL_PATIENCE, |_| {
+            left.retain(|(thread, signals)| {
+                let is_alone = field(&thread.text("status"), "Threads:") == Some("1");
+                !is_alone && thread.signals("ShdPnd:") & signals != 0
+            });
+            Ok(left.is_empty())
+        })?;
+        self.threads.release(|_| true);
+        Ok(())
+    }
+
+    /// A thread may have started another since the list was made, so it is made once more at the end.
+    fn is_held(&mut self) -> io::Result<bool> {
+        let all = self.cell.living_threads()?;
+        Ok(self.threads.hold(&all) && self.cell.living_threads()? == all)
+    }
+
+    fn wait_until(
+        &mut self,
+        patience: Duration,
+        mut is_done: impl FnMut(&mut Self) -> io::Result<bool>,
+    ) -> io::Result<bool> {
+        let began = Instant::now();
+        loop {
+            let is_last = began.elapsed() >= patience;
+            if is_done(self)? {
+                return Ok(true);
+            } else if is_last {
+                return Ok(false);
+            }
+            self.watch(&[], Some(LOOK_EVERY))?;
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Keeping a thread from running while the warden cannot trace it, because CRIU must.
+//!
+//! `SIGSTOP` would not do: any `SIGCONT` undoes it, and the program and its parent can see both. So
+//! the thread is *parked*. Its registers and its signal mask are put aside, and it is left in `pause`
+//! with every signal blocked. CRIU dumps and restores it like that, and only a warden, which has what
+//! was put aside, can make either copy go on.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::calls::Rest;
+use super::holdings::field;
+use super::trace::{Registers, Thread};
+
+const SYSCALL: [u8; 2] = [0x0f, 0x05];
+const JUMP_TO_ITSELF: [u8; 2] = [0xeb, 0xfe];
+/// Its number on x86-64. Other processors do not have this call.
+const SYS_PAUSE: i64 = 34;
+const SEARCH_BYTES: u64 = 64 << 10;
+
+/// All that a stopped thread needs in order to go on.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Context {
+    pub registers: Registers,
+    pub mask: u64,
+    pub rest: Rest,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Parked {
+    pub context: Context,
+    /// The address of the instruction at which it waits.
+    place: u64,
+}
+
+impl Parked {
+    /// Changes nothing yet. The thread must be stopped.
+    pub fn plan(thread: Thread, context: &Context) -> io::Result<Self> {
+        if matches!(context.rest, Rest::Unknown) {
+            return Err(io::Error::other(
+                "it was stopped twice in one wait, whose end only this kernel knows; it can move \
+                 once it has been continued",
+            ));
+        }
+        // A sandbox may forbid `pause`, so a thread that has one spins.
+        let is_filtered = field(&thread.text("status"), "Seccomp:").is_some_and(|it| it != "0");
+        let code = if is_filtered { JUMP_TO_ITSELF } else { SYSCALL };
+        let last = context.registers.instruction().wrapping_sub(2);
+        let is_there = context.registers.call() >= 0 && thread.read(last, 2) == Some(code.into());
+        let place = if is_there { Some(last) } else { find_code(thread, code) };
+        let place =
+            place.ok_or_else(|| io::Error::other("it has no code in which it could wait"))?;
+        let mut context = context.clone();
+        if let Some(address) = abort_address(thread, context.registers.instruction()) {
+            context.registers.set_instruction(address);
+        }
+        Ok(Self { context, place })
+    }
+
+    /// Parks the thread, and stops tracing it.
+    pub fn leave(&self, thread: Thread) {
+        let registers = self.context.registers;
+        thread.set_mask(u64::MAX);
+        thread.set_registers(registers.calling(self.place, SYS_PAUSE, registers.arguments()));
+        thread.detach(0);
+    }
+
+    /// The same for a thread that is not traced, whose call in `/proc` ends with where it is.
+    pub fn sleeps_in_place(&self, thread: Thread) -> bool {
+        let call = thread.text("syscall");
+        call.is_empty() || call.ends_with(&format!(" {:#x}\n", self.place.wrapping_add(2)))
+    }
+
+    pub fn is_in_place(&self, registers: &Registers) -> bool {
+        [0, 2].contains(&registers.instruction().wrapping_sub(self.place))
+    }
+}
+
+/// Whether the thread's program gained rights when it started, as a set-user-ID one does. The warden
+/// must never give such a thread registers that its user or another node has chosen.
+pub(super) fn is_privileged(thread: Thread) -> bool {
+    thread.auxiliary(libc::AT_SECURE) != Some(0)
+}
+
+/// The vDSO is left out, as another kernel has other bytes there.
+fn find_code(thread: Thread, code: [u8; 2]) -> Option<u64> {
+    let maps = thread.text("maps");
+    let is_code = |line: &&str| line.contains(" r-xp ") && line.contains('/');
+    maps.lines().rev().filter(is_code).find_map(|line| {
+        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        let [start, end] = [start, end].map(|it| u64::from_str_radix(it, 16).unwrap_or(0));
+        (start..end).step_by(SEARCH_BYTES as usize).find_map(|address| {
+            let bytes = thread.read(address, SEARCH_BYTES.min(end - address) as usize)?;
+            Some(address + bytes.windows(2).position(|it| it == code)? as u64)
+        })
+    })
+}
+
+/// A restartable sequence must be abandoned when its thread is interrupted. The kernel would see to
+/// that, but not once the thread has been somewhere else.
+fn abort_address(thread: Thread, instruction: u64) -> Option<u64> {
+    let [_, sequence] = thread.words(thread.rseq()?)?;
+    let [_, start, length, abort] = thread.words(sequence)?;
+    (instruction.wrapping_sub(start) < length).then_some(abort)
+}

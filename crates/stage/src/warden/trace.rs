@@ -1,0 +1,209 @@
+//! The requests of `ptrace`, and what `/proc` says about a thread.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use serde::{Deserialize, Serialize};
+
+use super::holdings::field;
+
+/// How a stop at the start or the end of a system call is reported.
+pub(super) const CALL_STOP: i32 = libc::SIGTRAP | 0x80;
+const GET_RSEQ_CONFIGURATION: libc::c_uint = 0x420f;
+
+/// `user_regs_struct` of x86-64, the only processor on which programs move.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Registers([u64; 27]);
+
+impl Registers {
+    const RESULT: usize = 10;
+    const ARGUMENTS: [usize; 6] = [14, 13, 12, 7, 9, 8];
+    const CALL: usize = 15;
+    const INSTRUCTION: usize = 16;
+    const STACK: usize = 19;
+
+    /// Negative unless the thread is on its way out of a system call.
+    pub fn call(&self) -> i64 {
+        self.0[Self::CALL] as i64
+    }
+
+    pub fn result(&self) -> i64 {
+        self.0[Self::RESULT] as i64
+    }
+
+    pub fn arguments(&self) -> [u64; 6] {
+        Self::ARGUMENTS.map(|it| self.0[it])
+    }
+
+    pub fn instruction(&self) -> u64 {
+        self.0[Self::INSTRUCTION]
+    }
+
+    pub fn stack(&self) -> u64 {
+        self.0[Self::STACK]
+    }
+
+    pub fn set_call(&mut self, number: i64) {
+        self.0[Self::CALL] = number as u64;
+    }
+
+    pub fn set_result(&mut self, result: i64) {
+        self.0[Self::RESULT] = result as u64;
+    }
+
+    pub fn set_instruction(&mut self, address: u64) {
+        self.0[Self::INSTRUCTION] = address;
+    }
+
+    /// The registers of a thread that is about to make this call with the instruction at `address`.
+    pub fn calling(mut self, address: u64, number: i64, arguments: [u64; 6]) -> Self {
+        Self::ARGUMENTS.into_iter().zip(arguments).for_each(|(at, it)| self.0[at] = it);
+        self.set_instruction(address);
+        self.set_result(number);
+        // The kernel would otherwise look at the result, and might wind the thread back once more.
+        self.set_call(-1);
+        self
+    }
+}
+
+/// A thread by its id. Most requests fail unless it is traced and stopped, as when it is dying.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Thread(pub i32);
+
+impl Thread {
+    pub fn seize(self) -> bool {
+        let options = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_TRACEEXEC;
+        self.ask(libc::PTRACE_SEIZE, options)
+    }
+
+    /// The thread stops before it takes another signal or runs any more of its own code. Any other
+    /// kind of stop uses the request up.
+    pub fn interrupt(self) -> bool {
+        self.ask(libc::PTRACE_INTERRUPT, 0)
+    }
+
+    pub fn go_on(self, signal: i32) {
+        self.ask(libc::PTRACE_CONT, signal);
+    }
+
+    /// It stops again when it enters or leaves a system call.
+    pub fn step(self, signal: i32) {
+        self.ask(libc::PTRACE_SYSCALL, signal);
+    }
+
+    /// It stays stopped with its process, and reports when that is continued.
+    pub fn listen(self) {
+        self.ask(libc::PTRACE_LISTEN, 0);
+    }
+
+    pub fn detach(self, signal: i32) {
+        self.ask(libc::PTRACE_DETACH, signal);
+    }
+
+    /// `None` for a 32-bit thread too, whose calls have other numbers.
+    pub fn registers(self) -> Option<Registers> {
+        let mut registers = Registers::default();
+        self.exchange(libc::PTRACE_GETREGSET, &mut registers).then_some(registers)
+    }
+
+    pub fn set_registers(self, mut registers: Registers) -> bool {
+        self.exchange(libc::PTRACE_SETREGSET, &mut registers)
+    }
+
+    /// The signals that it blocks, apart from any that a call such as `ppoll` blocks for a while.
+    pub fn mask(self) -> Option<u64> {
+        let mut mask = 0_u64;
+        // SAFETY: the kernel writes eight bytes.
+        (unsafe { libc::ptrace(libc::PTRACE_GETSIGMASK, self.0, 8_usize, &raw mut mask) } == 0)
+            .then_some(mask)
+    }
+
+    pub fn set_mask(self, mask: u64) -> bool {
+        // SAFETY: the kernel reads eight bytes.
+        unsafe { libc::ptrace(libc::PTRACE_SETSIGMASK, self.0, 8_usize, &raw const mask) == 0 }
+    }
+
+    /// The `siginfo_t` of each signal that waits for its whole process, or else for this thread.
+    pub fn pending(self, is_shared: bool) -> Vec<Vec<u8>> {
+        let peek = |off| {
+            let flags = if is_shared { libc::PTRACE_PEEKSIGINFO_SHARED } else { 0 };
+            let which = libc::ptrace_peeksiginfo_args { off, flags, nr: 1 };
+            let mut info = vec![0_u8; size_of::<libc::siginfo_t>()];
+            // SAFETY: the kernel writes one `siginfo_t` at most.
+            let count = unsafe {
+                libc::ptrace(libc::PTRACE_PEEKSIGINFO, self.0, &raw const which, info.as_mut_ptr())
+            };
+            (count == 1).then_some(info)
+        };
+        (0..).map_while(peek).collect()
+    }
+
+    /// The address of its `struct rseq`.
+    pub fn rseq(self) -> Option<u64> {
+        let mut words = [0_u64; 3];
+        // SAFETY: the kernel writes no more than the size that it is given.
+        unsafe {
+            libc::ptrace(GET_RSEQ_CONFIGURATION, self.0, size_of_val(&words), &raw mut words)
+        };
+        Some(words[0]).filter(|&address| address != 0)
+    }
+
+    /// One of its files in `/proc`, or nothing if it has gone.
+    pub fn text(self, file: &str) -> String {
+        let bytes = fs::read(format!("/proc/{0}/task/{0}/{file}", self.0)).unwrap_or_default();
+        String::from_utf8_lossy(&bytes).into_owned()
+    }
+
+    /// The letter by which `ps` knows its state.
+    pub fn state(self) -> Option<char> {
+        self.text("stat").rsplit(')').next()?.chars().nth(1)
+    }
+
+    /// A set of signals from its `status`.
+    pub fn signals(self, name: &str) -> u64 {
+        let status = self.text("status");
+        field(&status, name).and_then(|it| u64::from_str_radix(it, 16).ok()).unwrap_or(0)
+    }
+
+    pub fn read(self, address: u64, count: usize) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; count];
+        File::open(format!("/proc/{}/mem", self.0))
+            .ok()?
+            .read_exact_at(&mut bytes, address)
+            .ok()?;
+        Some(bytes)
+    }
+
+    pub fn words<const COUNT: usize>(self, address: u64) -> Option<[u64; COUNT]> {
+        let bytes = self.read(address, 8 * COUNT)?;
+        Some(std::array::from_fn(|at| u64::from_ne_bytes(bytes.as_chunks().0[at])))
+    }
+
+    pub fn write(self, address: u64, words: &[u64]) -> Option<()> {
+        let bytes: Vec<_> = words.iter().flat_map(|it| it.to_ne_bytes()).collect();
+        let memory = File::options().write(true).open(format!("/proc/{}/mem", self.0)).ok()?;
+        memory.write_all_at(&bytes, address).ok()
+    }
+
+    /// A value that the kernel gave its program at the start, such as `AT_BASE`.
+    pub fn auxiliary(self, kind: libc::c_ulong) -> Option<u64> {
+        let vector = fs::read(format!("/proc/{}/auxv", self.0)).ok()?;
+        let words: Vec<_> = vector.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect();
+        words.chunks_exact(2).find(|pair| pair[0] == kind).map(|pair| pair[1])
+    }
+
+    fn ask(self, request: libc::c_uint, data: i32) -> bool {
+        // SAFETY: these requests take only numbers.
+        unsafe { libc::ptrace(request, self.0, 0_usize, data as usize) == 0 }
+    }
+
+    fn exchange(self, request: libc::c_uint, registers: &mut Registers) -> bool {
+        let iov_len = size_of_val(&registers.0);
+        let mut buffer = libc::iovec { iov_base: registers.0.as_mut_ptr().cast(), iov_len };
+        let kind = libc::NT_PRSTATUS as usize;
+        // SAFETY: the kernel touches no more than the buffer's length.
+        cfg!(target_arch = "x86_64")
+            && unsafe { libc::ptrace(request, self.0, kind, &raw mut buffer) } == 0
+            && buffer.iov_len == iov_len
+    }
+}

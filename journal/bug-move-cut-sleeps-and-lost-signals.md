@@ -1,0 +1,15 @@
+# A move cut sleeps short, lost signals, and let a shell run ahead
+
+Status: fixed
+
+**How it showed.** `sleep(6)` and `poll` returned at once. A Python read with an alarm blocked for ever. A timer's signal was lost, also by a refused move. Under `set -m`, bash took its command for stopped and ran the next. A long write to a pipe inside a stage came out short.
+
+**Cause.** CRIU winds an interrupted call back whatever signal is pending, ends timed waits with `EINTR`, and reads pending signals long before timers. The `SIGSTOP` itself could be seen by a parent, and cut calls short.
+
+**Fix.** A move sends no signal, and CRIU sees only parked threads. The warden gives each thread its own registers back, and has it do the rest of its call (`warden/calls.rs`). Signals that came during the dump are added to the image (`signals.rs`), and a process's first thread takes them before the others go on.
+
+The kernel does not say how much of a `poll` is left, so that is taken from when the scheduler last ran the thread (`sleep.rs`). Where it cannot be known, the wait starts anew at its first move, and ends late but not early. So does a socket's own timeout, at every move.
+
+**Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move` and the others of `programs/signals.rs`.
+
+**Cost.** The warden traces a thread until the wait that was moved ends, so no debugger can attach to it meanwhile. A process that was stopped twice in one timed wait moves only once it has been continued.
