@@ -3,14 +3,18 @@
 //! Every node that has a named endpoint is one of the name's keepers, so the name outlives any one
 //! of them and is free when the last is gone. The arbiter is told in the background: nothing that
 //! moves or fails over waits for it.
+//!
+//! A name can still lapse, with its keepers' leases or the arbiter's memory. If it has been given to
+//! another endpoint when they are back, theirs is *displaced*: it loses the name for good, and says so.
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
-use crate::arbiter::{Answer, Name, Query};
+use crate::arbiter::{Answer, Binding, Name, Query};
 use crate::context::{Asker, Context, Event, Parting};
 use crate::driver::{Effect, Placement, Role};
-use crate::id::{NodeId, ProcessId};
+use crate::id::{InboxId, NodeId, ProcessId};
+use crate::stream::Address;
 use crate::time::Time;
 use crate::timing::NAME_DOUBT;
 use crate::wire::Message;
@@ -19,6 +23,8 @@ use crate::wire::Message;
 pub(crate) struct Names {
     names: BTreeMap<Name, Keeping>,
     changed: Vec<Name>,
+    /// Where the inboxes went whose names are still kept here, for those who are sent here to join.
+    leads: BTreeMap<InboxId, Address>,
 }
 
 #[derive(Default)]
@@ -49,7 +55,17 @@ impl Names {
     }
 
     pub fn keep(&mut self, name: Name) {
-        self.entry(name).users += 1;
+        let keeping = self.entry(name);
+        keeping.users += 1;
+        // So that the newcomer is displaced at once, and not by the next sweep's answer.
+        if keeping.taken && keeping.asking.is_none() {
+            keeping.counted = Some(false);
+        }
+    }
+
+    /// Whether this node has an endpoint of that name.
+    pub fn is_used(&self, name: &Name) -> bool {
+        self.names.get(name).is_some_and(|keeping| keeping.users > 0)
     }
 
     pub fn release(&mut self, cx: &mut Context, name: Name, parting: Parting) {
@@ -59,6 +75,18 @@ impl Names {
             keeping.successors.push(successor);
             cx.send(successor, Message::NameHandedOn(name));
         }
+    }
+
+    pub fn note_lead(&mut self, name: Name, address: Address) {
+        if let Binding::Fifo(inbox) | Binding::Datagram(inbox) = name.binding {
+            self.leads.insert(inbox, address);
+            self.entry(name);
+        }
+    }
+
+    /// An older address than the one that was asked for could lead round in a circle.
+    pub fn lead(&self, inbox: InboxId, rank: u64) -> Option<Address> {
+        self.leads.get(&inbox).copied().filter(|address| address.rank() >= rank)
     }
 
     /// The nodes from which an answer or a loss is awaited.
@@ -98,12 +126,12 @@ impl Names {
         self.entry(name).counted = Some(false);
     }
 
-    /// Whether the name still stands for its binding, as far as the arbiter can be had to say. If
+    /// Whether the arbiter has confirmed that the name still stands for its binding. If
     /// that is yet to be heard, `process` is stirred when it has been.
     pub fn is_held(&mut self, name: Name, process: ProcessId) -> Option<bool> {
         let keeping = self.entry(name);
         if keeping.asking.is_none() && keeping.counted != Some(false) {
-            return Some(!keeping.taken);
+            return Some(keeping.counted.is_some() && !keeping.taken);
         }
         if !keeping.watchers.contains(&process) {
             keeping.watchers.push(process);
@@ -132,8 +160,11 @@ impl Names {
             (None, _) | (_, Answer::Unavailable) => return keeping.doubt(cx.now),
             (Some(keep), _) => {
                 keeping.counted = Some(keep);
-                // Another took the name while this node was out of the roster; it may yet let go.
-                keeping.taken = keep && !stands;
+                let was_taken = replace(&mut keeping.taken, keep && !stands);
+                if keeping.taken || was_taken {
+                    cx.raise(Event::NameTaken(name.clone(), keeping.taken));
+                }
+                // An end that is sealed or lies in a message can be told only once it has come out.
                 if keeping.taken {
                     keeping.recheck = Some(cx.now + NAME_DOUBT);
                 }
@@ -178,6 +209,10 @@ impl Names {
                 cx.effects.push(Effect::Placement(Placement::Took(role())));
             }
             let wanted = keeping.users > 0 || !keeping.successors.is_empty();
+            if let (false, Binding::Fifo(inbox) | Binding::Datagram(inbox)) = (wanted, name.binding)
+            {
+                self.leads.remove(&inbox);
+            }
             if keeping.counted != Some(wanted) {
                 keeping.asking = Some(wanted);
                 let Name { text, binding } = name.clone();

@@ -13,7 +13,7 @@ use super::policy::{Policy, ROUND, Step, is_majority};
 use super::tenure::Tenure;
 use super::tunnel::Tunnels;
 use super::{Member, peers};
-use crate::wire::member::{Applicant, Founding, Incarnation, Request, Seated, Status};
+use crate::wire::member::{Applicant, Founding, Health, Incarnation, Request, Seated, Status};
 use crate::{Error, nonce};
 
 pub struct Supervisor {
@@ -22,6 +22,7 @@ pub struct Supervisor {
     offered: mpsc::Receiver<Founding>,
     next: Incarnation,
     running: Option<Running>,
+    has_served: bool,
 }
 
 /// Dropping it kills the etcd and ends all that depends on it.
@@ -39,7 +40,7 @@ impl Supervisor {
         offered: mpsc::Receiver<Founding>,
     ) -> Self {
         let next = member.status.borrow().next;
-        Self { member, installation, offered, next, running: None }
+        Self { member, installation, offered, next, running: None, has_served: false }
     }
 
     /// Returns only if etcd cannot be started at all.
@@ -67,6 +68,7 @@ impl Supervisor {
     fn review(&mut self) -> Vec<Option<Status>> {
         let mut statuses = self.member.peers.statuses();
         let seated = self.running.as_mut().map(|running| running.review(&statuses));
+        self.has_served |= seated.is_some_and(|seated| seated.health == Health::Serving);
         let status = Status { next: self.next, seated };
         let before = self.member.status.send_replace(status).seated.map(|seated| seated.health);
         if let Some(Seated { generation, health, .. }) = seated.filter(|s| Some(s.health) != before)
@@ -128,8 +130,9 @@ impl Supervisor {
         tunnels.review(&peers.statuses());
         let etcd = self.installation.launch(&home, incarnation, generation, all, origin)?;
         let tenure = Arc::new(Tenure::new(generation, incarnation, home, origin));
+        let is_successor = self.installation.was_used || self.has_served;
         let mut task = JoinSet::new();
-        task.spawn(Arc::clone(&tenure).run(peers));
+        task.spawn(Arc::clone(&tenure).run(peers, is_successor));
         self.member.tenure.send_replace(Some(Arc::clone(&tenure)));
         self.running = Some(Running { task, tunnels, tenure, etcd });
         Ok(())

@@ -58,12 +58,12 @@ impl Tenure {
     }
 
     /// Returns why this incarnation cannot go on.
-    pub async fn run(self: Arc<Self>, peers: Arc<Peers>) -> io::Error {
-        let Err(error) = self.serve(&peers).await;
+    pub async fn run(self: Arc<Self>, peers: Arc<Peers>, is_successor: bool) -> io::Error {
+        let Err(error) = self.serve(&peers, is_successor).await;
         error
     }
 
-    async fn serve(&self, peers: &Peers) -> io::Result<Infallible> {
+    async fn serve(&self, peers: &Peers, is_successor: bool) -> io::Result<Infallible> {
         let ledger = match self.origin {
             Origin::Founder => {
                 self.catch_up().await;
@@ -75,14 +75,16 @@ impl Tenure {
             }
         };
         let (service, queue) = Service::start(ledger);
-        self.service.get_or_init(|| Arc::clone(&service));
         let on_applied = || {
             self.applied_at.send_replace(Some(Instant::now()));
         };
         let log = log::follow(&self.grpc, self.incarnation, &service, queue, on_applied);
-        // The barrier shows that this member serves without waiting for a tick.
-        tokio::try_join!(log, async { Ok(service.commit(Command::Barrier).await) })
-            .map(|(end, _)| end)
+        // This shows that the member serves without waiting for a tick. It is queued before any node's
+        // command, so that no newcomer is given a name whose keeper has yet to come back.
+        let is_successor = is_successor && self.origin == Origin::Founder;
+        let first = service.commit(if is_successor { Command::Succeed } else { Command::Barrier });
+        let publish = async { Ok(self.service.get_or_init(|| Arc::clone(&service))) };
+        tokio::try_join!(biased; async { Ok(first.await) }, publish, log).map(|(.., end)| end)
     }
 
     /// etcd answers no client until it has put its own name through the log and applied that.

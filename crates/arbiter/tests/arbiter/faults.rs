@@ -9,6 +9,7 @@ use crate::named;
 use crate::rig::{Contest, Members, Rig, eventually, question};
 
 pub const TESTS: &[(&str, fn())] = named![
+    a_restarted_arbiter_holds_names_back_though_a_newcomer_is_first,
     five_members_under_random_faults,
     a_pause_of_everyone_costs_no_lease_and_no_generation,
     a_member_joins_from_a_snapshot,
@@ -224,4 +225,16 @@ fn five_members_under_random_faults() {
         }
         states.into_iter().enumerate().for_each(|(seat, state)| undo(rig.members(), seat, state));
     });
+}
+
+/// No node comes back to say that there was an earlier generation.
+fn a_restarted_arbiter_holds_names_back_though_a_newcomer_is_first() {
+    let mut rig = Rig::etcd(1);
+    rig.survey();
+    rig.stop();
+    let restarted = std::time::Instant::now();
+    rig.start_again();
+    rig.node("newcomer").insist(driftline_core::Query::Resolve { name: "jobs".to_owned() });
+    let held = restarted.elapsed();
+    assert!(held.as_secs() >= 3, "a name was found free after {held:?}");
 }

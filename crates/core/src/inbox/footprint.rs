@@ -6,6 +6,8 @@ use crate::arbiter::Name;
 use crate::budget::{Account, Held};
 use crate::context::{Context, Event, Parting};
 use crate::driver::{Effect, Placement, Role};
+use crate::ledger::Ledger;
+use crate::stream::Address;
 
 #[derive(Default)]
 pub(super) struct Footprint {
@@ -49,5 +51,15 @@ impl Footprint {
             Some(Role::Holder(_)) => Held::queued(self.bytes),
             _ => Held::mirrored(self.bytes),
         }
+    }
+}
+
+/// For a copy that stops keeping the name of an inbox that goes on. This node may be the only keeper
+/// that the arbiter knows, so it stays one until `successor` is counted.
+pub(super) fn hand_name_to(cx: &mut Context, ledger: &Ledger, successor: Address) {
+    if let Some(name) = ledger.name().filter(|_| successor.node != cx.id) {
+        cx.raise(Event::KeepName(name.clone()));
+        cx.raise(Event::ReleaseName(name.clone(), Parting::To(successor.node)));
+        cx.raise(Event::NameLeads(name.clone(), successor));
     }
 }

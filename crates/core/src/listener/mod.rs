@@ -53,14 +53,33 @@ impl Listeners {
     }
 
     pub fn share(&mut self, cx: &mut Context, listener: Listener) {
+        if listener.displaced {
+            return;
+        }
         cx.raise(Event::KeepName(listener.name()));
         self.changed.insert(listener.id);
         self.stations.entry(listener.id).or_insert_with(|| Station::new(cx, listener)).share();
     }
 
     pub fn unshare(&mut self, cx: &mut Context, listener: &Listener, parting: Parting) {
+        if listener.displaced {
+            return;
+        }
         cx.raise(Event::ReleaseName(listener.name(), parting));
         self.station(listener.id).into_iter().for_each(|station| station.unshare(cx, parting));
+    }
+
+    pub fn is_shared(&self, id: ListenerId) -> bool {
+        self.stations.get(&id).is_some_and(|station| station.shared().is_some())
+    }
+
+    pub fn shared(&self) -> impl Iterator<Item = (ListenerId, &str)> {
+        self.stations.values().filter_map(Station::shared).map(|it| (it.id, it.text()))
+    }
+
+    /// While its name is another's, no caller may wait for a sharer that lies in a message here.
+    pub fn set_nameless(&mut self, id: ListenerId, nameless: bool) {
+        self.station(id).into_iter().for_each(|station| station.nameless = nameless);
     }
 
     /// Whether a connection could find this node's sharers. If not, `process` is stirred when one could.

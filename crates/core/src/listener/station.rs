@@ -15,6 +15,8 @@ pub(super) struct Station {
     listener: Listener,
     shares: u32,
     pub sign_ins: SignIns,
+    /// The name stands for another listener, so the station stays signed out.
+    pub nameless: bool,
     /// The nodes that sharers have left for. This station stays signed in until theirs are.
     successors: Vec<NodeId>,
     /// The nodes that stay signed in until this one is.
@@ -42,6 +44,7 @@ impl Station {
             sign_ins: SignIns::new(cx, listener.id),
             listener,
             shares: 0,
+            nameless: false,
             successors: Vec::new(),
             predecessors: Vec::new(),
             idle: VecDeque::new(),
@@ -56,6 +59,10 @@ impl Station {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let connectors = self.claims.values().map(|claim| claim.connector);
         self.sign_ins.nodes().chain(connectors).chain(self.successors.iter().copied())
+    }
+
+    pub fn shared(&self) -> Option<&Listener> {
+        (self.shares > 0 && !self.nameless).then_some(&self.listener)
     }
 
     pub fn share(&mut self) {
@@ -176,7 +183,8 @@ impl Station {
         {
             self.claim(cx, caller, connector);
         }
-        let present = self.shares > 0 || !self.successors.is_empty();
+        let is_needed = self.shares > 0 || !self.successors.is_empty();
+        let present = is_needed && !self.nameless;
         let idle = self.shares > 0 && !(self.idle.is_empty() && self.watchers.is_empty());
         self.sign_ins.update(cx, present, idle);
         if !present || self.sign_ins.is_known(cx) {
@@ -185,7 +193,7 @@ impl Station {
                 self.send(cx, predecessor, Matching::Station(ToStation::TakenOver));
             }
         }
-        present || !self.claims.is_empty()
+        is_needed || !self.claims.is_empty()
     }
 
     fn claim(&mut self, cx: &mut Context, caller: Caller, connector: NodeId) {

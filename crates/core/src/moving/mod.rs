@@ -19,7 +19,7 @@ use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
 use crate::driver::Effect;
-use crate::id::{MoveId, NodeId, ProcessId, ReferenceId};
+use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::roster::Duty;
@@ -68,6 +68,18 @@ impl Moves {
         let sealed = self.departures.values().filter_map(Departure::awaited_cargo);
         let prepared = self.arrivals.values().filter_map(Arrival::awaited_cargo);
         sealed.chain(prepared).any(|cargo| cargo.has(reference))
+    }
+
+    pub fn may_bring_inbox(&self, inbox: InboxId) -> bool {
+        self.prepared().any(|cargo| cargo.inboxes.iter().any(|it| it.id == inbox))
+    }
+
+    pub fn may_bring_listener(&self, id: ListenerId) -> bool {
+        self.prepared().any(|cargo| cargo.has_listener(id))
+    }
+
+    fn prepared(&self) -> impl Iterator<Item = &Cargo> {
+        self.arrivals.values().filter_map(Arrival::cargo)
     }
 
     /// The nodes from which an answer or a loss is awaited.

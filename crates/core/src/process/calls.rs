@@ -10,7 +10,7 @@ use crate::call::*;
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
-use crate::id::{ProcessId, ReferenceId};
+use crate::id::{ListenerId, ProcessId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
 use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, Task, can_expire};
@@ -146,6 +146,22 @@ impl Calls<'_> {
             Task::Opening(_) => self.expire_opening(call, error),
             Task::Closing { .. } | Task::Duplicating(_) => {}
         }
+    }
+
+    /// Ends the process's shares of a listener whose name has gone to another.
+    pub fn displace(&mut self, id: ListenerId) {
+        for description in self.process.descriptors.values_mut() {
+            if let Description::Listener(listener) = description
+                && listener.id == id
+            {
+                self.endpoints.listeners.unshare(self.cx, listener, Parting::ForGood);
+                listener.displaced = true;
+            }
+        }
+        for accept in self.calls_where(|task| matches!(task, &Task::Accept(_, on) if on == id)) {
+            self.expire(accept, CallError::Lost);
+        }
+        self.on_stirred();
     }
 
     /// A reference has done its part.
@@ -301,10 +317,10 @@ impl Calls<'_> {
             }
             Request::Accept(descriptor) => {
                 let listener = self.process.description(descriptor)?.listener();
-                Ok(Started::Pending(Task::Accept(
-                    descriptor,
-                    listener.ok_or(CallError::BadDescriptor(descriptor))?.id,
-                )))
+                match listener.ok_or(CallError::BadDescriptor(descriptor))? {
+                    listener if listener.displaced => Err(CallError::Lost),
+                    listener => Ok(Started::Pending(Task::Accept(descriptor, listener.id))),
+                }
             }
             Request::Exit => Ok(self.exit(call)),
             Request::OpenFifo { .. }

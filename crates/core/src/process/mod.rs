@@ -9,7 +9,7 @@ use std::mem::take;
 use bytes::Bytes;
 
 use self::calls::{Calls, Shared};
-use crate::arbiter::{Answer, Name, QueryId};
+use crate::arbiter::{Answer, Binding, Name, QueryId};
 use crate::budget::{Account, Held};
 use crate::call::{Call, CallError, CallId, Direction, Framing, Reply};
 use crate::context::{Caller, Context, Parting};
@@ -145,6 +145,26 @@ impl Processes {
         self.with(cx, caller.process, |calls| {
             opening::on_answer(calls, caller.call, query, proposed, answer)
         });
+    }
+
+    pub fn on_name_taken(&mut self, cx: &mut Context, name: &Name, taken: bool) {
+        match name.binding {
+            Binding::Fifo(inbox) | Binding::Datagram(inbox) if taken => {
+                self.endpoints.inboxes.displace(cx, inbox)
+            }
+            Binding::Fifo(_) | Binding::Datagram(_) => {}
+            Binding::Listener { id, .. } => {
+                self.endpoints.listeners.set_nameless(id, taken);
+                let shares = |process: &Process| {
+                    let mut held = process.descriptors.values().filter_map(Description::listener);
+                    taken && held.any(|listener| listener.id == id && !listener.displaced)
+                };
+                let sharers = self.processes.iter().filter(|(_, process)| shares(process));
+                for sharer in sharers.map(|(&sharer, _)| sharer).collect::<Vec<_>>() {
+                    self.with(cx, sharer, |calls| calls.displace(id));
+                }
+            }
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

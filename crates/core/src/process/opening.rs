@@ -159,7 +159,12 @@ pub(super) fn on_refused(calls: &mut Calls, call: CallId, doubtful: bool) {
         return query(calls, call, name, None);
     }
     calls.shared.resolved.remove(&name);
-    calls.complete(call, Err(CallError::ConnectionRefused));
+    // Without the arbiter it tried a listener from memory, and the name may be another's by now.
+    let error = match opening(calls, call).is_some_and(|opening| opening.unanswered) {
+        true => CallError::ArbiterUnavailable,
+        false => CallError::ConnectionRefused,
+    };
+    calls.complete(call, Err(error));
 }
 
 /// Whether it is a connection that waits, and has yet to hear of a live sharer.
@@ -251,7 +256,10 @@ fn join_listener(calls: &mut Calls, call: CallId, listener: Listener) {
 fn confirm_share(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
     let listener = calls.process.descriptors.get(descriptor).and_then(Description::listener);
     let Endpoints { names, listeners, .. } = calls.endpoints;
-    match listener.map_or(Some(false), |it| names.is_held(it.name(), calls.id)) {
+    match listener
+        .filter(|it| !it.displaced)
+        .map_or(Some(false), |it| names.is_held(it.name(), calls.id))
+    {
         None => {}
         Some(true) if listener.is_some_and(|it| !listeners.is_known(calls.cx, it.id, calls.id)) => {
         }

@@ -235,11 +235,6 @@ fn unserved(model: &Model, name: &str, caller: &Process, waiting: Span) -> Optio
         let died = if sharer.is_unseen() { NEVER } else { model.owner(sharer).died };
         span(sharer.asked, sharer.closed.min(died))
     };
-    // An arbiter that lost track of a name may have given it to a second listener. The history does
-    // not say for which of the two a connection waits.
-    let is_open =
-        |it: &&Stream| model.holds_of(&it.readers).any(|sharer| life(sharer).meets(waiting));
-    let ambiguous = !model.faults.is_empty() && model.served(name).filter(is_open).count() > 1;
     let idle = model.names.get(name)?.idle.get_or_init(|| {
         let mut hindrances = Hindrances { model, of_hold: FxHashMap::default() };
         let listeners = model.served(name).filter(|stream| stream.kind == Kind::Listener);
@@ -247,7 +242,7 @@ fn unserved(model: &Model, name: &str, caller: &Process, waiting: Span) -> Optio
         each.iter().flat_map(|idle| idle.meeting(Span::ALWAYS)).collect()
     });
     calm(&held_up, waiting).find_map(|waiting| {
-        let mut idle = idle.meeting(waiting).filter(|_| !ambiguous);
+        let mut idle = idle.meeting(waiting);
         let beside_idle = idle.find_map(|(idle, (sharer, _))| {
             let (sharer, both) = (model.owner(&model.holds[sharer]), idle.within(waiting));
             let nodes = (both.length() > PROMISED).then(|| sharer.nodes_in(both))?;

@@ -154,6 +154,7 @@ fn judge(builder: Builder, threads: Threads) -> Report {
 fn check_call(case: &Case, call: &Call) -> Verdict {
     losses::check_call(case, call)?;
     refusals::check_call(case, call)?;
+    naming::check_call(case, call)?;
     hangs::check_dial(case, call)?;
     hangs::check_call(case, call)
 }

@@ -1,11 +1,14 @@
 //! When a name may rightly be taken, missing, or lead to something that is gone. Only the faults of
 //! the nodes that kept it count.
 
-use super::PROMISED;
 use super::dependencies::Dependencies;
+use super::hindrances::{self, calm};
 use super::reach::lasts;
+use super::{PROMISED, Verdict, breach};
+use crate::call::Request;
 use crate::id::Nanos;
-use crate::model::{Call, Hold, Model, Stream, Tenure};
+use crate::model::{Call, Hold, Kind, Model, Stream, Tenure};
+use crate::report::Broken;
 use crate::span::{NEVER, SECOND, Span, span};
 
 /// A name may lead to a lost node until that node's lease with the arbiter has run out.
@@ -17,7 +20,7 @@ pub fn may_be_stale(model: &Model, call: &Call) -> bool {
     let troubles = Dependencies::new(model, call.during).call(call).troubles();
     troubles.iter().any(|trouble| trouble.strike.is_crash())
         || lasts(&troubles.iter().map(|trouble| trouble.during).collect())
-        || lasts(&super::hindrances::alone(model, &model.processes.all[call.process], call.during))
+        || lasts(&hindrances::alone(model, &model.processes.all[call.process], call.during))
         || model.keepers(name).iter().any(|keeper| may_not_release(model, keeper, call.during))
 }
 
@@ -39,22 +42,66 @@ pub fn may_be_taken(model: &Model, call: &Call) -> bool {
         || Dependencies::new(model, call.during).name(name).hindrances().meets(lately)
 }
 
-/// Whether the name had two listeners or sockets at once, as it can once the arbiter has lost track
-/// of it, and the one that had it ended. The other takes a moment to get it back.
-pub fn may_be_displaced(model: &Model, name: &str, call: Span) -> bool {
-    let leased = span(leased_since(model, call), call.to);
-    let ended = |hold: &Hold| {
-        let owner = model.owner(hold);
-        // A name is released in the background, so the close may have come before the call.
-        call.widened(SECOND, 0).meets(span(hold.closing, hold.closed))
-            || owner.dying < hold.closed && leased.meets(span(owner.dying, owner.died))
+/// Whether the FIFO, socket or listener may have lost its name to another by `at`: the name may have
+/// lapsed while it lived, and some other call could then have taken it.
+pub fn may_be_displaced(model: &Model, stream: &Stream, at: Nanos) -> bool {
+    let owns_it = stream.fifo || matches!(stream.kind, Kind::Listener | Kind::Datagrams);
+    let Some(name) = stream.name.as_deref().filter(|_| owns_it) else { return false };
+    let lived = span(model.ends(stream).map(|end| end.asked).min().unwrap_or(NEVER), at);
+    let is_rival = |call: &Call| {
+        let mut holds = model.holds_of(&call.holds);
+        makes_a_name(call)
+            && !holds.any(|hold| std::ptr::eq(&model.streams[hold.stream], stream))
+            && may_be_unkept(model, name, span(lived.from, call.during.to.min(at)))
     };
-    let lived =
-        |it: &&Stream| model.holds_of(&it.readers).any(|hold| life(model, hold).meets(leased));
-    model.served(name).filter(lived).count() > 1
-        && (model.sharers(name).any(ended)
-            || model.keepers(name).iter().any(|it| may_not_release(model, it, call)))
-        && may_be_unkept(model, name, span(0, call.to))
+    !model.faults.is_empty() && model.calls_on(name, lived).any(is_rival)
+}
+
+/// Whether a sharer of the name was displaced at a time at which a caller may have been waiting for it.
+pub fn may_have_turned_callers_away(model: &Model, name: &str, call: Span) -> bool {
+    model.sharers(name).any(|sharer| {
+        life(model, sharer).within(span(0, sharer.told_lost)).meets(call.widened(SECOND, 0))
+            && may_be_displaced(model, &model.streams[sharer.stream], call.to)
+    })
+}
+
+/// Promise 16: a name has one listener. A second is made only if the name has lapsed, and the sharers
+/// of the first are then told within the promised time of their node's being back with the arbiter.
+pub fn check_call(model: &Model, call: &Call) -> Verdict {
+    let (Request::Listen { name, .. }, &[made]) = (&call.request, &call.holds[..]) else {
+        return Ok(());
+    };
+    let (new, at) = (&model.holds[made], call.during.to);
+    let open = |hold: &Hold| {
+        span(hold.opened, hold.closing.min(model.owner(hold).dying).min(hold.told_lost))
+    };
+    let is_rival = |old: &&Hold| old.stream != new.stream && open(old).covers(call.during);
+    for old in model.sharers(name).filter(is_rival) {
+        let (stream, who) = (&model.streams[old.stream], model.name(old));
+        if !may_be_displaced(model, stream, at) {
+            return breach(Broken::Misrouted, at, format!("`{name}` was given away beside {who}"));
+        }
+        let owner = model.owner(old);
+        let accepts = stream.reads.iter().filter(|it| std::ptr::eq(&model.holds[it.hold], old));
+        for accept in accepts {
+            let both = model.witnessed(owner, accept.during).within(open(new));
+            let away = owner.nodes_in(both).map(|node| model.faults.arbiter_shaken(node));
+            let held_up = away.fold(hindrances::of_hold(model, old, both), |all, it| all.or(it));
+            if let Some(untold) = calm(&held_up, both).next() {
+                let evidence =
+                    format!("{who} went on accepting {untold}, though `{name}` was another's");
+                return breach(Broken::Hang, untold.from + PROMISED, evidence);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn makes_a_name(call: &Call) -> bool {
+    matches!(
+        call.request,
+        Request::OpenFifo { .. } | Request::BindDatagram { .. } | Request::Listen { .. }
+    )
 }
 
 /// Whether a keeper was without the arbiter, so that the name may have lapsed or not yet be known.

@@ -4,7 +4,9 @@
 use super::causes::may_be_lost;
 use super::dependencies::Dependencies;
 use super::limits::Case;
-use super::naming::{may_be_displaced, may_be_stale, may_be_taken, may_be_unkept};
+use super::naming::{
+    may_be_displaced, may_be_stale, may_be_taken, may_be_unkept, may_have_turned_callers_away,
+};
 use super::reach::{lasts, maybe_apart, maybe_cut_from};
 use super::verdicts::in_doubt;
 use super::{PROMISED, Verdict, breach};
@@ -51,7 +53,8 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
             Request::OpenFifo { .. } => may_be_stale(case, call),
             _ => {
                 may_be_reset(case, name, caller, during)
-                    || failure == Failure::ConnectionRefused && may_be_displaced(case, name, during)
+                    || failure == Failure::ConnectionRefused
+                        && may_have_turned_callers_away(case, name, during)
             }
         },
         Failure::BadDescriptor => call.misdirected || closed(),
@@ -66,10 +69,7 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
         Failure::Overloaded => overloaded(),
         Failure::NameInUse | Failure::WrongKind => may_be_taken(case, call),
         Failure::NoSuchName => {
-            shaken()
-                || !is_served(case, name, caller, during)
-                || may_be_displaced(case, name, during)
-                || may_be_unkept(case, name, lately)
+            shaken() || !is_served(case, name, caller, during) || may_be_unkept(case, name, lately)
         }
         Failure::BacklogFull => case.calls_on(name, during).any(|other| !std::ptr::eq(other, call)),
         Failure::ArbiterUnavailable => {
@@ -130,6 +130,7 @@ fn is_served(case: &Case, name: &str, caller: &Process, during: Span) -> bool {
             && in_doubt(case, owner, during).is_empty()
             && !is_parted(case, caller, owner, during)
             && bound()
+            && !may_be_displaced(case, &case.streams[sharer.stream], during.to)
     };
     caller.dying > during.to
         && case.sharers(name).any(ready)

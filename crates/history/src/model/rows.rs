@@ -133,7 +133,7 @@ pub fn complete(
             if takes_bytes {
                 note_soundness(&mut model.holds[read.hold], read.during, denies_loss);
             }
-            lost &= takes_bytes;
+            lost &= takes_bytes || stream.kind == super::Kind::Listener;
         }
         Row::Look { hold, row, descriptor } => {
             let (hold, saw) = (&mut model.holds[hold], saw(answer, descriptor));

@@ -287,16 +287,57 @@ fn a_name_leads_to_a_dead_node_for_longer_only_if_the_arbiter_was_out() {
 }
 
 #[test]
+fn a_name_gets_a_second_listener_only_if_it_has_lapsed() {
+    planted(Misrouted, |s, bug| {
+        listener(s, "api");
+        s.suffer(Fault::ArbiterOut(only(if bug { &[3] } else { &[1, 2] })), 20_000);
+        listener(s, "api");
+    });
+}
+
+#[test]
+fn a_listener_that_has_lost_its_name_is_told_in_time() {
+    planted(Hang, |s, bug| {
+        let [old, _] = listener(s, "api");
+        let accept = s.begin(old.process, Request::Accept(old.descriptor));
+        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
+        let (rival, endpoint) = (s.process(3), Endpoint::Listener(ListenerId(s.number())));
+        open(s, rival, Request::Listen { name: "api".into(), messages: false }, endpoint);
+        s.wait(if bug { 5_100 } else { 4_900 });
+        s.end(accept, Err(Failure::Lost));
+    });
+}
+
+#[test]
+fn a_listener_is_lost_only_to_a_namesake() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let [old, _] = listener(s, "api");
+        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
+        listener(s, if bug { "other" } else { "api" });
+        s.call(old.process, Request::Accept(old.descriptor), Err(Failure::Lost));
+    });
+}
+
+#[test]
 fn a_connection_is_refused_beside_a_namesake_only_if_a_listener_closes() {
     planted(RefusalWithoutCause, |s, bug| {
-        listener(s, "api");
-        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
-        let (namesake, caller) = (listener(s, "api"), s.process(0));
+        let (namesake, caller) = (displace_a_listener(s), s.process(0));
         s.wait(6_000);
         let call = s.begin(caller, connect());
         namesake.into_iter().filter(|_| !bug).for_each(|sharer| s.close(sharer));
         s.end(call, Err(Failure::ConnectionRefused));
     });
+}
+
+/// Returns the sharers of the listener that has taken its name.
+fn displace_a_listener(s: &mut Script) -> [End; 2] {
+    let old = listener(s, "api");
+    s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
+    let new = listener(s, "api");
+    for sharer in old {
+        s.call(sharer.process, Request::Accept(sharer.descriptor), Err(Failure::Lost));
+    }
+    new
 }
 
 #[test]
@@ -326,19 +367,6 @@ fn a_datagram_socket_loses_its_name_only_to_an_outage_of_its_keeper() {
 }
 
 #[test]
-fn a_listener_that_closed_beside_a_namesake_refuses_only_for_a_second() {
-    planted(RefusalWithoutCause, |s, bug| {
-        listener(s, "api");
-        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
-        let (namesake, caller) = (listener(s, "api"), s.process(0));
-        s.wait(6_000);
-        namesake.into_iter().for_each(|sharer| s.close(sharer));
-        s.wait(if bug { 1_100 } else { 0 });
-        s.call(caller, connect(), Err(Failure::ConnectionRefused));
-    });
-}
-
-#[test]
 fn a_sharer_whose_source_died_in_its_move_is_out_of_service_only_without_the_arbiter() {
     planted(RefusalWithoutCause, |s, bug| {
         let ([sharer, other], caller) = (listener(s, "api"), s.process(0));
@@ -351,23 +379,6 @@ fn a_sharer_whose_source_died_in_its_move_is_out_of_service_only_without_the_arb
         if !bug {
             s.strike(Fault::ArbiterOut(only(&[3])));
         }
-        s.call(caller, connect(), Err(Failure::ConnectionRefused));
-    });
-}
-
-#[test]
-fn a_listener_that_died_beside_a_namesake_refuses_only_while_it_may_have_the_name() {
-    planted(RefusalWithoutCause, |s, bug| {
-        let [alive, other] = listener(s, "api");
-        s.close(other);
-        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
-        let ([closed, dead], caller) = (listener(s, "api"), s.process(0));
-        s.close(closed);
-        s.wait(6_000);
-        assert_ne!(s.place(alive.process).0, 2);
-        assert_eq!(s.place(dead.process).0, 2);
-        s.crash(2);
-        s.wait(if bug { 15_100 } else { 6_000 });
         s.call(caller, connect(), Err(Failure::ConnectionRefused));
     });
 }

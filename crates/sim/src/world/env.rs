@@ -89,7 +89,8 @@ pub(crate) enum Event {
     /// A query reaches the arbiter. Without an `id`, its asker has stopped waiting.
     Query {
         from: HostId,
-        id: Option<QueryId>,
+        id: QueryId,
+        awaited: bool,
         query: Box<Query>,
     },
     ArbiterRound,

@@ -118,6 +118,7 @@ impl World {
             return;
         }
         let fault = fault.clone();
+        self.last_healing = self.env.now;
         self.note(format_args!("heals: {fault:?}"));
         match fault {
             Fault::Crash(machine) | Fault::PowerLoss(machine) => return self.restart(machine),

@@ -9,6 +9,7 @@ pub(crate) mod env;
 mod faults;
 mod host;
 mod meshing;
+mod naming;
 pub(crate) mod network;
 mod processes;
 mod recording;
@@ -58,6 +59,7 @@ pub struct World {
     processes: Processes,
     /// Every fault so far, and whether it is still in force.
     faults: Vec<(Fault, bool)>,
+    last_healing: Micros,
     rules: Rules,
     recording: Recording,
     trace: Trace,
@@ -112,6 +114,7 @@ impl World {
             tenants: vec![0; machines],
             processes: Processes::default(),
             faults: Vec::new(),
+            last_healing: 0,
             rules: Rules::new(&setup),
             recording: Recording::new(&setup),
             trace,
@@ -155,8 +158,8 @@ impl World {
                 self.schedule(host);
                 None
             }
-            Event::Query { from, id, query } => {
-                self.arbiter.receive(&mut self.env, from, id, *query);
+            Event::Query { from, id, awaited, query } => {
+                self.arbiter.receive(&mut self.env, from, (id, awaited), *query);
                 None
             }
             Event::ArbiterRound => {

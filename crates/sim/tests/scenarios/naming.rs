@@ -1,0 +1,187 @@
+//! A name has one owner, whatever becomes of the arbiter and of the nodes that keep it.
+
+use driftline_sim::Conditions;
+
+use crate::support::*;
+
+/// Longer than a lease.
+const LAPSE: Micros = 12 * SECOND;
+
+fn fifo(end: Direction) -> Request {
+    Request::OpenFifo { name: "jobs".into(), end }
+}
+
+/// The FIFO's holder and standby miss the arbiter for longer than a lease, and `end` is opened anew.
+fn reopen_after_a_lapse(s: &mut Scenario, end: Direction) -> End {
+    s.run(SECOND);
+    let keepers = [0, s.mirrors()[0]];
+    let cuts = keepers.map(|machine| s.strike(Fault::ArbiterCut(machine)));
+    s.run(LAPSE);
+    let newcomer = s.open(s.other_than(&keepers), fifo(end));
+    cuts.into_iter().for_each(|cut| s.heal(cut));
+    newcomer
+}
+
+#[test]
+fn the_reader_of_a_fifo_that_has_lost_its_name_is_told_and_the_name_works() {
+    let mut s = Scenario::new(4);
+    let reader = s.open(0, fifo(Direction::Read));
+    let read = s.start_read(reader, 64);
+    let writer = reopen_after_a_lapse(&mut s, Direction::Write);
+    let write = s.start_write(writer, 24);
+    assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
+    let reader = s.open(0, fifo(Direction::Read));
+    s.within(PROMISED, write).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_fifo_that_has_lost_its_name_still_delivers_what_its_writers_save() {
+    let mut s = Scenario::new(4);
+    let (reader, writer) = (s.open(0, fifo(Direction::Read)), s.open(0, fifo(Direction::Write)));
+    s.write(writer, 24).unwrap();
+    reopen_after_a_lapse(&mut s, Direction::Write);
+    let watch = s.watch_for_loss(reader);
+    s.within(PROMISED, watch).unwrap();
+    s.write(writer, 16).unwrap();
+    s.close(writer).unwrap();
+    assert_eq!(s.drain(reader), "40 bytes, WriterLost, end");
+    s.finish();
+}
+
+#[test]
+fn the_writer_of_a_fifo_that_has_lost_its_name_does_not_wait_for_a_reader() {
+    let mut s = Scenario::new(4);
+    let writer = s.open(0, fifo(Direction::Write));
+    let write = s.start_write(writer, 24);
+    reopen_after_a_lapse(&mut s, Direction::Read);
+    s.within(PROMISED, write).unwrap_err();
+    s.finish();
+}
+
+#[test]
+fn a_name_that_nobody_took_while_it_had_lapsed_is_kept() {
+    let mut s = lossless(4);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.run(SECOND);
+    let cuts = [0, s.mirrors()[0]].map(|machine| s.strike(Fault::ArbiterCut(machine)));
+    s.run(LAPSE);
+    cuts.into_iter().for_each(|cut| s.heal(cut));
+    s.run(PROMISED);
+    let writer = s.open(3, fifo(Direction::Write));
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_listener_that_has_lost_its_name_is_told_and_its_callers_go_to_the_new_one() {
+    let mut s = Scenario::new(4);
+    let old = s.listen(0, 8);
+    s.start_accept(old);
+    let (_, connect) = s.start_connect(1);
+    s.within(PROMPT, connect).unwrap();
+    let accept = s.start_accept(old);
+    let pause = s.strike(Fault::Pause(0));
+    s.run(LAPSE);
+    let new = s.listen(2, 8);
+    s.heal(pause);
+    assert_eq!(s.within(PROMISED, accept), Err(CallError::Lost));
+    for caller_on in [1, 3, 1] {
+        let (accept, (_, connect)) = (s.start_accept(new), s.start_connect(caller_on));
+        s.within(SECOND, connect).unwrap();
+        s.result(accept).unwrap();
+    }
+    // It is final, also on another node and once the name is free.
+    s.close(new).unwrap();
+    assert_eq!(s.move_to(old.process, 3), MoveOutcome::Completed);
+    s.run(PROMISED);
+    assert_eq!(s.call(old.process, Request::Accept(old.descriptor)), Err(CallError::Lost));
+    assert!(s.status(old).reading_lost);
+    s.listen(1, 8);
+    s.finish();
+}
+
+/// No lease runs out. Whether the releases reach the arbiter before the keeps depends on the phase.
+#[test]
+fn a_fifo_keeps_its_name_when_its_reader_moves_while_the_arbiter_is_down() {
+    for seed in 0..100 {
+        let mut s = Scenario::with(Setup { seed, lossless: true, ..Setup::plain(6) });
+        let reader = s.open(0, fifo(Direction::Read));
+        s.run(SECOND);
+        let outage = s.strike(Fault::ArbiterDown);
+        let mut used = vec![0, s.mirrors()[0]];
+        for _ in 0..2 {
+            used.push(s.other_than(&used));
+            assert_eq!(s.move_to(reader.process, used[used.len() - 1]), MoveOutcome::Completed);
+            s.run(2 * SECOND);
+        }
+        s.run(seed * 10 * MS);
+        let process = s.spawn(s.other_than(&used));
+        let open = s.start(process, fifo(Direction::Write));
+        s.run(500 * MS);
+        s.heal(outage);
+        let writer = s.opened(process, open);
+        s.write(writer, 24).unwrap();
+        assert_eq!(s.read(reader, 64), Ok(24), "seed {seed}");
+    }
+}
+
+/// The last keepers that the arbiter knows are both replaced, by nodes that cannot reach it.
+#[test]
+fn a_standby_that_is_demoted_keeps_the_name_until_its_holder_is_counted() {
+    let mut s = lossless(6);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.run(SECOND);
+    let known = [0, s.mirrors()[0]];
+    let rest: Vec<_> = (0..6).filter(|machine| !known.contains(machine)).collect();
+    let cuts: Vec<_> = rest.iter().map(|&it| s.strike(Fault::ArbiterCut(it))).collect();
+    for &machine in &rest {
+        assert_eq!(s.move_to(reader.process, machine), MoveOutcome::Completed);
+        s.run(SECOND + PROMPT);
+    }
+    let writer = s.open(0, fifo(Direction::Write));
+    s.write(writer, 24).unwrap();
+    cuts.into_iter().for_each(|cut| s.heal(cut));
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+/// A reset is no fault.
+#[test]
+fn a_name_does_not_lapse_when_its_handing_on_overtakes_the_commit() {
+    let large_delay = 300 * MS..=300 * MS;
+    let conditions = Conditions { large_bytes: 1 << 10, large_delay, ..Conditions::default() };
+    let mut s = Scenario::with(Setup { conditions, lossless: true, ..Setup::plain(4) });
+    let worker = s.listen(1, 8);
+    // Unread bytes make its seal a large frame.
+    let Ok(Reply::Pair(_, writer)) = s.call(worker.process, Request::Pipe) else { panic!() };
+    s.write(End { descriptor: writer.descriptor, ..worker }, 4 << 10).unwrap();
+    s.start_accept(worker);
+    s.start_move(worker.process, 2);
+    s.stop_before(frames("prepared"));
+    s.strike(Fault::BreakLink(1, 2));
+    s.release_all();
+    s.stop_at(MoveStep::Committed);
+    s.run(50 * MS);
+    let (_, connect) = s.start_connect(3);
+    s.within(PROMISED, connect).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_caller_that_remembers_a_closed_listener_is_not_told_that_nobody_listens() {
+    let mut s = Scenario::new(4);
+    let old = s.listen(0, 8);
+    s.start_accept(old);
+    let (_, connect) = s.start_connect(1);
+    s.result(connect).unwrap();
+    s.close(old).unwrap();
+    s.run(PROMPT);
+    s.listen(2, 8);
+    s.strike(Fault::ArbiterDown);
+    let (_, connect) = s.start_connect(1);
+    assert_eq!(s.within(PROMISED, connect), Err(CallError::ArbiterUnavailable));
+    s.finish();
+}
