@@ -167,6 +167,14 @@ pub(crate) fn unacknowledged_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
     check(count)
 }
 
+/// Throws away all that a TCP socket has received, and says how many bytes that was.
+pub(crate) fn discard_received(socket: &impl AsRawFd) -> io::Result<usize> {
+    // SAFETY: with this flag TCP copies nothing, so it needs no buffer.
+    let count =
+        unsafe { libc::recv(socket.as_raw_fd(), ptr::null_mut(), 1 << 30, libc::MSG_TRUNC) };
+    usize::try_from(count).map_err(|_| io::Error::last_os_error())
+}
+
 /// Sends as many as it can in one call, and says how many. An error belongs to the first.
 pub(crate) fn send_datagrams<'a, const N: usize>(
     socket: &impl AsRawFd,

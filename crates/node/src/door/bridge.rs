@@ -3,6 +3,9 @@
 //! Each direction holds one chunk at most, so back-pressure passes straight through, and each ends
 //! by itself, so half-close does too. The TCP side closes cleanly only if nothing went wrong in
 //! either direction: until then, even the death of the node resets it.
+//!
+//! Bytes that the outside has not acknowledged are still owed to it, and a reset would discard them.
+//! So a connection ends, well or badly, only once there are none, however slowly the outside reads.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
@@ -20,9 +23,13 @@ use crate::program::Context;
 use crate::sys;
 use crate::tcp::{set_reset_on_close, unless_blocked};
 
-/// After a loss, saved bytes still go out, unless the outside takes none for this long. It fits in
-/// what the core's deadline leaves of five seconds.
-const STALL_AFTER_LOSS_MAX: Duration = Duration::from_millis(300);
+/// An outside that only ever writes would never hear of the end. So one that has sent more than a
+/// socket's buffers hold, to an inside that reads no more, is reset if it takes nothing for
+/// `STALL_MAX`. That runs from the last byte that it took, and so ends within five seconds of a fault.
+const DISCARDED_BYTES_MAX: usize = 4 << 20;
+const STALL_MAX: Duration = Duration::from_millis(4_500);
+/// The kernel does not announce acknowledgements. A stalled outside is looked at this often.
+const STALLED_GAP: Duration = Duration::from_millis(200);
 /// How often a connection that the inside has half closed asks whether it has closed the rest.
 const HALF_CLOSED_GAP: Duration = Duration::from_secs(1);
 const HALF_CLOSED_TIMER: u64 = 1;
@@ -44,8 +51,8 @@ pub(super) struct Bridge {
     outward: Outward,
     /// Read from the inside, and not yet taken by TCP.
     unsent: VecDeque<Bytes>,
-    /// Set once the inside has lost something, so that this must end in a reset.
-    doom: Option<Doom>,
+    /// Bytes were lost or turned away, so that this must end in a reset.
+    is_doomed: bool,
     /// The outside refused a write. What it had already sent still goes in.
     outside_failed: bool,
     exiting: bool,
@@ -58,8 +65,11 @@ enum Inward {
     /// The node was at its limit.
     Waiting(Bytes, Instant),
     Ended,
-    /// Nobody reads any more, and bytes were turned away.
-    Refused,
+    /// Nobody reads any more. What comes is discarded, since the outside may read only once it has
+    /// sent everything.
+    Refused {
+        discarded: usize,
+    },
 }
 
 /// From Driftline to TCP.
@@ -71,11 +81,6 @@ enum Outward {
     Ended,
 }
 
-struct Doom {
-    undelivered: usize,
-    since: Instant,
-}
-
 impl Bridge {
     /// The caller already watches the socket. `outward` and `inward` go first, each its way.
     pub fn start(
@@ -85,7 +90,7 @@ impl Bridge {
         outward: Option<Bytes>,
         inward: Option<Bytes>,
     ) -> Self {
-        cx.call(Request::Wait(vec![(inside, Interest::Loss)]));
+        cx.call(Request::Wait(vec![(inside, Interest::Broken)]));
         let mut bridge = Self {
             socket,
             inside,
@@ -93,7 +98,7 @@ impl Bridge {
             inward: Inward::Idle,
             outward: Outward::Idle,
             unsent: outward.into_iter().collect(),
-            doom: None,
+            is_doomed: false,
             outside_failed: false,
             exiting: false,
         };
@@ -122,8 +127,10 @@ impl Bridge {
                     Outward::Ended
                 }
                 Err(CallError::Overloaded) => Outward::Waiting(retry_at),
+                // Only `doom` cancels a read.
+                Err(CallError::Cancelled) => Outward::Idle,
                 _ => {
-                    self.doom();
+                    self.is_doomed = true;
                     Outward::Ended
                 }
             };
@@ -133,17 +140,19 @@ impl Bridge {
             self.inward = match result {
                 Ok(_) => Inward::Idle,
                 Err(CallError::Overloaded) => Inward::Waiting(data.clone(), retry_at),
-                Err(CallError::BrokenPipe) => Inward::Refused,
+                Err(CallError::BrokenPipe) => Inward::Refused { discarded: 0 },
                 Err(_) => {
-                    self.doom();
-                    Inward::Refused
+                    self.doom(cx);
+                    Inward::Refused { discarded: 0 }
                 }
             };
         } else if let Ok(Reply::Ready(_)) = result {
-            self.doom();
+            cx.call(Request::Status(self.inside));
+        } else if let Ok(Reply::Status(Status { writing_lost: true, .. })) = result {
+            self.doom(cx);
         } else if let Ok(Reply::Status(Status { broken: true, .. })) = result
-            && let Inward::Idle = self.inward
-            && matches!(sys::unacknowledged_bytes(&self.socket), Ok(0))
+            && let (Inward::Idle, Outward::Ended) = (&self.inward, &self.outward)
+            && self.has_delivered_all()
         {
             // An outside that has everything and never hangs up must not hold its share.
             self.inward = Inward::Ended;
@@ -175,23 +184,23 @@ impl Bridge {
             return cx.abort();
         }
         let outward_done = self.outward == Outward::Ended;
-        if outward_done && matches!(self.inward, Inward::Refused) {
-            self.doom();
-        }
-        if self.doom.is_some() {
-            if self.has_delivered_what_it_can(outward_done) {
-                return cx.abort();
-            }
-        } else if outward_done && matches!(self.inward, Inward::Ended) {
+        let is_refusing = matches!(self.inward, Inward::Refused { .. });
+        self.is_doomed |= outward_done && is_refusing;
+        let is_over = outward_done && (self.is_doomed || matches!(self.inward, Inward::Ended));
+        let is_finished = is_over && self.has_delivered_all();
+        if (is_finished && self.is_doomed) || self.only_sends() {
+            return cx.abort();
+        } else if is_finished {
             self.exiting = true;
             set_reset_on_close(&self.socket, false).ok();
             cx.call(Request::Exit);
             return;
         }
-        let waiting = matches!(self.inward, Inward::Waiting(..))
-            || matches!(self.outward, Outward::Waiting(_));
-        if waiting || self.doom.is_some() {
+        if matches!(self.inward, Inward::Waiting(..)) || matches!(self.outward, Outward::Waiting(_))
+        {
             cx.set_timer(0, Instant::now() + RETRY);
+        } else if is_over || is_refusing {
+            cx.set_timer(0, Instant::now() + self.stalled_for().clamp(RETRY, STALLED_GAP));
         }
     }
 
@@ -201,9 +210,6 @@ impl Bridge {
             let Some(mut count) = unless_blocked(self.socket.write_vectored(&slices))? else {
                 return Ok(());
             };
-            if let Some(doom) = &mut self.doom {
-                doom.since = Instant::now();
-            }
             while let Some(chunk) = self.unsent.pop_front_if(|chunk| chunk.len() <= count) {
                 count -= chunk.len();
             }
@@ -215,7 +221,9 @@ impl Bridge {
             Outward::Waiting(at) if Instant::now() < at => {}
             Outward::Idle | Outward::Waiting(_) => {
                 let max = self.share.chunk_bytes() as u32;
-                self.outward = Outward::Reading(cx.call(Request::Read { from: self.inside, max }));
+                let read = Request::Read { from: self.inside, max };
+                let timeout = self.is_doomed.then_some(Duration::ZERO);
+                self.outward = Outward::Reading(cx.call_within(read, timeout));
             }
             Outward::Reading(_) | Outward::Ended => {}
         }
@@ -229,9 +237,12 @@ impl Bridge {
             Inward::Writing(..) => {}
             Inward::Waiting(_, at) if Instant::now() < *at => {}
             Inward::Waiting(data, _) => self.write_inward(cx, data.clone()),
-            Inward::Ended | Inward::Refused => {
+            Inward::Ended | Inward::Refused { .. } => {
                 if self.outside_failed || self.socket.take_error()?.is_some() {
                     return failed();
+                }
+                if let Inward::Refused { discarded } = &mut self.inward {
+                    *discarded += unless_blocked(sys::discard_received(&self.socket))?.unwrap_or(0);
                 }
             }
             Inward::Idle => {
@@ -264,17 +275,27 @@ impl Bridge {
         self.inward = Inward::Writing(cx.call(write), data);
     }
 
-    fn doom(&mut self) {
-        self.doom.get_or_insert(Doom { undelivered: 0, since: Instant::now() });
+    /// What is saved still goes out, but a writer that lives on is no longer waited for.
+    fn doom(&mut self, cx: &mut Context) {
+        if let (false, Outward::Reading(call)) = (self.is_doomed, &self.outward) {
+            cx.cancel(*call);
+        }
+        self.is_doomed = true;
     }
 
-    /// A reset discards what the kernel still holds, so that has to drain first.
-    fn has_delivered_what_it_can(&mut self, outward_done: bool) -> bool {
-        let undelivered = sys::unacknowledged_bytes(&self.socket).unwrap_or(0);
-        let Some(doom) = &mut self.doom else { return false };
-        if undelivered != doom.undelivered {
-            *doom = Doom { undelivered, since: Instant::now() };
-        }
-        (outward_done && undelivered == 0) || doom.since.elapsed() > STALL_AFTER_LOSS_MAX
+    fn has_delivered_all(&self) -> bool {
+        self.unsent.is_empty() && sys::unacknowledged_bytes(&self.socket).unwrap_or(0) == 0
+    }
+
+    /// Whether the outside goes on sending what nobody reads, and takes none of what it is owed.
+    fn only_sends(&self) -> bool {
+        matches!(self.inward, Inward::Refused { discarded } if discarded > DISCARDED_BYTES_MAX)
+            && !self.has_delivered_all()
+            && self.stalled_for() > STALL_MAX
+    }
+
+    /// How long ago the outside last had room for a byte.
+    fn stalled_for(&self) -> Duration {
+        Duration::from_millis(sys::tcp_info(&self.socket).tcpi_last_data_sent.into())
     }
 }

@@ -215,6 +215,79 @@ fn a_lost_process_resets_an_outside_that_only_writes() {
     });
 }
 
+/// More than the outside's kernel takes while nobody reads there.
+const ANSWER_BYTES: usize = 1_000_000;
+/// Longer than any error may take.
+const STALL: Duration = Duration::from_millis(5_500);
+
+#[test]
+fn an_outside_that_stalls_still_gets_the_saved_bytes_of_a_lost_process() {
+    through_both_doors(|cluster, mut outside, inside| {
+        cluster.write(inside, &pattern(0, ANSWER_BYTES)).unwrap();
+        cluster.ask(WORKER, Request::Kill(inside.0));
+        thread::sleep(STALL);
+        let (bytes, error) = read_all(&mut outside);
+        assert_eq!((bytes.len(), error), (ANSWER_BYTES, Some(ErrorKind::ConnectionReset)));
+        assert!(bytes == pattern(0, ANSWER_BYTES));
+        assert_only_the_door_is_left(cluster);
+    });
+}
+
+#[test]
+fn an_outside_that_sends_on_after_a_close_still_gets_the_saved_bytes() {
+    through_both_doors(|cluster, mut outside, inside| {
+        cluster.write(inside, &pattern(0, ANSWER_BYTES)).unwrap();
+        cluster.call(inside.0, Call::Close(inside.1)).unwrap();
+        outside.write_all(&[0; 2_000_000]).unwrap();
+        thread::sleep(STALL);
+        assert!(read_all(&mut outside).0 == pattern(0, ANSWER_BYTES));
+        assert_only_the_door_is_left(cluster);
+    });
+}
+
+/// The connection's process is what a drain waits for.
+#[test]
+fn a_connection_lasts_until_the_outside_has_acknowledged_every_byte() {
+    through_both_doors(|cluster, mut outside, inside| {
+        outside.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(cluster.read(inside, 100).unwrap(), b"");
+        cluster.write(inside, &pattern(0, ANSWER_BYTES)).unwrap();
+        cluster.call(inside.0, Call::Close(inside.1)).unwrap();
+        thread::sleep(STALL / 4);
+        assert!(cluster.processes(DOOR).iter().any(|it| !it.command.starts_with("door")));
+        assert!(read_all(&mut outside) == (pattern(0, ANSWER_BYTES), None));
+        assert_only_the_door_is_left(cluster);
+    });
+}
+
+#[test]
+fn the_death_of_one_sharer_leaves_the_connection_to_the_others() {
+    through_both_doors(|cluster, mut outside, inside| {
+        let copy = cluster.open(inside.0, Call::Duplicate(inside.1));
+        let sharer = cluster.spawn(copy, Role::Puppet, 2);
+        cluster.ask(2, Request::Kill(sharer.0));
+        thread::sleep(STALL / 4);
+        outside.write_all(b"question").unwrap();
+        assert_eq!(cluster.read(inside, 100).unwrap(), b"question");
+        cluster.write(inside, b"answer").unwrap();
+        cluster.call(inside.0, Call::Close(inside.1)).unwrap();
+        // The sharer might have had more to say.
+        assert_eq!(read_all(&mut outside), (b"answer".to_vec(), Some(ErrorKind::ConnectionReset)));
+    });
+}
+
+#[test]
+fn the_loss_of_the_last_reader_is_a_reset_though_a_writer_lives() {
+    through_both_doors(|cluster, mut outside, inside| {
+        let copy = cluster.open(inside.0, Call::Duplicate(inside.1));
+        let reader = cluster.spawn(copy, Role::Puppet, 2);
+        cluster.call(inside.0, Call::Shutdown(inside.1, Direction::Read)).unwrap();
+        cluster.write(inside, b"saved").unwrap();
+        cluster.ask(2, Request::Kill(reader.0));
+        assert_eq!(read_all(&mut outside), (b"saved".to_vec(), Some(ErrorKind::ConnectionReset)));
+    });
+}
+
 #[test]
 fn a_reset_from_outside_is_a_loss() {
     through_both_doors(|cluster, outside, inside| {
