@@ -6,7 +6,7 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use super::{Job, MODES, NOBODY, Rig, as_nobody};
-use crate::sandbox::{Sandbox, eventually};
+use crate::sandbox::{Sandbox, eventually, text};
 
 #[test]
 fn stages_have_the_callers_directory_environment_and_stderr() {
@@ -21,6 +21,45 @@ fn stages_have_the_callers_directory_environment_and_stderr() {
         format!("sea green /run/driftline-stage/tmp\n{}/here\n", rig.path().display())
     );
     assert_eq!(ended.stderr, "oh");
+}
+
+/// What `run` and bash make of a line: its output and its status.
+fn by_run_and_by_bash(rig: &Rig, line: &str, variable: (&str, &str)) -> [(String, i32); 2] {
+    let mut bash = Command::new("bash");
+    bash.args(["-o", "pipefail", "-c"]).current_dir(rig.path());
+    [rig.command("run"), bash].map(|mut command| {
+        let ended = Job::start(command.arg(line).env(variable.0, variable.1)).finish();
+        (text(&ended.stdout), ended.status)
+    })
+}
+
+#[test]
+fn a_line_means_what_it_does_to_bash() {
+    let rig = Rig::new();
+    fs::create_dir(rig.path().join("sub")).unwrap();
+    rig.write("greeting", "echo hello");
+    for (line, variable) in [
+        ("cat <<'END' | (\ntouch ran\nEND\nwc -l )", ("A", "")),
+        ("sh -c 'echo out; echo err >&2' >file |& wc -l", ("A", "")),
+        ("# None is good.\n! echo a | grep b", ("A", "")),
+        ("setsid sh -c 'exit 3' | cat", ("A", "")),
+        ("cd sub && ls | wc -l", ("CDPATH", ".")),
+        ("true | wc -l", ("BASH_ENV", "./greeting")),
+    ] {
+        let [ours, theirs] = by_run_and_by_bash(&rig, line, variable);
+        assert_eq!(ours, theirs, "{line}");
+    }
+    assert!(!rig.path().join("ran").exists());
+}
+
+#[test]
+#[should_panic(expected = "a stage can start a session")]
+fn a_stage_can_start_a_session_of_its_own() {
+    let rig = Rig::new();
+    rig.write("detach.py", "import os; os.setsid()");
+    let [ours, theirs] = by_run_and_by_bash(&rig, "python3 detach.py | cat", ("A", ""));
+    assert_eq!(theirs.1, 0);
+    assert_eq!(ours, theirs, "a stage can start a session");
 }
 
 #[test]

@@ -5,13 +5,23 @@
 //! comment, the second.
 //!
 //! A list is not split. Its commands share variables, a directory, their input and temporary files,
-//! which only one shell on one node can give them.
+//! which only one shell on one node can give them. Nor is a pipeline whose stages might mean
+//! something else apart. One stage is always right, since the shell then gets the line as it is.
 
 use std::ffi::{OsStr, OsString};
-use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
+use std::{env, io};
+
+/// A line with one of these may notice that each stage is a shell of its own, and not a subshell: by
+/// what the shell says of itself, by the status of a fatal error, or since a stage leads its session.
+const TELLING: [&[u8]; 8] =
+    [b"$$", b"${$", b"PPID", b"LINENO", b"SHLVL", b"BASH_", b"set -", b"setsid"];
+/// At the start of a pipeline these concern all of it, and after a `|` they mean something else.
+const PIPELINE_WORDS: [&[u8]; 3] = [b"!", b"time", b"coproc"];
+/// These change how the lines after them are parsed.
+const SYNTAX_COMMANDS: [&[u8]; 2] = [b"shopt", b"alias"];
 
 pub struct Shell {
     pub program: &'static str,
@@ -41,14 +51,20 @@ impl Shell {
 
     pub fn split(&self, line: &OsStr) -> io::Result<Parsed> {
         let line = line.as_bytes();
+        let whole = Parsed::Stages(vec![OsString::from_vec(line.to_vec())]);
+        // Each stage would run that file, which may print, or define aliases.
+        if env::var_os("BASH_ENV").is_some_and(|it| !it.is_empty()) {
+            return Ok(whole);
+        }
         let checked = self.check(line)?;
-        if !checked.status.success() {
-            return Ok(Parsed::Refused(String::from_utf8_lossy(&checked.stderr).trim_end().into()));
+        if !is_accepted(&checked) {
+            let may_be_right =
+                line.contains(&b'\n') && SYNTAX_COMMANDS.iter().any(|it| has(line, it));
+            let message = String::from_utf8_lossy(&checked.stderr).trim_end().into();
+            return Ok(if may_be_right { whole } else { Parsed::Refused(message) });
         }
         let (prefix, rest) = leading_cd(line);
-        let Some(mut stages) = self.split_pipeline(rest)? else {
-            return Ok(Parsed::Stages(vec![OsString::from_vec(line.to_vec())]));
-        };
+        let Some(mut stages) = self.split_pipeline(rest)? else { return Ok(whole) };
         // Each stage changes its own directory, and the first alone says if that fails.
         for (index, stage) in stages.iter_mut().enumerate().filter(|_| !prefix.is_empty()) {
             let and: &[u8] = if index == 0 { b"&&" } else { b" 2>/dev/null &&" };
@@ -59,7 +75,7 @@ impl Shell {
 
     /// None if it is no plain pipeline.
     fn split_pipeline(&self, line: &[u8]) -> io::Result<Option<Vec<Vec<u8>>>> {
-        if !line.contains(&b'|') || line.trim_ascii().starts_with(b"! ") {
+        if !line.contains(&b'|') || may_tell_the_difference(line) {
             return Ok(None);
         }
         let (mut stages, mut start) = (Vec::new(), 0);
@@ -68,9 +84,9 @@ impl Shell {
             let is_operator = b"|&;\n".contains(&byte) && self.ends_command(before, byte)?;
             match (byte, after.first()) {
                 _ if !is_operator => {}
-                (b'&', Some(b'>')) => {}
+                (b'&', Some(b'>')) if self.is_bash() => {}
                 (b'|', Some(b'&')) => {
-                    stages.push([b"{ ", before, b"\n} 2>&1"].concat());
+                    stages.push([before, b" 2>&1"].concat());
                     start = at + 2;
                 }
                 (b'|', next) if next != Some(&b'|') => {
@@ -82,15 +98,34 @@ impl Shell {
             }
         }
         stages.push(line[start..].to_vec());
+        for stage in &stages {
+            if PIPELINE_WORDS.contains(&&first_word(stage)[..]) || !self.is_complete(stage)? {
+                return Ok(None);
+            }
+        }
         Ok(Some(stages))
+    }
+
+    fn is_bash(&self) -> bool {
+        self.program.ends_with("bash")
+    }
+
+    /// Whether it is a command that needs nothing of what follows. By itself the shell would let the
+    /// end of the text close a here-document, whose body lies in truth in a later stage.
+    fn is_complete(&self, text: &[u8]) -> io::Result<bool> {
+        let parses = |end: &[u8]| {
+            Ok::<_, io::Error>(is_accepted(&self.check(&[b"{ ", text, end].concat())?))
+        };
+        // The second shows that the shell has read as far as that.
+        Ok(parses(b"\n}")? && !parses(b"\n}\n)")?)
     }
 
     fn ends_command(&self, text: &[u8], next: u8) -> io::Result<bool> {
         let parses =
-            |parts: &[&[u8]]| Ok::<_, io::Error>(self.check(&parts.concat())?.status.success());
+            |parts: &[&[u8]]| Ok::<_, io::Error>(is_accepted(&self.check(&parts.concat())?));
         if next == b'\n' {
             // It ends a comment too, but not a line that has only that, or that goes on.
-            return parses(&[b"{ ", text, b"\n}"]);
+            return self.is_complete(text);
         }
         Ok(!text.trim_ascii().is_empty() && parses(&[text])? && !parses(&[text, b"|"])?)
     }
@@ -107,8 +142,51 @@ impl Shell {
     }
 }
 
+/// Bash exits with 0 after a syntax error inside `[[ ]]`. Its warnings do not name `-c`.
+fn is_accepted(checked: &Output) -> bool {
+    checked.status.success() && !has(&checked.stderr, b": -c: ")
+}
+
+fn has(text: &[u8], part: &[u8]) -> bool {
+    text.windows(part.len()).any(|it| it == part)
+}
+
+fn without_continuations(text: &[u8]) -> Vec<u8> {
+    let lines = text.split_inclusive(|&it| it == b'\n');
+    lines.flat_map(|line| line.strip_suffix(b"\\\n").unwrap_or(line)).copied().collect()
+}
+
+fn may_tell_the_difference(line: &[u8]) -> bool {
+    let line = without_continuations(line);
+    // `${name?}` is a fatal error too.
+    let may_fail = |text: &[u8]| {
+        text.starts_with(b"{") && text.iter().take_while(|&&it| it != b'}').any(|&it| it == b'?')
+    };
+    TELLING.iter().any(|it| has(&line, it)) || line.split(|&it| it == b'$').skip(1).any(may_fail)
+}
+
+/// After any blank lines and comments.
+fn first_word(mut stage: &[u8]) -> Vec<u8> {
+    loop {
+        stage = match stage {
+            [b' ' | b'\t' | b'\n', rest @ ..] | [b'\\', b'\n', rest @ ..] => rest,
+            [b'#', ..] => stage.splitn(2, |&it| it == b'\n').nth(1).unwrap_or_default(),
+            _ => break,
+        }
+    }
+    without_continuations(stage)
+        .into_iter()
+        .take_while(|it| !b" \t\n;&|<>()".contains(it))
+        .collect()
+}
+
 /// Splits `cd WORD && REST` at the `&&`, if the word means the same each time that it is expanded.
 fn leading_cd(line: &[u8]) -> (&[u8], &[u8]) {
+    // With either of these `cd` may print, and would do so into the pipes.
+    let is_set = |name| env::var_os(name).is_some_and(|it| !it.is_empty());
+    if is_set("CDPATH") || is_set("BASH_FUNC_cd%%") {
+        return (&[], line);
+    }
     let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._+~-".contains(byte);
     let at = line.windows(2).position(|it| it == b"&&").unwrap_or(0);
     match line[..at].trim_ascii().strip_prefix(b"cd ") {
@@ -116,6 +194,9 @@ fn leading_cd(line: &[u8]) -> (&[u8], &[u8]) {
         _ => (&[], line),
     }
 }
+
+#[cfg(test)]
+mod differential;
 
 #[cfg(test)]
 mod tests {
@@ -160,6 +241,23 @@ mod tests {
             "a # x\nb | c",
             "cd d && a | b; c",
             "cd $(a) && b | c",
+        ] {
+            assert_eq!(stages(line).unwrap(), [line]);
+        }
+    }
+
+    #[test]
+    fn so_is_a_pipeline_that_might_mean_something_else_in_parts() {
+        for line in [
+            "cat <<END | (\nbody\nEND\nwc )",
+            "cat <<END && a |\nbody\nEND\nb | c",
+            "# x\n! a | b",
+            "!\ta | b",
+            "ti\\\nme a | b",
+            "a | time b",
+            "a |\\\n| b",
+            "a >/tmp/$$ | b /tmp/$$",
+            "setsid a | b",
         ] {
             assert_eq!(stages(line).unwrap(), [line]);
         }

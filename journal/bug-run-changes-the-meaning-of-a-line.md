@@ -1,0 +1,20 @@
+# `run` changed the meaning of a line
+
+Status: partly fixed
+
+**How it showed.** `cat <<END | (` followed by a body ran the body as commands. `|&` came before a command's other redirections. `!` after a comment or before a tab
+negated only the first stage. With `CDPATH`, a leading `cd` printed into the pipes. `setsid false | cat` succeeded.
+
+**Cause.** `bash -n` accepts a here-document that the end of the text closes, so the text before the `|` passed for a whole command. The others were
+guesses about the text that bash does not share. The generated lines found one more: bash exits with 0 after a syntax error in `[[ ]]`, so `[[ a || b ]] | c` was split inside the brackets.
+
+**Fix.** Every stage must parse inside braces, which an open here-document would swallow. `|&` is a last `2>&1`, as bash defines it. A line is not split if
+a stage begins with a word that concerns the whole pipeline, or if it names something by which a shell can be told from a subshell.
+
+**Tests.** `shell::a_line_means_what_it_does_to_bash` in `crates/cli/tests/programs`, and `stages_do_what_the_whole_line_does`, which compares generated lines
+with bash: 150 in the suite, and 8,000 once by hand (`DRIFTLINE_LINES`).
+
+**Still open.** A program that calls `setsid(2)` itself fails, as it leads the stage's session, which CRIU needs. To run each stage in a subshell was considered and not
+built: the outer shell would hold the stage's pipes, so that a program could no longer close them early. `a_stage_can_start_a_session_of_its_own` is expected to fail.
+
+**Cost.** Those lines run as one stage, on one node. docs/run.md lists them.
