@@ -13,11 +13,13 @@ use super::{PROMISED, copies};
 use crate::call::{Direction, Request};
 use crate::id::Nanos;
 use crate::model::{Hold, Model, Process, Stream};
-use crate::span::{NEVER, Span, Spans, span};
+use crate::span::{NEVER, SECOND, Span, Spans, span};
 
 /// A fault that was over for this long while the hold still seemed sound has done it no harm. One
 /// side may give up just at the healing, and the other a deadline later.
 const HARM_SHOWS: Nanos = 2 * PROMISED;
+/// An end that has come out of a message has told its holder so within this.
+const LANDING: Nanos = 2 * SECOND;
 
 /// Whether `hold` may have been lost by `at`.
 pub fn may_be_lost(case: &Case, hold: &Hold, at: Nanos) -> bool {
@@ -114,7 +116,9 @@ fn exposure(hold: &Hold) -> Span {
 /// While a hold is adrift, the history shows only on which nodes it can be. Whatever can part two
 /// of those, or one of them from the hold's own stream, may have hit it.
 fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
-    let adrift = span(hold.asked, hold.opened).widened(PROMISED, PROMISED);
+    let dropped = hold.claimant.map_or(NEVER, |row| case.processes.all[row].died).min(hold.closed);
+    let landed = (hold.opened + LANDING).min(dropped + PROMISED);
+    let adrift = span(hold.asked, landed).widened(PROMISED, 0);
     let during = adrift.within(window.widened(PROMISED, 0));
     if !hold.adrift || during.is_empty() {
         return false;

@@ -48,9 +48,9 @@ pub fn maybe_off_holder(model: &Model, stream: &Stream, user: &Process, window: 
     apart
 }
 
-/// When the holder of the moment crashed, or began to be paused or cut from the others. It has not
+/// When the holder of the moment had crashed, or was paused or cut from the others. It has not
 /// failed just because `user` or its standby is cut off.
-pub fn holder_faults(model: &Model, stream: &Stream, user: &Process, window: Span) -> Vec<Nanos> {
+pub fn holder_faults(model: &Model, stream: &Stream, user: &Process, window: Span) -> Vec<Span> {
     let mut failures = failures(model, stream, user, window);
     failures.retain(|it| {
         let is_alone = |node| model.faults.alone(node).meets(it.during);
@@ -74,8 +74,8 @@ pub fn holder_faults(model: &Model, stream: &Stream, user: &Process, window: Spa
             && failure.tenure.during.meets(at)
             && !stream.tenures_as(Duty::Holder).any(in_order)
     });
-    let struck = |it: &Failure| it.crash.map_or(it.during.from, |crash| crash.surely.from);
-    let mut struck: Vec<Nanos> = of_holder.chain(of_heir).map(struck).collect();
+    let struck = |it: &Failure| it.crash.map_or(it.during, |crash| span(crash.surely.from, NEVER));
+    let mut struck: Vec<Span> = of_holder.chain(of_heir).map(struck).collect();
     struck.sort_unstable();
     struck
 }

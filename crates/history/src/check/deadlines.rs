@@ -5,7 +5,6 @@ use rustc_hash::FxHashMap;
 
 use super::delivery::Delivery;
 use super::hindrances::{self, calm};
-use super::limits::{Case, Limit};
 use super::reach::{could_answer, surely_apart};
 use super::watch::Watch;
 use super::{PROMISED, Verdict, breach};
@@ -15,8 +14,19 @@ use crate::model::{Cargo, Hold, Kind, Model, Read, Stream, Write};
 use crate::report::Broken;
 use crate::span::{NEVER, Span, Spans, span};
 
-/// `watches` is given what each hold must be told, and from when.
-pub fn check<'a>(case: &Case, delivery: &Delivery<'a>, watches: &mut Vec<Watch<'a>>) -> Verdict {
+/// From when a path that passes only heartbeats is taken to have failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StuckFrom {
+    Fault,
+    FirstByte,
+}
+
+/// Checks the writes that were saved. `watches` is given what each hold must be told, and from when.
+pub fn check<'a>(
+    delivery: &Delivery<'a>,
+    from: StuckFrom,
+    watches: &mut Vec<Watch<'a>>,
+) -> Verdict {
     let Delivery { model, stream, .. } = *delivery;
     let (readers, writers) = (model.holds_of(&stream.readers), model.holds_of(&stream.writers));
     let (mut writes, mut reads) =
@@ -33,7 +43,7 @@ pub fn check<'a>(case: &Case, delivery: &Delivery<'a>, watches: &mut Vec<Watch<'
         let alone = out_of_reach(model, writer, readers.clone(), Cargo::Heartbeats);
         verdict = verdict.and_then(|()| check_copies(model, stream, writer, &writes, &alone));
         let doomed = first_long(&alone, writer, readers.clone());
-        let doomed = first_stuck(case, delivery, row, doomed);
+        let doomed = first_stuck(delivery, from, row, doomed);
         let closes = |reader: &Hold| {
             reader.is_unseen()
                 || span(doomed.min(deserted), doomed)
@@ -48,6 +58,8 @@ pub fn check<'a>(case: &Case, delivery: &Delivery<'a>, watches: &mut Vec<Watch<'
             losses.push(lost);
         }
     }
+    // An opening that was given up may never have joined the stream, and then nothing has ended.
+    let all_gone = all_gone.filter(|_| writers.clone().any(|writer| writer.claimant.is_none()));
     let writerless = |reader| out_of_reach(model, reader, writers.clone(), Cargo::Heartbeats);
     let writerless: Vec<Spans> =
         readers.clone().filter(|_| stream.kind != Kind::Datagrams).map(writerless).collect();
@@ -76,7 +88,7 @@ pub fn check<'a>(case: &Case, delivery: &Delivery<'a>, watches: &mut Vec<Watch<'
             losses.iter().copied().filter(|&lost| lost > reader.opened).min().unwrap_or(NEVER);
         watches.push(Watch { row, writes: Vec::new(), reads, calls, looks, last_bytes });
     }
-    watches.iter().fold(verdict, |verdict, watch| verdict.and_then(|()| watch.check(case)))
+    verdict
 }
 
 /// From when the hold surely serves its stream no more. A TCP client's close has yet to reach the door.
@@ -130,15 +142,16 @@ fn first_long<'a>(spans: &Spans, hold: &Hold, peers: impl Iterator<Item = &'a Ho
 
 /// From when heartbeats alone got through to the writer's readers, if that was before `doomed`.
 /// Under limit E the time runs only from a write that was sent into that, with none ahead of it.
-fn first_stuck(case: &Case, delivery: &Delivery, row: usize, doomed: Nanos) -> Nanos {
-    let (writer, readers) = (&case.holds[row], case.holds_of(&delivery.stream.readers));
-    if !case.faults.has_data_cuts() || writer.outside {
+fn first_stuck(delivery: &Delivery, from: StuckFrom, row: usize, doomed: Nanos) -> Nanos {
+    let model = delivery.model;
+    let (writer, readers) = (&model.holds[row], model.holds_of(&delivery.stream.readers));
+    if !model.faults.has_data_cuts() || writer.outside {
         return doomed;
     }
-    let stuck = |len| out_of_reach(case, writer, readers.clone(), Cargo::Bytes(len));
+    let stuck = |len| out_of_reach(model, writer, readers.clone(), Cargo::Bytes(len));
     let largest = stuck(u32::MAX);
     let began = first_long(&largest, writer, readers.clone());
-    if began >= doomed || !case.allows(Limit::DataStuck) {
+    if began >= doomed || from == StuckFrom::Fault {
         return doomed.min(began);
     }
     let mut all_read = 0;

@@ -8,6 +8,7 @@ use super::Breach;
 use crate::call::Direction;
 use crate::model::{Call, Kind, Model, Stream};
 use crate::report::Broken;
+use crate::span::span;
 
 pub fn of_stream(model: &Model, stream: &Stream, breach: &Breach) -> bool {
     let blind = |end| model.has_blind_end(stream, end, breach.at);
@@ -15,16 +16,19 @@ pub fn of_stream(model: &Model, stream: &Stream, breach: &Breach) -> bool {
     let either = |is: &dyn Fn(Direction) -> bool| is(Direction::Read) || is(Direction::Write);
     match breach.broken {
         // A lost read may have taken the bytes.
-        Broken::Gap | Broken::SavedButLost | Broken::PartialWrite => {
-            blind(Direction::Read) || obscured(Direction::Read)
-        }
+        Broken::Gap | Broken::SavedButLost | Broken::PartialWrite => breach.written.map_or_else(
+            || blind(Direction::Read) || obscured(Direction::Read),
+            |written| model.may_lack_read(stream, span(written, breach.at)),
+        ),
         Broken::Hang => blind(Direction::Read) || either(&obscured),
         // A lost close may have ended the stream in good order.
         Broken::CrashLookedClean | Broken::EarlyEnd | Broken::ErrorWithoutCause => {
             either(&blind) || either(&obscured)
         }
         // These depend on where the ends were.
-        Broken::LateError => breach.of_watch && either(&blind) || either(&obscured),
+        Broken::LateError => {
+            breach.late.is_some_and(|it| it.of_watch) && either(&blind) || either(&obscured)
+        }
         Broken::SavedWithoutCopy => either(&obscured),
         // A message whose write is lost has no known bounds.
         Broken::Interleaved => stream.kind != Kind::Bytes && blind(Direction::Write),

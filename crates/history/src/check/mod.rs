@@ -20,6 +20,7 @@ mod order;
 mod reach;
 mod refusals;
 mod touches;
+mod unrecorded;
 mod verdicts;
 mod watch;
 
@@ -28,16 +29,17 @@ use std::path::PathBuf;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use self::deadlines::StuckFrom;
 use self::known::{Finding, Subject};
 pub use self::known::{KNOWN_FAILURES, KnownFailure};
-use self::limits::Case;
+use self::limits::{Case, Limit};
 use crate::event::Event;
 use crate::file::FileError;
 use crate::id::Nanos;
 use crate::model::{Builder, Call, Kind, Model, Stream};
 use crate::report::{Broken, Docket, ErrorFact, Report, Violation, WriteFact};
 use crate::shards::{Files, Shard};
-use crate::span::{NEVER, SECOND};
+use crate::span::{NEVER, SECOND, Span};
 
 /// A loss must show, and service must be back, within this.
 const PROMISED: Nanos = 5 * SECOND;
@@ -76,8 +78,18 @@ struct Breach {
     broken: Broken,
     at: Nanos,
     evidence: String,
-    /// The row of the process that was told late.
-    caller: Option<usize>,
+    late: Option<Lateness>,
+    /// When the write began whose bytes are missing.
+    written: Option<Nanos>,
+}
+
+/// News of a loss that a process was told late, or never.
+#[derive(Clone, Copy)]
+struct Lateness {
+    /// The process's row.
+    caller: usize,
+    /// From the loss until the last time that the process had still not been told.
+    during: Span,
     /// What failed was a watch for a loss, and not a read or a write.
     of_watch: bool,
 }
@@ -86,7 +98,7 @@ struct Breach {
 type Verdict = Result<(), Breach>;
 
 fn breach<T>(broken: Broken, at: Nanos, evidence: String) -> Result<T, Breach> {
-    Err(Breach { broken, at, evidence, caller: None, of_watch: false })
+    Err(Breach { broken, at, evidence, late: None, written: None })
 }
 
 /// What was found in some of the streams, calls or moves.
@@ -173,24 +185,33 @@ impl Part {
         let verdicts = [flow, endings::check(&delivery), refusals::check_connected(model, stream)];
         verdicts.into_iter().filter_map(Result::err).for_each(|it| self.file(model, subject, it));
         self.apply(model, subject, |case| losses::check_stream(case, stream));
-        // The first run is the one with every limit.
-        let mut first = None;
-        self.apply(model, subject, |case| {
-            let mut watches = Vec::new();
-            let verdict = deadlines::check(case, &delivery, &mut watches);
-            first.get_or_insert(watches);
-            verdict
-        });
-        for watch in first.into_iter().flatten() {
-            self.peerless.extend((watch.calls < NEVER).then_some((watch.row, watch.calls)));
-            self.errors.extend(delays::of_looks(model, &watch));
-        }
+        self.check_deadlines(&delivery);
         if let Some(at) = delivery.unwritten {
             let evidence =
                 format!("on {:?}, bytes were read whose write is not on record", stream.id);
             self.found.of(true).add(Broken::Corrupt, at, evidence);
         }
         self.writes.extend(facts::of_writes(&delivery));
+    }
+
+    /// Each hold is judged by itself, so that one that is told late hides no other.
+    fn check_deadlines(&mut self, delivery: &delivery::Delivery) {
+        let (model, subject) = (delivery.model, Subject::Stream(delivery.stream));
+        let watches = |from| {
+            let mut watches = Vec::new();
+            (deadlines::check(delivery, from, &mut watches), watches)
+        };
+        let (copied, due) = watches(StuckFrom::FirstByte);
+        copied.unwrap_or_else(|breach| self.file(model, subject, breach));
+        let strict = model.faults.has_data_cuts().then(|| watches(StuckFrom::Fault).1);
+        for (place, watch) in due.iter().enumerate() {
+            self.apply(model, subject, |case| match &strict {
+                Some(strict) if !case.allows(Limit::DataStuck) => strict[place].check(case),
+                _ => watch.check(case),
+            });
+            self.peerless.extend((watch.calls < NEVER).then_some((watch.row, watch.calls)));
+            self.errors.extend(delays::of_looks(model, watch));
+        }
     }
 
     fn apply(&mut self, model: &Model, subject: Subject, rule: impl FnMut(&Case) -> Verdict) {

@@ -33,7 +33,7 @@ pub fn check_attempt(case: &Case, attempt: &Attempt) -> Verdict {
         .unwrap_or(NEVER);
     let doubt = span(attempt.sealed, let_go);
     let undecidable = || {
-        let forgot = |node| model.faults.arbiter_out(node).meets(doubt.widened(ERA, 0));
+        let forgot = |node| model.faults.arbiter_may_have_forgotten(node, doubt.widened(ERA, 0));
         let restarted = |node| {
             model.faults.crash(node, attempt.begun).is_some_and(|crash| crash.surely.to <= let_go)
         };
@@ -130,7 +130,7 @@ pub fn check_ask(case: &Case, ask: &Ask) -> Verdict {
             wrong(Broken::RefusalWithoutCause, &format!("was refused with {refusal:?}"))
         }
         MoveOutcome::Unconfirmed
-            if !is_disturbed(model, [source, target], during) && process.dying > during.to =>
+            if !is_struck(model, [source, target], during) && process.dying > during.to =>
         {
             wrong(Broken::ErrorWithoutCause, "was left unconfirmed")
         }
@@ -193,12 +193,17 @@ fn everything<'a>(model: &'a Model, ask: &Ask) -> Dependencies<'a> {
     names.fold(needs, |needs, name| needs.tenures(model.keepers(name)))
 }
 
-/// Whether either node was down, paused or overloaded, or the two were cut, at the time or just before.
-fn is_disturbed(model: &Model, nodes: [Node; 2], during: Span) -> bool {
+/// Whether either node was down or paused, or the two were cut, at the time or just before.
+fn is_struck(model: &Model, nodes: [Node; 2], during: Span) -> bool {
     let (faults, lately) = (&model.faults, during.widened(PROMISED, 0));
-    let is_struck =
-        |node| faults.of(node, lately).any(Strike::stops) || faults.strained(node).meets(lately);
-    nodes.into_iter().any(is_struck) || faults.cuts(nodes[0], nodes[1], lately).next().is_some()
+    nodes.into_iter().any(|node| faults.of(node, lately).any(Strike::stops))
+        || faults.cuts(nodes[0], nodes[1], lately).next().is_some()
+}
+
+/// The same, or either was overloaded.
+fn is_disturbed(model: &Model, nodes: [Node; 2], during: Span) -> bool {
+    let is_strained = |node| model.faults.strained(node).meets(during.widened(PROMISED, 0));
+    is_struck(model, nodes, during) || nodes.into_iter().any(is_strained)
 }
 
 fn is_explained(
@@ -246,7 +251,8 @@ fn is_explained(
         MoveRefusal::TargetFull => is_strained(source) || is_strained(ask.target),
         MoveRefusal::SaveFailed | MoveRefusal::RestoreFailed => [source, ask.target].into_iter().any(|node| {
             let fails = |it: &Strike| matches!(&it.fault, Fault::MovesRefused(nodes) if nodes.contains(node));
-            is_strained(node) || faults.of(node, lately).any(fails)
+            faults.of(node, lately).any(fails)
+                || refusal == MoveRefusal::SaveFailed && is_strained(node)
         }),
     }
 }

@@ -12,7 +12,7 @@ use crate::report::Broken;
 use crate::span::{NEVER, SECOND, Span, span};
 
 /// A name may lead to a lost node until that node's lease with the arbiter has run out.
-const STALE_NAME: Nanos = 3 * PROMISED;
+const STALE_NAME: Nanos = 11 * SECOND;
 
 /// Whether the name that the call opens may have led to a node that was lost to it.
 pub fn may_be_stale(model: &Model, call: &Call) -> bool {

@@ -7,9 +7,6 @@ use super::{Verdict, breach};
 use crate::model::Write;
 use crate::report::Broken;
 
-/// Writes up to this size are never interleaved with others.
-const ATOMIC_BYTES_MAX: u32 = 4096;
-
 pub fn check(delivery: &Delivery) -> Verdict {
     check_once(delivery)?;
     let mut readers = FxHashMap::<usize, Frontier>::default();
@@ -102,9 +99,7 @@ impl<'a> Frontier<'a> {
         let write = &delivery.stream.writes[taken.write];
         let resumes = self.of_writer.get(&write.hold).is_some_and(|seen| seen.write == taken.write);
         match self.last {
-            Some(last)
-                if resumes && last.write != taken.write && write.record.len <= ATOMIC_BYTES_MAX =>
-            {
+            Some(last) if resumes && last.write != taken.write => {
                 let evidence = format!("{}, in the middle of {write}", delivery.describe(last));
                 breach(Broken::Interleaved, taken.read.during.to, evidence)
             }

@@ -6,14 +6,17 @@ use crate::id::{Nanos, Node};
 use crate::model::{Cargo, Faults, Process, SHORT_FAULT, Stay};
 use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
 
-/// Faults closer together than this count as one, since no heartbeat need have passed between.
-const RECOVERY: Nanos = 2_250 * MILLISECOND;
+/// Faults count as one if no heartbeat need have passed between them. A link backs off for up to twice
+/// as long as it has been out, beginning with the first of these and never beyond the second.
+const RECOVERY_MIN: Nanos = 250 * MILLISECOND;
+const RECOVERY_MAX: Nanos = 2_250 * MILLISECOND;
 
 /// Whether the spans add up to a fault that is not short.
 pub fn lasts(spans: &Spans) -> bool {
     let (mut total, mut last) = (0, 0);
     spans.iter().any(|span| {
-        total = span.length() + if span.from < last + RECOVERY { total } else { 0 };
+        let recovered = last + RECOVERY_MAX.min(RECOVERY_MIN + 2 * total);
+        total = span.length() + if span.from < recovered { total } else { 0 };
         last = span.to;
         total >= SHORT_FAULT
     })

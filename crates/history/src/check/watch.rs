@@ -4,11 +4,11 @@
 use super::dependencies::Dependencies;
 use super::hindrances::{self, calm, stopped};
 use super::limits::{Case, Limit};
-use super::{Breach, PROMISED, Verdict, copies};
+use super::{Breach, Lateness, PROMISED, Verdict, copies};
 use crate::call::{Direction, Failure};
 use crate::event::Seconds;
 use crate::id::Nanos;
-use crate::model::{Asks, Got, Hold, Model, Read, Saw, Write};
+use crate::model::{Asks, Got, Hold, Model, Read, SHORT_FAULT, Saw, Write};
 use crate::report::Broken;
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 
@@ -49,6 +49,8 @@ impl Watch<'_> {
         }
         // A TCP client outlives its door, and must then be told by the kernel.
         let watched = if hold.outside { case.end } else { case.owner(hold).dying.min(case.end) };
+        // The latest is reported, since a known failure explains only so much lateness.
+        let mut worst: Option<(Nanos, Breach)> = None;
         for chance in self.chances(case).filter(|it| it.since < NEVER) {
             let ended = chance.during.to.min(watched).min(hold.closing);
             let is_late = |due: Nanos, patience: Nanos| ended > due.max(patience);
@@ -70,15 +72,20 @@ impl Watch<'_> {
             if closed && calm(&before_ending(case, hold, waited), waited).next().is_none() {
                 continue;
             }
-            let (name, since, Chance { what, during, caller, .. }) =
-                (case.name(hold), Seconds(chance.since), chance);
+            let Chance { what, during, caller, since, .. } = chance;
+            let untold = if chance.denied { ended.max(during.from) } else { ended };
+            if worst.as_ref().is_some_and(|&(latest, _)| latest >= untold) {
+                continue;
+            }
+            let late = Lateness { caller, during: span(since, untold), of_watch: what == WATCH };
+            let (name, since) = (case.name(hold), Seconds(since));
             let evidence =
                 format!("{name} had no peer from {since}, but its {what} {during} {how}");
             let broken = if closed { Broken::Hang } else { Broken::LateError };
-            let (caller, of_watch) = (Some(caller), what == WATCH);
-            return Err(Breach { broken, at: due, evidence, caller, of_watch });
+            let breach = Breach { broken, at: due, evidence, late: Some(late), written: None };
+            worst = Some((untold, breach));
         }
-        Ok(())
+        worst.map_or(Ok(()), |(_, breach)| Err(breach))
     }
 
     fn chances<'a>(&'a self, model: &'a Model) -> impl Iterator<Item = Chance> + 'a {
@@ -138,9 +145,9 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     if stream.is_shared() {
         let faults =
             copies::holder_faults(case, stream, caller, span(chance.since, chance.during.to));
-        for struck in faults.into_iter().filter(|&at| at > chance.since) {
-            if struck < due && case.allows(Limit::HolderFailed) {
-                due = struck + PROMISED;
+        for fault in faults.into_iter().filter(|it| it.from > chance.since) {
+            if fault.from < due && case.allows(Limit::HolderFailed) {
+                due = put_off(due, fault);
             }
         }
     }
@@ -164,6 +171,13 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     }
 }
 
+/// The deadline after a further fault that strikes before it. One that lasts is waited out anew,
+/// and a short one costs only itself and the retransmission after it.
+pub fn put_off(due: Nanos, fault: Span) -> Nanos {
+    let anew = fault.from + PROMISED;
+    due.max(if fault.length() >= SHORT_FAULT { anew } else { anew.min(due + 2 * fault.length()) })
+}
+
 /// Whether what left the hold without a peer at `at` was an orderly close.
 fn was_closed(model: &Model, hold: &Hold, at: Nanos) -> bool {
     let stream = &model.streams[hold.stream];
@@ -183,7 +197,7 @@ fn before_ending(model: &Model, hold: &Hold, waited: Span) -> Spans {
 }
 
 /// `deadline`, put off by as long as the process stood still around it.
-fn after_waking(stopped: &Spans, deadline: Nanos) -> Nanos {
+pub fn after_waking(stopped: &Spans, deadline: Nanos) -> Nanos {
     let mut owed = WAKING;
     for ran in stopped.gaps(span(deadline - WAKING, NEVER)).iter() {
         if ran.length() >= owed {

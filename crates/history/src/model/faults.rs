@@ -20,6 +20,8 @@ pub const SHORT_FAULT: Nanos = 1_500 * MILLISECOND;
 
 /// How long the arbiter's members take to do without one of them, and its clients to follow.
 const ELECTION: Nanos = 3_000 * MILLISECOND;
+/// A silence of the arbiter or of a member that is shorter than this starts no election.
+const BLINK: Nanos = 100 * MILLISECOND;
 
 /// How long a change of the roster takes to get round.
 const ROSTER_NEWS: Nanos = 1_000 * MILLISECOND;
@@ -235,9 +237,11 @@ impl Faults {
                 for &member in &self.arbiter {
                     let own = self.of(member, Span::ALWAYS).filter(|strike| strike.strikes(member));
                     let strikes = own.chain(self.cuts(member, node, Span::ALWAYS));
-                    shaken = shaken.or(&strikes
-                        .map(|it| Span::at(it.maybe.from).widened(0, ELECTION))
-                        .collect());
+                    let troubled = |it: &Strike| match it.is_crash() || it.maybe.length() >= BLINK {
+                        true => Span::at(it.maybe.from).widened(0, ELECTION),
+                        false => it.maybe,
+                    };
+                    shaken = shaken.or(&strikes.map(troubled).collect());
                 }
                 shaken
             },
@@ -275,6 +279,12 @@ impl Faults {
     /// Whether the arbiter lost its memory during `window`.
     pub fn arbiter_forgot(&self, window: Span) -> bool {
         self.of(Node::OUTSIDE, window).any(|strike| strike.fault == Fault::ArbiterForgets)
+    }
+
+    /// Whether the arbiter may have lost its memory, or moved on, while `node` was without it.
+    pub fn arbiter_may_have_forgotten(&self, node: Node, window: Span) -> bool {
+        self.arbiter_forgot(window)
+            || self.arbiter_out(node).meeting(window).any(|outage| outage.length() >= BLINK)
     }
 
     /// The outages of the whole arbiter, after each of which every lease starts afresh.

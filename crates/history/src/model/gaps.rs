@@ -15,6 +15,8 @@ use crate::span::{SECOND, Span, span};
 const LATE_STEP: Nanos = 15 * SECOND;
 /// A connection may wait this long to be accepted.
 const LATE_ACCEPT: Nanos = 5 * SECOND;
+/// A dead sharer may be granted bytes for this long, until its node is found to be lost.
+const LATE_CLAIM: Nanos = 5 * SECOND;
 
 #[derive(Default)]
 pub struct Gaps {
@@ -62,9 +64,13 @@ impl Gaps {
     }
 
     pub fn obscures(&self, process: &Process) -> bool {
+        self.has_moved_unseen(process.id) || self.may_have_spawned(process)
+    }
+
+    fn may_have_spawned(&self, process: &Process) -> bool {
         let spawning =
             |&at: &Nanos| self.blinding(process).is_some_and(|gap| gap.from < at + SECOND);
-        self.has_moved_unseen(process.id) || self.parents.get(&process.id).is_some_and(spawning)
+        self.parents.get(&process.id).is_some_and(spawning)
     }
 
     /// The gap in which the process may have made calls that are not on record.
@@ -101,6 +107,16 @@ impl Model {
     pub fn may_lack_write(&self, stream: &Stream, at: Nanos) -> bool {
         self.has_blind_end(stream, Direction::Write, at)
             || self.holds_of(&stream.writers).any(|hold| self.accepted_unseen(hold))
+    }
+
+    /// Whether a read may be missing from the history that took bytes which were `queued` at some time.
+    /// Such a read was made in a gap, but for that of a child of which the record knows nothing.
+    pub fn may_lack_read(&self, stream: &Stream, queued: Span) -> bool {
+        let (at, mut readers) = (queued.to, self.holds_of(&stream.readers));
+        let in_gap = self.gaps.all.iter().any(|gap| gap.widened(0, LATE_CLAIM).meets(queued));
+        (self.has_blind_end(stream, Direction::Read, at)
+            || self.has_obscured_end(stream, Direction::Read, at))
+            && (in_gap || readers.any(|reader| self.gaps.may_have_spawned(self.owner(reader))))
     }
 
     /// It stands for the other end of a connection whose acceptance may be among the lost records.

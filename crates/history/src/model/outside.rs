@@ -104,7 +104,7 @@ fn move_readers(model: &mut Model, from: usize, to: usize) {
     into.readers.append(&mut from.readers);
 }
 
-/// A call that took long may have given up one seat before it got another.
+/// A call that took long may have given up one seat before it got another. None outlasts its call.
 fn add_strangers(model: &mut Model) {
     let mut unanswered = FxHashMap::<_, Vec<_>>::default();
     for call in
@@ -134,6 +134,7 @@ fn add_strangers(model: &mut Model) {
             let calls = unanswered.get(&stream.name.as_deref()).into_iter().flatten();
             strangers.extend(calls.map(|&(end, call)| Hold {
                 claimant: Some(call.process),
+                closed: call.during.to,
                 ..stranger(end, call.during.from)
             }));
         }

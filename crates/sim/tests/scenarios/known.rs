@@ -16,6 +16,7 @@ const SCENARIOS: &[(&str, Story)] = &[
     ),
     ("a_sharer_that_is_cut_off_waits_anew", a_sharer_that_is_cut_off_waits_anew),
     ("an_ending_awaits_the_loss_of_a_sharer", an_ending_awaits_the_loss_of_a_sharer),
+    ("a_new_holder_counts_a_silence_anew", a_new_holder_counts_a_silence_anew),
     ("an_end_inherits_the_silence_of_its_new_node", an_end_inherits_the_silence_of_its_new_node),
 ];
 
@@ -73,6 +74,19 @@ fn an_ending_awaits_the_loss_of_a_sharer() -> Scenario {
     s.stop_after(frames("claim"));
     s.strike(Fault::PowerLoss(s.machine_of(pipe.elsewhere.process)));
     _ = s.read(pipe.at_holder, 64);
+    s
+}
+
+fn a_new_holder_counts_a_silence_anew() -> Scenario {
+    let mut s = Scenario::new(8);
+    let (_, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.run(2 * SECOND);
+    let read = s.start_read(reader, 8);
+    s.endure(Fault::Crash(1), 3 * SECOND);
+    s.run(PROMPT);
+    assert_eq!(s.move_to(reader.process, 1), MoveOutcome::Completed);
+    _ = s.result(read);
     s
 }
 
