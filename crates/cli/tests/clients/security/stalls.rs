@@ -98,7 +98,7 @@ fn a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else() {
     while socket.write(&[0; 4096]).is_ok() {}
     socket.set_nonblocking(false).unwrap();
     thread::scope(|scope| {
-        let _hang_up = HangUp(&socket);
+        let hang_up = HangUp(&socket);
         begin_splice(scope, reader.as_raw_fd(), socket.as_raw_fd());
         begin_splice(scope, socket.as_raw_fd(), writer.as_raw_fd());
         let (process, target) = (stage.id, id_of(&rig, 1 - node));
@@ -106,10 +106,18 @@ fn a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else() {
         mover.send(Request::Move { process, target });
         mover.flush().unwrap();
         let status = || fs::read_to_string(format!("/proc/{family}/status")).unwrap();
-        eventually("the mending", || (!status().contains("TracerPid:\t0")).then_some(()));
+        eventually("the hold", || (!status().contains("TracerPid:\t0")).then_some(()));
         witness.goes_on();
+        drop(hang_up);
+        eventually("the old copy to end", || state_of(family).is_none().then_some(()));
+        // The old pipe is nobody's now, and a splice may still wait for room in it, or for a byte.
+        let unread = rustix::io::ioctl_fionread(&reader).unwrap();
+        (&reader).read_exact(&mut vec![0; unread as usize]).unwrap();
+        (&writer).write_all(&[0]).unwrap();
     });
     drop((reader, writer));
+    // A move leaves a stopped program stopped.
+    kill_process(Pid::from_child(&run.0), Signal::CONT).unwrap();
     assert!(witness.ends_whole() < STALL_MAX);
     assert_eq!(run.finish().len(), BYTES - 1);
 }
