@@ -1,0 +1,138 @@
+//! Limits how much of the node's time each account's crowded inboxes take.
+//!
+//! An inbox looks over all its seats for nearly every message, and may tell them all of it. A user can
+//! give one inbox as many seats as their quotas on all nodes allow, so the work would grow with the
+//! square of that. Messages for crowded inboxes therefore wait, in order, once their account has had
+//! its share of a tick. To the protocol that is a slow link. Those of this node's own references never
+//! wait: the protocol counts on that, and one node's quota bounds them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::absent::Parked;
+use crate::budget::Account;
+use crate::context::Context;
+use crate::id::{InboxId, NodeId};
+use crate::time::Time;
+use crate::timing::FAST_TICK;
+
+/// With more seats than this, an inbox is crowded.
+const SEATS_OF_A_USER: usize = 256;
+/// Users can join an administrator's FIFO too.
+const SEATS_OF_AN_ADMINISTRATOR: usize = 4096;
+/// An account's share of each fast tick, in looks at one seat. It is about a third of a core.
+const WORK_MAX: u64 = 1_000_000;
+/// What telling one seat of a loss counts for.
+const WORK_OF_A_NOTICE: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Throttle {
+    accounts: BTreeMap<Account, Share>,
+    /// For each inbox with messages that wait, the account at which they do, and how many.
+    delayed: BTreeMap<InboxId, (Account, usize)>,
+}
+
+struct Share {
+    /// When the work that has been done will have been paid for.
+    paid_at: Time,
+    waiting: VecDeque<(InboxId, Parked)>,
+}
+
+impl Throttle {
+    pub fn is_crowded(account: Account, seats: usize) -> bool {
+        let is_users = account != Account::UNLIMITED;
+        seats > if is_users { SEATS_OF_A_USER } else { SEATS_OF_AN_ADMINISTRATOR }
+    }
+
+    /// Returns the message, unless it is to wait. `payer` is set if the inbox is crowded.
+    pub fn admit(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        payer: Option<Account>,
+        message: Parked,
+    ) -> Option<Parked> {
+        if message.node == cx.id {
+            return Some(message);
+        }
+        let account = self.delayed.get(&inbox).map(|&(account, _)| account).or(payer);
+        let share = account.and_then(|account| Some((account, self.accounts.get_mut(&account)?)));
+        let Some((account, share)) =
+            share.filter(|(_, it)| !it.waiting.is_empty() || it.is_spent(cx.now))
+        else {
+            return Some(message);
+        };
+        share.waiting.push_back((inbox, message));
+        self.delayed.entry(inbox).or_insert((account, 0)).1 += 1;
+        cx.tick_soon();
+        None
+    }
+
+    /// As `admit`, for messages that were parked, and so are older than any that wait here.
+    pub fn admit_first(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        payer: Option<Account>,
+        messages: Vec<Parked>,
+    ) -> Vec<Parked> {
+        let Some(payer) = payer else { return messages };
+        let (own, messages): (Vec<_>, Vec<_>) =
+            messages.into_iter().partition(|it| it.node == cx.id);
+        if messages.is_empty() {
+            return own;
+        }
+        let (account, count) = self.delayed.entry(inbox).or_insert((payer, 0));
+        *count += messages.len();
+        let share = self.accounts.entry(*account).or_insert_with(|| Share::new(cx.now));
+        messages.into_iter().rev().for_each(|it| share.waiting.push_front((inbox, it)));
+        cx.tick_soon();
+        own
+    }
+
+    pub fn charge(&mut self, now: Time, account: Account, seats: usize, tells_all: bool) {
+        let share = self.accounts.entry(account).or_insert_with(|| Share::new(now));
+        let work = seats as u64 * if tells_all { WORK_OF_A_NOTICE } else { 1 };
+        share.paid_at = share.paid_at.max(now) + FAST_TICK.mul_f64(work as f64 / WORK_MAX as f64);
+    }
+
+    /// The next message whose turn has come.
+    pub fn release(&mut self, cx: &mut Context) -> Option<(InboxId, Parked)> {
+        self.accounts.retain(|_, share| share.paid_at > cx.now || !share.waiting.is_empty());
+        let mut in_credit = self.accounts.values_mut().filter(|share| !share.is_spent(cx.now));
+        let next = in_credit.find_map(|share| share.waiting.pop_front());
+        match &next {
+            Some((inbox, _)) => forget_one(&mut self.delayed, *inbox),
+            None if self.delayed.is_empty() => {}
+            None => cx.tick_soon(),
+        }
+        next
+    }
+
+    /// Its references will attach again, or are lost.
+    pub fn drop_messages_of(&mut self, node: NodeId) {
+        for share in self.accounts.values_mut() {
+            share.waiting.retain(|(inbox, message)| {
+                if message.node == node {
+                    forget_one(&mut self.delayed, *inbox);
+                }
+                message.node != node
+            });
+        }
+    }
+}
+
+impl Share {
+    fn new(now: Time) -> Self {
+        Self { paid_at: now, waiting: VecDeque::new() }
+    }
+
+    fn is_spent(&self, now: Time) -> bool {
+        self.paid_at > now + FAST_TICK
+    }
+}
+
+fn forget_one(delayed: &mut BTreeMap<InboxId, (Account, usize)>, inbox: InboxId) {
+    if let Some((account, count @ 2..)) = delayed.remove(&inbox) {
+        delayed.insert(inbox, (account, count - 1));
+    }
+}

@@ -1,0 +1,15 @@
+# One user's many ends of one stream aborted the node that held it
+
+Status: fixed
+
+**How it showed.** Within the default quotas, a user left 7,590 duplicates of one FIFO in unread messages on each of 12 nodes. The FIFO's holder stood still until its watchdog aborted it.
+
+**Cause.** Each such end reported its depth every second, and the holder looks over all its seats for nearly every message. Likewise every lost writer was announced to every reader.
+
+**Fix.** An end reports only what has changed. The losses of one node, or of one killed process, are announced once. And since many other paths also look over all seats, the class is bounded in one place: messages from other nodes to an account's inboxes of over 256 seats wait in `inbox/throttle.rs` once they have had about a third of a core.
+
+A limit on seats was not built: one low enough would refuse honest crowds. Delaying a node's own messages too was tried, with every inbox throttled in the simulator. Writes were then saved on one node only, so those never wait. With that, 4,000 such seeds show only delays.
+
+**Test.** `crates/sim/tests/scenarios/crowded.rs`.
+
+**Cost.** A user's streams of 1,000 ends carry at most 20,000 messages a second on one node, and those of 10,000 ends 2,000. Administrators' are throttled from 4,096 ends. Under a flood, news of a loss on such a stream waits its turn too.
