@@ -17,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::arbiter::{Answer, Era, Query, QueryId};
+use crate::budget::Account;
 use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
 use crate::drain::Relaying;
 use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId};
@@ -77,6 +78,12 @@ pub enum Input {
     Frozen {
         id: MoveId,
         state: Result<Bytes, String>,
+    },
+    /// Between `Effect::Restore` and its answer: this node counts the process against this account,
+    /// whatever its source did. If that takes the account over its quota, the move is refused.
+    Charge {
+        id: MoveId,
+        account: Account,
     },
     /// Answers `Effect::Restore`.
     Restored {

@@ -163,6 +163,21 @@ impl Arrival {
         }
     }
 
+    pub fn on_charge(&mut self, cx: &mut Context, processes: &mut Processes, account: Account) {
+        if !matches!(self.phase, Phase::Restoring) || account == self.account {
+            return;
+        }
+        let held @ Held { bytes, references, .. } = self.held();
+        if !cx.budget.has_bytes_for(account, bytes)
+            || !cx.budget.has_references_for(account, references)
+            || cx.budget.is_crowded_out(account, references)
+        {
+            return self.refuse(cx, processes, MoveRefusal::OverQuota);
+        }
+        cx.budget.record(replace(&mut self.account, account), held, Held::NOTHING);
+        cx.budget.record(account, Held::NOTHING, held);
+    }
+
     pub fn on_restored(
         &mut self,
         cx: &mut Context,
@@ -291,7 +306,10 @@ impl Arrival {
 
     fn run(&mut self, cx: &mut Context, processes: &mut Processes, announce: bool) {
         let expected = self.expected();
-        let Phase::Prepared { seal, .. } = replace(&mut self.phase, Phase::Over) else { return };
+        let Phase::Prepared { mut seal, .. } = replace(&mut self.phase, Phase::Over) else {
+            return;
+        };
+        seal.cargo.charge_to(self.account);
         let unsettled = seal.cargo.install(cx, processes, self.source, self.process, announce);
         cx.effects.push(Effect::Run { id: self.id, process: self.process });
         processes.thaw(cx, self.process);

@@ -202,6 +202,16 @@ impl Moves {
         self.depart(cx, id, |departure, cx| departure.on_frozen(cx, processes, state));
     }
 
+    pub fn on_charge(
+        &mut self,
+        cx: &mut Context,
+        processes: &mut Processes,
+        id: MoveId,
+        account: Account,
+    ) {
+        self.arrive(cx, id, |arrival, cx| arrival.on_charge(cx, processes, account));
+    }
+
     pub fn on_restored(
         &mut self,
         cx: &mut Context,

@@ -2,7 +2,7 @@
 //!
 //! These tests need root, since a node takes any peer's word for its own user if that is another.
 
-use driftline_core::{MoveOutcome, ProcessId, Reply};
+use driftline_core::{CallError, MoveOutcome, MoveRefusal, ProcessId, Reply, Request as Call};
 use driftline_node::Config;
 use driftline_node::control::{Client, Event, Incoming, Request, Response};
 use driftline_node::program::Launch;
@@ -45,7 +45,7 @@ fn spawn(cluster: &mut Cluster, parent: ProcessId, command: &Command) -> Process
 fn a_simulated_process_from_a_peer_starts_no_program_as_root_and_is_found_by_its_sender() {
     let mut cluster = with_a_wary_node(Quota::DEFAULT);
     let parent = cluster.puppet(0);
-    cluster.call(parent, driftline_core::Request::Pipe).unwrap();
+    cluster.call(parent, Call::Pipe).unwrap();
     cluster.move_on(parent);
     let mut events = subscribe(&cluster, 1);
     let program = driftline_local::Command { program: "/bin/true".into(), ..Default::default() };
@@ -80,4 +80,22 @@ fn no_peer_places_a_kind_that_is_pinned() {
     let placed =
         |event| if let Event::Placed { outcome, .. } = event { Some(outcome) } else { None };
     assert!(matches!(next_event(&mut events, placed), MoveOutcome::Refused(_)));
+}
+
+#[test]
+fn an_administrator_of_another_node_has_a_users_quota_of_streams() {
+    let mut cluster = with_a_wary_node(Quota { streams: 4, ..Quota::DEFAULT });
+    let [modest, greedy] = [1, 2].map(|pipes| {
+        let process = cluster.puppet(0);
+        (0..pipes).for_each(|_| drop(cluster.call(process, Call::Pipe).unwrap()));
+        process
+    });
+    cluster.move_on(modest);
+    assert_eq!(cluster.try_move(greedy, 1), MoveOutcome::Refused(MoveRefusal::OverQuota));
+    cluster.call(modest, Call::Pipe).unwrap();
+    assert_eq!(cluster.call(modest, Call::Pipe), Err(CallError::OverQuota(4)));
+
+    cluster.move_on(modest);
+    cluster.call(modest, Call::Pipe).unwrap();
+    assert_eq!(cluster.try_move(greedy, 1), MoveOutcome::Completed);
 }
