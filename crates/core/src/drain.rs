@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::driver::Effect;
+use crate::driver::{Effect, Relaying};
 use crate::marks::Mark;
 use crate::roster::Duty;
 
@@ -30,14 +30,6 @@ pub struct Holdings {
     /// Inboxes and references that have left, whose other ends may still ask here where they went.
     pub forwards: u64,
     pub relaying: Relaying,
-}
-
-/// What this node carries for other nodes that have no direct path. Only the driver knows of it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Relaying {
-    pub links: u64,
-    /// Two nodes may be proving through this one that they are in touch.
-    pub heartbeats: bool,
 }
 
 pub(crate) fn set_duty(cx: &mut Context, duty: Duty) {

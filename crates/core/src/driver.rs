@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 use crate::arbiter::{Answer, Era, Query, QueryId};
 use crate::budget::Account;
 use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
-use crate::drain::Relaying;
 use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId};
 use crate::roster::{Duty, Roster};
 use crate::wire::Frame;
@@ -92,6 +91,14 @@ pub enum Input {
     },
 }
 
+/// What this node carries for other nodes that have no direct path. Only the driver knows of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relaying {
+    pub links: u64,
+    /// Two nodes may be proving through this one that they are in touch.
+    pub heartbeats: bool,
+}
+
 /// The mesh's findings about a watched node. They come in order with that node's frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PeerEvent {
@@ -99,6 +106,13 @@ pub enum PeerEvent {
     Suspected,
     /// The node that was suspected has answered.
     Cleared,
+    /// The two nodes have been out of touch until lately, so they may give a third node different
+    /// deadlines. An end that passed between them could be lost too early, or too late.
+    OutOfStep,
+    InStep,
+    /// The path to the node has a full queue, so its frames may take many seconds.
+    Congested,
+    Uncongested,
     /// Frames may have been lost in either direction. The node is told the same.
     Reset,
     /// The session is over, and with it the watch. If the node lives, it is told the same before

@@ -33,8 +33,8 @@ pub(crate) enum Body {
     Probe { path: Path, stamp: Time, epoch: Epoch },
     /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop.
     Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool },
-    /// A witness's answer to a first heartbeat, beside the evidence: the ages of nodes that have just
-    /// died and left the roster. A node that has just started may yet inherit their peers.
+    /// The ages of nodes that have just died, for a node that has just started and may yet inherit
+    /// their peers. It also answers a heartbeat that names an old roster, about those that have left.
     Obituaries { echo: Time, ages: Vec<(NodeId, u8)> },
 }
 

@@ -59,6 +59,8 @@ pub struct Greeting {
     pub route: Route,
     /// This node dialled, so the greeting is a welcome.
     pub dialled: bool,
+    /// A test came before the hello.
+    pub tested: bool,
 }
 
 /// What the main loop is to do.
@@ -69,13 +71,15 @@ pub enum Order {
     Dial { peer: NodeId, route: Route, epoch: Epoch, tested: bool },
     /// This connection is the link. Welcome it if the peer dialled, drop every other dial to the
     /// peer, and send the queue. If the connection has died meanwhile, call `on_link_broken`.
-    Open { peer: NodeId, connection: u64, epoch: Epoch },
+    /// If `is_padded`, a packet's worth of padding goes first, and its arrival is reported with
+    /// `on_link_flowing`. Frames have been stuck, and until then their clock is not set back.
+    Open { peer: NodeId, connection: u64, epoch: Epoch, is_padded: bool },
     /// Drop this connection. If it was a dial of ours, that dial goes on as after any failure.
     Refuse { connection: u64 },
     /// Drop the link, the dials, the queue, and any frames that the core has not yet been given.
     /// Then give the core the event, which is `Reset` or `Lost`, if there is one.
     Close { peer: NodeId, event: Option<PeerEvent> },
-    /// Give the core the event, which is `Suspected` or `Cleared`.
+    /// Give the core the event, which is neither of those.
     Report { peer: NodeId, event: PeerEvent },
     /// Connect by this route, once, make a test and hang up. If it passes, call `on_test_passed`.
     /// It races any earlier tests, and is dropped when the dials are.
@@ -92,6 +96,13 @@ pub enum PeerEvent {
     Suspected,
     /// The node that was suspected has answered.
     Cleared,
+    /// The two have been out of touch until lately, so they may give a third node different
+    /// deadlines. What one of them handed to the other could be lost too early, or too late.
+    OutOfStep,
+    InStep,
+    /// The path to the node has a full queue, so its frames may take many seconds.
+    Congested,
+    Uncongested,
     /// Frames may have been lost in either direction. The node is told the same.
     Reset,
     /// The session is over, and with it the watch and any suspicion. The node is told the same.

@@ -36,12 +36,12 @@ impl Heartbeats {
         // Nodes that start together must not beat together.
         let phase = HEARTBEAT / WITNESSES_PER_NODE as u32 * u32::from(hash(me) as u8) / 256;
         let mut heartbeats = Self { me, choices: Vec::new(), count: 0, next: now + phase };
-        heartbeats.set_roster(roster);
+        heartbeats.set_roster(roster, |_| true);
         heartbeats.choices.iter_mut().for_each(|choice| choice.hop = Hop::at_start(now));
         heartbeats
     }
 
-    /// Those that have answered lately.
+    /// The witnesses that have answered lately.
     pub fn witnesses(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.choices
             .iter()
@@ -50,7 +50,7 @@ impl Heartbeats {
     }
 
     /// Keeps every witness that is still in one of this node's columns.
-    pub fn set_roster(&mut self, roster: &Roster) {
+    pub fn set_roster(&mut self, roster: &Roster, is_in_touch: impl Fn(NodeId) -> bool) {
         let old = std::mem::take(&mut self.choices);
         // All nodes may change their witnesses at once, and their evidence must not lapse then.
         let hops =
@@ -62,7 +62,11 @@ impl Heartbeats {
                 let choice = old.iter().find(|choice| choice.witness == node)?;
                 Some(Choice { column, row, ..*choice })
             });
-            let new = Choice { hop, ..Choice::new(roster, column, 0) };
+            let mut new = Choice::new(roster, column, 0);
+            // One from beyond a partition would vouch for nodes that only it could reach.
+            if is_in_touch(new.witness) {
+                new.hop = hop;
+            }
             self.choices.push(kept.unwrap_or(new));
         }
     }

@@ -6,6 +6,7 @@ use crate::datagram::{Body, Datagram, Hops, Path};
 use crate::driver::{Epoch, NodeId, Order};
 use crate::limits::*;
 use crate::output::Output;
+use crate::own_health::OwnHealth;
 use crate::time::Time;
 
 pub(crate) struct Probes {
@@ -22,6 +23,9 @@ pub(crate) struct Probes {
     /// How long that answer took.
     round_trip: Duration,
     rounds: usize,
+    /// When the ration last put a probe off, and whether that one is still waiting.
+    denied: Time,
+    pub is_waiting: bool,
 }
 
 /// Probes that have not been answered.
@@ -45,6 +49,8 @@ impl Probes {
             peer_lags: false,
             round_trip: Duration::ZERO,
             rounds: 0,
+            denied: Time::LONG_AGO,
+            is_waiting: false,
         }
     }
 
@@ -53,8 +59,9 @@ impl Probes {
     }
 
     /// Whether the peer has had time to answer two probes, so that one lost packet explains nothing.
-    pub fn are_ignored(&self, now: Time) -> bool {
-        let patience = SUSPICION + self.round_trip.min(SUSPICION);
+    pub fn are_ignored(&self, now: Time, is_congested: bool) -> bool {
+        let most = if is_congested { CONGESTED_SUSPICION } else { 4 * SUSPICION };
+        let patience = most.min(SUSPICION + 3 * self.round_trip);
         self.unanswered_since().is_some_and(|since| now.since(since) >= patience)
     }
 
@@ -68,9 +75,31 @@ impl Probes {
         self.inquiry = None;
     }
 
+    /// The next direct probe is due at once, unless the last has had no time to be answered.
+    pub fn hasten(&mut self, now: Time) {
+        if now.since(self.last_direct) >= ROUND {
+            self.last_direct = self.last_direct.min(now - PROBE);
+        }
+    }
+
     /// When the last direct probe was sent, if it is time for another.
     pub fn direct_due(&self, now: Time) -> Option<Time> {
         Some(self.last_direct).filter(|&last| self.inquiry.is_none() || now.since(last) >= PROBE)
+    }
+
+    pub fn put_off(&mut self, now: Time) {
+        (self.is_waiting, self.denied) = (true, now);
+    }
+
+    /// Silence since `proof` counts against a peer that the ration has kept waiting only once it has
+    /// been asked. With no witness to agree it is asked twice, since a datagram is easily lost.
+    pub fn has_asked(&self, now: Time, proof: Time, own: OwnHealth) -> bool {
+        if own.is_overloaded {
+            let asked = self.unanswered_since();
+            return asked.is_some_and(|since| now.since(since) >= OVERLOADED_LAST_CALL);
+        }
+        let needed = if own.has_witness { 1 } else { 2 };
+        self.denied < proof + FRESH || own.is_isolated || self.unanswered(now) >= needed
     }
 
     /// How many probes in a row have had time to be answered, and have not been.
@@ -80,9 +109,42 @@ impl Probes {
     }
 
     pub fn ask(&mut self, now: Time, epoch: Epoch, out: &mut Output) {
+        self.send(now, self.path.target, epoch, out);
+    }
+
+    fn send(&mut self, now: Time, to: NodeId, epoch: Epoch, out: &mut Output) {
         self.inquiry.get_or_insert(Inquiry { since: now, last_round: now, sent: 0 }).sent += 1;
         self.last_direct = now;
-        out.send(self.path.target, Body::Probe { path: self.path, stamp: now, epoch });
+        out.send(to, Body::Probe { path: self.path, stamp: now, epoch });
+    }
+
+    /// As `ask`, for a peer that gets no rounds. It may be in reach only of a relay, so every
+    /// third probe goes through one.
+    pub fn notify(
+        &mut self,
+        now: Time,
+        epoch: Epoch,
+        relays: impl Iterator<Item = NodeId> + Clone,
+        out: &mut Output,
+    ) {
+        let turn = self.inquiry.map_or(0, |inquiry| inquiry.sent as usize);
+        let relay = in_turn(relays, turn / 3).filter(|_| turn % 3 == 2);
+        self.send(now, relay.unwrap_or(self.path.target), epoch, out);
+    }
+
+    /// Adds to the round that has just been sent, for a peer that has time for only a few.
+    pub fn widen(
+        &mut self,
+        now: Time,
+        epoch: Epoch,
+        relays: impl Iterator<Item = NodeId> + Clone,
+        out: &mut Output,
+    ) {
+        for _ in 1..relays.clone().count().min(LAST_CALL_RELAYS) {
+            self.rounds += 1;
+            let relay = in_turn(relays.clone(), self.rounds).expect("there are relays");
+            out.send(relay, Body::Probe { path: self.path, stamp: now, epoch });
+        }
     }
 
     /// Probes directly, over the link, and through the next of this node's witnesses and of the
@@ -109,8 +171,14 @@ impl Probes {
             out.send(to, probe.clone());
         }
         if is_linked {
-            out.order(Order::Carry { peer, datagram: Datagram(probe) });
+            self.carry(now, epoch, out);
         }
+    }
+
+    /// Probes over the open link.
+    pub fn carry(&self, now: Time, epoch: Epoch, out: &mut Output) {
+        let datagram = Datagram(Body::Probe { path: self.path, stamp: now, epoch });
+        out.order(Order::Carry { peer: self.path.target, datagram });
     }
 
     pub fn on_answer(&mut self, now: Time, echo: Time, hops: Hops, lagging: bool) {

@@ -256,7 +256,7 @@ impl Arrival {
             Phase::Linking(peers) => {
                 peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));
                 peers.iter().for_each(|&peer| cx.ping(peer));
-                if peers.is_empty() {
+                if peers.is_empty() && cx.peers.is_in_step(self.source) {
                     self.phase = Phase::Reserved;
                     self.send(cx, ToSource::Ticket(self.ticket));
                 }

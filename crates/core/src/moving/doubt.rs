@@ -104,6 +104,8 @@ pub(super) fn is_silent(cx: &mut Context, node: NodeId, handicap: Duration, urge
     let silence = cx.heartbeat(node, FAST_TICK);
     match urgent || silence.is_a_crash() {
         true => silence.length >= URGENT_SILENCE + handicap,
+        // The mesh goes on probing such a node, and suspects or loses it if more than a queue is wrong.
+        false if cx.peers.is_only_congested(node) => false,
         false => silence.exceeds(SOURCE_DOUBT + handicap),
     }
 }

@@ -308,13 +308,15 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     if calls.process.descriptors.get(descriptor).is_some_and(seated) {
         return calls.complete(call, calls.opened(descriptor).map(Reply::Opened));
     }
-    // A long wait for a node that has answered in the end does not count against the opening.
+    // A long wait for a node that has answered in the end does not count against the opening,
+    // unless that node was waiting for a loss too. The next try may lead to the node that was lost.
     let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
     let has_answered = description
         .into_iter()
         .flat_map(|it| calls.endpoints.halves(it))
         .all(|half| calls.cx.peers.is_answering(half.tether.hint().node));
-    if let Some(opening) = opening(calls, call).filter(|_| has_answered) {
+    let was_only_slow = has_answered && !calls.cx.peers.has_just_lost_any(now);
+    if let Some(opening) = opening(calls, call).filter(|_| was_only_slow) {
         let waited = now.since(opening.asked.unwrap_or(now));
         opening.started = opening.started + waited.saturating_sub(SWEEP / 2);
     }

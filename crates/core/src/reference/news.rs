@@ -6,11 +6,11 @@ use crate::call::Status;
 use crate::stream::Ending;
 
 impl Reference {
-    /// How many losses it knows of. A broken pipe is as much news as one.
+    /// How many losses it knows of. A broken pipe is none, since it needs no fault.
     pub fn losses(&self) -> u64 {
         let mut status = Status::default();
         self.add_status(&mut status);
-        u64::from(status.writers_lost) + u64::from(self.tether.ending().is_some())
+        u64::from(status.writers_lost) + u64::from(self.tether.ending() == Some(Ending::Lost))
     }
 
     /// A loss has ended its stream.

@@ -7,17 +7,13 @@
 
 use super::copies::holder_faults;
 use super::hindrances::stopped;
-use super::reach::{lasts, maybe_cut_from};
+use super::reach::maybe_cut_from;
 use super::watch::{after_waking, put_off};
-use super::{Breach, Lateness, PROMISED};
+use super::{Breach, Lateness};
 use crate::id::Node;
-use crate::model::{Call, Duty, Hold, Model, SHORT_FAULT, Stream};
+use crate::model::{Call, Duty, Model, SHORT_FAULT, Stream};
 use crate::report::Broken::{self, *};
 use crate::span::{NEVER, Span, Spans, span};
-
-/// A collapsed run has millions of violations to match, so only this much of each stream is searched.
-const ENDS_COMPARED: usize = 8;
-const ARRIVALS_COMPARED: usize = 8;
 
 pub struct KnownFailure {
     pub name: &'static str,
@@ -51,20 +47,6 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
         breaks: &[LateError],
         fits: |it| it.is_put_off_by(Finding::sharer_faults),
     },
-    KnownFailure {
-        name: "a_new_holder_counts_a_silence_anew",
-        defect: "A shared stream's queue follows its readers. If it comes to a node that started after a \
-             writer's node died, that node counts the silence from when it first looks for it.",
-        breaks: &[LateError],
-        fits: |it| it.is_put_off_by(Finding::young_holders),
-    },
-    KnownFailure {
-        name: "an_end_inherits_the_silence_of_its_new_node",
-        defect: "An end moves onto a node that is just out of a long fault. That node then gives the other \
-             end's up, for a silence that began before the stream depended on either.",
-        breaks: &[ErrorWithoutCause],
-        fits: |it| it.streams().any(|stream| it.has_met_old_silence(stream)),
-    },
 ];
 
 /// What a rule was applied to.
@@ -88,16 +70,6 @@ impl Finding<'_> {
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
     }
 
-    fn streams(&self) -> impl Iterator<Item = &Stream> {
-        let (own, holds) = match self.subject {
-            Subject::Stream(stream) => (Some(stream), &[][..]),
-            Subject::Call(call) => (None, &call.holds[..]),
-            Subject::Move(_) => (None, &[][..]),
-        };
-        own.into_iter()
-            .chain(self.model.holds_of(holds).map(|hold| &self.model.streams[hold.stream]))
-    }
-
     /// Whether the error was put off by one of these further faults, and by no more than it and the
     /// others that are listed here can explain.
     fn is_put_off_by(&self, own: fn(&Self, &Stream, Lateness) -> Vec<Span>) -> bool {
@@ -105,12 +77,7 @@ impl Finding<'_> {
             return false;
         };
         let (model, caller) = (self.model, &self.model.processes.all[late.caller]);
-        let kinds = [
-            Self::standby_faults,
-            Self::cuts_from_holder,
-            Self::sharer_faults,
-            Self::young_holders,
-        ];
+        let kinds = [Self::standby_faults, Self::cuts_from_holder, Self::sharer_faults];
         let mut further: Vec<_> = kinds.iter().flat_map(|kind| kind(self, stream, late)).collect();
         if stream.is_shared() {
             further.extend(holder_faults(model, stream, caller, late.during));
@@ -157,50 +124,9 @@ impl Finding<'_> {
         struck.chain(wakings).collect()
     }
 
-    /// When each node that had restarted since the loss first became the holder.
-    fn young_holders(&self, stream: &Stream, late: Lateness) -> Vec<Span> {
-        let holders = stream.tenures_as(Duty::Holder).filter(|_| stream.is_shared());
-        let took = |node| {
-            let crash = self.model.faults.of(node, late.during).find(|it| it.is_crash())?;
-            let mut tenures = stream.tenures_as(Duty::Holder).filter(|it| it.node == node);
-            Some(span(tenures.find(|it| it.during.from > crash.maybe.to)?.during.from, NEVER))
-        };
-        holders.filter(|it| it.during.meets(late.during)).filter_map(|it| took(it.node)).collect()
-    }
-
     /// The crashes, pauses and cuts of the node. What a crash has killed stays dead.
     fn faults_of(&self, node: Node, window: Span) -> impl Iterator<Item = Span> {
         let strikes = self.model.faults.of(node, window).filter(move |it| it.strikes(node));
         strikes.map(|it| if it.is_crash() { span(it.surely.from, NEVER) } else { it.maybe })
-    }
-
-    /// An end came to a node that had been paused, or cut off from another end's, until just before.
-    /// The error itself may be seen long afterwards, but one of the two was not seen to work again.
-    fn has_met_old_silence(&self, stream: &Stream) -> bool {
-        let (model, faults) = (self.model, &self.model.faults);
-        let ends = model.ends(stream).take(ENDS_COMPARED).map(|end| (end, model.owner(end)));
-        ends.clone().any(|(end, process)| {
-            let life = span(end.lineage, end.told_lost.min(self.breach.at));
-            let mut arrivals = process
-                .stays_in(life)
-                .iter()
-                .filter(|it| it.during.from > life.from)
-                .rev()
-                .take(ARRIVALS_COMPARED);
-            arrivals.any(|stay| {
-                let (node, arrival) = (stay.nodes[1], Span::at(stay.during.from));
-                let before = arrival.widened(2 * PROMISED, 0);
-                let is_over = |it: &Hold| it.last_sound <= arrival.to + 2 * PROMISED;
-                let peers = ends.clone().filter(|&(peer, _)| is_over(end) || is_over(peer));
-                let peers = peers.flat_map(|(_, peer)| peer.nodes_in(arrival));
-                peers.filter(|&peer| peer != node).any(|peer| {
-                    let pauses = faults.pauses(node, before).chain(faults.pauses(peer, before));
-                    let silent = faults
-                        .maybe_cut_off(node, peer, before)
-                        .or(&pauses.map(|it| it.maybe).collect());
-                    silent.meets(arrival.widened(SHORT_FAULT, 0)) && lasts(&silent)
-                })
-            })
-        })
     }
 }

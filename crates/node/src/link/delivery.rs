@@ -32,7 +32,7 @@ pub(super) enum Flow {
 
 #[derive(Default)]
 pub(super) struct Delivery {
-    acknowledged_bytes: u64,
+    pub acknowledged_bytes: u64,
     /// Since when bytes have been outstanding and none has been acknowledged.
     waiting_since: Option<Instant>,
 }

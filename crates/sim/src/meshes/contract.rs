@@ -98,12 +98,11 @@ impl Contract {
         let is_expected = match event {
             PeerEvent::Suspected => !std::mem::replace(&mut talker.is_suspected, true),
             PeerEvent::Cleared => std::mem::take(&mut talker.is_suspected),
-            PeerEvent::Reset | PeerEvent::Lost => true,
+            _ => true,
         };
         let is_expected = is_expected && talker.watched_since.is_some();
         ensure!(is_expected, "events in turn", "{machine} was told {event:?} of {peer}");
         match event {
-            PeerEvent::Suspected | PeerEvent::Cleared => return Ok(Vec::new()),
             PeerEvent::Reset => {
                 talker.breaks.resets += 1;
                 talker.sent.clear();
@@ -112,6 +111,7 @@ impl Contract {
                 talker.breaks.losses += 1;
                 talker.end_watch();
             }
+            _ => return Ok(Vec::new()),
         }
         Ok(talker.waiting.keys().copied().collect())
     }

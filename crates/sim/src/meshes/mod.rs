@@ -190,6 +190,13 @@ impl Meshes {
                     self.note(format_args!("{machine} <- {peer} {note:?}"));
                     self.contract.arrive(self.env.now, machine, peer, note)?;
                 }
+                // These concern moves, which only cores make.
+                Delivery::Event(
+                    PeerEvent::OutOfStep
+                    | PeerEvent::InStep
+                    | PeerEvent::Congested
+                    | PeerEvent::Uncongested,
+                ) => {}
                 Delivery::Event(event) => {
                     self.note(format_args!("{machine} is told of {peer}: {event:?}"));
                     self.events.push((self.env.now, machine, peer, event));

@@ -72,6 +72,10 @@ fn peer_event(event: mesh::PeerEvent) -> PeerEvent {
     match event {
         mesh::PeerEvent::Suspected => PeerEvent::Suspected,
         mesh::PeerEvent::Cleared => PeerEvent::Cleared,
+        mesh::PeerEvent::OutOfStep => PeerEvent::OutOfStep,
+        mesh::PeerEvent::InStep => PeerEvent::InStep,
+        mesh::PeerEvent::Congested => PeerEvent::Congested,
+        mesh::PeerEvent::Uncongested => PeerEvent::Uncongested,
         mesh::PeerEvent::Reset => PeerEvent::Reset,
         mesh::PeerEvent::Lost => PeerEvent::Lost,
     }

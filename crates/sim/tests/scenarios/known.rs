@@ -16,8 +16,6 @@ const SCENARIOS: &[(&str, Story)] = &[
     ),
     ("a_sharer_that_is_cut_off_waits_anew", a_sharer_that_is_cut_off_waits_anew),
     ("an_ending_awaits_the_loss_of_a_sharer", an_ending_awaits_the_loss_of_a_sharer),
-    ("a_new_holder_counts_a_silence_anew", a_new_holder_counts_a_silence_anew),
-    ("an_end_inherits_the_silence_of_its_new_node", an_end_inherits_the_silence_of_its_new_node),
 ];
 
 #[test]
@@ -74,35 +72,5 @@ fn an_ending_awaits_the_loss_of_a_sharer() -> Scenario {
     s.stop_after(frames("claim"));
     s.strike(Fault::PowerLoss(s.machine_of(pipe.elsewhere.process)));
     _ = s.read(pipe.at_holder, 64);
-    s
-}
-
-fn a_new_holder_counts_a_silence_anew() -> Scenario {
-    let mut s = Scenario::new(8);
-    let (_, reader) = s.pipe(1, 0);
-    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
-    s.run(2 * SECOND);
-    let read = s.start_read(reader, 8);
-    s.endure(Fault::Crash(1), 3 * SECOND);
-    s.run(PROMPT);
-    assert_eq!(s.move_to(reader.process, 1), MoveOutcome::Completed);
-    _ = s.result(read);
-    s
-}
-
-/// The reader's node is not asked to reach the writer's, since the writer has yet to attach from there.
-fn an_end_inherits_the_silence_of_its_new_node() -> Scenario {
-    let mut s = Scenario::new(4);
-    s.pipe(2, 1);
-    let (writer, reader) = s.pipe(3, 0);
-    s.run(2 * SECOND);
-    let cut_off = s.strike(isolation(2, 4));
-    s.run(3_500 * MS);
-    s.start_move(writer.process, 1);
-    s.stop_after(frames("commit"));
-    s.strike(Fault::Pause(1));
-    s.heal(cut_off);
-    s.start_move(reader.process, 2);
-    s.run(BRIEF - PROMPT);
     s
 }

@@ -68,7 +68,8 @@ fn routine_rate(m: &mut Meshes) -> u64 {
 
 #[test]
 fn random_runs_keep_the_contract() {
-    for seed in 0..600 {
+    // These once lost a living peer, or reported a loss late.
+    for seed in (0..600).chain([2_061_319, 3_035_292, 2_086_939, 3_029_413, 3_039_278]) {
         let outcome = run_mesh_seed(seed, Trace::default());
         assert_eq!(outcome, Ok(()), "cargo xtask mesh --from {seed} --seeds 1 --trace");
     }
@@ -458,4 +459,108 @@ fn a_node_that_was_taken_for_superseded_and_has_answered_is_told_of_a_loss() {
     m.send(0, 1, 8).unwrap();
     run(&mut m, 5 * SECOND);
     assert!(has_lost(&m, 0, 1) && has_lost(&m, 1, 0));
+}
+
+#[test]
+fn a_node_that_only_its_watchers_roster_still_has_is_not_taken_for_silent() {
+    let mut m = cluster(8);
+    let (watcher, peer) = (others(&m)[0], others(&m)[1]);
+    let roster = m.roster(|it| it != peer, |_| false);
+    m.machines().filter(|&it| it != watcher).for_each(|it| m.set_roster(it, &roster));
+    run(&mut m, 10 * SECOND);
+    let cut = m.strike(confine(&m, peer, &[], Traffic::All));
+    m.watch(watcher, peer).unwrap();
+    run(&mut m, 1_400 * MS);
+    m.heal(cut);
+    run(&mut m, 5 * SECOND);
+    assert!(!has_lost(&m, watcher, peer));
+}
+
+#[test]
+fn the_answer_of_a_node_that_has_given_up_ends_no_suspicion() {
+    let mut m = cluster(2);
+    link(&mut m, 0, 1);
+    m.strike(confine(&m, 0, &[], Traffic::Links));
+    m.send(1, 0, 8).unwrap();
+    run(&mut m, 2 * SECOND);
+    let silence = m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+    run(&mut m, 2_800 * MS);
+    assert!(has_lost(&m, 1, 0) && told(&m, 0, 1) == [Suspected]);
+    m.heal(silence);
+    run(&mut m, 200 * MS);
+    assert_eq!(told(&m, 0, 1), [Suspected, Lost]);
+}
+
+#[test]
+fn a_node_that_has_answered_frames_is_no_longer_silent_though_no_datagram_has_passed() {
+    let mut m = cluster(2);
+    m.watch(0, 1).unwrap();
+    m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+    let first = m.strike(confine(&m, 0, &[], Traffic::Links));
+    run(&mut m, 3 * SECOND);
+    m.heal(first);
+    for (from, to) in [(0, 1), (1, 0), (0, 1)] {
+        m.send(from, to, 8).unwrap();
+        while m.waited(from, to).is_some() {
+            run(&mut m, MS);
+        }
+    }
+    m.strike(confine(&m, 0, &[], Traffic::Links));
+    run(&mut m, 3 * SECOND);
+    assert!(!has_lost(&m, 0, 1));
+}
+
+/// The node keeps some peers, so it cannot tell that it is itself cut off, and has no witness to agree.
+#[test]
+fn a_node_that_is_cut_off_with_a_few_others_loses_hundreds_of_peers_in_time() {
+    let mut m = cluster(800);
+    let (few, rest): (Vec<_>, Vec<_>) = (0..800).partition(|it| it % 100 == 0);
+    for &node in &few {
+        (0..800).filter(|&peer| peer != node).for_each(|peer| m.watch(node, peer).unwrap());
+    }
+    run(&mut m, 5 * SECOND);
+    let (from, to) = (few.clone(), rest.clone());
+    m.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::All });
+    run(&mut m, 4_900 * MS);
+    for node in few {
+        let kept = rest.iter().filter(|&&peer| !told(&m, node, peer).contains(&Lost));
+        assert_eq!(kept.count(), 0, "of node {node}");
+    }
+}
+
+#[test]
+fn nor_does_a_link_that_opened_just_before_the_pause_use_that_chance_up() {
+    let mut m = cluster(8);
+    m.watch(0, 1).unwrap();
+    m.send(1, 0, 8).unwrap();
+    while m.waited(1, 0).is_some() {
+        run(&mut m, MS / 10);
+    }
+    let pause = m.strike(Fault::Pause(0));
+    m.strike(Fault::Partition(vec![0]));
+    run(&mut m, 4_300 * MS);
+    m.heal(pause);
+    run(&mut m, 200 * MS);
+    assert!(!has_lost(&m, 0, 1));
+    run(&mut m, 100 * MS);
+    assert!(has_lost(&m, 0, 1));
+}
+
+#[test]
+fn a_loss_of_long_ago_does_not_end_a_new_watch() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let cut = m.strike(confine(&m, 1, &[], Traffic::All));
+    run(&mut m, 6 * SECOND);
+    m.heal(cut);
+    run(&mut m, 16 * 60 * SECOND);
+    // Node 1 is out of the roster for a moment, and node 0 forgets what it can.
+    for is_listed in [false, false, true] {
+        m.set_roster(0, &m.roster(|it| it != 1 || is_listed, |_| false));
+    }
+    m.events.clear();
+    m.watch(0, 1).unwrap();
+    run(&mut m, 10 * SECOND);
+    link(&mut m, 1, 0);
+    assert!(!has_lost(&m, 0, 1));
 }

@@ -216,3 +216,168 @@ fn two_nodes_whose_datagrams_are_blocked_stay_in_touch_over_their_link() {
     flows(&mut m);
     assert!(!told(&m, 0, 1).contains(&Lost));
 }
+
+/// A stream that crosses the cut several times would otherwise wait for each search in turn.
+#[test]
+fn a_node_that_has_found_a_way_round_tries_it_at_once_for_its_other_links() {
+    for traffic in [Traffic::Links, Traffic::Large] {
+        let mut m = cluster(12);
+        (1..8).for_each(|peer| link(&mut m, 0, peer));
+        m.strike(Fault::Cut { from: vec![0], to: (1..8).collect(), one_way: false, traffic });
+        m.send(0, 1, LARGE).unwrap();
+        run(&mut m, 3 * SECOND);
+        for peer in 2..8 {
+            m.send(0, peer, LARGE).unwrap();
+            run(&mut m, 700 * MS);
+            assert_eq!(m.waited(0, peer), None, "{traffic:?} to {peer}");
+        }
+    }
+}
+
+/// The probes that waited in its socket are all answered late, as if they had stood in a queue.
+#[test]
+fn a_pause_is_not_taken_for_congestion_that_would_put_a_detour_off() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let hiccup = m.strike(cut(false, Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 500 * MS);
+    m.heal(hiccup);
+    let pause = m.strike(Fault::Pause(1));
+    run(&mut m, 3 * SECOND);
+    m.heal(pause);
+    run(&mut m, 100 * MS);
+    m.strike(cut(false, Traffic::Links));
+    flows(&mut m);
+}
+
+#[test]
+fn a_starved_node_has_time_to_find_a_way_round() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    m.strike(cut(false, Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 500 * MS);
+    let starvation = m.strike(Fault::Starve(0, 48 * SECOND));
+    run(&mut m, 6 * SECOND);
+    m.heal(starvation);
+    run(&mut m, 50 * SECOND);
+    flows(&mut m);
+}
+
+/// Frames cross in the moment between the cuts, and with them perhaps new streams.
+#[test]
+fn a_link_that_opens_between_two_cuts_gives_the_second_a_whole_deadline() {
+    let cases = [(true, Traffic::All), (true, Traffic::Links), (false, Traffic::Links)];
+    // It is chance whether a test or a first dial is the first to get through.
+    let lengths = (3_050..3_350).step_by(10).map(|millis| millis * MS);
+    for (length, (is_linked, traffic)) in lengths.flat_map(|it| cases.map(|case| (it, case))) {
+        let mut m = cluster(2);
+        if is_linked {
+            link(&mut m, 0, 1);
+        }
+        let send = |m: &mut Meshes| [(0, 1), (1, 0)].map(|(a, b)| m.send(a, b, 8).unwrap());
+        let first = m.strike(cut(false, traffic));
+        send(&mut m);
+        run(&mut m, length);
+        m.heal(first);
+        while m.waited(0, 1).or(m.waited(1, 0)).is_some() {
+            run(&mut m, MS);
+        }
+        let second = m.strike(cut(false, Traffic::Links));
+        send(&mut m);
+        run(&mut m, 1_400 * MS);
+        m.heal(second);
+        flows(&mut m);
+    }
+}
+
+#[test]
+fn a_link_that_small_packets_have_opened_does_not_set_the_clock_back() {
+    let mut m = cluster(2);
+    m.strike(cut(false, Traffic::Large));
+    let whole = m.strike(cut(false, Traffic::Links));
+    m.send(0, 1, LARGE).unwrap();
+    run(&mut m, 2 * SECOND);
+    m.heal(whole);
+    run(&mut m, 3 * SECOND);
+    assert!(has_lost(&m, 0, 1));
+}
+
+/// A full queue makes a path slow, and drops whatever comes for a while.
+#[test]
+fn a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion() {
+    let mut m = cluster(2);
+    m.strike(Fault::Slow(0, Impairment { delay: 100 * MS, ..Impairment::default() }));
+    m.set_roster(0, &m.roster(|it| it == 0, |_| false));
+    m.set_roster(1, &m.roster(|it| it == 1, |_| false));
+    m.watch(0, 1).unwrap();
+    for _ in 0..30 {
+        run(&mut m, 3_100 * MS);
+        let overflow = m.strike(cut(true, Traffic::All));
+        run(&mut m, 500 * MS);
+        m.heal(overflow);
+    }
+    assert!(!told(&m, 0, 1).contains(&Suspected));
+}
+
+/// A queue that overflows holds every packet for a time that varies, and lets only small ones by.
+fn congest(m: &mut Meshes, seconds: u64) {
+    let overflow = m.strike(confine(m, 0, &[], Traffic::Large));
+    for delay in [180, 250, 210, 240].into_iter().cycle().take(4 * seconds as usize) {
+        let queue =
+            m.strike(Fault::Slow(0, Impairment { delay: delay * MS, ..Impairment::default() }));
+        run(m, 250 * MS);
+        m.heal(queue);
+    }
+    m.heal(overflow);
+}
+
+#[test]
+fn frames_that_wait_behind_a_full_queue_lose_nobody() {
+    for is_linked in [true, false] {
+        let mut m = cluster(8);
+        if is_linked {
+            link(&mut m, 0, 1);
+        }
+        congest(&mut m, 1);
+        m.send(0, 1, LARGE).unwrap();
+        congest(&mut m, 15);
+        run(&mut m, 5 * SECOND);
+        assert_eq!(m.waited(0, 1), None);
+        assert!(told(&m, 0, 1).iter().all(|&event| event == Reset), "{:?}", m.events);
+    }
+}
+
+#[test]
+fn a_path_that_is_only_long_is_not_taken_for_congested() {
+    let mut m = cluster(3);
+    m.strike(Fault::Slow(0, Impairment { delay: 120 * MS, ..Impairment::default() }));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 5 * SECOND);
+    m.strike(confine(&m, 0, &[], Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 5 * SECOND);
+    assert!(has_lost(&m, 0, 1));
+}
+
+#[test]
+fn a_filter_on_a_congested_path_is_found_out_in_the_end() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    m.send(0, 1, LARGE).unwrap();
+    congest(&mut m, 45);
+    assert!(has_lost(&m, 0, 1));
+}
+
+/// An open defect, asserted to fail: nothing tells such a filter from the queue's own losses in time.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_filter_on_a_congested_path_is_reported_in_time() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    m.strike(confine(&m, 0, &[], Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    congest(&mut m, 5);
+    assert!(has_lost(&m, 0, 1), "the loss came late");
+}

@@ -118,6 +118,8 @@ impl<F: Payload> Connection<F> {
         if passes && !(is_read && (self.loses(env, side) || self.loses(env, 1 - side))) {
             self.window -= u32::from(!acknowledged && is_read);
             self.wires[side].end_backoff();
+            let is_vanguard = matches!(self.wires[side].arriving(env.now), Some(Item::Vanguard));
+            self.wires[side].is_proven |= is_vanguard && (is_read || self.relay.is_none());
             // On a detour it is the peer's main loop that acknowledges, and not its kernel.
             self.note_progress(env, side, acknowledged && (is_read || self.relay.is_none()));
             return is_read;
@@ -166,7 +168,8 @@ impl<F: Payload> Connection<F> {
             self.wires[side].unacknowledged = None;
         }
         let wire = &mut self.wires[side];
-        if wire.reported.is_some() && wire.reported != wire.unacknowledged {
+        let has_recovered = wire.reported.is_some() && wire.reported != wire.unacknowledged;
+        if std::mem::take(&mut wire.is_proven) || has_recovered {
             wire.reported = None;
             return Some(Finding::Flowing);
         }
@@ -178,7 +181,7 @@ impl<F: Payload> Connection<F> {
     /// Plans the next look at the wire, if it needs one and none is planned.
     pub fn keep_inspecting(&mut self, env: &mut Env, side: usize) {
         let wire = &mut self.wires[side];
-        let is_needed = wire.unacknowledged.or(wire.reported).is_some();
+        let is_needed = wire.unacknowledged.or(wire.reported).is_some() || wire.is_proven;
         if is_needed && self.sides[side] != Side::Closed && !wire.is_inspected {
             wire.is_inspected = true;
             env.plan(env.now + INSPECTION, Step::Inspect { connection: self.id, side });

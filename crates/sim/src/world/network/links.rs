@@ -35,8 +35,8 @@ impl<F: Payload> Network<F> {
                 let (hosts, relay) = ([host, host_of(env, peer)], relay(route));
                 self.dial(env, hosts, relay, Purpose::Test, 0);
             }
-            Order::Open { peer, connection, .. } => {
-                self.open(env, host, host_of(env, peer), connection as usize);
+            Order::Open { peer, connection, is_padded, .. } => {
+                self.open(env, host, host_of(env, peer), connection as usize, is_padded);
             }
             Order::Refuse { connection } => {
                 let connection = connection as usize;
@@ -108,6 +108,7 @@ impl<F: Payload> Network<F> {
             Item::Carried(datagram) => {
                 self.tell(env, to, from, |mesh, now, from| mesh.on_carried(now, from, datagram));
             }
+            Item::Vanguard => {}
             Item::Padding if side == 0 => connection.push(env, 1, Item::Padding),
             Item::Padding | Item::Greeting => self.shake_hands(env, id, 1 - side, &item),
         }
@@ -177,14 +178,19 @@ impl<F: Payload> Network<F> {
             (Purpose::Link { .. }, Item::Padding) => {
                 self.push(env, connection, host, Item::Greeting)
             }
-            (Purpose::Link { epoch, .. }, _) => self.tell(env, host, peer, |mesh, now, peer| {
-                let (connection, dialled) = (connection as u64, side == 0);
-                mesh.on_greeting(now, Greeting { peer, connection, epoch, route, dialled });
-            }),
+            (Purpose::Link { epoch, tested }, _) => {
+                self.tell(env, host, peer, |mesh, now, peer| {
+                    let (connection, dialled) = (connection as u64, side == 0);
+                    mesh.on_greeting(
+                        now,
+                        Greeting { peer, connection, epoch, route, dialled, tested },
+                    );
+                })
+            }
         }
     }
 
-    fn open(&mut self, env: &mut Env, host: HostId, peer: HostId, id: usize) {
+    fn open(&mut self, env: &mut Env, host: HostId, peer: HostId, id: usize, is_padded: bool) {
         let link = self.link(host, peer);
         assert!(link.open.replace(id).is_none(), "the mesh opened a second link");
         let (dials, queue) = (std::mem::take(&mut link.dials), std::mem::take(&mut link.queue));
@@ -196,7 +202,8 @@ impl<F: Payload> Network<F> {
         assert!(connection.sides[side] == Side::Greeting, "the mesh opened a closed connection");
         connection.sides[side] = Side::Open;
         let welcome = (side == 1).then_some(Item::Greeting);
-        for item in welcome.into_iter().chain(queue.into_iter().map(Item::Frame)) {
+        let opening = welcome.into_iter().chain(is_padded.then_some(Item::Vanguard));
+        for item in opening.chain(queue.into_iter().map(Item::Frame)) {
             connection.push(env, side, item);
         }
     }

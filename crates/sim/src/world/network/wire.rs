@@ -18,6 +18,8 @@ pub(super) enum Item<F> {
     Padding,
     /// A hello, or the welcome that answers it.
     Greeting,
+    /// The padding that goes ahead of the frames of a new link.
+    Vanguard,
     Carried(Datagram),
     Frame(F),
     Close,
@@ -31,6 +33,8 @@ pub(super) struct Wire<F> {
     pub unacknowledged: Option<Micros>,
     /// What of that its mesh has been told.
     pub reported: Option<Micros>,
+    /// The link's padding has arrived, and the mesh has yet to be told.
+    pub is_proven: bool,
     /// The sender's link layer is going to look at this wire.
     pub is_inspected: bool,
     /// Until when a slow link is busy with large frames.
@@ -54,7 +58,7 @@ struct Backoff {
 impl<F: Payload> Item<F> {
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Padding => PACKET_BYTES,
+            Self::Padding | Self::Vanguard => PACKET_BYTES,
             Self::Frame(frame) => frame.bytes(),
             Self::Greeting | Self::Carried(_) | Self::Close => 0,
         }
@@ -64,7 +68,7 @@ impl<F: Payload> Item<F> {
         match self {
             Self::Frame(frame) => Some(frame.lane()),
             Self::Carried(_) => Some(CARRIED),
-            Self::Padding | Self::Greeting | Self::Close => None,
+            Self::Padding | Self::Vanguard | Self::Greeting | Self::Close => None,
         }
     }
 }
@@ -76,6 +80,7 @@ impl<F: Payload> Wire<F> {
             backoff: None,
             unacknowledged: None,
             reported: None,
+            is_proven: false,
             is_inspected: false,
             busy_until: 0,
         }

@@ -1,0 +1,57 @@
+//! Whether the path to one peer is congested, to judge by how long its answers to probes take.
+//!
+//! A queue that overflows drops most large packets and lets small ones by. For seconds on end that
+//! looks like a wrong MTU or a filter on TCP, and only the time that packets stand in the queue tells
+//! it from those. A path that is merely long takes as long, but takes the same time every time.
+
+use std::time::Duration;
+
+use crate::datagram::Hops;
+use crate::limits::*;
+use crate::time::Time;
+
+pub(crate) struct Congestion {
+    /// The shortest round trip so far, by the number of nodes that passed the probe on.
+    shortest: [Duration; 3],
+    /// Since when every answer has been slow.
+    slow_since: Option<Time>,
+    /// When answers last showed a queue.
+    confirmed: Time,
+}
+
+impl Congestion {
+    pub fn new() -> Self {
+        Self { shortest: [DEADLINE; 3], slow_since: None, confirmed: Time::LONG_AGO }
+    }
+
+    /// The latest answer was slow, on a path that has lately had a queue.
+    pub fn is_present(&self, now: Time) -> bool {
+        self.slow_since.is_some() && self.is_recent(now)
+    }
+
+    /// How often to probe while frames are stuck.
+    pub fn probe_gap(&self, now: Time) -> Duration {
+        if self.slow_since.is_some() == self.is_recent(now) { PROBE } else { SUSPICION }
+    }
+
+    /// One slow answer may be chance, and a peer that wakes from a pause gives many at once. So only
+    /// a probe that was sent after a slow answer can show a queue.
+    pub fn on_answer(&mut self, now: Time, sent: Time, hops: Hops) {
+        let relays = match hops {
+            Hops::None => 0,
+            Hops::One(_) => 1,
+            Hops::Two(..) => 2,
+        };
+        let (round_trip, shortest) = (now.since(sent), &mut self.shortest[relays]);
+        *shortest = round_trip.min(*shortest);
+        let is_slow = round_trip >= LONG_ROUND_TRIP * (relays as u32 + 1);
+        self.slow_since = self.slow_since.or(Some(now)).filter(|_| is_slow);
+        if self.slow_since.is_some_and(|since| sent >= since) && round_trip >= *shortest + JITTER {
+            self.confirmed = now;
+        }
+    }
+
+    pub fn is_recent(&self, now: Time) -> bool {
+        now.since(self.confirmed) < CONGESTION_MEMORY
+    }
+}

@@ -1,0 +1,24 @@
+//! What a sweep knows of its own node, and takes into account for every peer.
+
+use std::time::Duration;
+
+use crate::driver::NodeId;
+
+/// How this node itself is doing.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnHealth {
+    pub lag: Duration,
+    /// The main loop has lagged for a while, so datagrams are probably late too.
+    pub is_overloaded: bool,
+    /// It has lagged within the last second.
+    pub has_lagged: bool,
+    pub has_witness: bool,
+    /// No node at all has answered lately.
+    pub is_isolated: bool,
+    /// No node at all seems to be silent. It is worked out only if some peer is out of step.
+    pub is_calm: bool,
+    /// Some peer `is_stuck_alive`.
+    pub has_stuck_link: bool,
+    /// The relay of a detour which has lately been opened, to any peer.
+    pub relay: Option<NodeId>,
+}

@@ -1,0 +1,75 @@
+//! The clock that runs while a link's frames are stuck.
+
+use std::time::Duration;
+
+use crate::driver::{Epoch, Route};
+use crate::limits::{CONGESTED_SLOWDOWN, LAGGING};
+use crate::time::Time;
+
+/// Frames are waiting, and none is known to have arrived.
+pub(crate) struct Stuck {
+    pub since: Time,
+    /// How much of that time a slow main loop or a congested path may account for.
+    pub excused: Duration,
+    pub looked_at: Time,
+    /// The routes that have been dialled or tested.
+    pub tried: Vec<Route>,
+    /// The reading of the clock at which to try the next.
+    pub next_route: Duration,
+    /// How many tests have passed, and have set the clock back.
+    pub vouches: u8,
+}
+
+/// What the peer's probes and the driver have shown.
+#[derive(Clone, Copy)]
+pub(crate) struct Symptoms {
+    pub epoch: Epoch,
+    /// The latest proof that the peer was in touch.
+    pub proof: Time,
+    /// When the latest probe that it answered had been sent, by any path and by the direct one.
+    pub answered: Time,
+    pub answered_directly: Time,
+    pub own_lag: Duration,
+    /// Either main loop has been behind within the last second. A starved one catches up now and
+    /// then, and those moments must not add up to a deadline.
+    pub has_lagged: bool,
+    /// This node has lately needed a detour to another.
+    pub is_cut_likely: bool,
+    /// It has said so, or could not be asked.
+    pub peer_lags: bool,
+}
+
+impl Stuck {
+    pub fn new(since: Time, now: Time, next_route: Duration) -> Self {
+        Self {
+            since,
+            excused: Duration::ZERO,
+            looked_at: now,
+            tried: Vec::new(),
+            next_route,
+            vouches: 0,
+        }
+    }
+
+    /// The kernels acknowledge what a direct link carries, whatever the main loops are doing. But while
+    /// this node's is behind, the news of that is late, and no other route can be tried. A handshake or
+    /// a detour needs both main loops.
+    pub fn read(
+        &mut self,
+        now: Time,
+        is_direct: bool,
+        is_congested: bool,
+        known: Symptoms,
+    ) -> Duration {
+        let elapsed = now.since(std::mem::replace(&mut self.looked_at, now));
+        let waits_for_a_loop =
+            if is_direct { known.own_lag >= LAGGING } else { known.peer_lags || known.has_lagged };
+        if waits_for_a_loop {
+            self.excused += elapsed;
+        } else if is_congested {
+            self.excused += elapsed - elapsed / CONGESTED_SLOWDOWN;
+        }
+        let unheard = if is_direct { known.own_lag } else { Duration::ZERO };
+        now.since(self.since + self.excused.max(unheard))
+    }
+}

@@ -1,0 +1,113 @@
+//! The core's dependence on one peer: what it has asked and been told, and when a verdict may come.
+
+use std::mem::replace;
+
+use crate::driver::{NodeId, Order, PeerEvent};
+use crate::limits::{DEADLINE, LAST_CALL, WAKING};
+use crate::output::Output;
+use crate::time::Time;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Watch {
+    peer: NodeId,
+    suspected: bool,
+    out_of_step: bool,
+    congested: bool,
+    /// When it began, until a link has been open and frames may have crossed.
+    unused_since: Option<Time>,
+    /// The core has asked for an answer to a probe that is sent at this time or later.
+    questioned: Time,
+    /// There is no verdict before this.
+    reprieve: Time,
+    /// The proof on which the peer has already had a reprieve, and whether that put its deadline off.
+    reprieved_on: Option<(Time, bool)>,
+}
+
+impl Watch {
+    pub fn new(now: Time, peer: NodeId, is_unused: bool) -> Self {
+        Self {
+            peer,
+            suspected: false,
+            out_of_step: false,
+            congested: false,
+            unused_since: is_unused.then_some(now),
+            questioned: Time::LONG_AGO,
+            reprieve: now + LAST_CALL,
+            reprieved_on: None,
+        }
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.suspected
+    }
+
+    pub fn is_out_of_step(&self) -> bool {
+        self.out_of_step
+    }
+
+    /// A watch that began after the peer's trouble did, and has carried no frame, had no part in it.
+    pub fn is_innocent(&self, now: Time) -> bool {
+        self.unused_since.is_some_and(|began| now.since(began) < DEADLINE)
+    }
+
+    /// Only the peer's own answer ends a suspicion. Witnesses cannot know that it has given up.
+    pub fn awaits_answer(&self, answered: Time) -> bool {
+        self.suspected || answered < self.questioned
+    }
+
+    pub fn is_reprieved(&self, now: Time) -> bool {
+        now < self.reprieve
+    }
+
+    /// The peer is lost when its reprieve ends, unless it answers first.
+    pub fn is_last_call(&self, now: Time, proof: Time) -> bool {
+        self.is_reprieved(now) && proof + DEADLINE <= self.reprieve
+    }
+
+    /// An earlier question that is still open stands for this one too.
+    pub fn question(&mut self, now: Time, answered: Time) {
+        if answered >= self.questioned {
+            self.questioned = now;
+        }
+    }
+
+    pub fn note_use(&mut self) {
+        self.unused_since = None;
+    }
+
+    pub fn reprieve_until(&mut self, time: Time) {
+        self.reprieve = self.reprieve.max(time);
+    }
+
+    /// Puts the verdict off, but only once for each proof. One that ends before the deadline, as when a
+    /// link opens just before a pause, does not use up the one that is needed later. Returns whether it has.
+    pub fn reprieve_once(&mut self, now: Time, proof: Time) -> bool {
+        let occasion = (proof, now + WAKING > proof + DEADLINE);
+        let is_first = self.reprieved_on.replace(occasion) != Some(occasion);
+        if is_first {
+            self.reprieve_until(now + WAKING);
+        }
+        is_first
+    }
+
+    pub fn set_suspected(&mut self, suspected: bool, out: &mut Output) {
+        if replace(&mut self.suspected, suspected) != suspected {
+            let event = if suspected { PeerEvent::Suspected } else { PeerEvent::Cleared };
+            out.order(Order::Report { peer: self.peer, event });
+        }
+    }
+
+    pub fn set_congested(&mut self, congested: bool, out: &mut Output) {
+        if replace(&mut self.congested, congested) != congested {
+            let event = if congested { PeerEvent::Congested } else { PeerEvent::Uncongested };
+            out.order(Order::Report { peer: self.peer, event });
+        }
+    }
+
+    pub fn set_out_of_step(&mut self, is_out: bool, out: &mut Output) {
+        if replace(&mut self.out_of_step, is_out) != is_out {
+            let event = if is_out { PeerEvent::OutOfStep } else { PeerEvent::InStep };
+            out.order(Order::Report { peer: self.peer, event });
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! A second fault, or a move, falls into the seconds between a first fault and its verdict.
+
+use driftline_sim::Impairment;
+
+use crate::support::*;
+
+/// The reader's target is not asked to reach the writer's, since the writer has yet to attach from there.
+#[test]
+fn an_end_does_not_inherit_the_silence_of_a_node_that_was_isolated() {
+    let mut s = Scenario::new(4);
+    s.pipe(2, 1);
+    let (writer, reader) = s.pipe(3, 0);
+    s.run(2 * SECOND);
+    let cut_off = s.strike(isolation(2, 4));
+    s.run(3_500 * MS);
+    s.start_move(writer.process, 1);
+    s.stop_after(frames("commit"));
+    let paused = s.strike(Fault::Pause(1));
+    s.heal(cut_off);
+    let moving = s.start_move(reader.process, 2);
+    s.run(BRIEF - PROMPT);
+    s.heal(paused);
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    s.write(writer, 8).unwrap();
+    s.finish();
+}
+
+/// The target has had witnesses all along, so nothing tells it that it was the one to be cut off.
+#[test]
+fn an_end_does_not_inherit_the_silence_of_a_partition() {
+    let mut s = Scenario::new(6);
+    s.pipe(3, 1);
+    let (writer, _) = s.pipe(0, 1);
+    s.run(2 * SECOND);
+    let partition = s.strike(division(&[3, 4, 5], 6));
+    s.run(2_800 * MS);
+    // This has the source suspect the reader's node, so that its target is not asked to reach that.
+    let bystander = s.spawn(0);
+    s.start_move(bystander, 1);
+    s.stop_after(frames("ready"));
+    let paused = s.strike(Fault::Pause(1));
+    s.run(7 * PROMPT);
+    s.heal(partition);
+    let moving = s.start_move(writer.process, 3);
+    s.run(BRIEF - 7 * PROMPT);
+    s.heal(paused);
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    s.write(writer, 8).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_node_that_was_drained_and_restarted_takes_processes_at_once() {
+    let mut s = Scenario::new(4);
+    let process = s.spawn(1);
+    assert_eq!(s.move_to(process, 0), MoveOutcome::Completed);
+    s.run(2 * SECOND);
+    s.set_duty(1, Duty::Draining);
+    assert!(s.drains_within(PROMISED, &[1]));
+    s.endure(Fault::Crash(1), PROMPT);
+    s.run(SECOND);
+    let asked = s.now();
+    assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
+    assert!(s.now() - asked < SECOND);
+    s.finish();
+}
+
+/// Nodes fail one after another, so there is never a moment at which none is silent.
+#[test]
+fn a_stall_that_is_over_holds_no_move_up_while_other_nodes_are_silent() {
+    let mut s = Scenario::new(6);
+    let (writer, _) = s.pipe(0, 1);
+    let process = s.spawn(0);
+    s.run(3 * SECOND);
+    s.strike(Fault::PowerLoss(4));
+    s.strike(Fault::PowerLoss(5));
+    s.run(2 * SECOND);
+    s.strike(Fault::Cut { from: vec![0], to: vec![1], one_way: false, traffic: Traffic::Links });
+    let began = s.now();
+    s.write(writer, 8).unwrap();
+    assert!(s.now() - began >= SECOND, "the link did not stall for long enough");
+    let flowing = s.now();
+    assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
+    assert!(s.now() - flowing < SECOND / 2);
+    s.finish();
+}
+
+/// The new node lists the writer's, which it has never heard, and must not give it a new deadline.
+/// It has no witness to tell it so, since the only other living node is draining.
+#[test]
+fn a_reader_that_moves_to_a_new_node_hears_of_a_loss_from_before_its_start() {
+    let mut s = Scenario::new(3);
+    let fifo = |end| Request::OpenFifo { name: "fifo".into(), end };
+    let reader = s.open(1, fifo(Direction::Read));
+    s.open(0, fifo(Direction::Write));
+    s.set_duty(1, Duty::Draining);
+    let restart = s.strike(Fault::PowerLoss(2));
+    s.run(2 * SECOND);
+    s.strike(Fault::PowerLoss(0));
+    let read = s.start_read(reader, 8);
+    s.run(SECOND);
+    s.heal(restart);
+    s.run(3 * PROMPT);
+    s.start_move(reader.process, 2);
+    assert_eq!(s.within(PROMISED - SECOND - 3 * PROMPT, read), Err(CallError::WriterLost));
+    s.finish();
+}
+
+#[test]
+fn a_loss_of_long_ago_does_not_cost_a_new_stream() {
+    let mut s = Scenario::new(4);
+    s.pipe(0, 1);
+    s.endure(Fault::Partition(vec![1]), LONG);
+    s.run(16 * 60 * SECOND);
+    s.endure(Fault::ArbiterCut(1), 12 * SECOND);
+    s.run(60 * SECOND);
+    // A pipe's writer comes to machine 0 in a message, and its reader is on machine 1.
+    let (sender, receiver) = s.socket_pair(Framing::Messages, 2, 3);
+    assert_eq!(s.move_to(receiver.process, 0), MoveOutcome::Completed);
+    let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else { panic!() };
+    let reader = s.hand_over(End { descriptor: reader.descriptor, ..sender }, 1);
+    let pass = s.start_pass(sender, 8, vec![writer.descriptor]);
+    s.result(pass).unwrap();
+    s.close(End { descriptor: writer.descriptor, ..sender }).unwrap();
+    let read = s.start_read(receiver, 64);
+    let Ok(Reply::Data { passed, .. }) = s.result(read) else { panic!() };
+    let writer = End { descriptor: passed[0].descriptor, ..receiver };
+    assert_eq!(s.write(writer, 24), Ok(()));
+    assert_eq!(s.read(reader, 64), Ok(24));
+}
+
+#[test]
+fn a_link_that_has_carried_frames_does_not_inherit_the_wait_for_its_dial() {
+    let mut s = Scenario::new(3);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.run(SECOND);
+    let cut = s.strike(isolation(1, 3));
+    let (client, connect) = s.start_connect(1);
+    s.run(3_700 * MS);
+    s.heal(cut);
+    let (near, far) = (s.opened(client, connect), s.opened(worker.process, accept));
+    s.write(near, 24).unwrap();
+    let cut = s.strike(isolation(1, 3));
+    let write = s.start_write(near, 24);
+    s.run(SECOND);
+    s.heal(cut);
+    s.within(PROMISED, write).unwrap();
+    assert_eq!(s.read(far, 64), Ok(48));
+}
+
+/// Every packet stands in a queue for a time that varies, and those of links are dropped for a while.
+#[test]
+fn a_move_across_a_full_queue_is_only_delayed() {
+    for frame in ["reserve", "state", "seal"] {
+        let mut s = Scenario::new(3);
+        let process = s.spawn(0);
+        s.run(2 * SECOND);
+        let moving = s.start_move(process, 1);
+        s.stop_before(frames(frame));
+        s.release_all();
+        let traffic = Traffic::Links;
+        let overflow =
+            s.strike(Fault::Cut { from: vec![0], to: vec![1, 2], one_way: false, traffic });
+        for delay in [180, 250, 210, 240].into_iter().cycle().take(24) {
+            let queue = Impairment { delay: delay * MS, ..Impairment::default() };
+            s.endure(Fault::Slow(0, queue), 250 * MS);
+        }
+        s.heal(overflow);
+        assert_eq!(s.outcome(moving), MoveOutcome::Completed, "{frame}");
+    }
+}
+
+/// The held frame stands for two that a lossy network has dropped in a row.
+#[test]
+fn a_broken_pipe_does_not_make_a_move_impatient() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 1);
+    let moving = s.start_move(writer.process, 2);
+    s.stop_before(frames("state"));
+    s.hold(all_frames(2, 0));
+    s.close(reader).unwrap();
+    s.run(800 * MS);
+    s.release_all();
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    assert_eq!(s.write(writer, 8), Err(CallError::BrokenPipe));
+    s.finish();
+}
+
+#[test]
+fn a_new_holder_on_a_restarted_node_does_not_count_a_silence_anew() {
+    let mut s = Scenario::new(8);
+    let (_, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.run(2 * SECOND);
+    let (read, limit) = (s.start_read(reader, 8), s.now() + PROMISED);
+    s.endure(Fault::Crash(1), 3 * SECOND);
+    s.run(PROMPT);
+    let moving = s.start_move(reader.process, 1);
+    assert_eq!(s.within(limit - s.now(), read), Err(CallError::WriterLost));
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    s.finish();
+}

@@ -1,0 +1,16 @@
+# An end inherited the silence of the node that it moved to
+
+Status: fixed
+
+**How it showed.** A node came out of a long fault, and a process moved onto it. One of its peers was silent for a moment, and was given up at once, since that node's own deadline for it had nearly run out.
+The other way round, a node that had just started gave a dead peer a whole new deadline, and the error came late.
+
+**Cause.** The age of a silence belongs to a pair of nodes, and the design assumed that all nodes know the same ages. They do only if they have been in touch all along.
+
+**Fix.** Two nodes that have been out of touch are *out of step* until no node is silent, or for 2.6 s. No move is sealed and no inbox swapped between them until then, so an end always
+finds the ages that it left. A newcomer is also told the ages of the silent by any node that it probes or that uses it as a witness.
+To carry each age with the end was not built: it would put a time into every seal, handover and redirect. A node that only suspected itself after a fault was tried, and missed one side of a partition.
+
+**Tests.** `an_end_does_not_inherit_the_silence_of_a_node_that_was_isolated`, `an_end_does_not_inherit_the_silence_of_a_partition` and `a_reader_that_moves_to_a_new_node_hears_of_a_loss_from_before_its_start`.
+
+**Cost.** After a healing, or to a node that has just joined while another is silent, a move may start up to 2.6 s late.

@@ -1,0 +1,19 @@
+# Flooded slow links lost healthy nodes, and refused moves
+
+Status: fixed
+
+**How it showed.** Twelve nodes at 1 Mbit/s, all writing to all, lost streams within 4 to 9 s. On such links, kept full by other programs, moves were refused as `TargetSilent`.
+
+**Cause.** A full queue drops large packets for seconds, and the clock for stuck frames took that for a cut. Its search for another route added handshakes to the same queue.
+A probe had at most 500 ms to be answered, which is less than two full queues take. A sealed move was doubted after 3 s without a frame, and after 200 ms if its process had a broken pipe.
+
+**Fix.** The mesh tells a queue by its probes, which take long and a time that varies (`crates/mesh/src/congestion.rs`). The clock then runs ten times slower, and the core is told.
+A move does not doubt such a node unless it is suspected, suspicion allows three round trips, and a broken pipe is no reason for haste. The kernel no longer gives a link up by itself after 13 s of losses.
+The clock also stands still for a second after either main loop has lagged, since the moments in which a starved loop had caught up used to add up to a loss.
+
+**Not fixed.** A queue that overflows with a round trip of under 220 ms is not recognised.
+
+**Tests.** `frames_that_wait_behind_a_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
+`a_move_across_a_full_queue_is_only_delayed` and `a_broken_pipe_does_not_make_a_move_impatient`, in the simulator.
+
+**Cost.** [A filter on a congested path is found late](bug-congestion-hides-a-filter.md). A dead node on a path of 200 ms is suspected after 850 ms, and not 450.
