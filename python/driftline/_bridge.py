@@ -1,9 +1,8 @@
 """Descriptors of the kernel that stand for endpoints, for code that insists on `fileno()`.
 
-Threads of this process serve them, so they are of no use to a movable program.
+The pump's thread serves them, and they are of no use to a movable program.
 """
 
-import _thread
 import collections
 import contextlib
 import fcntl
@@ -12,337 +11,336 @@ import select
 import socket
 import struct
 import termios
-import threading
 import time
 
 from . import _wire
-from ._errors import Cause, cause_of, failure
-from ._wire import Kind
+from ._books import Job, Output
+from ._errors import EXPIRED, Cause
+from ._wire import DONE, Kind, Reply, failed
 
 _CHUNK_BYTES = 64 << 10
 _SO_PEEK_OFF = 42
-_GLANCE_SECONDS = 0.2
 
 
-class Bridge:
-    """One end of a socket pair, `outer`, whose other end is copied to and from `stream`.
+class Proxy:
+    """A socket pair whose `outer` end is the program's, and the reads or accepts that it serves."""
+
+    def __init__(self, pump, flush, lane, kind, count):
+        self._pump, self._flush, self._lane, self._kind = pump, flush, lane, kind
+        self.outer, self._inner = socket.socketpair()
+        self.outer.settimeout(None)
+        self._inner.setblocking(False)
+        #: When each job that waits here runs out of time.
+        self._deadlines = {}
+        slot = lane.slots.get((kind, 0))
+        #: The call that brings more. A caller who was interrupted may have left one, or its reply.
+        self._call = slot and slot.call
+        self._left = slot and slot.untaken(count)
+
+    def start(self):
+        self._lane.proxy = self
+        self._pump.watch(self._inner, self.stir)
+        if self._left:
+            self.adopt(self._left)
+        self.stir()
+
+    def stir(self):
+        self._pump.soon(self._on_stirred)
+
+    def save_all(self):
+        """Hands the lane all that has been written to `outer`."""
+
+    def _on_stirred(self):
+        self._turn()
+        self._flush()
+
+    def _serve(self):
+        now, deadlines = time.monotonic(), {}
+        for slot in self._lane.slots.values():
+            if slot.kind != self._kind:
+                continue
+            job, numbers = slot.first_waiter()
+            if job and (reply := self._take(*numbers[1:])):
+                slot.fill(reply)
+            for job, (timeout, *_) in slot.waiters:
+                deadline = self._deadlines.get(job, now + timeout / 1e6)
+                if deadline <= now:
+                    job.finish(failed(Cause.TIMED_OUT if timeout else Cause.WOULD_BLOCK, "nothing has come yet"))
+                elif timeout != _wire.NO_TIMEOUT:
+                    deadlines[job] = deadline
+        self._deadlines = deadlines
+        self._pump.set_timer(self._on_stirred, min(deadlines.values(), default=None))
+
+    def _close_outer(self):
+        # The program may have closed the descriptor behind our back.
+        with contextlib.suppress(OSError):
+            self.outer.close()
+
+
+class Bridge(Proxy):
+    """Copies between the inner end and a stream.
 
     A Unix socket can report a loss in one way only: its peer closes with bytes unread, and its reader
-    gets `ECONNRESET`. So bytes that the program writes are only peeked at until they are saved, and
-    the last of them is always left unread. At first that is a byte of our own.
+    gets `ECONNRESET`. So the last byte that the program has written is always left unread. At first
+    that is a byte of our own.
     """
 
-    def __init__(self, stream, unread):
-        self._stream = stream
-        self.outer, self._inner = socket.socketpair()
-        for end in self.outer, self._inner:
-            end.settimeout(None)
+    def __init__(self, pump, flush, lane, unread, count):
+        super().__init__(pump, flush, lane, Kind.READ, count)
         self.outer.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * _CHUNK_BYTES)
         self._inner.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, 0)
         self.outer.send(b"\0")
         self._inner.recv(1, socket.MSG_PEEK)
 
-        self._changed = threading.Condition()
-        #: How many bytes have been put into the socket pair for the program, and saved from it.
-        self._fed = self._saved = 0
-        #: Where each message ends in those two counts. Incoming ones have the streams that came along.
+        #: The program's streams that share it.
+        self.sharers = {0}
+        #: How many bytes have been put into the socket pair for the program, and taken from it.
+        self._fed = self._taken = 0
+        #: What has been read from the stream, and has not fitted into the socket pair yet.
+        self._unfed = unread
+        #: Where each message ends in those two counts. Incoming ones have the descriptors that came along.
         self._incoming, self._outgoing = collections.deque(), collections.deque()
-        self._read_error = self._write_error = None
-        self._is_saving = True
-        #: The program and the saver. The program's streams beyond the first are counted apart.
-        self._holders, self._duplicates = 2, 0
-        self._is_aborted = self._is_reset = False
-        stream._session.bridges.add(self)
-        _start(self._feed, unread)
-        self._saver = _start(self._save)
+        self._incoming.extend([(len(unread), [])] if unread else [])
+        #: How many bytes the program has written with `send`, and not through the descriptor.
+        self._sent = 0
+        #: The reply that ended the input.
+        self._ending = None
+        self._is_saving, self._is_leaving, self._is_over = True, False, False
 
-    def read(self, size, timeout):
-        """Up to `size` bytes of one message, or with `None` all its rest, and the streams passed along."""
-        deadline = None if timeout is None else time.monotonic() + timeout
-        while True:
-            if not _polled(self.outer, select.POLLIN, deadline):
-                expiry = Cause.TIMED_OUT if timeout else Cause.WOULD_BLOCK
-                raise failure(expiry, "there is nothing to read yet")
-            with self._changed:
-                position = self._forget_what_was_read()
-                end, waiting = self._incoming[0] if self._incoming else (position + 1, [])
-                count = min(end - position, size or math.inf)
-                try:
-                    data = self.outer.recv(count, socket.MSG_DONTWAIT)
-                except BlockingIOError:
-                    continue
-                except ConnectionResetError:
-                    data = b""
-                if not data and self._read_error:
-                    error = self._read_error
-                    if cause_of(error) == Cause.WRITER_LOST:
-                        self._read_error = None
-                    raise error
-                passed = [waiting.pop(0) for _ in range(len(waiting))]
-            while size is None and data and len(data) < count:
-                _polled(self.outer, select.POLLIN, None)
-                data += self.outer.recv(count - len(data))
-            return data, passed
+    def adopt(self, reply):
+        self._call = None
+        if self._inner.fileno() < 0:
+            self._lane.discard(reply)
+        elif reply.kind == Kind.DATA:
+            self._unfed = bytes(self._unfed) + reply.data
+            self._incoming.append((self._fed + len(self._unfed), list(reply.numbers)))
+        elif reply.cause not in EXPIRED:
+            # The latter says that it has no reading end.
+            self._ending = Reply(Kind.END) if reply.cause == Cause.BAD_DESCRIPTOR else reply
+        self.stir()
 
     def write_now(self, data):
         """As a non-blocking socket's `send`."""
-        with self._changed:
-            self._check_writes()
-            start = self._saved + self._unsaved()
-            count = self.outer.send(data, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-            self._outgoing.extend((start, start + count))
-            return count
+        if self._lane.failure:
+            return self._lane.failure
+        start = self._taken + self._unsaved()
+        count = self.outer.send(data, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+        self._outgoing.extend((start, start + count))
+        self._sent += count
+        return Reply(Kind.DONE, (count,))
 
-    def write_all(self, data):
-        data = memoryview(data)
-        while data:
-            _polled(self.outer, select.POLLOUT, None)
-            with contextlib.suppress(BlockingIOError):
-                data = data[self.write_now(data) :]
+    def save_all(self):
+        written = self._taken + self._unsaved()
+        while self._taken < written and self._save():
+            pass
 
-    def flush(self):
-        with self._changed:
-            written = self._saved + self._unsaved()
-            self._changed.wait_for(lambda: self._saved >= written or not self._is_saving)
-            self._check_writes()
-
-    def duplicate(self):
-        with self._changed:
-            self._duplicates += 1
-        return self
-
-    def close(self, wait):
+    def close(self, job, sharer):
         """If another process still has the descriptor, the stream stays open until that closes it."""
-        if not wait:
-            return self.release()
-        with self._changed:
-            self._duplicates -= 1
-            if self._duplicates >= 0:
-                return self.flush()
-        self._close_outer()
-        self._let_go()
-        self._check_writes()
-
-    def release(self):
-        """Closes without waiting, so that neither an event loop nor the collector is held up."""
-
-        def close():
-            with contextlib.suppress(OSError):
-                self.close(wait=True)
-
-        # The collector may strike inside one of `threading`'s locks, or as the interpreter exits.
-        if not self._stream._session.gone:
-            _thread.start_new_thread(close, ())
-
-    def detach(self):
-        with self._changed:
-            if self._duplicates:
-                self._duplicates -= 1
-                return self.outer.dup().detach()
-            descriptor = self.outer.detach()
-        self._let_go()
-        return descriptor
-
-    def abort(self):
-        self._is_aborted = True
-        self._stream._session.bridges.discard(self)
-        self._reset()
-        with self._changed:
-            self.outer.close()
-        self._stream.abort()
+        self.sharers.discard(sharer)
+        if not self.sharers:
+            self._close_outer()
+        if self.sharers or not self._has_hung_up():
+            return self._lane.send(Output(job, None))
+        self._finish(job)
 
     def on_exit(self):
-        """A child that still has the descriptor is cut short, which its peer must not take for an end."""
-        if not self._close_outer() and self._is_saving:
-            self.flush()
-            self.abort()
+        """A child that still has the descriptor is cut short, which no peer must take for an end."""
+        self._is_leaving = True
+        self._close_outer()
+        self.save_all()
+        if not self._has_hung_up():
+            self._lane.is_spoiled = True
+        self._close_inner()
 
-    def _close_outer(self):
-        """Says whether nobody has the descriptor now, and then waits until all is saved."""
-        with self._changed:
-            self.outer.close()
-            is_last = self._inner.fileno() < 0 or _polled(self._inner, 0, 0)
-        if is_last:
-            self._saver.join()
-        return is_last
+    def abort(self):
+        self._is_over = True
+        self._close_outer()
+        self._close_inner()
 
-    def _feed(self, data):
+    def _turn(self):
+        self._feed()
+        self._serve()
+        self._feed()
+        if self._is_saving and self._lane.failure:
+            self._is_saving = False
+            self._inner.shutdown(socket.SHUT_RD)
+        if self._is_saving and not self._lane.has_output():
+            self._save()
+        if self._inner.fileno() >= 0 and self._is_lost():
+            self._reset()
+        if not self.sharers and not self._is_over and not self._is_leaving and self._has_hung_up():
+            self._finish(Job(None, ()))
+
+    def _feed(self):
+        if self._inner.fileno() < 0:
+            return
         try:
-            received = (data, []) if data else self._stream.receive(_CHUNK_BYTES)
-            while received is not None and self._put(*received):
-                received = self._stream.receive(_CHUNK_BYTES)
-        except OSError as error:
-            self._read_error = error
-            # Those two say that it has no reading end, or has been closed.
-            if cause_of(error) not in (Cause.BAD_DESCRIPTOR, Cause.CANCELLED):
-                return self._reset()
-        with self._changed, contextlib.suppress(OSError):
+            while self._unfed:
+                count = self._inner.send(self._unfed, socket.MSG_NOSIGNAL)
+                self._fed, self._unfed = self._fed + count, memoryview(self._unfed)[count:]
+        except BlockingIOError:
+            return
+        except ConnectionError:
+            # Nobody reads the outer end any more.
+            self._unfed, self._ending = b"", Reply(Kind.END)
+        if self._ending and not self._ending.cause:
             self._inner.shutdown(socket.SHUT_WR)
-
-    def _put(self, data, passed):
-        rest = memoryview(data)
-        with self._changed:
+        elif not self._ending and self._call is None:
             self._forget_what_was_read()
-            self._incoming.append((self._fed + len(rest), passed))
-        while rest:
-            with self._changed:
-                try:
-                    count = self._inner.send(rest, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-                except BlockingIOError:
-                    count, watch = 0, self._inner.dup()
-                except OSError:
-                    return False
-                self._fed, rest = self._fed + count, rest[count:]
-            if not count:
-                with watch:
-                    _polled(watch, select.POLLOUT, None)
-        return True
+            self._call = self._lane.ask_ahead(Kind.READ, (_wire.NO_TIMEOUT, _CHUNK_BYTES))
+
+    def _take(self, size, is_whole):
+        """Up to `size` bytes of one message, or all its rest, and the descriptors passed along."""
+        if self.outer.fileno() < 0:
+            return failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
+        position = self._forget_what_was_read()
+        data = b""
+        if self._incoming:
+            end, passed = self._incoming[0]
+            count = min(end - position, math.inf if is_whole else size)
+            with contextlib.suppress(OSError):
+                data = self.outer.recv(count, socket.MSG_DONTWAIT)
+            if position + len(data) == self._fed:
+                more = bytes(self._unfed[: count - len(data)])
+                self._fed, self._unfed = self._fed + len(more), self._unfed[len(more) :]
+                data += more
+        if data:
+            return Reply(Kind.DATA, tuple(passed.pop(0) for _ in range(len(passed))), data)
+        ending = self._ending
+        if ending and ending.cause == Cause.WRITER_LOST:
+            self._reset()
+            self._ending = Reply(Kind.END)
+        return ending
 
     def _forget_what_was_read(self):
         """Returns how many bytes the program has read."""
-        unread = _queued(self.outer) if self.outer.fileno() >= 0 else 0
-        while self._incoming and self._incoming[0][0] <= self._fed - unread:
-            self._incoming.popleft()
-        return self._fed - unread
+        position = self._fed - _queued(self.outer)
+        while self._incoming and self._incoming[0][0] <= position:
+            self._lane.discard(Reply(Kind.DATA, self._incoming.popleft()[1]))
+        return position
 
     def _save(self):
+        """Hands the lane one message or chunk, and says whether there was one."""
+        while self._outgoing and self._outgoing[0] <= self._taken:
+            self._outgoing.popleft()
+        size = self._outgoing[0] - self._taken if self._outgoing else _CHUNK_BYTES
         try:
-            while (data := self._peek(_CHUNK_BYTES)) and not self._is_aborted:
-                self._save_messages(data)
-        except OSError as error:
-            self._write_error = error
-        with self._changed:
-            self._is_saving = False
-            self._changed.notify_all()
-            self._inner.shutdown(socket.SHUT_RD)
-        if not self._is_reset:
-            try:
-                self._stream.shutdown(socket.SHUT_WR)
-            except OSError as error:
-                if cause_of(error) != Cause.BAD_DESCRIPTOR:
-                    self._write_error = self._write_error or error
-            # Until both directions have ended. A reset must not show as an end, so `poll` cannot see it.
-            while not self._is_reset and not _polled(self._inner, 0, time.monotonic() + _GLANCE_SECONDS):
-                pass
-        with self._changed:
-            if not self._is_reset:
-                self._inner.recv(_queued(self._inner))
-            self._inner.close()
-        self._let_go()
-
-    def _peek(self, size):
-        try:
-            return self._inner.recv(size, socket.MSG_PEEK)
+            data = self._inner.recv(size, socket.MSG_PEEK)
+        except BlockingIOError:
+            return False
         except ConnectionResetError:
             # The kernel says this once, if the program has closed with bytes unread.
-            return self._inner.recv(size, socket.MSG_PEEK)
+            return self._save()
+        if not data:
+            self._is_saving = False
+            if not self._is_leaving and not self._is_lost():
+                self._lane.append(Output(Job(None, ()), Kind.SHUTDOWN, (1,)))
+            return False
+        self._inner.recv(len(data))
+        self._taken += len(data)
+        self._lane.append(Output(Job(None, ()), Kind.WRITE, (_wire.NO_TIMEOUT,), data, is_ahead=True))
+        return True
 
-    def _save_messages(self, data):
-        while data:
-            with self._changed:
-                while self._outgoing and self._outgoing[0] <= self._saved:
-                    self._outgoing.popleft()
-                count = self._outgoing[0] - self._saved if self._outgoing else len(data)
-            if count > len(data):
-                data += self._peek(count - len(data))
-                continue
-            self._stream.send(data[:count])
-            with self._changed:
-                self._inner.recv(count)
-                self._saved, data = self._saved + count, data[count:]
-                self._changed.notify_all()
+    def _is_lost(self):
+        return bool(self._ending and self._ending.cause and not self._unfed)
 
     def _reset(self):
-        """Makes the saver close the inner end, with its last byte unread."""
-        with self._changed, contextlib.suppress(OSError):
-            self._is_reset = True
+        if self._is_saving:
+            was_finished = self._inner.fileno() < 0 or _polled(self._inner, select.POLLRDHUP)
             self._inner.shutdown(socket.SHUT_RD)
+            self.save_all()
+            # Whoever writes to the descriptor is cut short.
+            self._lane.is_spoiled |= not was_finished and self._taken > self._sent
+        self._close_inner()
+
+    def _finish(self, job):
+        self._is_over = True
+        self.save_all()
+        self._close_inner()
+        self._lane.close(job)
+
+    def _close_inner(self):
+        """Whoever still reads the outer end gets `ECONNRESET`, unless it has been given the end."""
+        if self._inner.fileno() < 0:
+            return
+        if self._ending and not self._ending.cause and not self._unfed:
+            with contextlib.suppress(OSError):
+                self._inner.recv(_queued(self._inner))
+        self._ending = self._ending or failed(Cause.CANCELLED, "the endpoint is closed")
+        self._is_saving = False
+        self._pump.close(self._inner)
+        self._lane.books.cancel(self._call)
+        if self.outer.fileno() < 0:
+            self._fed += len(self._unfed)
+            self._forget_what_was_read()
+        self.stir()
+
+    def _has_hung_up(self):
+        """Whether both directions have ended, as they have once nobody holds the outer end."""
+        return self._inner.fileno() < 0 or _polled(self._inner, 0)
 
     def _unsaved(self):
         return _queued(self._inner) - 1 if self._is_saving else 0
 
-    def _check_writes(self):
-        if self._write_error:
-            raise self._write_error
 
-    def _let_go(self):
-        """The stream is closed when both the program and the saver have done with it."""
-        with self._changed:
-            self._holders -= 1
-            if self._holders:
-                return
-        self._stream._session.bridges.discard(self)
-        try:
-            self._stream.close()
-        except OSError as error:
-            self._write_error = self._write_error or error
-
-
-class Acceptor:
-    """A descriptor that is readable while a connection waits to be taken.
+class Acceptor(Proxy):
+    """The outer end is readable while a connection waits to be taken.
 
     It accepts one ahead, since a listener that is merely ready may still make `accept` wait.
     """
 
-    def __init__(self, session, descriptor):
-        self._session = session
-        self.outer, self._inner = socket.socketpair()
-        for end in self.outer, self._inner:
-            end.settimeout(None)
-        self._lock = threading.Lock()
-        #: The descriptor of the connection, or the listener's error.
+    def __init__(self, pump, flush, lane, count):
+        super().__init__(pump, flush, lane, Kind.ACCEPT, count)
+        #: The connection, or the listener's error.
         self._waiting = None
-        _start(self._accept, descriptor)
 
-    def take(self, timeout):
-        deadline = None if timeout is None else time.monotonic() + timeout
-        while _polled(self.outer, select.POLLIN, deadline):
-            with self._lock:
-                if self.outer.fileno() < 0:
-                    raise failure(Cause.BAD_DESCRIPTOR, "the listener is closed")
-                waiting, self._waiting = self._waiting, None
-                if waiting is None:
-                    continue
-                self.outer.send(self.outer.recv(1))
-            if isinstance(waiting, OSError):
-                raise waiting
-            return waiting
-        raise failure(Cause.TIMED_OUT if timeout else Cause.WOULD_BLOCK, "no connection waits")
+    def adopt(self, reply):
+        self._call = None
+        if self._inner.fileno() < 0:
+            self._lane.discard(reply)
+        elif reply.cause not in EXPIRED:
+            self._waiting = reply
+            with contextlib.suppress(ConnectionError):
+                self._inner.send(b"\0", socket.MSG_NOSIGNAL)
+        self.stir()
 
-    def close(self):
-        with self._lock:
-            self.outer.close()
+    def close(self, job, _sharer):
+        self.abort()
+        self._lane.close(job)
 
-    def _accept(self, descriptor):
-        with self._inner, contextlib.suppress(OSError):
-            while self._waiting is None:
-                try:
-                    _, (waiting,), _ = self._session.call(Kind.ACCEPT, (descriptor, _wire.NO_TIMEOUT))
-                except OSError as error:
-                    waiting = error
-                with self._lock:
-                    self._waiting = waiting
-                    self._inner.send(b"\0", socket.MSG_NOSIGNAL)
-                self._inner.recv(1)
-        # Nobody took it. It is reset, so that its maker does not count it as served.
-        if isinstance(self._waiting, int):
+    def abort(self):
+        self._close_outer()
+        self._pump.close(self._inner)
+        self._lane.books.cancel(self._call)
+        self._lane.discard(self._waiting or DONE)
+        self._waiting = None
+        self.stir()
+
+    on_exit = abort
+
+    def _turn(self):
+        self._serve()
+        if self._inner.fileno() >= 0 and self._call is None and not self._waiting:
+            self._call = self._lane.ask_ahead(Kind.ACCEPT, (_wire.NO_TIMEOUT,))
+
+    def _take(self):
+        if self._inner.fileno() < 0:
+            return failed(Cause.BAD_DESCRIPTOR, "the listener is closed")
+        waiting, self._waiting = self._waiting, None
+        if waiting:
             with contextlib.suppress(OSError):
-                self._session.call(Kind.ABANDON, (self._waiting,))
-
-
-def _start(work, *arguments):
-    thread = threading.Thread(target=work, args=arguments, name="driftline", daemon=True)
-    thread.start()
-    return thread
+                self.outer.recv(1, socket.MSG_DONTWAIT)
+        return waiting
 
 
 def _queued(end):
-    return struct.unpack("i", fcntl.ioctl(end, termios.FIONREAD, bytes(4)))[0]
+    try:
+        return struct.unpack("i", fcntl.ioctl(end, termios.FIONREAD, bytes(4)))[0]
+    except (OSError, ValueError):
+        return 0  # It is closed.
 
 
-def _polled(end, events, deadline):
-    """With no events, whether both directions have ended."""
+def _polled(end, events):
     poll = select.poll()
     poll.register(end, events)
-    left = None if deadline is None else max(0, deadline - time.monotonic()) * 1000
-    return bool(poll.poll(left))
+    return any(found & (events | select.POLLHUP) for _, found in poll.poll(0))

@@ -1,25 +1,25 @@
-"""Streams and listeners."""
+"""Streams and listeners.
 
-import collections
-import contextlib
+An exception from a signal handler may come between any two lines here, and the handler may use the same
+endpoint. So all that a call takes stays where the next call will find it, until one line both takes it
+and returns it. Such a line calls no function and loops nowhere, which are the only places at which Python
+runs a handler or another thread.
+"""
+
 import io
+import itertools
+import math
 import socket
-import threading
 from typing import NamedTuple
 
-from . import _wire
-from ._bridge import Acceptor, Bridge
-from ._errors import Cause, cause_of, failure
+from . import _endings, _wire
+from ._errors import EXPIRED, NO_ROOM, Cause, cause_of, failure
 from ._socketlike import SocketLike, StreamLike, check_flags
 from ._wire import Kind
 
 _READ_BYTES = 64 << 10
-#: How far writes may run ahead of being saved.
-_AHEAD_BYTES_MAX = 1 << 20
-_AHEAD_WRITES_MAX = 256
-_RETRY_SECONDS = 0.002
-_NO_ROOM = (Cause.OVERLOADED, Cause.EARLIER_REFUSED)
-_EXPIRED = (Cause.CANCELLED, Cause.TIMED_OUT, Cause.WOULD_BLOCK)
+_READ, _RECOVER, _ACCEPT = int(Kind.READ), int(Kind.RECOVER), int(Kind.ACCEPT)
+_sharers = itertools.count(1)
 
 
 class Status(NamedTuple):
@@ -32,17 +32,56 @@ class Status(NamedTuple):
     broken: bool
 
 
+class _Unread(NamedTuple):
+    """The bytes that have been taken from a stream and not handed out. The buffer only ever grows."""
+
+    buffer: bytes = b""
+    start: int = 0
+    end: int = 0
+    #: Once `fileno()` has been called: what was unread then, and so comes first out of that descriptor.
+    bridged: bytes | None = None
+
+    @property
+    def size(self):
+        return self.end - self.start
+
+    def first(self, count):
+        return bytes(self.buffer[self.start : self.start + count])
+
+    def without(self, count):
+        if count == self.size:
+            return _Unread(bridged=self.bridged)
+        return _Unread(self.buffer, self.start + count, self.end, self.bridged)
+
+    def plus(self, data):
+        if not self.size:
+            return _Unread(data, 0, len(data), self.bridged)
+        is_shared = self.start == 0 and isinstance(self.buffer, bytearray)
+        buffer = self.buffer if is_shared else bytearray(self.buffer[self.start : self.end])
+        # Whoever else does this from the same state puts the same bytes in the same place.
+        buffer[self.size : self.size + len(data)] = data
+        return _Unread(buffer, 0, self.size + len(data), self.bridged)
+
+
 class Endpoint:
     """Leaving its `with` block by an exception aborts it, so that no peer sees a clean end."""
 
     #: The session that unpickled endpoints belong to, while a program is being restored.
     restoring = None
+    #: Holds `True` once the program has been given it. Until then, dropping it closes nothing.
+    _is_given = (False,)
+    _descriptor = _fileno = None
 
-    def __init__(self, session, descriptor):
+    def __init__(self, session, descriptor, is_given=(True,)):
         self._session, self._descriptor = session, descriptor
         self._timeout = None
-        #: Calls that take something, by kind, whose caller was interrupted.
-        self._asked = {}
+        #: Tells apart the streams that share a `fileno()`, and so a descriptor.
+        self._sharer = 0
+        #: For each kind of call that takes something: how many replies it has had, and has asked for.
+        self._taken = dict.fromkeys((_READ, _RECOVER, _ACCEPT), 0)
+        self._asked = dict(self._taken)
+        self._born_in = _endings.handled()
+        self._is_given = is_given
 
     @property
     def closed(self):
@@ -69,38 +108,36 @@ class Endpoint:
 
     def close(self):
         """Returns once all that was written, and the close, are saved."""
-        if not self.closed:
-            self._session.call(Kind.CLOSE, (self._disown(),))
+        if self.closed or self._session.is_leaving:
+            return
+        if _endings.is_leaving_a_with(self._born_in):
+            self.abort()
+        elif _endings.is_finalizing():
+            self._drop()
+        else:
+            self._close()
 
     def abort(self):
         """Gives the endpoint up as if this process had died, so that its peer sees a loss."""
-        if self.closed:
-            return
-        for call in self._calls_in_progress():
-            self._session.cancel(call)
-            with contextlib.suppress(OSError):
-                self._session.result(call)
-        try:
-            self._session.call(Kind.ABANDON, (self._disown(),))
-        except OSError as error:
-            self._session.hang_up(f"this process left its node, as an abort failed: {error}")
+        if not self.closed:
+            self._session.attempt("abort", self._identity())
+            self._descriptor = None
 
     def __enter__(self):
         return self
 
-    def __exit__(self, kind, *_):
-        if kind is None or kind is SystemExit:
-            self.close()
-        else:
+    def __exit__(self, _kind, error, _traceback):
+        if _endings.is_failure(error):
             self.abort()
+        else:
+            self.close()
 
     def __del__(self):
-        # The collector's timing would make a movable program's steps unrepeatable.
-        if getattr(self, "_descriptor", None) is not None and not self._session.movable:
-            self._session.collect(self._descriptor)
+        if self._is_given[0]:
+            self._drop()
 
     def __reduce_ex__(self, _protocol):
-        kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_lock")}
+        kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_born_in")}
         return _restored, (type(self),), kept
 
     def __setstate__(self, kept):
@@ -113,37 +150,53 @@ class Endpoint:
             raise failure(Cause.BAD_DESCRIPTOR, "the endpoint is another Node's")
         return self._descriptor
 
+    def _identity(self):
+        return self._number(), self._sharer, dict(self._taken)
+
+    def _close(self):
+        # If this is interrupted the close may or may not be under way, so it stays open to be closed again.
+        reply = self._session.attempt("close", self._identity(), self._timeout != 0)
+        self._descriptor = None
+        if reply.cause:
+            raise reply.error()
+
+    def _drop(self):
+        """It stays usable, as the collector may finalize it before the file that has yet to flush to it."""
+        if not self.closed:
+            self._session.drop(self._identity(), self._born_in)
+
     def _check_may_have_fileno(self):
         self._number()
         if self._session.movable:
             raise io.UnsupportedOperation("a descriptor of the kernel cannot move; use `node.wait`")
 
-    def _disown(self):
-        descriptor, self._descriptor = self._number(), None
-        self._session.unflushed.pop(descriptor, None)
-        return descriptor
-
-    def _calls_in_progress(self):
-        return list(self._asked.values())
-
     def _holds_something(self):
-        return bool(self._asked)
+        return any(asked > self._taken[kind] for kind, asked in self._asked.items())
 
-    def _take(self, kind, *numbers):
+    def _peek(self, kind, count, *numbers):
+        """The reply after the first `count`, which is given again until `_taken` says that it was taken.
+
+        A failure is taken, and raised. `None` means that somebody else took it.
+        """
+        taken = self._taken
+        self._asked[kind] = count + 1
+        reply = self._session.attempt("take", self._number(), kind, self._sharer, count, numbers)
+        if not reply.cause:
+            return reply if reply.kind != Kind.DONE else None
+        error = reply.error()
+        if reply.cause in EXPIRED:
+            self._asked[kind] = count
+            raise error
+        if taken[kind] == count: taken[kind] = count + 1; raise error  # fmt: skip
+
+    def _take(self, kind, shape, *numbers):
         """If this is interrupted, say by Ctrl-C, the next one gets what it would have."""
+        taken = self._taken
         while True:
-            call = self._asked.pop(kind, None)
-            resumed = call is not None
-            if not resumed:
-                call = self._session.submit(kind, (self._number(), *numbers))
-            try:
-                return self._session.result(call)
-            except BaseException as error:
-                if cause_of(error) is None:
-                    self._asked[kind] = call
-                    self._session.cancel(call)
-                if not (resumed and cause_of(error) in _EXPIRED):
-                    raise
+            count, is_given = taken[kind], [False]
+            if reply := self._peek(kind, count, *numbers):
+                result = shape(reply, [Stream(self._session, it, is_given) for it in reply.opened])
+                if taken[kind] == count: taken[kind] = count + 1; is_given[0] = True; return result  # fmt: skip
 
 
 def _restored(kind):
@@ -153,34 +206,22 @@ def _restored(kind):
 
 
 class Listener(Endpoint, SocketLike):
-    _acceptor = None
-
     def fileno(self):
         """A descriptor that is readable while a connection waits, for `select` and event loops.
 
         From now on one connection is accepted ahead.
         """
-        if not self._acceptor:
+        if self._fileno is None:
             self._check_may_have_fileno()
-            self._acceptor = Acceptor(self._session, self._descriptor)
-        return self._acceptor.outer.fileno()
+            self._fileno = self._session.run("acceptor", self._number(), self._taken[_ACCEPT]).numbers[0]
+        return -1 if self.closed else self._fileno
 
     def listen(self, backlog=None):
         """It listens already."""
 
     def accept(self):
         """As a socket's: a stream, and an address, which is always empty."""
-        if self._acceptor:
-            self._number()
-            descriptor = self._acceptor.take(self._timeout)
-        else:
-            _, (descriptor,), _ = self._take(Kind.ACCEPT, _wire.timeout(self._timeout))
-        return Stream(self._session, descriptor), ""
-
-    def _disown(self):
-        if self._acceptor:
-            self._acceptor.close()
-        return super()._disown()
+        return self._take(_ACCEPT, lambda _, streams: (streams[0], ""), _wire.timeout(self._timeout))
 
 
 class Stream(Endpoint, StreamLike, io.BufferedIOBase):
@@ -190,20 +231,17 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     read too, use `read` or `recv`. One thread may read while others write.
     """
 
-    def __init__(self, session, descriptor):
-        super().__init__(session, descriptor)
-        self._unread = bytearray()
-        self._lock = threading.RLock()
-        #: Writes that are not yet saved: each one's call and data.
-        self._ahead = collections.deque()
-        self._ahead_bytes = 0
-        self._failure = None
-        self._views, self._closing = 0, False
-        self._bridge = None
+    def __init__(self, session, descriptor, is_given=(True,)):
+        self._unread = _Unread()
+        #: One token for each open file from `makefile`.
+        self._views, self._closing = set(), False
+        super().__init__(session, descriptor, is_given)
 
     def as_listener(self):
         """For a listener that was passed or inherited."""
-        return Listener(self._session, self._disown())
+        is_given = [False]
+        listener = Listener(self._session, self._number(), is_given)
+        self._descriptor = None; is_given[0] = True; return listener  # fmt: skip
 
     # As a socket.
 
@@ -213,62 +251,55 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         From now on the stream is read ahead, into that socket. What is written to the socket, or with
         a non-blocking `send`, is saved a little later; `flush` and `close` wait for that.
         """
-        with self._lock:
-            if not self._bridge:
-                self._check_may_have_fileno()
-                self.flush()
-                twin = Stream(self._session, self._descriptor)
-                twin._asked, self._asked = self._asked, {}
-                self._bridge = Bridge(twin, self._hand_out(len(self._unread)))
-            return self._bridge.outer.fileno()
+        if self._fileno is None:
+            self._check_may_have_fileno()
+            while (unread := self._unread).bridged is None:
+                bridged = _Unread(bridged=unread.first(unread.size))
+                if self._unread is unread: self._unread = bridged  # fmt: skip
+            arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ]
+            self._fileno = self._session.run("bridge", *arguments).numbers[0]
+        return -1 if self.closed else self._fileno
 
     def dup(self):
         """Another sharer. After `fileno()` it shares that descriptor, and what was read into it."""
-        if not self._bridge:
+        if not self._is_bridged():
             return super().dup()
-        twin = Stream(self._session, self._number())
-        twin._bridge = self._bridge.duplicate()
+        is_given = [False]
+        twin = Stream(self._session, self._number(), is_given)
+        twin._sharer, is_given[0] = next(_sharers), True
+        twin.fileno()
         return twin
 
     def detach(self):
         """Gives `fileno()` to the caller. The stream ends when that descriptor is closed."""
         self.fileno()
         self.flush()
-        self._disown()
-        return self._bridge.detach()
+        _, (detached,), _ = self._session.run("detach", self._number(), self._sharer)
+        self._descriptor = None
+        return detached
 
     def recv(self, size, flags=0):
         """Up to `size` bytes. The rest of a longer message waits for the next read."""
         check_flags(flags)
         if size < 0:
             raise ValueError("a read cannot have a negative size")
-        if size and not self._unread:
-            self._fill(size)
-        return self._hand_out(size)
+        return self._read(size)
 
     def receive(self, size=_READ_BYTES):
         """One whole message, or up to `size` bytes, and the streams passed along. `None` at the end."""
-        if self._unread:
-            return self._hand_out(len(self._unread)), []
-        if self._bridge:
-            self._number()
-            data, passed = self._bridge.read(None, self._timeout)
-            return (data, passed) if data else None
-        kind, passed, data = self._take(Kind.READ, _wire.timeout(self._timeout), size)
-        return None if kind == Kind.END else (data, [Stream(self._session, it) for it in passed])
+        if self._unread.size:
+            return self._read(self._unread.size), []
+        self._is_bridged()
+        return self._take(_READ, _message, *self._read_numbers(size, True))
 
     def send(self, data, flags=0, *, passing=()):
         """Sends all of `data` as one write. The reader gets duplicates of `passing` with it."""
         check_flags(flags)
         data = memoryview(data).cast("B")
-        if self._bridge and self._timeout == 0 and not passing:
-            self._number()
-            return self._bridge.write_now(data)
+        if self._is_bridged() and self._timeout == 0 and not passing:
+            return self._session.run("write_now", self._number(), _copied(data[: 1 << 20])).numbers[0]
         passed = [endpoint._number(self._session) for endpoint in passing]
-        numbers = (self._number(), _wire.timeout(self._timeout), False, *passed)
-        with self._lock:
-            self.flush()
-            self._write_patiently(numbers, data, self._timeout is None)
+        self._write((_wire.timeout(self._timeout), *passed), False, data)
         return len(data)
 
     def sendall(self, data, flags=0):
@@ -280,18 +311,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         directions = {socket.SHUT_RD: (0,), socket.SHUT_WR: (1,), socket.SHUT_RDWR: (1, 0)}.get(how)
         if not directions:
             raise failure(Cause.INVALID, f"{how!r} is no way to shut down")
-        if self._bridge:
-            self._number()
-            self._bridge.outer.shutdown(how)
-            directions = [it for it in directions if not it]
         for direction in directions:
-            if direction:
-                self.flush()
-            self._session.call(Kind.SHUTDOWN, (self._number(), direction))
+            self._session.run("shutdown", self._number(), direction)
 
     def makefile(self, mode="r", buffering=None, *, encoding=None, errors=None, newline=None):
         """As a socket's. What it returns cannot be part of a movable program's state."""
-        view = _View(self)
+        view = _View(self, mode)
         return view if "b" in mode else io.TextIOWrapper(view, encoding, errors, newline)
 
     # As a file.
@@ -304,69 +329,46 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def read(self, size=-1):
         """After an error, the bytes that came before it are there for the next read."""
-        everything = size is None or size < 0
-        while everything or len(self._unread) < size:
-            if not self._fill(_READ_BYTES if everything else size - len(self._unread)):
-                break
-        return self._hand_out(len(self._unread) if everything else size)
+        return self._read(_limit(size), until="full")
 
     def read1(self, size=-1):
-        return self.recv(_READ_BYTES if size < 0 else size)
+        return self._read(_READ_BYTES if size < 0 else size)
 
     def readline(self, size=-1):
-        limit = float("inf") if size is None or size < 0 else size
-        searched = 0
-        while not (end := self._unread.find(b"\n", searched) + 1):
-            searched = len(self._unread)
-            if searched >= limit or not self._fill(_READ_BYTES):
-                break
-        return self._hand_out(min(end or searched, limit))
+        return self._read(_limit(size), until="line")
 
     def write(self, data):
-        """Over 4 MiB, this is several writes, and an error may come after the first."""
+        """Over 4 MiB, this is several writes. An error after the first has `characters_written`."""
         data = memoryview(data).cast("B")
         sent = 0
-        while sent < len(data):
-            sent += self.send(data[sent : sent + _wire.DATA_BYTES_MAX])
+        try:
+            while sent < len(data):
+                sent += self.send(data[sent : sent + _wire.DATA_BYTES_MAX])
+        except BaseException as error:
+            # Nobody is told of a finalizer's failure, so the peer must be.
+            if _endings.this_thread.is_finalizing:
+                self._spoil()
+            if sent and isinstance(error, OSError):
+                raise _after_a_part(error, sent) from None
+            raise
         return len(data)
 
     def write_ahead(self, data):
-        """Writes without waiting. Call `flush` before counting on it, or waiting for an answer."""
-        data = bytes(memoryview(data))
-        with self._lock:
-            if self._bridge:
-                return self._bridge.write_all(data)
-            self._settle(_AHEAD_BYTES_MAX, _AHEAD_WRITES_MAX)
-            numbers = (self._number(), _wire.NO_TIMEOUT, bool(self._ahead))
-            self._ahead.append((self._session.submit(Kind.WRITE, numbers, data), data))
-            self._ahead_bytes += len(data)
-            self._session.unflushed[self._descriptor] = self
+        """Writes without waiting. Call `flush` before counting on it."""
+        self._write((_wire.NO_TIMEOUT,), True, memoryview(data).cast("B"))
 
     def flush(self):
         """Waits until every write in flight is saved."""
-        with self._lock:
-            self._settle(0, 0)
-        if self._bridge:
-            self._bridge.flush()
-
-    def abort(self):
-        if self._bridge and not self.closed:
-            self._disown()
-            self._bridge.abort()
-        super().abort()
+        if not self.closed:
+            self._session.run("flush", self._number())
 
     def close(self):
-        self._closing = True
-        if self._bridge and not self.closed and not self._views:
-            self._disown()
-            self._bridge.close(wait=self._timeout != 0)
-        elif not self.closed and not self._views:
-            try:
-                self.flush()
-            except BaseException:
-                self.abort()
-                raise
-            super().close()
+        try:
+            self._closing = True
+            if not self._views or _endings.is_leaving_a_with(self._born_in):
+                super().close()
+        finally:
+            _endings.this_thread.is_finalizing = False
 
     # Beyond POSIX.
 
@@ -377,115 +379,125 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def recover(self):
         """Bytes that were set aside when another reader was lost, and whether it may have had them."""
         try:
-            _, (maybe_delivered,), data = self._take(Kind.RECOVER)
+            return self._take(_RECOVER, lambda reply, _: (reply.data, bool(reply.numbers[0])))
         except BlockingIOError:
             return None
-        return data, bool(maybe_delivered)
 
-    def __del__(self):
-        # The bridge has the descriptor, and closes it once the collector has closed its socket.
-        if getattr(self, "_bridge", None) and not self.closed:
-            self._bridge.release()
-        else:
-            super().__del__()
+    def _dealloc_warn(self, _wrapper):
+        """The files of `io` call this when they are finalized, before they flush and close what they wrap."""
+        _endings.this_thread.is_finalizing = True
 
-    def __setstate__(self, kept):
-        super().__setstate__(kept)
-        if self._ahead:
-            self._session.unflushed[self._descriptor] = self
+    def _spoil(self):
+        if not self.closed:
+            self._session.attempt("spoil", self._number())
 
-    def _calls_in_progress(self):
-        return super()._calls_in_progress() + [call for call, _ in self._ahead if call is not None]
+    def _is_bridged(self):
+        """Also finishes a `fileno()` that was interrupted."""
+        return self._unread.bridged is not None and self.fileno() is not None
 
     def _holds_something(self):
-        return super()._holds_something() or bool(self._unread or self._bridge)
+        return super()._holds_something() or bool(self._unread.size) or self._is_bridged()
 
-    def _fill(self, size):
-        if self._bridge:
-            self._number()
-            data, passed = self._bridge.read(size, self._timeout)
-            self._unread += data
-            for stream in passed:
-                stream.close()
-            return bool(data)
-        kind, passed, data = self._take(Kind.READ, _wire.timeout(self._timeout), size)
-        self._unread += data
-        for descriptor in passed:
-            self._session.call(Kind.CLOSE, (descriptor,))
-        return kind != Kind.END
+    def _write(self, numbers, is_ahead, data):
+        _wire.check_size((0, 0, *numbers), data)
+        self._session.run("write", self._number(), numbers, is_ahead, _copied(data))
 
-    def _hand_out(self, size):
-        data = bytes(self._unread[:size])
-        del self._unread[:size]
-        return data
+    def _read_numbers(self, size, is_whole):
+        numbers = _wire.timeout(self._timeout), size, is_whole
+        _wire.check_size(numbers, b"")
+        return numbers
 
-    def _settle(self, bytes_max, writes_max):
-        while not self._failure and (len(self._ahead) > writes_max or self._ahead_bytes > bytes_max):
-            call, data = self._ahead[0]
-            try:
-                self._finish_write(call, data)
-            except OSError as error:
-                if cause_of(error) is None:
-                    raise
-                # Final, for a later write would leave a gap.
-                self._failure = int(error.cause), error.strerror
-            self._ahead.popleft()
-            self._ahead_bytes -= len(data)
-            # A write that is sent while earlier ones wait to go again would overtake them.
-            if self._ahead and self._ahead[0][0] is None:
-                writes_max = 0
-        if not self._ahead:
-            self._session.unflushed.pop(self._descriptor, None)
-        if self._failure:
-            raise failure(*self._failure)
-
-    def _finish_write(self, call, data):
-        interrupted = int(Cause.UNKNOWN), "a write was interrupted, and may have been delivered"
-        try:
-            if call is not None:
-                self._session.result(call, delivers=True)
-                return
-        except OSError as error:
-            if cause_of(error) not in _NO_ROOM:
-                raise
-            # All that were chained to it are refused as well.
-            self._failure = interrupted
-            for later, _ in list(self._ahead)[1:]:
-                with contextlib.suppress(OSError):
-                    self._session.result(later)
-            self._ahead = collections.deque((None, it) for _, it in self._ahead)
-        # This stays set if an exception cuts in, for to try again then could repeat the write.
-        self._failure = interrupted
-        self._write_patiently((self._number(), _wire.NO_TIMEOUT, False), data, True)
-        self._failure = None
-
-    def _write_patiently(self, numbers, data, patient):
+    def _read(self, limit, until="any", shape=bytes):
+        """Up to `limit` bytes, once there are any, a line, or all that were asked for."""
+        searched, filled, is_over = 0, None, False
         while True:
-            try:
-                return self._session.call(Kind.WRITE, numbers, data)
-            except OSError as error:
-                if not patient or cause_of(error) not in _NO_ROOM:
-                    raise
-            with contextlib.suppress(TimeoutError):
-                self._session.call(Kind.WAIT, (_wire.timeout(_RETRY_SECONDS),))
+            unread = self._unread
+            if unread is not filled:
+                searched, is_over = 0, False
+            count = min(unread.size, limit)
+            is_enough = is_over or count == limit or (until == "any" and count)
+            if until == "line":
+                end = unread.buffer.find(b"\n", unread.start + searched, unread.start + count) + 1
+                count, is_enough = (end - unread.start, True) if end else (count, is_enough)
+            if is_enough:
+                result, rest = shape(unread.first(count)), unread.without(count)
+                if self._unread is unread: self._unread = rest; return result  # fmt: skip
+            else:
+                size = _READ_BYTES if until == "line" or limit == math.inf else limit - count
+                reply, filled = self._fill(unread, size)
+                # An empty message ends a `recv` too.
+                is_over = reply is not None and (reply.kind == Kind.END or until == "any")
+                searched = count
+
+    def _fill(self, unread, size):
+        """Adds one reply to `unread`, unless somebody else has changed that. Returns it, and the sum."""
+        self._is_bridged()
+        taken = self._taken
+        count = taken[_READ]
+        if self._unread is not unread:
+            return None, None
+        reply = self._peek(_READ, count, *self._read_numbers(size, False))
+        if not reply or taken[_READ] != count or self._unread is not unread:
+            return None, None
+        for descriptor in reply.opened:
+            self._session.attempt("close", (descriptor, 0, {}), True)
+        filled = unread.plus(reply.data)
+        if self._unread is unread and taken[_READ] == count: self._unread, taken[_READ] = filled, count + 1  # fmt: skip
+        return reply, filled
 
 
 class _View(io.BufferedIOBase):
     """What `makefile` returns. The stream stays open until it and all these are closed."""
 
-    def __init__(self, stream):
-        self._stream = stream
-        stream._views += 1
+    def __init__(self, stream, mode):
+        self.raw, self._mode, self._token = stream, mode, object()
         self.read, self.read1, self.readline = stream.read, stream.read1, stream.readline
-        self.write, self.readable, self.writable = stream.write, stream.readable, stream.writable
+        self.readable, self.writable = stream.readable, stream.writable
+        self._dealloc_warn = stream._dealloc_warn
+        stream._views.add(self._token)
+
+    def write(self, data):
+        try:
+            return self.raw.write(data)
+        except BaseException:
+            # A text file forgets what it has failed to write, though `print` had returned for it.
+            if "b" not in self._mode:
+                self.raw._spoil()
+            raise
 
     def close(self):
-        if not self.closed:
-            super().close()
-            self._stream._views -= 1
-            if self._stream._closing:
-                self._stream.close()
+        stream = self.raw
+        try:
+            if not self.closed:
+                super().close()
+                stream._views.discard(self._token)
+                if stream._closing or ("w" in self._mode and _endings.is_leaving_a_with(stream._born_in)):
+                    stream.close()
+        finally:
+            _endings.this_thread.is_finalizing = False
 
     def __del__(self):
-        # The collector must make no call that waits. The stream has its own way.
-        self._stream._views -= not self.closed
+        self.raw._views.discard(self._token)
+        if self.raw._closing and not self.raw._views:
+            self.raw._drop()
+
+
+def _message(reply, passed):
+    return None if reply.kind == Kind.END else (reply.data, passed)
+
+
+def _limit(size):
+    return math.inf if size is None or size < 0 else size
+
+
+def _copied(view):
+    """The pump may send it after an interrupted caller has changed it."""
+    return view.obj if type(view.obj) is bytes and len(view.obj) == len(view) else bytes(view)
+
+
+def _after_a_part(error, sent):
+    """An error that invites another try would have the first part delivered twice."""
+    if cause_of(error) in (Cause.TIMED_OUT, Cause.CANCELLED, *NO_ROOM):
+        error = failure(Cause.UNKNOWN, f"{error.strerror}, after {sent} bytes had been delivered")
+    error.characters_written = sent
+    return error

@@ -38,8 +38,17 @@ class Cause(enum.IntEnum):
     OVER_QUOTA = 24, errno.EDQUOT
 
 
+#: The call ended before it had done anything.
+EXPIRED = (Cause.CANCELLED, Cause.TIMED_OUT, Cause.WOULD_BLOCK)
+#: The node had no room for the write, or for the one before it.
+NO_ROOM = (Cause.OVERLOADED, Cause.EARLIER_REFUSED)
+
+
 class WriteUnknown(ConnectionResetError):
-    """The write was delivered whole or not at all, and nobody can say which."""
+    """The write was delivered whole or not at all, and nobody can say which.
+
+    A `write` of over 4 MiB that stopped part of the way says how far it got in `characters_written`.
+    """
 
 
 class WriterLost(ConnectionResetError):

@@ -5,17 +5,21 @@ with the replies that the step has had so far. The target runs the step again on
 the move commits only once it is back where it was.
 """
 
+import gc
+import io
 import os
 import pickle
-import sys
 import threading
 import zlib
 
+from . import _endings
+from ._books import Job
 from ._endpoints import Endpoint
 from ._errors import Cause, failure
+from ._link import Link
 from ._node import Node
 from ._session import Session
-from ._wire import Kind
+from ._wire import DONE, Kind, Reply
 
 _READ_BYTES_MAX = 64 << 20
 _DIVERGED = (
@@ -77,22 +81,138 @@ def run(program_class):
             raise
 
 
+class _MovableLink(Link):
+    """While a move is undecided it sends nothing, and puts off every job."""
+
+    def __init__(self, pump, connection):
+        super().__init__(pump, connection)
+        #: The numbers of the `Freeze` that has yet to be answered.
+        self.freeze = None
+        #: The kind of frame with which it has done its part of a move.
+        self._answer = None
+        self._is_held = self._is_arriving = False
+        self._put_off = []
+        #: The jobs whose callers have to hear of a `Freeze`.
+        self._unfinished = []
+
+    def begin(self, job, caller):
+        if self._is_held and job.action not in ("expect", "adopt", "answer", "drain", "hang_up"):
+            return self._put_off.append((self.begin, job, caller))
+        self._unfinished = [it for it in self._unfinished if it.reply is None and not it.is_withdrawn] + [job]
+        super().begin(job, caller)
+        if self.freeze:
+            job.wake()
+
+    def withdraw(self, job):
+        if self._is_held:
+            return self._put_off.append((self.withdraw, job))
+        super().withdraw(job)
+
+    def hang_up(self, reason):
+        # No `finally` may run: the program has never been let run here, or may be running elsewhere.
+        if self._answer == Kind.RESTORED:
+            _vanish(0)
+        if self._answer == Kind.STATE:
+            _vanish(1, _ORPHANED)
+        super().hang_up(reason)
+        self._go_on()
+
+    def do_nothing(self, job):
+        job.finish(DONE)
+
+    def do_adopt(self, job, books, dropped, unfinished):
+        books.gone, self.books = self.books.gone, books
+        self._unfinished += unfinished
+        self.dropped.update((endpoint[:2], (endpoint, drop)) for endpoint, drop in dropped)
+        job.finish(DONE)
+
+    def do_save(self, job, freeze, program, problem):
+        """Finishes only if the process is to go on here."""
+        if freeze is not self.freeze or self.books.gone:
+            return job.finish(DONE)
+        self.freeze, (number, bytes_max) = None, freeze
+        # What has yet to be sent goes to this node, before the state.
+        outgoing, self.books.outgoing = self.books.outgoing, type(self.books.outgoing)()
+        try:
+            dropped = [(endpoint, drop.is_lost) for endpoint, drop in self.dropped.values()]
+            state = b"" if problem else pickle.dumps((self.books, dropped, *program))
+        finally:
+            self.books.outgoing = outgoing
+        if len(state) > bytes_max:
+            problem = f"its state has {len(state)} bytes, and the node takes {bytes_max}"
+        if problem:
+            self._give(Kind.NOT_SAVED, (number,), problem.encode(errors="replace"))
+        else:
+            self._give(Kind.STATE, (number,), state)
+        self._finish_once_running(job)
+
+    def do_answer(self, job, kind, numbers, data):
+        if self.books.gone:
+            return _vanish(0) if kind == Kind.RESTORED else job.finish(DONE)
+        if self._is_arriving:
+            self._is_arriving = False
+            self._give(kind, numbers, data)
+        if kind == Kind.NOT_RESTORED:
+            self.do_drain(job)
+        else:
+            self._finish_once_running(job)
+
+    def _give(self, kind, numbers, data):
+        self.books.tell(kind, numbers, data)
+        self._answer, self._is_held = kind, True
+
+    def _finish_once_running(self, job):
+        if self._is_held:
+            self._put_off.append((job.finish, DONE))
+        else:
+            job.finish(DONE)
+
+    def _close_dropped(self, caller=None):
+        if not self._is_held:
+            super()._close_dropped(caller)
+
+    def _on_frame(self, kind, numbers, data):
+        if kind == Kind.FREEZE:
+            self.freeze = numbers
+            for job in self._unfinished:
+                job.wake()
+        elif kind == Kind.RUN:
+            self._go_on()
+        elif kind == Kind.DEPARTED:
+            _vanish(0)
+        else:
+            if kind == Kind.WELCOME:
+                self._is_held = self._is_arriving = bool(numbers[-1])
+            super()._on_frame(kind, numbers, data)
+
+    def _go_on(self):
+        self.freeze, self._answer, self._is_held = None, None, False
+        put_off, self._put_off = self._put_off, []
+        for task, *arguments in put_off:
+            self._pump.post(task, *arguments)
+
+
 class _MovableSession(Session):
     movable = True
+    _link_class = _MovableLink
 
     def __init__(self, path):
         self._thread = threading.get_ident()
         #: The program as its step began: none while it starts, or why it could not be saved.
         self._saved = None
-        #: The number of the step's first call, and a fingerprint of each.
-        self._first_call, self._fingerprints = 0, []
-        self._taken, self._taken_bytes = {}, 0
+        #: The step's jobs so far: each one's fingerprint, and its reply or else the job.
+        self._journal, self._journal_bytes = [], 0
+        #: What is left of the journal that it arrived with, last first.
+        self._replay = []
         super().__init__(path)
 
     def restore(self, program_class):
-        _, state = self._expect(Kind.RESTORE)
-        self._saved, self._first_call, self._fingerprints, self._replies, idle = pickle.loads(state)
-        self._calls_made = self._first_call
+        state = self._run_aside("expect", Kind.RESTORE).data
+        books, dropped, self._saved, journal, idle = pickle.loads(state)
+        self._replay = journal[::-1]
+        drop = _endings.drop(_endings.handled())
+        dropped = [(endpoint, drop._replace(is_lost=is_lost)) for endpoint, is_lost in dropped]
+        self._run_aside("adopt", books, dropped, [it for _, it in journal if isinstance(it, Job)])
         if self._saved is None:
             return None
         self.inherited, Endpoint.restoring = 0, self
@@ -101,7 +221,7 @@ class _MovableSession(Session):
         finally:
             Endpoint.restoring = None
         if idle:
-            self._hold(Kind.RESTORED)
+            self._arrive()
         return program
 
     def end_step(self, program):
@@ -109,102 +229,105 @@ class _MovableSession(Session):
         if self.arriving:
             self.refuse(_DIVERGED)
         self.check()
-        self._first_call, self._fingerprints = self._calls_made, []
-        self._taken, self._taken_bytes = {}, 0
+        self._journal, self._journal_bytes = [], 0
         thread, self._thread = self._thread, None
         try:
             self._saved = "it is exiting" if program is None else bytes(program.save())
         except Exception as error:
             self._saved = f"{type(error).__name__}: {error}"
         self._thread = thread
-        self._glance()
+        # The step has succeeded, so what it dropped is to be closed.
+        if caller := self._caller():
+            self._pump.post(self._link.begin, Job("nothing", ()), caller)
         self._answer_freeze(idle=True)
 
     def refuse(self, reason):
         """If the program was arriving, it stays on its source."""
         if self.arriving:
-            self._tell(Kind.NOT_RESTORED, (), reason.encode(errors="replace"))
+            self._run_aside("answer", Kind.NOT_RESTORED, (), reason.encode(errors="replace"))
             self.hang_up(reason)
 
-    def submit(self, kind, numbers=(), data=b""):
+    def attempt(self, action, *arguments):
         if threading.get_ident() != self._thread:
             rule = "a movable program may call only from the thread of its steps, and not in `save`"
             raise failure(Cause.INVALID, rule)
-        fingerprint = int(kind), tuple(map(int, numbers)), len(data), zlib.crc32(data)
+        fingerprint = action, [(len(it), zlib.crc32(it)) if type(it) is bytes else it for it in arguments]
+        job, is_posted = Job(action, arguments), False
         if self.arriving:
-            at = self._calls_made - self._first_call
-            if self._fingerprints[at : at + 1] == [fingerprint]:
-                return self._number()
-            self.refuse(_DIVERGED)
-        call = super().submit(kind, numbers, data)
-        if self._taken_bytes <= _READ_BYTES_MAX:
-            self._fingerprints.append(fingerprint)
-        return call
-
-    def cancel(self, call):
-        if not self.arriving:
-            super().cancel(call)
-
-    def result(self, call, delivers=False):
-        if self.arriving and call not in self._replies:
-            if self._calls_made == self._first_call + len(self._fingerprints):
-                self._hold(Kind.RESTORED)
+            if self._replay and self._replay[-1][0] == fingerprint:
+                job, is_posted = self._replay.pop()[1], True
             else:
                 self.refuse(_DIVERGED)
-        while call not in self._replies and not self.gone:
-            self._answer_freeze(idle=False)
-            self._until(lambda: call in self._replies or Kind.FREEZE in self._notices)
-        return super().result(call, delivers)
-
-    def _take(self, call):
-        reply = super()._take(call)
-        self._taken_bytes += 256 + len(reply[2])
-        if self._taken_bytes <= _READ_BYTES_MAX:
-            self._taken[call] = reply
+        entry = [fingerprint, job]
+        if self._journal_bytes <= _READ_BYTES_MAX:
+            self._journal.append(entry)
+        if is_posted and not self._replay:
+            self._arrive()
+        elif is_posted and isinstance(job, Job):
+            self.refuse(_DIVERGED)
+            job, is_posted = Job(action, arguments), False
+        entry[1] = reply = job if isinstance(job, Reply) else self._await(job, is_posted)
+        self._journal_bytes += 256 + len(reply.data)
         return reply
 
-    def _on_frame(self, kind, numbers, data):
-        if kind == Kind.RUN:
-            self._notices.pop(Kind.FREEZE, None)
-        super()._on_frame(kind, numbers, data)
+    def _arrive(self):
+        self._hold("answer", Kind.RESTORED, (), b"")
+
+    def _wait(self, job):
+        is_a_call = self._journal_bytes > _READ_BYTES_MAX or (self._journal and job is self._journal[-1][1])
+        if self._link.freeze and is_a_call:
+            self._answer_freeze(idle=False)
+        else:
+            super()._wait(job)
 
     def _answer_freeze(self, idle):
-        if Kind.FREEZE not in self._notices:
+        if not (freeze := self._link.freeze):
             return
-        (freeze, bytes_max), _ = self._notices.pop(Kind.FREEZE)
-        replies = self._taken | self._replies
-        state = pickle.dumps((self._saved, self._first_call, self._fingerprints, replies, idle))
-        if isinstance(self._saved, str):
-            problem = self._saved
-        elif self._taken_bytes > _READ_BYTES_MAX:
+        problem = self._saved if isinstance(self._saved, str) else None
+        if self._journal_bytes > _READ_BYTES_MAX:
             problem = f"its step has read over {_READ_BYTES_MAX} bytes; make steps shorter"
-        elif len(state) > bytes_max:
-            problem = f"its state has {len(state)} bytes, and the node takes {bytes_max}"
-        else:
-            return self._hold(Kind.STATE, (freeze,), state)
-        self._hold(Kind.NOT_SAVED, (freeze,), problem.encode(errors="replace"))
+        # The target would never hear of an endpoint that the collector has yet to find.
+        gc.collect()
+        problem = problem or _flush_files()
+        self._hold("save", freeze, (self._saved, list(self._journal), idle), problem)
 
-    def _hold(self, kind, numbers=(), data=b""):
-        """Gives the node its answer, and returns only if the process is to go on here."""
-        self._notices.pop(Kind.RUN, None)
-        try:
-            self._tell(kind, numbers, data)
-            self._until(lambda: Kind.RUN in self._notices or Kind.DEPARTED in self._notices)
-        except BaseException:
-            # It may be running elsewhere by now, so must not go on here.
-            self.hang_up("this process was interrupted in the middle of a move")
-            raise
-        # No `finally` may run: the program has not ended, or has never been let run here.
-        orphaned = Kind.RUN not in self._notices
-        if Kind.DEPARTED in self._notices or (orphaned and self.arriving):
-            _vanish(0)
-        if orphaned and kind == Kind.STATE:
-            print(_ORPHANED, file=sys.stderr)
-            _vanish(1)
+    def _hold(self, action, *arguments):
+        """Gives the node its answer, and returns only if the process is to go on here.
+
+        It may be running elsewhere by now, so an exception from a signal handler waits until that is known.
+        """
+        job = interruption = None
+        while job is None or job.reply is None:
+            try:
+                # The link answers once, however often it is told to.
+                job = Job(action, arguments)
+                self._pump.post(self._link.begin, job, None)
+                while job.reply is None:
+                    job.woken.acquire()
+            except BaseException as error:
+                interruption = error
         self.arriving = False
+        if interruption:
+            raise interruption
 
 
-def _vanish(status):
-    sys.stdout.flush()
-    sys.stderr.flush()
-    os._exit(status)
+def _flush_files():
+    """What steps have written to files would be lost with this OS process. Returns why it cannot be flushed."""
+    for file, bottom in _endings.open_files():
+        if isinstance(bottom, io.FileIO) and not file.closed and bottom.writable():
+            try:
+                file.flush()
+            except Exception as error:
+                # A log that nobody reads any more must not pin the process down.
+                if bottom.fileno() not in (1, 2):
+                    return f"what it has written to {bottom.name!r} cannot be flushed: {error}"
+    return None
+
+
+def _vanish(status, last_words=None):
+    """Never returns or raises, even if its output was a pipe to a node that has died."""
+    try:
+        if last_words:
+            os.write(2, last_words.encode() + b"\n")
+    finally:
+        os._exit(status)

@@ -3,16 +3,18 @@
 import atexit
 import contextlib
 import enum
+import io
 import os
 import socket
-import sys
+import threading
 
-from . import _wire
-from ._endpoints import Listener, Stream
+from . import _endings, _wire
+from ._endpoints import Endpoint, Listener, Stream
 from ._errors import Cause, failure
 from ._session import Session
 from ._wire import Kind
 
+_BUFFERS = (io.TextIOWrapper, io.BufferedWriter, io.BufferedReader)
 _connected = set()
 
 
@@ -109,13 +111,14 @@ class Node:
         data = (on or "").replace("\0", " ").encode() + b"\0" + command
         _, (birth, serial), _ = self._session.call(Kind.SPAWN, (arguments, *numbers), data)
         for endpoint in give:
-            endpoint._disown()
+            endpoint._descriptor = None
+        self._session.run("forget", numbers)
         return f"{birth:x}-{serial}"
 
     def wait(self, interests, timeout=None):
         """Those of the `(endpoint, Interest)` pairs that are ready, once one is or time is up."""
         interests = list(interests)
-        if any(getattr(it, "_bridge", None) for it, _ in interests):
+        if any(isinstance(it, Stream) and it._is_bridged() for it, _ in interests):
             raise failure(Cause.INVALID, "a stream that has a `fileno()` is waited for with `select`")
         pairs = {(it._number(self._session), interest): it for it, interest in interests}
         ready = [key for key, it in pairs.items() if not key[1] and it._holds_something()]
@@ -131,16 +134,12 @@ class Node:
         self.wait([], seconds)
 
     def close(self):
-        """Closes every endpoint, and waits until all that was written and the closes are saved."""
-        try:
-            if self in _connected:
-                for stream in list(self._session.unflushed.values()):
-                    stream.flush()
-                for bridge in list(self._session.bridges):
-                    bridge.on_exit()
-                self._session.call(Kind.EXIT)
-        finally:
-            self.abort()
+        """Closes every endpoint, and waits until all that was written and the closes are saved.
+
+        Files that wrap its streams are flushed first. A stream whose output cannot be saved is lost, the
+        others are closed all the same, and then its error is raised.
+        """
+        self._leave(lambda: self._session.call(Kind.EXIT))
 
     def abort(self):
         """Leaves as if the process had died."""
@@ -150,30 +149,95 @@ class Node:
     def __enter__(self):
         return self
 
-    def __exit__(self, kind, *_):
-        if kind is None or kind is SystemExit:
-            self.close()
-        else:
+    def __exit__(self, _kind, error, _traceback):
+        if _endings.is_failure(error):
             self.abort()
+        else:
+            self.close()
 
     def _open(self, wrap, kind, numbers=(), name=""):
         _, descriptors, _ = self._session.call(kind, numbers, name.encode())
-        return tuple(wrap(self._session, descriptor) for descriptor in descriptors)
+        return tuple([wrap(self._session, descriptor) for descriptor in descriptors])
 
+    def _leave(self, exit):
+        try:
+            if self in _connected:
+                errors = self._settle()
+                try:
+                    exit()
+                finally:
+                    if errors:
+                        raise errors[0]
+        finally:
+            self._session.is_leaving = False
+            self.abort()
 
-@atexit.register
-def _leave():
-    crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
-    for node in list(_connected):
-        if crashed or node._session.gone:
-            node.abort()
+    def _settle(self):
+        """Has all output saved, and returns the errors that this met."""
+        session, errors, settled = self._session, [], set()
+        endpoints = _endings.instances(Endpoint)
+        endpoints = [it for it in endpoints if it._is_given[0] and it._session is session and not it.closed]
+        session.is_leaving = True
+        session.run("leave", [it._identity() for it in endpoints])
+        bridged = {it._fileno: it for it in endpoints if isinstance(it, Stream) and it._fileno is not None}
+        for file, bottom in _endings.open_files():
+            is_plain = isinstance(bottom, io.FileIO)
+            stream = bridged.get(bottom.fileno()) if is_plain and not bottom.closed else bottom
+            if isinstance(stream, Stream) and stream._session is session and file is not bottom:
+                try:
+                    # A compressor writes its last bytes only when it is closed.
+                    file.flush() if is_plain or isinstance(file, _BUFFERS) else file.close()
+                except Exception as error:
+                    errors.append(error)
+                    stream._spoil()
+        # Settling a listener can leave a connection that nobody took.
+        while unsettled := [it for it in session.run("leave", []).numbers if it not in settled]:
+            settled.update(unsettled)
+            replies = [session.attempt("settle", descriptor) for descriptor in unsettled]
+            errors += [reply.error() for reply in replies if reply.cause]
+        return errors
+
+    def _leave_with_the_program(self):
+        if _endings.has_crashed() or self._session.gone:
+            self.abort()
+        elif not _endings.has_main_raised():
+            self.close()
+        elif send_if_successful := _endings.find_on_exit():
+
+            def exit():
+                self._session.run("drain")
+                _, (descriptor,), _ = self._session.run("detach_socket")
+                send_if_successful(descriptor, _wire.head(Kind.EXIT, (), 0))
+
+            self._leave(exit)
         else:
-            node.close()
+            self._leave(self.abort)
 
 
-def _let_go():
-    for node in list(_connected):
-        node.abort()
+class _Leaver:
+    """Takes every node's leave after all functions of `atexit`, any of which may still write.
+
+    Those run last to first, and their arguments are dropped when all have run.
+    """
+
+    is_due = False
+
+    def __del__(self):
+        nodes = list(_connected) if self.is_due else []
+        # One node's error must not cost the others their clean close.
+        with contextlib.ExitStack() as leaving:
+            for node in nodes:
+                leaving.callback(node._leave_with_the_program)
 
 
-os.register_at_fork(after_in_child=_let_go)
+def _on_thread_failed(arguments, earlier_hook=threading.excepthook):
+    if _endings.is_failure(arguments.exc_value):
+        _endings.this_thread.has_failed = True
+        for node in list(_connected):
+            node._session.on_thread_failed()
+    earlier_hook(arguments)
+
+
+atexit.register(setattr, _Leaver(), "is_due", True)
+os.register_at_fork(after_in_child=_connected.clear)
+threading.excepthook = _on_thread_failed

@@ -1,220 +1,118 @@
-"""One connection to a node: making calls, and waiting for their replies.
+"""One connection to a node, as the program's threads have it: posting jobs, and waiting for them.
 
-Any number of threads may wait. One of them reads the socket for all.
+Any number of threads may wait, and so may a signal handler or a finalizer that has interrupted one.
 """
 
-import contextlib
 import os
-import select
 import socket
 import sys
 import threading
 
-from . import _wire
+from . import _endings, _pump, _wire
+from ._books import Job
 from ._errors import Cause, failure
+from ._link import Link
 from ._wire import Kind
 
-_RECEIVE_BYTES = 64 << 10
-_STOPPED = "the node has stopped, or has ended this process"
+_FORKED = "this process is a fork of the one that joined the node"
 
 
 class Session:
     movable = False
+    _link_class = Link
 
     def __init__(self, path, name=None):
-        self._socket = _wire.dial(path, name)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
-        self._pid = os.getpid()
-        self._sending = threading.Lock()
-        self._changed = threading.Condition()
-        self._received = bytearray()
-        self._reading = False
-        self._calls_made = 0
-        self._replies = {}
-        self._unwanted = set()
-        self._garbage = []
-        #: The latest frame of each kind that is not a reply.
-        self._notices = {}
-        #: Why there is no node any more.
-        self.gone = None
-        #: Endpoints that have writes in flight, and so must not be collected.
-        self.unflushed = {}
-        #: The bridges of the streams that have a `fileno()`, until those are closed.
-        self.bridges = set()
+        _endings.watch_main()
+        self._pump = _pump.current()
+        connection = _wire.dial(path, name)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
+        self._link = self._link_class(self._pump, connection)
+        #: Whether a dropped endpoint may be on its way to the link.
+        self._has_dropped = False
+        #: Nothing is closed before the exit, as one wrapper's close must not get ahead of another's flush.
+        self.is_leaving = False
 
         argv = [sys.executable, *sys.orig_argv[1:]]
         arguments, command = _wire.command(argv, ".", os.environ if self.movable else {})
-        self._tell(Kind.HELLO, (_wire.VERSION, self.movable, arguments), command)
-        numbers, name = self._expect(Kind.WELCOME)
-        if numbers[0] != _wire.VERSION:
-            raise failure(Cause.DISCONNECTED, f"the node does not speak version {_wire.VERSION}")
+        try:
+            _, numbers, name = self._run_aside("greet", (_wire.VERSION, self.movable, arguments), command)
+            if numbers[0] != _wire.VERSION:
+                raise failure(Cause.DISCONNECTED, f"the node does not speak version {_wire.VERSION}")
+        except BaseException:
+            self.hang_up("this process never joined its node")
+            raise
         _, birth, serial, self.inherited, self.arriving = numbers
         self.process, self.name = f"{birth:x}-{serial}", name.decode()
 
+    @property
+    def gone(self):
+        """Why there is no node any more."""
+        return _FORKED if self._pump.is_absent else self._link.books.gone
+
     def call(self, kind, numbers=(), data=b""):
-        call = self.submit(kind, numbers, data)
-        try:
-            return self.result(call, delivers=kind in (Kind.WRITE, Kind.CLOSE, Kind.EXIT))
-        except BaseException as error:
-            if not hasattr(error, "cause"):
-                self._forget(call)
-            raise
+        _wire.check_size(numbers, data)
+        return self.run("call", kind, tuple(numbers), data)
 
-    def submit(self, kind, numbers=(), data=b""):
-        if len(data) > _wire.DATA_BYTES_MAX:
-            problem = f"a write may hold {_wire.DATA_BYTES_MAX} bytes, not {len(data)}; split it"
-            raise failure(Cause.TOO_LARGE, problem)
-        if len(numbers) > _wire.NUMBERS_MAX:
-            raise failure(Cause.INVALID, "too many endpoints for one call")
-        head = _wire.head(kind, numbers, len(data))
-        with self._sending:
-            self.check()
-            call = self._number()
-            self._send(head, data)
-        self._close_garbage()
-        return call
+    def run(self, action, *arguments):
+        return _checked(self.attempt(action, *arguments))
 
-    def result(self, call, delivers=False):
-        """The reply's kind, numbers and data. If interrupted, this can be called again."""
-        self._until(lambda: call in self._replies)
-        if call not in self._replies:
-            if delivers:
-                raise failure(Cause.UNKNOWN, f"{self.gone}; the write may have been delivered")
-            self.check()
-        kind, numbers, data = self._take(call)
-        if kind == Kind.FAILED:
-            raise failure(numbers[0], data.decode())
-        return kind, numbers, data
+    def attempt(self, action, *arguments):
+        """Has the link do a job, and returns its reply even if that is a failure."""
+        return self._await(Job(action, arguments))
 
-    def cancel(self, call):
-        self._tell(Kind.CANCEL, (call,))
+    def drop(self, endpoint, born_in):
+        """Never waits, since it is for finalizers."""
+        if not sys.is_finalizing():
+            self._pump.post(self._link.drop, endpoint, _endings.drop(born_in))
+            self._has_dropped = True
 
-    def collect(self, descriptor):
-        """Closes a descriptor for the garbage collector, which may strike inside any lock."""
-        self._garbage.append(descriptor)
-        self._close_garbage()
+    def on_thread_failed(self):
+        self._pump.post(self._link.on_thread_failed, threading.get_ident())
 
     def check(self):
         if self.gone:
             raise failure(Cause.DISCONNECTED, self.gone)
 
     def hang_up(self, reason):
-        """Leaves as if the process had died. A forked child only lets go of its copy."""
-        self.gone = self.gone or reason
-        if os.getpid() != self._pid:
-            self._socket.close()
-            self._sending, self._changed = threading.Lock(), threading.Condition()
-        with contextlib.suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)
+        """Leaves as if the process had died."""
+        self._await(Job("hang_up", (reason,)))
 
-    def __del__(self):
-        if hasattr(self, "_socket"):
-            self._socket.close()
+    def _run_aside(self, action, *arguments):
+        """As `run`, for what is no call of the program's."""
+        return _checked(self._await(Job(action, arguments)))
 
-    def _take(self, call):
-        return self._replies.pop(call)
-
-    def _forget(self, call):
-        with self._changed:
-            self._unwanted.add(call)
-            if call in self._replies:
-                self._on_reply(call, self._replies.pop(call))
-        self.cancel(call)
-
-    def _number(self):
-        self._calls_made += 1
-        return self._calls_made - 1
-
-    def _close_garbage(self):
-        while self._garbage and not self.gone and self._sending.acquire(blocking=False):
-            try:
-                if self._garbage:
-                    self._unwanted.add(self._number())
-                    self._send(_wire.head(Kind.CLOSE, (self._garbage.pop(),), 0), b"")
-            finally:
-                self._sending.release()
-
-    def _tell(self, kind, numbers=(), data=b""):
-        with self._sending:
-            self._send(_wire.head(kind, numbers, len(data)), data)
-
-    def _send(self, head, data):
-        parts = [head, memoryview(data)]
+    def _await(self, job, is_posted=False):
+        # The pump's thread does not outlive a fork, or the start of the interpreter's end.
+        if self._pump.is_absent or sys.is_finalizing():
+            return _wire.failed(Cause.DISCONNECTED, self.gone or "this process is exiting")
         try:
-            while parts and not self.gone:
-                try:
-                    sent = self._socket.sendmsg(parts, (), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-                except BlockingIOError:
-                    self._await_room()
-                    continue
-                while parts and sent >= len(parts[0]):
-                    sent -= len(parts.pop(0))
-                if parts:
-                    parts[0] = parts[0][sent:]
-        except ConnectionError:
-            pass  # Reading finds that out, after the node's last words.
+            if not is_posted:
+                self._pump.post(self._link.begin, job, self._caller())
+            while job.reply is None:
+                if not self._pump.is_here():
+                    self._wait(job)
+                elif self._pump.is_working:
+                    return _wire.failed(Cause.UNKNOWN, "a finalizer cannot wait here; its call goes on")
+                else:
+                    self._pump.turn(0.01)
+            return job.reply
         except BaseException:
-            self.hang_up("this process was interrupted in the middle of a call")
+            self._pump.post(self._link.withdraw, job)
             raise
 
-    def _await_room(self):
-        # The node reads no more from a client that does not take its replies.
-        poll = select.poll()
-        poll.register(self._socket, select.POLLOUT | (0 if self._reading else select.POLLIN))
-        poll.poll(10)
-        self._glance()
+    def _wait(self, job):
+        job.woken.acquire()
 
-    def _glance(self):
-        with self._changed:
-            if not self._reading:
-                self._receive(socket.MSG_DONTWAIT)
+    def _caller(self):
+        if not self._has_dropped and not self._link.dropped:
+            return None
+        self._has_dropped = False
+        return _endings.caller()
 
-    def _expect(self, kind):
-        self._until(lambda: kind in self._notices)
-        if kind not in self._notices:
-            self.check()
-        return self._notices.pop(kind)
 
-    def _until(self, holds):
-        with self._changed:
-            while not holds() and not self.gone:
-                if self._reading:
-                    self._changed.wait()
-                else:
-                    self._receive(0)
-
-    def _receive(self, flags):
-        ended, self._reading = False, True
-        self._changed.release()
-        try:
-            more = self._socket.recv(_RECEIVE_BYTES, flags)
-            self._received += more
-            ended = not more
-        except BlockingIOError:
-            pass
-        except ConnectionError:
-            ended = True
-        finally:
-            self._changed.acquire()
-            self._reading = False
-            self._changed.notify_all()
-        while frame := _wire.take_frame(self._received):
-            self._on_frame(*frame)
-        if ended:
-            self.gone = self.gone or _STOPPED
-
-    def _on_frame(self, kind, numbers, data):
-        if kind >= Kind.DONE:
-            self._on_reply(numbers[0], (kind, numbers[1:], data))
-        elif kind == Kind.GOODBYE:
-            self.gone = self.gone or f"the node dropped this process: {data.decode()}"
-        else:
-            self._notices[kind] = numbers, data
-
-    def _on_reply(self, call, reply):
-        if call not in self._unwanted:
-            self._replies[call] = reply
-            return
-        self._unwanted.remove(call)
-        if reply[0] in (Kind.OPENED, Kind.DATA):
-            self._garbage.extend(reply[1])
+def _checked(reply):
+    if reply.kind == Kind.FAILED:
+        raise reply.error()
+    if reply.kind is None:
+        raise OSError(reply.numbers[0], os.strerror(reply.numbers[0]))
+    return reply

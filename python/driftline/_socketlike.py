@@ -39,9 +39,13 @@ class StreamLike(SocketLike):
         view = memoryview(buffer).cast("B")
         if not 0 <= nbytes <= len(view):
             raise ValueError("the buffer has no room for so many bytes")
-        data = self.recv(nbytes or len(view), flags)
-        view[: len(data)] = data
-        return len(data)
+        check_flags(flags)
+
+        def copy(data):
+            view[: len(data)] = data
+            return len(data)
+
+        return self._read(nbytes or len(view), shape=copy)
 
     def recvfrom(self, size, flags=0):
         return self.recv(size, flags), None

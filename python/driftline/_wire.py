@@ -5,6 +5,7 @@ import math
 import os
 import socket
 import struct
+import typing
 
 from ._errors import Cause, failure
 
@@ -24,6 +25,42 @@ class Kind(enum.IntEnum):
     JOIN_LISTENER, ACCEPT, CONNECT, EXIT, NODES, LAUNCH = range(31, 37)
     WELCOME, RESTORE, FREEZE, RUN, DEPARTED, GOODBYE = range(64, 70)
     DONE, OPENED, DATA, END, SET_ASIDE, FAILED = range(80, 86)
+
+
+class Reply(typing.NamedTuple):
+    kind: int
+    numbers: tuple = ()
+    data: bytes = b""
+
+    @property
+    def cause(self):
+        """`None` unless the call failed."""
+        return self.numbers[0] if self.kind == Kind.FAILED else None
+
+    @property
+    def opened(self):
+        """The descriptors that it brings."""
+        return self.numbers if self.kind in (Kind.OPENED, Kind.DATA) else ()
+
+    def error(self):
+        return failure(self.cause, self.data.decode(errors="replace"))
+
+
+DONE = Reply(Kind.DONE)
+
+
+def failed(cause, message):
+    return Reply(Kind.FAILED, (int(cause),), message.encode())
+
+
+def check_size(numbers, data):
+    if len(data) > DATA_BYTES_MAX:
+        problem = f"a write may hold {DATA_BYTES_MAX} bytes, not {len(data)}; split it"
+        raise failure(Cause.TOO_LARGE, problem)
+    if len(numbers) > NUMBERS_MAX:
+        raise failure(Cause.INVALID, "too many endpoints for one call")
+    # A number that fits in no frame is the caller's mistake, so it must be raised in the caller's thread.
+    head(0, numbers, 0)
 
 
 def head(kind, numbers, data_bytes):

@@ -3,6 +3,7 @@ $TROUBLE says what is to go wrong."""
 
 import os
 import pathlib
+import time
 
 import driftline
 
@@ -40,7 +41,16 @@ class Relay(driftline.Movable):
             raise ValueError("no glasses")
         if trouble() == "restore dies":
             os._exit(3)
+        if trouble() == "restore waits":
+            waiting = f"{os.getpid()} waits"
+            pathlib.Path(os.environ["TROUBLE"]).write_text(waiting)
+            while trouble() == waiting:
+                time.sleep(0.005)
         return restored
 
 
-driftline.run(Relay)
+try:
+    driftline.run(Relay)
+finally:
+    if status := os.environ.get("STATUS_IF_UNWOUND"):
+        os._exit(int(status))

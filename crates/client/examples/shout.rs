@@ -7,10 +7,12 @@ use driftline_client::{Direction, Framing, Node, Stream};
 
 pub fn main() -> io::Result<()> {
     let node = Node::connect()?;
+    node.require_close();
     if let Some(parent) = node.inherited().pop().map(Stream::from) {
         for line in BufReader::new(&parent).lines() {
             parent.send(format!("{}: {}\n", node.name(), line?.to_uppercase()).as_bytes())?;
         }
+        parent.close()?;
     } else {
         let (mut ours, theirs) = node.socket_pair(Framing::Bytes)?;
         let (this, on) = (Command::new(std::env::current_exe()?), std::env::args().nth(1));
@@ -18,6 +20,7 @@ pub fn main() -> io::Result<()> {
         ours.write_all(b"hello\nworld\n")?;
         ours.half_close(Direction::Write)?;
         io::copy(&mut ours, &mut io::stdout())?;
+        ours.close()?;
     }
     Ok(node.exit()?)
 }

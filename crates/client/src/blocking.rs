@@ -66,6 +66,11 @@ impl Node {
         self.0.inherited()
     }
 
+    /// From now on a dropped endpoint is lost. See [`asynchronous::Node::require_close`].
+    pub fn require_close(&self) {
+        self.0.require_close();
+    }
+
     pub fn pipe(&self) -> Result<(Stream, Stream)> {
         self.block_on(self.0.pipe()).map(streams)
     }
@@ -233,9 +238,10 @@ impl Read for &Stream {
         let mut landing =
             Landing { descriptor: self.inner.endpoint.descriptor, buffer, filled: None };
         let message = self.session().block_on_read(read, Some(&mut landing)).transpose()?;
-        let Some(Message { data, .. }) = message.flatten() else {
+        let Some(Message { data, passed }) = message.flatten() else {
             return Ok(landing.filled.unwrap_or(0));
         };
+        passed.into_iter().for_each(Endpoint::discard);
         buffer[..data.len()].copy_from_slice(&data);
         Ok(data.len())
     }

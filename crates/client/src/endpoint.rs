@@ -8,13 +8,14 @@ use std::{fmt, thread};
 use driftline_local::{Cause, Kind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::session::{Mode, Reply, Session};
+use crate::session::{Fate, Mode, Reply, Session};
 use crate::{Error, Result};
 
 /// A stream or a listener that was passed or inherited. Turn it into whichever it is with `into`.
 ///
 /// Dropping it closes it, after any writes in flight, and tells nobody how that went. Dropped in a
-/// panic it is lost instead, so that its peer does not take a broken-off stream for a whole one.
+/// panic, or with a task that the runtime's shutdown cuts short, it is lost instead, so that its peer
+/// does not take a broken-off stream for a whole one. See also [`crate::Node::require_close`].
 pub struct Endpoint {
     pub(crate) session: Arc<Session>,
     pub(crate) descriptor: u64,
@@ -75,21 +76,33 @@ impl Endpoint {
 
     pub(crate) async fn abort(mut self) {
         self.owned = false;
-        let session = self.session.clone();
-        let descriptor = self.descriptor;
-        match &self.session.mode {
-            // As a task, so that it is done even if this future is dropped.
-            Mode::Tokio(runtime) => {
-                session.with(|books| books.doom(descriptor));
-                runtime.spawn(async move { session.abandon(descriptor).await }).await.ok();
-            }
-            Mode::Blocking | Mode::Movable => session.abandon(descriptor).await,
-        }
+        self.session.abandon(self.descriptor).await;
+    }
+
+    /// Closes one that the library has no use for, whatever the program's own drops do.
+    pub(crate) fn discard(mut self) {
+        self.end(Fate::Closed);
     }
 
     pub(crate) fn disown(&mut self) {
         self.owned = false;
         self.session.with(|books| books.strike(self.descriptor));
+    }
+
+    fn end(&mut self, fate: Fate) {
+        self.owned = false;
+        let (session, descriptor) = (&self.session, self.descriptor);
+        match (&session.mode, fate) {
+            (Mode::Movable, _) if thread::panicking() => {
+                session.hang_up("this process has panicked")
+            }
+            (Mode::Movable, Fate::Closed) => session.on_dropped(descriptor),
+            (Mode::Blocking, Fate::Closed) => session.block_on(session.release(descriptor)),
+            (Mode::Blocking | Mode::Movable, Fate::Lost) => {
+                session.block_on(session.abandon(descriptor))
+            }
+            (Mode::Tokio(_), _) => session.with(|books| books.part_with(descriptor, fate)),
+        }
     }
 }
 
@@ -101,25 +114,8 @@ pub(crate) fn values<const N: usize>(reply: Reply) -> Result<[u64; N]> {
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
-        let (session, descriptor) = (self.session.clone(), self.descriptor);
-        match (&self.session.mode, thread::panicking()) {
-            _ if !self.owned => {}
-            (Mode::Movable, true) => session.hang_up("this process has panicked"),
-            (_, false) if RESTORING.with_borrow(Option::is_some) => {}
-            (Mode::Movable, false) => session.on_dropped(descriptor),
-            (Mode::Blocking, true) => session.block_on(session.abandon(descriptor)),
-            (Mode::Blocking, false) => session.block_on(session.release(descriptor)),
-            (Mode::Tokio(runtime), true) => {
-                session.with(|books| books.doom(descriptor));
-                runtime.spawn(async move { session.abandon(descriptor).await });
-            }
-            (Mode::Tokio(runtime), false) if session.with(|it| it.has_writes_ahead(descriptor)) => {
-                runtime.spawn(async move { session.release(descriptor).await });
-            }
-            (Mode::Tokio(_), false) => session.with(|books| {
-                books.strike(descriptor);
-                books.fire(Kind::Close, &[descriptor]);
-            }),
+        if self.owned && (thread::panicking() || RESTORING.with_borrow(Option::is_none)) {
+            self.end(if self.session.is_drop_a_loss() { Fate::Lost } else { Fate::Closed });
         }
     }
 }

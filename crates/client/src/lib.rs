@@ -8,6 +8,7 @@
 //! use std::io::Write;
 //!
 //! let node = driftline_client::Node::connect()?;
+//! node.require_close(); // So an early return is a loss to the reader, and no clean end.
 //! let mut log = node.open_fifo("log", driftline_client::Direction::Write)?;
 //! log.write_all(b"on two machines when this returns\n")?;
 //! log.close()?;

@@ -14,6 +14,7 @@ mod tokio_relay;
 
 mod asynchronous;
 mod blocking;
+mod endings;
 mod examples;
 mod hand;
 mod hostile;
@@ -56,6 +57,7 @@ fn main() -> std::io::Result<()> {
         networks::TESTS,
         asynchronous::TESTS,
         blocking::TESTS,
+        endings::TESTS,
         examples::TESTS,
         hostile::TESTS,
         losses::TESTS,

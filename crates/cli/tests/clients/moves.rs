@@ -25,10 +25,12 @@ crate::tests! {
     one_that_is_slow_to_save_is_let_go_on,
     a_target_that_dies_in_the_restore_leaves_it_on_its_source,
     a_source_that_dies_in_the_restore_loses_it_and_its_copy,
+    an_original_that_cannot_say_why_it_stops_runs_no_handler,
     a_large_state_moves,
     on_tokio_no_byte_is_lost_or_repeated_while_bytes_flow,
     on_tokio_it_moves_while_blocked_in_a_read_or_a_write,
     on_tokio_a_move_is_refused_if_declined_or_a_stream_would_stay_behind,
+    on_tokio_a_call_outside_the_select_does_not_wait_for_a_move,
     a_node_is_joined_by_its_name,
     one_without_hooks_refuses_with_the_reason,
 }
@@ -200,9 +202,9 @@ pub fn failing(mut command: Command, saving: &[(&str, &str)]) {
 
 /// Leaves a relay on its way from node 0 to node 1, with its peer on node 2. Returns the client that
 /// asked for the move, and the pid of the copy that waits in its restore.
-fn stuck_in_a_restore(rig: &Rig) -> (Relay, Client, String) {
+fn stuck_in_a_restore(rig: &Rig, relay: &mut Command) -> (Relay, Client, String) {
     let trouble = rig.0.dir().join("trouble");
-    let relay = Relay::start(&rig.node(2), role("relay").env("TROUBLE", &trouble));
+    let relay = Relay::start(&rig.node(2), relay.env("TROUBLE", &trouble));
     rig.move_around(relay.id, 1);
     relay.passes_a_record();
     fs::write(&trouble, "restore waits").unwrap();
@@ -226,7 +228,7 @@ fn comes_to_an_end(pid: &str) {
 
 fn a_target_that_dies_in_the_restore_leaves_it_on_its_source() {
     let rig = Rig::start();
-    let (relay, mut asker, copy) = stuck_in_a_restore(&rig);
+    let (relay, mut asker, copy) = stuck_in_a_restore(&rig, &mut role("relay"));
     rig.0.kill(1);
     fs::write(rig.0.dir().join("trouble"), "").unwrap();
     relay.passes_a_record();
@@ -242,13 +244,32 @@ fn a_target_that_dies_in_the_restore_leaves_it_on_its_source() {
 /// The copy never leaves its restore, so the target has to kill it.
 fn a_source_that_dies_in_the_restore_loses_it_and_its_copy() {
     let rig = Rig::start();
-    let (relay, _, copy) = stuck_in_a_restore(&rig);
+    let (relay, _, copy) = stuck_in_a_restore(&rig, &mut role("relay"));
     rig.0.kill(0);
     assert_eq!(cause(relay.out_of.receive(1)), Cause::WriterLost);
     comes_to_an_end(&copy);
     // The original cannot know that the copy never ran, so it must not go on to handle an error.
     let log = || fs::read_to_string(rig.0.node(0).log).unwrap();
     eventually("the original's end", || log().contains("may be running elsewhere").then_some(()));
+}
+
+fn an_original_that_cannot_say_why_it_stops_runs_no_handler() {
+    orphaned(&role("relay"));
+}
+
+/// Another user's standard error is a pipe to the daemon, and so fails once that has died.
+pub fn orphaned(relay: &Command) {
+    let (rig, mut command) = (Rig::start(), Command::new("sh"));
+    let script = r#""$@" 2>/dev/full; echo $? >>"$TROUBLE.exits""#;
+    command.args(["-c", script, "sh"]).arg(relay.get_program()).args(relay.get_args());
+    command.envs(relay.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let _stuck = stuck_in_a_restore(&rig, &mut command);
+    rig.0.kill(0);
+    let exits = || fs::read_to_string(rig.0.dir().join("trouble.exits")).ok();
+    let status = eventually("the original's end", || {
+        exits()?.lines().find(|&status| status != "0").map(String::from)
+    });
+    assert_eq!(status, "1", "it has unwound through the program's own code");
 }
 
 fn a_large_state_moves() {
@@ -289,6 +310,19 @@ fn on_tokio_a_move_is_refused_if_declined_or_a_stream_would_stay_behind() {
         rig.refuses(id, phrase);
     }
     assert_eq!(io::read_to_string(from).unwrap(), "2");
+}
+
+fn on_tokio_a_call_outside_the_select_does_not_wait_for_a_move() {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    let (mut ours, theirs) = node.socket_pair(Framing::Bytes).unwrap();
+    let id = node.spawn(&role("preoccupied"), vec![theirs.into()], None).unwrap();
+    ours.read_exact(&mut [0]).unwrap();
+    rig.refuses(id, "waiting in a call");
+    ours.send(b"!").unwrap();
+    ours.read_exact(&mut [0]).unwrap();
+    rig.refuses(id, "waiting in a call");
+    assert_eq!(io::read_to_string(ours).unwrap(), "2");
 }
 
 fn a_node_is_joined_by_its_name() {

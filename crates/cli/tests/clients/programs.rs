@@ -13,6 +13,7 @@ pub fn run(role: &str) -> io::Result<()> {
         "server" => driftline_client::run::<Server>(),
         "large writer" => driftline_client::run::<LargeWriter>(),
         "forgetful" => forgetful(),
+        "preoccupied" => preoccupied(),
         "by name" => {
             println!("{}", Node::connect_named("n2")?.name());
             Ok(())
@@ -35,12 +36,26 @@ pub fn run(role: &str) -> io::Result<()> {
 async fn forgetful() -> io::Result<()> {
     let (node, _) = asynchronous::Node::connect_movable::<()>().await?;
     let to = asynchronous::Stream::from(node.inherited().remove(0));
-    // It must not wait for these to be saved, as no call completes once a move has been requested.
+    // To wait for these to be saved would refuse the move for another reason.
     to.write_ahead("0").await?;
     drop(node.move_requested().await);
     to.write_ahead("1").await?;
     node.move_requested().await.hand_over(&());
     to.send("2").await?;
+    Ok(node.exit().await?)
+}
+
+/// Awaits one call in place of a request to move, and another while it holds such a request.
+#[tokio::main(flavor = "current_thread")]
+async fn preoccupied() -> io::Result<()> {
+    let (node, _) = asynchronous::Node::connect_movable::<()>().await?;
+    let peer = asynchronous::Stream::from(node.inherited().remove(0));
+    peer.write_ahead("0").await?;
+    peer.receive(1).await?;
+    peer.write_ahead("1").await?;
+    let request = node.move_requested().await;
+    peer.send("2").await?;
+    request.hand_over(&peer);
     Ok(node.exit().await?)
 }
 

@@ -1,24 +1,31 @@
 //! The Python package, as pip installs it from the checkout.
 
+use std::fs;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
+use driftline_client::Framing;
 use driftline_local::{Cause, Kind};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 use crate::{examples, moves};
 
 crate::tests! {
     its_own_tests,
     select_asyncio_ssl_and_subprocess_take_its_streams,
     cpythons_tests_of_sockets,
+    it_survives_exceptions_handlers_and_finalizers,
+    only_an_end_in_good_order_is_a_clean_close,
     its_numbers_are_the_protocols,
     shout,
     redis_counter,
     no_byte_is_lost_or_repeated_while_bytes_flow,
     it_moves_while_blocked_in_a_read_or_a_write,
     a_failed_save_or_restore_leaves_it_on_its_source,
+    an_original_that_cannot_say_why_it_stops_runs_no_handler,
+    what_steps_wrote_to_a_file_outlives_a_move,
 }
 
 static INSTALLED: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -52,6 +59,14 @@ fn cpythons_tests_of_sockets() {
     Rig::start().run(0, &mut python("tests/test_cpython.py")).finish();
 }
 
+fn it_survives_exceptions_handlers_and_finalizers() {
+    Rig::start().run(0, &mut python("tests/test_interruptions.py")).finish();
+}
+
+fn only_an_end_in_good_order_is_a_clean_close() {
+    Rig::start().run(0, &mut python("tests/test_endings.py")).finish();
+}
+
 fn its_numbers_are_the_protocols() {
     let kinds = Kind::ALL.iter().map(|&kind| format!("{kind:?} {}\n", kind as u16));
     let causes = Cause::ALL.iter().map(|&it| format!("{it:?} {} {}\n", it as u16, it.errno()));
@@ -77,4 +92,25 @@ fn it_moves_while_blocked_in_a_read_or_a_write() {
 
 fn a_failed_save_or_restore_leaves_it_on_its_source() {
     moves::failing(python("tests/relay.py"), &[("save fails", "no ink")]);
+}
+
+fn an_original_that_cannot_say_why_it_stops_runs_no_handler() {
+    moves::orphaned(python("tests/relay.py").env("STATUS_IF_UNWOUND", "7"));
+}
+
+fn what_steps_wrote_to_a_file_outlives_a_move() {
+    let rig = Rig::start();
+    let (node, copy) = (rig.node(0), rig.0.dir().join("copy"));
+    let (mut ours, theirs) = node.socket_pair(Framing::Bytes).unwrap();
+    let id = node.spawn(python("tests/copier.py").arg(&copy), vec![theirs.into()], None).unwrap();
+    for line in [b"one\n", b"two\n"] {
+        ours.send(line).unwrap();
+        ours.read_exact(&mut [0; 4]).unwrap();
+        rig.move_around(id, 1);
+    }
+    ours.send(b"end\n").unwrap();
+    ours.read_exact(&mut [0; 4]).unwrap();
+    ours.half_close(driftline_client::Direction::Write).unwrap();
+    let copied = || fs::read_to_string(&copy).ok().filter(|it| it.ends_with("end\n"));
+    assert_eq!(eventually("its last line", copied), "one\ntwo\nend\n");
 }

@@ -32,6 +32,7 @@ impl Node {
             runtime.spawn_blocking(|| Greeting::exchange(&Which::Default, true)).await??;
         let arrived_with = greeting.state.take();
         let session = Session::open(greeting, Mode::Tokio(runtime))?;
+        session.count_listeners(0);
         let Some(arrived_with) = arrived_with else { return Ok((Self(session), None)) };
         let restore = || {
             let saved = session.restore_books(&arrived_with)?;
@@ -43,9 +44,30 @@ impl Node {
     }
 
     /// Ends when the process is to move. It is made for `tokio::select!`, beside the program's work.
-    pub async fn move_requested(&self) -> MoveRequest {
-        let freeze = poll_fn(|cx| self.0.poll_freeze(cx.waker())).await;
-        MoveRequest { node: self.clone(), freeze }
+    /// A move is refused while the task that does this awaits a call without it.
+    pub fn move_requested(&self) -> impl Future<Output = MoveRequest> {
+        // It counts before it is polled, since `select!` may poll the work first.
+        self.0.count_listeners(1);
+        let listener = Listening(self);
+        async move {
+            let node = listener.node();
+            let freeze = poll_fn(|cx| node.0.poll_freeze(cx.waker())).await;
+            MoveRequest { node: node.clone(), freeze }
+        }
+    }
+}
+
+struct Listening<'a>(&'a Node);
+
+impl Listening<'_> {
+    fn node(&self) -> &Node {
+        self.0
+    }
+}
+
+impl Drop for Listening<'_> {
+    fn drop(&mut self) {
+        self.0.0.count_listeners(-1);
     }
 }
 

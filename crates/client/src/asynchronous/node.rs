@@ -54,6 +54,14 @@ impl Node {
         (0..count).map(|descriptor| Endpoint::new(&self.0, descriptor)).collect()
     }
 
+    /// From now on an endpoint that is dropped is lost, and only `close` and `exit` end one cleanly.
+    ///
+    /// A drop cannot tell a function that has finished from one that returns an error, or from a task
+    /// that was aborted. Call this first, and half an output never passes for the whole.
+    pub fn require_close(&self) {
+        self.0.requires_close.store(true, Ordering::Relaxed);
+    }
+
     /// The reading end and the writing end.
     pub async fn pipe(&self) -> Result<(Stream, Stream)> {
         self.open_two(Kind::Pipe, &[]).await
@@ -150,8 +158,27 @@ impl Node {
         mut give: Vec<Endpoint>,
         data: &[u8],
     ) -> Result<ProcessId> {
+        let child = self.start_child(kind, first, &give, data).await;
+        if child.is_ok() {
+            give.iter_mut().for_each(Endpoint::disown);
+        } else {
+            // To close them would pass for a child that had run, and had nothing to say.
+            for endpoint in give.into_iter().filter(|it| it.number_in(&self.0).is_ok()) {
+                endpoint.abort().await;
+            }
+        }
+        child
+    }
+
+    async fn start_child(
+        &self,
+        kind: Kind,
+        first: u64,
+        give: &[Endpoint],
+        data: &[u8],
+    ) -> Result<ProcessId> {
         let mut numbers = vec![first];
-        for endpoint in &give {
+        for endpoint in give {
             numbers.push(endpoint.number_in(&self.0)?);
             self.0.flush(endpoint.descriptor).await?;
             if self.0.holds_reply(endpoint.descriptor).await {
@@ -162,7 +189,6 @@ impl Node {
             }
         }
         let [birth, serial] = values(self.0.call(kind, &numbers, data).await?)?;
-        give.iter_mut().for_each(Endpoint::disown);
         Ok(ProcessId(birth, serial))
     }
 

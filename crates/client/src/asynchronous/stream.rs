@@ -156,12 +156,15 @@ impl AsyncRead for Stream {
         cx: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let (max, waker) = (into.remaining(), Some(cx.waker()));
+        let max = into.remaining();
         if max > 0 {
             let (session, call) = (&self.endpoint.session, self.read_call(max));
-            let reply =
-                ready!(session.with(|books| books.poll_slot(Slot::Read, &call, max, waker)))?;
-            self.message(reply).into_iter().for_each(|message| into.put_slice(&message.data));
+            let read =
+                session.poll(cx, |books, waker| books.poll_slot(Slot::Read, &call, max, waker));
+            if let Some(Message { data, passed }) = self.message(ready!(read)?) {
+                into.put_slice(&data);
+                passed.into_iter().for_each(Endpoint::discard);
+            }
         }
         Poll::Ready(Ok(()))
     }
@@ -173,10 +176,10 @@ impl AsyncWrite for Stream {
         let data = &data[..data.len().min(DATA_BYTES_MAX)];
         if !data.is_empty() {
             let copy = || Bytes::copy_from_slice(data);
-            ready!(session.with(|books| books.poll_write_ahead(
+            ready!(session.poll(cx, |books, waker| books.poll_write_ahead(
                 *descriptor,
                 copy,
-                Some(cx.waker())
+                waker
             )))?;
         }
         Poll::Ready(Ok(data.len()))
@@ -184,14 +187,16 @@ impl AsyncWrite for Stream {
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         let Endpoint { session, descriptor, .. } = &self.endpoint;
-        session.with(|books| books.poll_flush(*descriptor, Some(cx.waker()))).map_err(Into::into)
+        session.poll(cx, |books, waker| books.poll_flush(*descriptor, waker)).map_err(Into::into)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         ready!(self.as_mut().poll_flush(cx))?;
-        let (call, waker) = ([self.endpoint.descriptor, Direction::Write as u64], Some(cx.waker()));
-        let shut =
-            self.endpoint.session.with(|books| books.poll_slot(Slot::Shutdown, &call, 0, waker));
+        let call = [self.endpoint.descriptor, Direction::Write as u64];
+        let shut = self
+            .endpoint
+            .session
+            .poll(cx, |books, waker| books.poll_slot(Slot::Shutdown, &call, 0, waker));
         Poll::Ready(match ready!(shut) {
             // It was shut already.
             Err(error) if error.cause() == Cause::BadDescriptor => Ok(()),

@@ -28,6 +28,7 @@ pub(crate) struct Books {
     /// Replies that wait for their callers.
     replies: BTreeMap<u64, Result<Reply>>,
     lanes: BTreeMap<u64, Lane>,
+    exit: Exit,
     /// Under tokio, the descriptors that the program has been given and that are not closed yet.
     #[serde(skip)]
     pub held: BTreeSet<u64>,
@@ -49,13 +50,40 @@ pub(crate) struct Reply {
     pub is_end: bool,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Exit {
+    #[default]
+    NotYet,
+    /// It accepts nothing more, and a caller makes the call once the books are settled.
+    Begun,
+    /// Nobody is left to make the call, so the books do.
+    Due,
+    Made,
+}
+
+/// How a descriptor that the program has let go of is to end.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fate {
+    /// In good order, after its writes in flight.
+    Closed,
+    /// As if the process had died.
+    Lost,
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Purpose {
     /// `delivers`: if the node vanishes, nobody knows whether the call's data arrived.
     Caller {
         delivers: bool,
+        /// The descriptor, if the call is a write.
+        writes: Option<u64>,
     },
     Nobody,
+    /// A write whose caller has gone away.
+    Unawaited(u64),
+    /// The call that carries out a descriptor's fate, or the pause before it is made again.
+    Parting(u64),
+    Pause(u64),
     Slot(u64, Slot),
     Ahead(u64),
     Retry(u64),
@@ -80,8 +108,9 @@ struct Lane {
     unsent: usize,
     retrying: bool,
     failure: Option<Error>,
-    /// It is to be lost, so must not be closed in good order.
-    doomed: bool,
+    fate: Option<Fate>,
+    /// The call that carries out its fate has been made.
+    parting: bool,
     #[serde(skip)]
     wakers: Vec<Waker>,
 }
@@ -101,11 +130,8 @@ impl Books {
             return Err(Error::new(Cause::Overloaded, "other writes are in flight; try again"));
         }
         let delivers = matches!(kind, Kind::Write | Kind::Close | Kind::Exit);
-        Ok(self.number(Purpose::Caller { delivers }))
-    }
-
-    pub fn fire(&mut self, kind: Kind, numbers: &[u64]) {
-        self.make(kind, numbers, &[], Purpose::Nobody);
+        let writes = (kind == Kind::Write).then(|| numbers[0]);
+        Ok(self.number(Purpose::Caller { delivers, writes }))
     }
 
     pub fn poll_reply(&mut self, call: u64, waker: Option<&Waker>) -> Poll<Result<Reply>> {
@@ -119,11 +145,14 @@ impl Books {
     pub fn forget(&mut self, call: u64) {
         self.wakers.remove(&call);
         if let Some(reply) = self.replies.remove(&call) {
-            self.discard(reply, Kind::Close);
-        } else if let Some(purpose) = self.pending.get_mut(&call)
-            && let Purpose::Caller { delivers: false } = std::mem::replace(purpose, Purpose::Nobody)
-        {
-            self.outgoing.push(Kind::Cancel, &[call], &[]);
+            return self.discard(reply, Fate::Closed);
+        }
+        let Some(purpose) = self.pending.get_mut(&call) else { return };
+        if let Purpose::Caller { delivers, writes } = *purpose {
+            *purpose = writes.map_or(Purpose::Nobody, Purpose::Unawaited);
+            if !delivers {
+                self.outgoing.push(Kind::Cancel, &[call], &[]);
+            }
         }
     }
 
@@ -147,6 +176,12 @@ impl Books {
             Some(waiting) => *asked = Some(waiting),
             None => {
                 self.check()?;
+                if slot == Slot::Accept && self.exit != Exit::NotYet {
+                    return Poll::Ready(Err(Error::new(
+                        Cause::Cancelled,
+                        "the process is exiting",
+                    )));
+                }
                 let kind = [Kind::Read, Kind::Recover, Kind::Accept, Kind::Shutdown][slot as usize];
                 let call = self.make(kind, numbers, &[], Purpose::Slot(descriptor, slot));
                 let waiting = Asked::Waiting { call, cancelled: false };
@@ -225,39 +260,68 @@ impl Books {
         }
     }
 
-    /// Cancels all that the descriptor has in progress, since only an idle one can be abandoned.
-    pub fn doom(&mut self, descriptor: u64) {
-        for slot in [Slot::Read, Slot::Recover, Slot::Accept] {
-            self.cancel_slot(descriptor, slot);
-        }
-        let lane = self.lanes.entry(descriptor).or_default();
-        if !std::mem::replace(&mut lane.doomed, true) {
-            for call in lane.ahead.iter().filter_map(|write| write.1) {
-                self.outgoing.push(Kind::Cancel, &[call], &[]);
-            }
-        }
+    /// Sees the descriptor to its end, with no further help from the program.
+    pub fn part_with(&mut self, descriptor: u64, fate: Fate) {
+        self.held.remove(&descriptor);
+        self.lane(descriptor).fate.get_or_insert(fate);
+        self.part(descriptor);
     }
 
-    pub fn poll_idle(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<()> {
-        let lane = self.lane(descriptor);
-        let asking = lane.slots.iter().any(|it| matches!(it, Some(Asked::Waiting { .. })));
-        if asking || lane.ahead.len() > lane.unsent { lane.wait(waker) } else { Poll::Ready(()) }
+    pub fn poll_parted(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<()> {
+        self.lanes.get_mut(&descriptor).map_or(Poll::Ready(()), |lane| lane.wait(waker))
     }
 
     /// The descriptor is no longer this process's.
     pub fn strike(&mut self, descriptor: u64) {
         self.held.remove(&descriptor);
-        let Some(lane) = self.lanes.remove(&descriptor) else { return };
+        let Some(mut lane) = self.lanes.remove(&descriptor) else { return };
+        lane.wake();
         for (at, asked) in lane.slots.into_iter().enumerate() {
             if let Some(Asked::Answered(reply)) = asked {
-                self.discard(reply, parting(at == Slot::Accept as usize));
+                self.discard(reply, untaken(at == Slot::Accept as usize));
             }
         }
     }
 
-    /// The descriptors that it would be a lie to close in good order yet.
-    pub fn unsettled(&self) -> impl Iterator<Item = u64> {
-        self.lanes.iter().filter(|(_, it)| it.doomed || !it.ahead.is_empty()).map(|(&at, _)| at)
+    /// Accepts no more, and returns the descriptors that have writes in flight.
+    pub fn begin_exit(&mut self) -> Vec<u64> {
+        if self.exit == Exit::NotYet {
+            self.exit = Exit::Begun;
+        }
+        for descriptor in Vec::from_iter(self.lanes.keys().copied()) {
+            self.cancel_slot(descriptor, Slot::Accept);
+            let Some(lane) = self.lanes.get_mut(&descriptor) else { continue };
+            let accepted = &mut lane.slots[Slot::Accept as usize];
+            if let Some(Asked::Answered(reply)) =
+                accepted.take_if(|it| matches!(it, Asked::Answered(_)))
+            {
+                self.discard(reply, Fate::Lost);
+            }
+        }
+        self.lanes.iter().filter(|(_, it)| !it.ahead.is_empty()).map(|(&at, _)| at).collect()
+    }
+
+    /// Waits until it would be no lie to close all that is left in good order.
+    pub fn poll_may_exit(&mut self, waker: Option<&Waker>) -> Poll<()> {
+        let Some(call) = self.call_before_exit() else { return Poll::Ready(()) };
+        self.wakers.extend(waker.map(|waker| (call, waker.clone())));
+        Poll::Pending
+    }
+
+    /// Exits as soon as it may, with nobody to wait for the answer.
+    pub fn exit_unattended(&mut self) {
+        self.begin_exit();
+        self.exit = Exit::Due;
+        self.exit_if_due();
+    }
+
+    pub fn is_exit_due(&self) -> bool {
+        self.exit == Exit::Due && self.gone.is_none()
+    }
+
+    /// Whether to hang up now would lose a stream that the program has let go of in good order.
+    pub fn is_closing(&self) -> bool {
+        self.lanes.values().any(|lane| lane.fate == Some(Fate::Closed))
     }
 
     /// Whether a task awaits the reply to a call that no later task could take up.
@@ -297,36 +361,99 @@ impl Books {
         self.outgoing = Encoder::default();
         while let Some((&call, purpose)) = self.pending.first_key_value() {
             let delivers =
-                matches!(purpose, Purpose::Caller { delivers: true } | Purpose::Ahead(_));
+                matches!(purpose, Purpose::Caller { delivers: true, .. } | Purpose::Ahead(_));
             self.deliver(call, Err(if delivers { unknown.clone() } else { gone.clone() }));
         }
     }
 
     fn deliver(&mut self, call: u64, result: Result<Reply>) {
+        self.wakers.remove(&call).into_iter().for_each(Waker::wake);
+        self.route(call, result);
+        self.exit_if_due();
+    }
+
+    fn route(&mut self, call: u64, result: Result<Reply>) {
         match self.pending.remove(&call) {
-            Some(Purpose::Caller { .. }) => {
-                self.replies.insert(call, result);
-                self.wakers.remove(&call).into_iter().for_each(Waker::wake);
-            }
+            Some(Purpose::Caller { .. }) => drop(self.replies.insert(call, result)),
             Some(Purpose::Slot(descriptor, slot)) => {
                 let Some(lane) = self.lanes.get_mut(&descriptor) else {
-                    return self.discard(result, parting(slot == Slot::Accept));
+                    return self.discard(result, untaken(slot == Slot::Accept));
                 };
+                if slot == Slot::Accept && self.exit != Exit::NotYet {
+                    lane.slots[slot as usize] = None;
+                    lane.wake();
+                    return self.discard(result, Fate::Lost);
+                }
                 let asked = &mut lane.slots[slot as usize];
                 let withdrawn = matches!(asked, Some(Asked::Waiting { cancelled: true, .. }))
                     && result.as_ref().is_err_and(Error::is_expiry);
                 *asked = (!withdrawn).then_some(Asked::Answered(result));
                 lane.wake();
             }
-            Some(Purpose::Ahead(descriptor)) => {
+            Some(Purpose::Ahead(descriptor)) if self.lanes.contains_key(&descriptor) => {
                 let refused = self.lane(descriptor).on_write_ended(call, result.err());
                 self.advance(descriptor, refused);
+                self.part(descriptor);
             }
             Some(Purpose::Retry(descriptor)) if self.lanes.contains_key(&descriptor) => {
                 self.lane(descriptor).retrying = false;
                 self.advance(descriptor, false);
+                self.part(descriptor);
             }
-            Some(Purpose::Nobody | Purpose::Retry(_)) | None => self.discard(result, Kind::Close),
+            // Only an idle descriptor can be abandoned, and a cancelled call takes a while to end.
+            Some(Purpose::Parting(descriptor))
+                if result
+                    .as_ref()
+                    .is_err_and(|it| matches!(it.cause(), Cause::Busy | Cause::Overloaded)) =>
+            {
+                self.make(Kind::Wait, &[RETRY_MICROS], &[], Purpose::Pause(descriptor));
+            }
+            Some(Purpose::Parting(descriptor)) => self.strike(descriptor),
+            Some(Purpose::Pause(descriptor)) => {
+                self.lanes.entry(descriptor).and_modify(|lane| lane.parting = false);
+                self.part(descriptor);
+            }
+            Some(
+                Purpose::Nobody | Purpose::Unawaited(_) | Purpose::Ahead(_) | Purpose::Retry(_),
+            )
+            | None => self.discard(result, Fate::Closed),
+        }
+    }
+
+    /// Makes the call that carries out the descriptor's fate, if it has one and the time has come.
+    fn part(&mut self, descriptor: u64) {
+        let Some(lane) = self.lanes.get_mut(&descriptor).filter(|it| !it.parting) else { return };
+        let kind = match lane.fate {
+            None => return,
+            Some(_) if self.gone.is_some() => return self.strike(descriptor),
+            Some(Fate::Closed) if !lane.ahead.is_empty() => return,
+            Some(Fate::Closed) => Kind::Close,
+            Some(Fate::Lost) => Kind::Abandon,
+        };
+        lane.parting = true;
+        if kind == Kind::Abandon {
+            for (&call, _) in self.pending.iter().filter(|(_, it)| it.is_on(descriptor)) {
+                self.outgoing.push(Kind::Cancel, &[call], &[]);
+            }
+        }
+        self.make(kind, &[descriptor], &[], Purpose::Parting(descriptor));
+    }
+
+    /// A call that has to end first: a write ahead, an accept, or a part of losing a descriptor.
+    fn call_before_exit(&self) -> Option<u64> {
+        let is_lost = |it| self.lanes.get(it).is_some_and(|lane| lane.fate == Some(Fate::Lost));
+        let holds_up = |purpose| match purpose {
+            &Purpose::Ahead(_) | &Purpose::Retry(_) | &Purpose::Slot(_, Slot::Accept) => true,
+            Purpose::Parting(descriptor) | Purpose::Pause(descriptor) => is_lost(descriptor),
+            _ => false,
+        };
+        self.pending.iter().find(|(_, purpose)| holds_up(*purpose)).map(|(&call, _)| call)
+    }
+
+    fn exit_if_due(&mut self) {
+        if self.is_exit_due() && self.call_before_exit().is_none() {
+            self.exit = Exit::Made;
+            self.make(Kind::Exit, &[], &[], Purpose::Nobody);
         }
     }
 
@@ -339,7 +466,7 @@ impl Books {
             return;
         }
         lane.failure = lane.failure.take().or(gone);
-        if lane.failure.is_some() || lane.doomed {
+        if lane.failure.is_some() || lane.fate == Some(Fate::Lost) {
             (lane.ahead, lane.ahead_bytes, lane.unsent) = Default::default();
         } else if refused {
             lane.retrying = true;
@@ -356,9 +483,9 @@ impl Books {
         self.make(Kind::Write, &numbers, std::slice::from_ref(data), Purpose::Ahead(descriptor))
     }
 
-    fn discard(&mut self, reply: Result<Reply>, parting: Kind) {
+    fn discard(&mut self, reply: Result<Reply>, fate: Fate) {
         for descriptor in reply.into_iter().filter(|it| it.opens).flat_map(|it| it.values) {
-            self.fire(parting, &[descriptor]);
+            self.part_with(descriptor, fate);
         }
     }
 
@@ -375,6 +502,17 @@ impl Books {
 
     fn lane(&mut self, descriptor: u64) -> &mut Lane {
         self.lanes.entry(descriptor).or_default()
+    }
+}
+
+impl Purpose {
+    /// Whether the call keeps the descriptor busy.
+    fn is_on(self, descriptor: u64) -> bool {
+        match self {
+            Self::Caller { writes, .. } => writes == Some(descriptor),
+            Self::Unawaited(on) | Self::Ahead(on) | Self::Slot(on, _) => on == descriptor,
+            Self::Nobody | Self::Retry(_) | Self::Parting(_) | Self::Pause(_) => false,
+        }
     }
 }
 
@@ -413,6 +551,6 @@ impl Lane {
 }
 
 /// A connection that was accepted for nobody is reset, so that its maker does not take it as served.
-fn parting(accepted: bool) -> Kind {
-    if accepted { Kind::Abandon } else { Kind::Close }
+fn untaken(accepted: bool) -> Fate {
+    if accepted { Fate::Lost } else { Fate::Closed }
 }

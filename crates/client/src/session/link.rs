@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
+use bytes::Bytes;
 use driftline_local::{Decoder, Encoder, Frame, Kind};
 
 use super::books::Books;
 use super::journal::Journal;
+use super::moving::Mover;
 
 pub(super) struct Link {
     pub socket: UnixStream,
@@ -31,8 +33,7 @@ pub(super) struct State {
     pub sleepers: usize,
     /// The task that sends what does not fit at once.
     pub pump: Option<Waker>,
-    /// The task that waits for a move to be requested.
-    pub mover: Option<Waker>,
+    pub mover: Mover,
     pub journal: Option<Journal>,
     pub stage: Stage,
 }
@@ -95,6 +96,14 @@ impl State {
         !self.lent && self.books.outgoing.unsent_bytes() > 0
     }
 
+    /// Under tokio. Refuses the move that is being asked for, if one is, and does not wait for `Run`.
+    pub fn decline_freeze(&mut self, reason: &'static str) {
+        if let Stage::Asked { freeze, .. } = self.stage {
+            self.stage = Stage::Running;
+            self.books.outgoing.push(Kind::NotSaved, &[freeze], &[Bytes::from(reason)]);
+        }
+    }
+
     pub fn on_error(&mut self, error: &io::Error) {
         self.books.on_gone(&match error.kind() {
             io::ErrorKind::InvalidData => format!("this process's node sent {error}"),
@@ -114,7 +123,7 @@ impl State {
         match (frame.kind, &frame.numbers[..]) {
             (Kind::Freeze, &[freeze, bytes_max]) => {
                 self.stage = Stage::Asked { freeze, bytes_max };
-                self.mover.take().into_iter().for_each(Waker::wake);
+                self.mover.waker.take().into_iter().for_each(Waker::wake);
             }
             (Kind::Run, _) => self.stage = Stage::Running,
             (Kind::Departed, _) => self.stage = Stage::Departed,

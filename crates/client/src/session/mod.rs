@@ -5,6 +5,7 @@
 
 mod books;
 mod drive;
+mod failing;
 mod journal;
 mod link;
 mod moving;
@@ -14,7 +15,7 @@ use std::future::poll_fn;
 use std::hash::{Hash, Hasher};
 use std::net::Shutdown;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::thread;
 
@@ -23,8 +24,9 @@ use driftline_local::{Cause, DATA_BYTES_MAX, Frame, Kind};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use self::books::Books;
-pub(crate) use self::books::{RETRY_MICROS, Reply, Slot};
+pub(crate) use self::books::{Fate, RETRY_MICROS, Reply, Slot};
 pub(crate) use self::drive::Landing;
+use self::failing::Main;
 use self::journal::Turn;
 use self::link::Link;
 use crate::greeting::Greeting;
@@ -38,6 +40,9 @@ pub(crate) struct Session {
     pub node: String,
     /// How many descriptors the program has yet to take from its parent.
     pub inherited: AtomicU64,
+    /// The program has said that only `close` and `exit` end anything in good order.
+    pub requires_close: AtomicBool,
+    main: Option<Arc<Main>>,
 }
 
 pub(crate) enum Mode {
@@ -51,10 +56,20 @@ impl Session {
     pub fn open(greeting: Greeting, mode: Mode) -> Result<Arc<Self>> {
         let Greeting { socket, decoder, process, node, inherited, .. } = greeting;
         let link = Arc::new(Link::new(socket, decoder));
+        let mut main = None;
         if let Mode::Tokio(runtime) = &mode {
-            pump::start(runtime, link.clone())?;
+            pump::start(runtime, link.clone(), main.insert(Arc::new(Main::watch())).clone())?;
         }
-        Ok(Arc::new(Self { link, mode, process, node, inherited: inherited.into() }))
+        let (inherited, requires_close) = (inherited.into(), false.into());
+        Ok(Arc::new(Self { link, mode, process, node, inherited, requires_close, main }))
+    }
+
+    /// Whether a drop at this moment says nothing of the work being finished.
+    pub fn is_drop_a_loss(&self) -> bool {
+        thread::panicking()
+            || self.requires_close.load(Ordering::Relaxed)
+            || self.is_main_failing()
+            || matches!(&self.mode, Mode::Tokio(runtime) if failing::is_shutting_down(runtime))
     }
 
     pub async fn call(&self, kind: Kind, numbers: &[u64], data: &[u8]) -> Result<Reply> {
@@ -115,36 +130,31 @@ impl Session {
     pub async fn release(&self, descriptor: u64) {
         self.flush(descriptor).await.ok();
         let close = async {
-            self.with(|books| {
-                books.strike(descriptor);
-                books.fire(Kind::Close, &[descriptor]);
-            });
+            self.with(|books| books.part_with(descriptor, Fate::Closed));
             Ok(Reply::default())
         };
         self.recorded((Kind::Close as u16, descriptor), close).await.ok();
     }
 
-    /// If the descriptor cannot be lost alone, the whole process is. It must not seem to close.
     pub async fn abandon(&self, descriptor: u64) {
         let abandon = async {
-            self.with(|books| books.doom(descriptor));
-            self.until(|books, waker| books.poll_idle(descriptor, waker)).await;
-            let result = self.unrecorded_call(Kind::Abandon, &[descriptor], &[]).await;
-            if let Err(error) = &result {
-                self.hang_up(&format!("this process left its node, as an abort failed: {error}"));
-            }
-            self.with(|books| books.strike(descriptor));
-            result
+            self.with(|books| books.part_with(descriptor, Fate::Lost));
+            self.until(|books, waker| books.poll_parted(descriptor, waker)).await;
+            Ok(Reply::default())
         };
         self.recorded((Kind::Abandon as u16, descriptor), abandon).await.ok();
     }
 
     pub async fn exit(&self) -> Result<()> {
         let mut flushed = Ok(());
-        for descriptor in self.with(|books| books.unsettled().collect::<Vec<_>>()) {
+        for descriptor in self.with(Books::begin_exit) {
             flushed = flushed.and(self.flush(descriptor).await);
         }
-        flushed.and(self.call(Kind::Exit, &[], &[]).await.map(drop))
+        let exit = async {
+            self.until(Books::poll_may_exit).await;
+            self.unrecorded_call(Kind::Exit, &[], &[]).await
+        };
+        flushed.and(self.recorded(Kind::Exit as u16, exit).await.map(drop))
     }
 
     /// Leaves as if the process had died.
@@ -161,13 +171,28 @@ impl Session {
         result
     }
 
-    /// A thread that drives the link looks again after every turn, and needs no waker.
-    pub fn waker<'a>(&self, cx: &'a Context) -> Option<&'a Waker> {
-        matches!(self.mode, Mode::Tokio(_)).then(|| cx.waker())
+    pub fn poll<T>(
+        &self,
+        cx: &Context,
+        poll: impl FnOnce(&mut Books, Option<&Waker>) -> Poll<T>,
+    ) -> Poll<T> {
+        // A thread that drives the link looks again after every turn, and needs no waker.
+        let waker = matches!(self.mode, Mode::Tokio(_)).then(|| cx.waker());
+        // This is how a thread that has caught its panic comes to be trusted again.
+        self.is_main_failing();
+        let polled = self.with(|books| poll(books, waker));
+        if let (Poll::Pending, Some(waker)) = (&polled, waker) {
+            self.on_task_blocked(waker);
+        }
+        polled
+    }
+
+    fn is_main_failing(&self) -> bool {
+        self.main.as_ref().is_some_and(|main| main.is_failing())
     }
 
     async fn until<T>(&self, mut poll: impl FnMut(&mut Books, Option<&Waker>) -> Poll<T>) -> T {
-        poll_fn(|cx| self.with(|books| poll(books, self.waker(cx)))).await
+        poll_fn(|cx| self.poll(cx, &mut poll)).await
     }
 
     async fn unrecorded_call(&self, kind: Kind, numbers: &[u64], data: &[u8]) -> Result<Reply> {
@@ -207,12 +232,20 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        if thread::panicking() || self.with(|books| books.unsettled().next().is_some()) {
+        if thread::panicking() || self.is_main_failing() {
             return self.hang_up("this process left its node");
         }
-        self.with(|books| books.fire(Kind::Exit, &[]));
+        // Only what the program never took from its parent is left for the exit to close.
+        let inherited = 0..self.inherited.load(Ordering::Relaxed);
+        if !inherited.is_empty() && self.is_drop_a_loss() {
+            self.with(|books| inherited.for_each(|it| books.part_with(it, Fate::Lost)));
+        }
+        self.with(Books::exit_unattended);
         if !matches!(self.mode, Mode::Tokio(_)) {
-            self.link.drain();
+            let mut state = self.link.lock();
+            while state.books.is_exit_due() || state.has_unsent() {
+                state = self.link.turn(state, false, None);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 use std::process;
 use std::rc::Rc;
 use std::sync::MutexGuard;
@@ -11,6 +12,7 @@ use std::task::{Poll, Waker};
 
 use bytes::Bytes;
 use driftline_local::{Cause, Kind};
+use tokio::task;
 
 use super::books::Books;
 use super::journal::{Journal, Turn};
@@ -27,6 +29,18 @@ const DIVERGED: &str = "its step did not repeat the calls that it had made; a st
                         depend only on the program's state and on their own results";
 const ORPHANED: &str =
     "driftline: its node stopped while this process was moving; it may be running elsewhere";
+
+const AWAITS_A_CALL: &str = "it is waiting in a call, and not for `move_requested`; try again";
+
+/// Under tokio: the task that answers requests to move.
+#[derive(Default)]
+pub(super) struct Mover {
+    /// Which task that is, where `Some(None)` is the future that the runtime blocks on.
+    task: Option<Option<task::Id>>,
+    /// How many futures of `move_requested` there are.
+    listeners: usize,
+    pub waker: Option<Waker>,
+}
 
 thread_local! {
     /// Only on the thread that runs the steps, and not while it is in use.
@@ -139,13 +153,33 @@ impl Session {
         Ok(state.slice_ref(program))
     }
 
+    /// Under tokio. This task is the one to answer, and has `change` more futures of `move_requested`.
+    pub fn count_listeners(&self, change: isize) {
+        let mover = &mut self.link.lock().mover;
+        mover.listeners = mover.listeners.saturating_add_signed(change);
+        if change >= 0 {
+            mover.task = Some(task::try_id());
+        }
+    }
+
+    /// No call completes while a move waits for its answer. So if the task that is to answer awaits a
+    /// call instead, each would wait for the other.
+    pub(super) fn on_task_blocked(&self, waker: &Waker) {
+        let mut state = self.link.lock();
+        if state.mover.listeners == 0 && state.mover.task.is_some_and(|it| it == task::try_id()) {
+            state.mover.waker = Some(waker.clone());
+            state.decline_freeze(AWAITS_A_CALL);
+            self.link.send(&mut state);
+        }
+    }
+
     /// Under tokio. Gives the number of the freeze that the node waits to have answered.
     pub fn poll_freeze(&self, waker: &Waker) -> Poll<u64> {
         let mut state = self.link.lock();
         if let Stage::Asked { freeze, .. } = state.stage {
             return Poll::Ready(freeze);
         }
-        state.mover = Some(waker.clone());
+        state.mover.waker = Some(waker.clone());
         Poll::Pending
     }
 
@@ -212,7 +246,8 @@ impl Session {
         }
         // Nor may one whose state has left, for another copy may be running on it.
         if state.stage == Stage::Held && kind == Kind::State {
-            eprintln!("{ORPHANED}");
+            // This may be a pipe to the dead node, and a panic would run the program's destructors.
+            writeln!(io::stderr(), "{ORPHANED}").ok();
             process::exit(1);
         }
         if state.stage == Stage::Held {

@@ -5,12 +5,15 @@ use std::io;
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::thread;
 
 use driftline_local::Cause;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::runtime::Handle;
 
+use super::books::Fate;
+use super::failing::Main;
 use super::link::Link;
 use crate::{Error, Result};
 
@@ -20,14 +23,15 @@ const READS_PER_POLL: usize = 16;
 struct Pump {
     link: Arc<Link>,
     socket: UnixStream,
+    main: Arc<Main>,
 }
 
-pub(super) fn start(runtime: &Handle, link: Arc<Link>) -> Result<()> {
+pub(super) fn start(runtime: &Handle, link: Arc<Link>, main: Arc<Main>) -> Result<()> {
     let socket = link.socket.set_nonblocking(true).and_then(|()| link.socket.try_clone());
     let socket = socket.and_then(UnixStream::from_std).map_err(|error| {
         Error::new(Cause::Disconnected, format!("cannot watch the node's socket: {error}"))
     })?;
-    let pump = Pump { link, socket };
+    let pump = Pump { link, socket, main };
     runtime.spawn(poll_fn(move |cx| pump.poll(cx)));
     Ok(())
 }
@@ -62,8 +66,23 @@ impl Pump {
 }
 
 impl Drop for Pump {
+    /// The runtime ends as soon as `main` has returned, when what that dropped may still be in flight.
     fn drop(&mut self) {
-        self.link.lock().books.on_gone("the runtime that served this connection has shut down");
+        let mut state = self.link.lock();
+        if !thread::panicking() && !self.main.is_failing() && state.books.gone.is_none() {
+            // What is still held belongs to tasks that are cut short, and may be the reader that a close waits for.
+            for descriptor in state.books.held.clone() {
+                state.books.part_with(descriptor, Fate::Lost);
+            }
+            self.link.send(&mut state);
+            while state.books.gone.is_none()
+                && (state.books.is_closing() || state.books.is_exit_due() || state.has_unsent())
+            {
+                state.decline_freeze("it is exiting");
+                self.link.turn_alone(&mut state);
+            }
+        }
+        state.books.on_gone("the runtime that served this connection has shut down");
         self.link.socket.shutdown(Shutdown::Both).ok();
     }
 }

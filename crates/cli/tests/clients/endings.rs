@@ -1,0 +1,198 @@
+//! What peers see when a Rust program ends: the table "Endings" of docs/client.md.
+
+use std::future::pending;
+use std::io::{self, ErrorKind, Read};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use driftline_client::asynchronous::Node;
+use driftline_client::{Direction, Framing, Stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Builder;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::rig::{Rig, eventually};
+
+crate::tests! {
+    a_panic_in_main_loses_the_streams_of_other_tasks,
+    a_task_that_the_end_of_main_cuts_short_is_lost,
+    a_stream_that_was_dropped_in_a_panic_is_lost_though_the_program_then_exits,
+    a_panic_that_was_caught_does_not_spoil_later_drops,
+    returning_from_main_closes_cleanly_after_all_that_was_written,
+    an_abort_after_a_dropped_send_loses_only_that_stream,
+    a_connection_that_was_never_taken_is_reset_at_the_exit,
+    an_error_is_a_loss_once_closes_are_required,
+    what_was_given_to_a_refused_spawn_is_lost,
+}
+
+/// Several of these are races between a runtime's threads.
+const ROUNDS: usize = 30;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    Clean,
+    Loss,
+}
+
+/// Runs `main` as `#[tokio::main]` does, and says whether it returned.
+fn run(rig: &Rig, main: impl AsyncFnOnce(Node) + Send) -> bool {
+    let socket = rig.socket(0);
+    let program = move || {
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        runtime.block_on(async { main(Node::connect_at(socket).await.unwrap()).await });
+    };
+    thread::scope(|scope| scope.spawn(program).join().is_ok())
+}
+
+fn read_all(mut stream: Stream) -> (usize, Ending) {
+    let mut data = Vec::new();
+    let ending = match stream.read_to_end(&mut data) {
+        Ok(_) => Ending::Clean,
+        Err(error) if error.kind() == ErrorKind::ConnectionReset => Ending::Loss,
+        Err(error) => panic!("{error}"),
+    };
+    (data.len(), ending)
+}
+
+/// In every round, `program` connects to the name that it is given and writes.
+#[track_caller]
+fn peer_sees(expected: (usize, Ending), program: impl Fn(&Rig, &str)) {
+    let rig = Rig::start();
+    let listener = rig.node(1).listen("peer", Framing::Bytes, 1).unwrap();
+    for round in 0..ROUNDS {
+        let seen = thread::scope(|scope| {
+            let reader = scope.spawn(|| read_all(listener.accept().unwrap()));
+            program(&rig, "peer");
+            reader.join().unwrap()
+        });
+        assert_eq!(seen, expected, "in round {round}");
+    }
+}
+
+/// Writes half an answer, and returns the work that would never finish it.
+async fn half_an_answer(node: &Node, name: &str) -> impl Future<Output = ()> + use<> {
+    let out = node.connect_to(name, None).await.unwrap();
+    out.send("half").await.unwrap();
+    async move {
+        pending::<()>().await;
+        drop(out);
+    }
+}
+
+fn a_panic_in_main_loses_the_streams_of_other_tasks() {
+    /// Gives the workers time to drop the aborted task before the runtime shuts down.
+    struct SlowCleanUp;
+    impl Drop for SlowCleanUp {
+        fn drop(&mut self) {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+    peer_sees((4, Ending::Loss), |rig, name| {
+        assert!(!run(rig, async |node| {
+            let (_slow, mut tasks) = (SlowCleanUp, JoinSet::new());
+            tasks.spawn(half_an_answer(&node, name).await);
+            panic!("main fails, as this test wants");
+        }));
+    });
+}
+
+fn a_task_that_the_end_of_main_cuts_short_is_lost() {
+    peer_sees((4, Ending::Loss), |rig, name| {
+        assert!(run(rig, async |node| drop(tokio::spawn(half_an_answer(&node, name).await))));
+    });
+}
+
+fn a_stream_that_was_dropped_in_a_panic_is_lost_though_the_program_then_exits() {
+    peer_sees((4, Ending::Loss), |rig, name| {
+        assert!(run(rig, async |node| {
+            let mut socket = node.connect_to(name, None).await.unwrap();
+            let task = tokio::spawn(async move {
+                socket.send("half").await.unwrap();
+                let answer = timeout(Duration::from_millis(5), socket.read_u8()).await;
+                answer.expect("the task fails, as this test wants").ok();
+            });
+            assert!(task.await.unwrap_err().is_panic());
+            node.exit().await.ok();
+        }));
+    });
+}
+
+fn a_panic_that_was_caught_does_not_spoil_later_drops() {
+    peer_sees((3, Ending::Clean), |rig, name| {
+        assert!(run(rig, async |node| {
+            catch_unwind(AssertUnwindSafe(|| panic!("this test catches it"))).ok();
+            let out = node.connect_to(name, None).await.unwrap();
+            tokio::spawn(async move { out.send("all").await.unwrap() }).await.unwrap();
+        }));
+    });
+}
+
+fn returning_from_main_closes_cleanly_after_all_that_was_written() {
+    peer_sees((1 << 20, Ending::Clean), |rig, name| {
+        assert!(run(rig, async |node| {
+            let mut out = node.connect_to(name, None).await.unwrap();
+            for _ in 0..16 {
+                out.write_all(&[0; 64 << 10]).await.unwrap();
+            }
+        }));
+    });
+}
+
+fn an_abort_after_a_dropped_send_loses_only_that_stream() {
+    assert!(run(&Rig::start(), async |node| {
+        let (other, feed) = node.pipe().await.unwrap();
+        feed.send("saved").await.unwrap();
+        let (mut stalled, out) = node.pipe().await.unwrap();
+        let send = || timeout(Duration::from_millis(300), out.send_with(&[0; 1 << 16], &[]));
+        while send().await.is_ok() {}
+        out.abort().await;
+        assert_eq!(other.receive(100).await.unwrap().unwrap().data, "saved");
+        let ending = stalled.read_to_end(&mut Vec::new()).await;
+        assert_eq!(ending.unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }));
+}
+
+fn a_connection_that_was_never_taken_is_reset_at_the_exit() {
+    let rig = Rig::start();
+    let far = rig.node(1);
+    let mut connection = None;
+    assert!(run(&rig, async |node| {
+        let listener = node.listen("service", Framing::Bytes, 1).await.unwrap();
+        let mut accept = Box::pin(listener.accept());
+        assert!(timeout(Duration::ZERO, &mut accept).await.is_err());
+        connection = Some(eventually("a connection", || far.connect_to("service", None).ok()));
+        drop(accept);
+        node.exit().await.unwrap();
+    }));
+    assert_eq!(read_all(connection.unwrap()), (0, Ending::Loss));
+}
+
+fn an_error_is_a_loss_once_closes_are_required() {
+    for (fails, ending) in [(true, Ending::Loss), (false, Ending::Clean)] {
+        peer_sees((4, ending), |rig, name| {
+            let main = || -> io::Result<()> {
+                let node = rig.node(0);
+                node.require_close();
+                let out = node.connect_to(name, None)?;
+                out.send(b"some")?;
+                if fails {
+                    return Err(ErrorKind::NotFound.into());
+                }
+                Ok(node.exit()?)
+            };
+            assert_eq!(main().is_err(), fails);
+        });
+    }
+}
+
+fn what_was_given_to_a_refused_spawn_is_lost() {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    let from = node.open_fifo("output", Direction::Read).unwrap();
+    let to = node.open_fifo("output", Direction::Write).unwrap();
+    node.spawn(&Command::new("true"), vec![to.into()], Some("nowhere")).unwrap_err();
+    assert_eq!(read_all(from), (0, Ending::Loss));
+}

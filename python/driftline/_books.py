@@ -1,0 +1,398 @@
+"""The calls that a process has in progress, and where each reply is to go.
+
+Only the pump's thread touches any of this. It does no I/O, and all of it moves with the process.
+"""
+
+import collections
+import functools
+import threading
+
+from . import _wire
+from ._errors import EXPIRED, NO_ROOM, Cause
+from ._wire import DONE, Kind, failed
+
+#: How far writes may run ahead of being saved.
+_AHEAD_BYTES_MAX = 1 << 20
+_AHEAD_WRITES_MAX = 256
+#: How long to wait before offering again a call that the node was not ready for.
+_RETRY_MICROS = 2_000
+_CLOSED = failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
+_CANCELLED = failed(Cause.CANCELLED, "the call was cancelled")
+
+
+class Job:
+    """What one of the program's threads waits for."""
+
+    def __init__(self, action, arguments):
+        self.action, self.arguments = action, arguments
+        self.reply = None
+        #: The call that is in progress for it.
+        self.call = None
+        #: Its caller was interrupted, and will never see the reply.
+        self.is_withdrawn = False
+        self.woken = threading.Lock()
+        self.woken.acquire()
+
+    def finish(self, reply):
+        if self.reply is None:
+            self.reply = reply
+            self.wake()
+
+    def wake(self):
+        if self.woken.locked():
+            self.woken.release()
+
+    def __getstate__(self):
+        return {name: it for name, it in vars(self).items() if name not in ("woken", "arguments")}
+
+    def __setstate__(self, kept):
+        self.__init__(None, ())
+        vars(self).update(kept)
+
+
+class Books:
+    def __init__(self):
+        #: The parts of frames that have yet to be sent.
+        self.outgoing = collections.deque()
+        #: Why there is no node any more.
+        self.gone = None
+        self.lanes = {}
+        self._calls_made = 0
+        #: For each call in progress: who gets its reply, and whether it may have delivered something.
+        self._pending = {}
+
+    def tell(self, kind, numbers=(), data=b""):
+        if not self.gone:
+            self.outgoing.append(_wire.head(kind, numbers, len(data)))
+            self.outgoing.extend([data] if data else [])
+
+    def make(self, kind, numbers, data=b"", then=None):
+        """Makes a call, whose reply goes to `then` later on. Returns its number."""
+        self.tell(kind, numbers, data)
+        delivers = kind in (Kind.WRITE, Kind.CLOSE, Kind.EXIT) and not self.gone
+        self._pending[self._calls_made] = then, delivers
+        self._calls_made += 1
+        return self._calls_made - 1
+
+    def cancel(self, call):
+        if call in self._pending:
+            self.tell(Kind.CANCEL, (call,))
+
+    def rest(self, then):
+        """The node keeps the time, so that this too moves with the process."""
+        self.make(Kind.WAIT, (_RETRY_MICROS,), then=then)
+
+    def lane(self, descriptor):
+        if descriptor not in self.lanes:
+            self.lanes[descriptor] = Lane(self, descriptor)
+        return self.lanes[descriptor]
+
+    def call(self, job, kind, numbers, data):
+        job.call = self.make(kind, numbers, data, functools.partial(self._on_answer, job))
+
+    def withdraw(self, job):
+        job.is_withdrawn = True
+        self.cancel(job.call)
+        if job.action == "call" and job.reply:
+            self.discard(job.reply)
+
+    def discard(self, reply):
+        """Gives up the descriptors of a reply that nobody will see."""
+        for descriptor in reply.opened:
+            self.lane(descriptor).close(Job(None, ()))
+
+    def on_reply(self, call, reply):
+        then, _ = self._pending.pop(call, (None, False))
+        if then:
+            then(reply)
+
+    def fail_calls(self):
+        """Once there is no node."""
+        self.outgoing.clear()
+        while self._pending:
+            call, (_, delivers) = next(iter(self._pending.items()))
+            unknown = failed(Cause.UNKNOWN, f"{self.gone}; the write may have been delivered")
+            self.on_reply(call, unknown if delivers else failed(Cause.DISCONNECTED, self.gone))
+
+    def _on_answer(self, job, reply):
+        if job.is_withdrawn:
+            self.discard(reply)
+        job.finish(reply)
+
+
+class Slot:
+    """The reads, the recoveries or the accepts of one endpoint.
+
+    Replies are counted, and the latest is kept until a caller asks for the next. So a caller that is
+    interrupted at any point asks for the same one again, and gets it.
+    """
+
+    def __init__(self, kind, count):
+        self.kind, self.count, self.reply = kind, count, None
+        #: Jobs, each with the numbers of the call that it wants.
+        self.waiters = []
+        self.call = None
+        #: The call has been cancelled for the sake of a waiter who has less time.
+        self.is_displaced = False
+
+    def fill(self, reply):
+        self.count, self.reply = self.count + 1, reply
+        for job, _ in self.waiters:
+            job.finish(reply)
+        self.waiters.clear()
+
+    def first_waiter(self):
+        """The one with the shortest timeout."""
+        self.waiters = [it for it in self.waiters if it[0].reply is None and not it[0].is_withdrawn]
+        return min(self.waiters, key=lambda it: it[1][:1], default=(None, None))
+
+    def untaken(self, count):
+        """Removes the reply that a caller who has had `count` of them has not seen."""
+        if self.count <= count:
+            return None
+        reply, self.count, self.reply = self.reply, count, None
+        return reply
+
+
+class Output:
+    """A write, or what must wait for the writes before it: a shutdown, a close or, with no kind, a flush."""
+
+    def __init__(self, job, kind, numbers=(), data=b"", is_ahead=False):
+        self.job, self.kind, self.numbers, self.data = job, kind, numbers, data
+        #: Its job ends before it is saved, so its failure is every later one's.
+        self.is_ahead = is_ahead
+        #: It may be in flight beside others.
+        self.chains = is_ahead
+
+
+class Lane:
+    """All that one descriptor has in progress."""
+
+    def __init__(self, books, descriptor):
+        self.books, self.descriptor = books, descriptor
+        #: By the kind of call, and by which of the streams that share a `fileno()` asks.
+        self.slots = {}
+        #: The bridge or the acceptor that serves its `fileno()`, and so its reads or accepts.
+        self.proxy = None
+        #: Final, for a later write would leave a gap.
+        self.failure = None
+        #: Something that was meant for it was never written, so it must not end cleanly.
+        self.is_spoiled = False
+        self.is_ending = False
+        #: Outputs pass through these in turn: held up by the window, waiting to be sent, in flight.
+        self._waiting, self._queue, self._flying = collections.deque(), collections.deque(), {}
+        self._refused, self._is_resting, self._is_chaining = [], False, False
+        self._ahead_bytes = self._ahead_writes = 0
+        #: Who waits for it to be abandoned, and what they are to be told. `None` unless it is to be.
+        self._mourners = None
+
+    # Reading and accepting.
+
+    def take(self, job, kind, sharer, count, numbers):
+        slot = self.slots.get((kind, sharer)) or self.slots.setdefault((kind, sharer), Slot(kind, count))
+        if slot.count > count:
+            # If it is gone, another thread has taken it, and the caller will notice.
+            return job.finish(slot.reply or DONE)
+        slot.reply = None
+        slot.waiters.append((job, numbers))
+        if slot.call is not None and not self.proxy and slot.first_waiter()[0] is job:
+            slot.is_displaced = True
+            self.books.cancel(slot.call)
+        self.ask(slot)
+
+    def ask(self, slot):
+        job, numbers = slot.first_waiter()
+        if self.proxy and slot.kind != Kind.RECOVER:
+            self.proxy.stir()
+        elif job and slot.call is None:
+            then = functools.partial(self._on_taken, slot, job)
+            # Only a proxy needs to be told whether a message is wanted whole.
+            numbers = (self.descriptor, *numbers[:2])
+            job.call = slot.call = self.books.make(slot.kind, numbers, then=then)
+
+    def ask_ahead(self, kind, numbers):
+        """Makes a call whose reply goes to the proxy."""
+        slot = self.slots.setdefault((kind, None), Slot(kind, 0))
+        then = functools.partial(self._on_taken, slot, None)
+        slot.call = self.books.make(kind, (self.descriptor, *numbers), then=then)
+        return slot.call
+
+    def forsake(self, sharer, counts):
+        """Gives up what was taken for an endpoint that has had only `counts` of its replies."""
+        for kind, count in counts.items():
+            if (slot := self.slots.get((kind, sharer))) and (reply := slot.untaken(count)):
+                self.discard(reply)
+
+    def discard(self, reply):
+        if reply.kind != Kind.OPENED:
+            return self.books.discard(reply)
+        # A connection that was accepted for nobody is reset, so that its maker does not take it as served.
+        self.books.lane(reply.numbers[0]).abort(Job(None, ()))
+
+    def _on_taken(self, slot, job, reply):
+        was_displaced, slot.call, slot.is_displaced = slot.is_displaced, None, False
+        if self.proxy and slot.kind != Kind.RECOVER:
+            self.proxy.adopt(reply)
+        elif reply.cause in EXPIRED:
+            if not was_displaced or reply.cause != Cause.CANCELLED:
+                job.finish(reply)
+            self.ask(slot)
+        elif self.is_ending and slot.first_waiter()[0] is None:
+            self.discard(reply)
+        else:
+            slot.fill(reply)
+        self._advance()
+
+    # Writing and ending.
+
+    def has_output(self):
+        return bool(self._waiting or self._queue or self._flying or self._refused)
+
+    def send(self, output):
+        """Puts it after all that has been written so far, by whatever way."""
+        if self.proxy:
+            self.proxy.save_all()
+        self.append(output)
+
+    def append(self, output):
+        if self._mourners is not None:
+            return output.job.finish(_CLOSED)
+        self._waiting.append(output)
+        self._advance()
+
+    def close(self, job):
+        if self._mourners is not None:
+            return self._mourners.append((job, DONE))
+        self.is_ending = True
+        self.append(Output(job, Kind.CLOSE))
+
+    def settle(self, job):
+        """Before the process exits: waits for its writes, and loses it unless they are all of its output."""
+        if self._mourners is not None:
+            return self._mourners.append((job, DONE))
+        self.is_ending = True
+        for slot in self.slots.values():
+            if slot.kind == Kind.ACCEPT:
+                self.books.cancel(slot.call)
+        self.append(Output(job, Kind.EXIT))
+
+    def abort(self, job, reply=DONE):
+        if self._mourners is not None:
+            return self._mourners.append((job, reply))
+        self.is_ending, self._mourners = True, [(job, reply)]
+        if self.proxy:
+            self.proxy.abort()
+        for output in (*self._refused, *self._queue, *self._waiting):
+            output.job.finish(_CANCELLED)
+        for outputs in self._refused, self._queue, self._waiting:
+            outputs.clear()
+        self._abandon()
+
+    def _abandon(self, _=None):
+        for slot in self.slots.values():
+            for job, _ in slot.waiters:
+                job.finish(_CANCELLED)
+            self.books.cancel(slot.call)
+        for call in self._flying:
+            self.books.cancel(call)
+        self.books.make(Kind.ABANDON, (self.descriptor,), then=self._on_abandoned)
+
+    def _on_abandoned(self, reply):
+        # Only an idle descriptor can be abandoned, and a cancelled call takes a while to end.
+        if reply.cause in (Cause.BUSY, Cause.OVERLOADED):
+            return self.books.rest(self._abandon)
+        self._strike()
+        mourners, self._mourners = self._mourners, None
+        for job, told in mourners:
+            job.finish(told)
+
+    def _strike(self):
+        if self.books.lanes.get(self.descriptor) is self:
+            del self.books.lanes[self.descriptor]
+
+    def _advance(self):
+        while self._mourners is None:
+            self._admit()
+            if not self._queue or not self._may_begin(self._queue[0]):
+                break
+            self._begin(self._queue.popleft())
+        if self.proxy:
+            self.proxy.stir()
+
+    def _admit(self):
+        while self._waiting:
+            output = self._waiting[0]
+            if output.is_ahead:
+                is_full = self._ahead_bytes > _AHEAD_BYTES_MAX or self._ahead_writes > _AHEAD_WRITES_MAX
+                gone = self.books.gone and failed(Cause.DISCONNECTED, self.books.gone)
+                refusal = self.failure or gone or (output.job.is_withdrawn and _CANCELLED)
+                if is_full and not refusal:
+                    return
+                output.job.finish(refusal or DONE)
+                if refusal:
+                    self._waiting.popleft()
+                    continue
+                self._count(output, 1)
+            self._queue.append(self._waiting.popleft())
+
+    def _count(self, output, sign):
+        self._ahead_bytes += sign * len(output.data)
+        self._ahead_writes += sign
+
+    def _may_begin(self, output):
+        # A write that is sent while earlier ones wait to go again would overtake them.
+        if self._is_resting or self._refused:
+            return False
+        if output.kind == Kind.EXIT and any(
+            slot.kind == Kind.ACCEPT and slot.call is not None for slot in self.slots.values()
+        ):
+            return False
+        return not self._flying or (output.chains and self._is_chaining and not self.failure)
+
+    def _begin(self, output):
+        job, kind = output.job, output.kind
+        ends = kind in (Kind.CLOSE, Kind.EXIT) or (kind == Kind.SHUTDOWN and self.is_spoiled)
+        if ends and (self.failure or self.is_spoiled):
+            self.abort(job, self.failure or DONE)
+        elif self.failure or (kind == Kind.WRITE and job.is_withdrawn and not output.is_ahead):
+            self._conclude(output, self.failure or _CANCELLED)
+        elif kind in (None, Kind.EXIT):
+            job.finish(DONE)
+        else:
+            numbers = output.numbers
+            if kind == Kind.WRITE:
+                numbers = (numbers[0], bool(self._flying), *numbers[1:])
+            then = functools.partial(self._on_sent, output)
+            output.call = self.books.make(kind, (self.descriptor, *numbers), output.data, then)
+            job.call = None if output.is_ahead else output.call
+            self._flying[output.call], self._is_chaining = output, output.chains
+
+    def _on_sent(self, output, reply):
+        del self._flying[output.call]
+        is_patient = output.kind != Kind.WRITE or output.numbers[0] == _wire.NO_TIMEOUT
+        if reply.cause in NO_ROOM and is_patient and self._mourners is None:
+            output.chains = False
+            self._refused.append(output)
+        elif output.kind == Kind.CLOSE:
+            self._strike()
+            # A caller who was interrupted may close again.
+            output.job.finish(DONE if reply.cause == Cause.BAD_DESCRIPTOR else reply)
+        else:
+            self._conclude(output, reply)
+        if self._refused and not self._flying:
+            self._queue.extendleft(sorted(self._refused, key=lambda it: -it.call))
+            self._refused.clear()
+            self._is_resting = True
+            self.books.rest(self._on_rested)
+        self._advance()
+
+    def _on_rested(self, _):
+        self._is_resting = False
+        self._advance()
+
+    def _conclude(self, output, reply):
+        output.job.finish(reply)
+        if output.is_ahead:
+            self._count(output, -1)
+            if reply.cause == Cause.UNKNOWN or (reply.cause and not self.failure):
+                self.failure = reply

@@ -1,0 +1,259 @@
+"""One connection to a node, as the pump's thread has it: the socket, the books, and each job's work."""
+
+import errno
+import itertools
+import socket
+import time
+
+from . import _endings, _wire
+from ._books import Books, Job, Output
+from ._bridge import Acceptor, Bridge
+from ._errors import Cause
+from ._wire import DONE, Kind, Reply
+
+_RECEIVE_BYTES = 256 << 10
+_PARTS_MAX = 256
+#: How long a thread that has dropped an endpoint gets to show that it is failing.
+_DROP_SECONDS = 0.2
+_STOPPED = "the node has stopped, or has ended this process"
+
+
+class Link:
+    """Each job's action names one of the methods `do_*`, which sees to it that the job finishes."""
+
+    def __init__(self, pump, connection):
+        self._pump, self._socket = pump, connection
+        self.books = Books()
+        self._received = bytearray()
+        #: The jobs that wait for a frame of each kind that is no reply, and such frames that came early.
+        self._expected, self._notices = {}, {}
+        #: The jobs that wait until all has been sent.
+        self._draining = []
+        #: The endpoints that the program has dropped and that are still open, each with its `Drop`.
+        self.dropped = {}
+        #: Nothing is closed from now on, since the program may yet turn out to have failed.
+        self.is_leaving = False
+
+    def begin(self, job, caller):
+        """`caller` is as `_endings.caller` gives it."""
+        if caller and self.dropped:
+            self._close_dropped(caller)
+        try:
+            getattr(self, f"do_{job.action}")(job, *job.arguments)
+        except OSError as error:
+            job.finish(Reply(None, (error.errno,)))
+        job.arguments = ()
+        self._pump.soon(self._flush)
+
+    def withdraw(self, job):
+        self.books.withdraw(job)
+        self._pump.soon(self._flush)
+
+    def drop(self, endpoint, drop):
+        """`endpoint` is a descriptor, a sharer of it and the counts of the replies that it has had."""
+        self.dropped[endpoint[:2]] = endpoint, drop
+        self._pump.soon(self._close_dropped)
+
+    def on_thread_failed(self, thread):
+        for key, (endpoint, drop) in list(self.dropped.items()):
+            if drop.thread == thread:
+                self.dropped[key] = endpoint, drop._replace(is_lost=True)
+        self._close_dropped()
+
+    def hang_up(self, reason):
+        """Leaves as if the process had died."""
+        self.books.gone = self.books.gone or reason
+        if self._socket.fileno() >= 0:
+            self._pump.close(self._socket)
+        self._pump.links.discard(self)
+        self._pump.soon(self._close_dropped)
+        self._pump.soon(self._flush)
+
+    def do_greet(self, job, numbers, command):
+        self._pump.links.add(self)
+        self._pump.watch(self._socket, self._on_ready)
+        self.books.tell(Kind.HELLO, numbers, command)
+        self.do_expect(job, Kind.WELCOME)
+
+    def do_expect(self, job, kind):
+        if kind in self._notices:
+            job.finish(self._notices.pop(kind))
+        else:
+            self._expected[kind] = job
+
+    def do_call(self, job, kind, numbers, data):
+        self.books.call(job, kind, numbers, data)
+
+    def do_take(self, job, descriptor, *arguments):
+        self.books.lane(descriptor).take(job, *arguments)
+
+    def do_write(self, job, descriptor, numbers, is_ahead, data):
+        self.books.lane(descriptor).send(Output(job, Kind.WRITE, numbers, data, is_ahead))
+
+    def do_write_now(self, job, descriptor, data):
+        job.finish(self._proxy(descriptor).write_now(data))
+
+    def do_flush(self, job, descriptor):
+        self.books.lane(descriptor).send(Output(job, None))
+
+    def do_shutdown(self, job, descriptor, direction):
+        lane = self.books.lane(descriptor)
+        if lane.proxy:
+            lane.proxy.outer.shutdown(socket.SHUT_WR if direction else socket.SHUT_RD)
+        if not direction:
+            self.books.call(job, Kind.SHUTDOWN, (descriptor, direction), b"")
+        elif lane.proxy:
+            job.finish(DONE)
+        else:
+            lane.send(Output(job, Kind.SHUTDOWN, (direction,)))
+
+    def do_spoil(self, job, descriptor):
+        self.books.lane(descriptor).is_spoiled = True
+        job.finish(DONE)
+
+    def do_close(self, job, endpoint, waits):
+        descriptor, sharer, counts = endpoint
+        lane = self.books.lane(descriptor)
+        lane.forsake(sharer, counts)
+        if self.is_leaving:
+            return job.finish(DONE)
+        if lane.proxy and not waits:
+            job.finish(DONE)
+        if lane.proxy:
+            lane.proxy.close(job, sharer)
+        else:
+            lane.close(job)
+
+    def do_abort(self, job, endpoint):
+        descriptor, sharer, counts = endpoint
+        lane = self.books.lane(descriptor)
+        lane.forsake(sharer, counts)
+        lane.abort(job)
+
+    def do_forget(self, job, descriptors):
+        """They are another process's now."""
+        for descriptor in descriptors:
+            self.books.lanes.pop(descriptor, None)
+        job.finish(DONE)
+
+    def do_bridge(self, job, descriptor, sharer, unread, count):
+        lane = self.books.lane(descriptor)
+        if not lane.proxy:
+            Bridge(self._pump, self._flush, lane, unread, count).start()
+        lane.proxy.sharers.add(sharer)
+        job.finish(Reply(Kind.DONE, (lane.proxy.outer.fileno(),)))
+
+    def do_acceptor(self, job, descriptor, count):
+        lane = self.books.lane(descriptor)
+        if not lane.proxy:
+            Acceptor(self._pump, self._flush, lane, count).start()
+        job.finish(Reply(Kind.DONE, (lane.proxy.outer.fileno(),)))
+
+    def do_detach(self, job, descriptor, sharer):
+        bridge = self._proxy(descriptor)
+        outer = bridge.outer.dup() if bridge.sharers - {sharer} else bridge.outer
+        bridge.sharers.discard(sharer)
+        job.finish(Reply(Kind.DONE, (outer.detach(),)))
+        bridge.stir()
+
+    def do_leave(self, job, endpoints):
+        """Replies with the descriptors that have yet to be settled."""
+        self.is_leaving = True
+        for endpoint, drop in self.dropped.values():
+            self.books.lane(endpoint[0]).is_spoiled |= drop.is_lost
+        for descriptor, sharer, counts in (*endpoints, *(it for it, _ in self.dropped.values())):
+            self.books.lane(descriptor).forsake(sharer, counts)
+        job.finish(Reply(Kind.DONE, tuple(self.books.lanes)))
+
+    def do_settle(self, job, descriptor):
+        lane = self.books.lane(descriptor)
+        if lane.proxy:
+            lane.proxy.on_exit()
+        lane.settle(job)
+
+    def do_drain(self, job):
+        self._draining.append(job)
+
+    def do_detach_socket(self, job):
+        """From now on only the caller's copy keeps the connection up."""
+        job.finish(Reply(Kind.DONE, (self._socket.dup().detach(),)))
+        self.hang_up("this process has left its node")
+
+    def do_hang_up(self, job, reason):
+        if self._socket.fileno() >= 0:
+            # A child that is between its fork and its exec has a copy.
+            self._socket.shutdown(socket.SHUT_RDWR)
+        self.hang_up(reason)
+        self._flush()
+        job.finish(DONE)
+
+    def _proxy(self, descriptor):
+        lane = self.books.lanes.get(descriptor)
+        if not lane or not lane.proxy:
+            raise OSError(errno.EBADF, "the endpoint is closed")
+        return lane.proxy
+
+    def _close_dropped(self, caller=None):
+        """An exception that unwinds a stack drops endpoints too, so a drop alone is no sign of success."""
+        now = time.monotonic()
+        for key, (endpoint, drop) in list(self.dropped.items()):
+            is_overdue = now >= drop.time + _DROP_SECONDS and (caller or not drop.is_main)
+            if drop.is_lost or self.books.gone:
+                del self.dropped[key]
+                self.do_abort(Job(None, ()), endpoint)
+            elif self.is_leaving:
+                continue
+            elif drop.is_outlived_by(caller) or (is_overdue and _endings.has_gone_on(drop)):
+                del self.dropped[key]
+                self.do_close(Job(None, ()), endpoint, True)
+        # Another thread may never call again, and no exit comes at its end.
+        is_waiting = not self.is_leaving and any(not drop.is_main for _, drop in self.dropped.values())
+        self._pump.set_timer(self._close_dropped, now + _DROP_SECONDS / 2 if is_waiting else None)
+        self._pump.soon(self._flush)
+
+    def _on_ready(self):
+        if self._socket.fileno() < 0:
+            return
+        self._pump.soon(self._flush)
+        try:
+            more = self._socket.recv(_RECEIVE_BYTES, socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            return
+        except ConnectionError:
+            more = b""
+        self._received += more
+        while frame := _wire.take_frame(self._received):
+            self._on_frame(*frame)
+        if more:
+            self._pump.soon(self._on_ready)
+        else:
+            self.hang_up(_STOPPED)
+
+    def _on_frame(self, kind, numbers, data):
+        if kind >= Kind.DONE:
+            self.books.on_reply(numbers[0], Reply(kind, numbers[1:], data))
+        elif kind == Kind.GOODBYE:
+            self.hang_up(f"the node dropped this process: {data.decode(errors='replace')}")
+        elif kind in self._expected:
+            self._expected.pop(kind).finish(Reply(kind, numbers, data))
+        else:
+            self._notices[kind] = Reply(kind, numbers, data)
+
+    def _flush(self):
+        outgoing = self.books.outgoing
+        while outgoing and not self.books.gone:
+            try:
+                parts = list(itertools.islice(outgoing, _PARTS_MAX))
+                sent = self._socket.sendmsg(parts, (), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+            except (BlockingIOError, ConnectionError):
+                return  # If the node has gone, reading finds that out, after its last words.
+            while outgoing and sent >= len(outgoing[0]):
+                sent -= len(outgoing.popleft())
+            if sent:
+                outgoing[0] = memoryview(outgoing[0])[sent:]
+        while self._draining:
+            self._draining.pop().finish(DONE)
+        if self.books.gone:
+            self.books.fail_calls()
+            while self._expected:
+                self._expected.popitem()[1].finish(_wire.failed(Cause.DISCONNECTED, self.books.gone))

@@ -1,0 +1,148 @@
+"""The one thread that owns every connection's state.
+
+Python runs a signal handler between any two steps of the main thread, and a finalizer at any
+allocation. Either may raise, or call this library again. So the program's threads hold no lock of the
+library's and change nothing that is shared: they post a task to this thread, and wait for its result.
+No signal handler runs here, and the garbage collector is kept away while a task runs.
+"""
+
+import _thread
+import collections
+import gc
+import os
+import select
+import signal
+import threading
+import time
+import traceback
+import weakref
+
+_current = None
+#: Held while tasks run, so that a child is never forked from the middle of one.
+_working = threading.RLock()
+
+
+def current():
+    global _current
+    if _current is None:
+        _current = Pump()
+    return _current
+
+
+class Pump:
+    """Only `post`, `is_here` and `is_absent` are for other threads."""
+
+    def __init__(self):
+        self._tasks = collections.deque()
+        self._soon = {}
+        self._timers = {}
+        self._watchers = {}
+        self._epoll = select.epoll()
+        self._bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
+        self._epoll.register(self._bell, select.EPOLLIN | select.EPOLLET)
+        self._thread = None
+        self.is_working = False
+        #: Whether this is a forked child's copy, which has no thread.
+        self.is_absent = False
+        #: The sockets of which a forked child must keep no copy, or their closing would go unnoticed.
+        self.private = weakref.WeakSet()
+        #: The links that are up.
+        self.links = set()
+        _thread.start_new_thread(self._run, ())
+
+    def post(self, task, *arguments):
+        """Safe at any moment, on any thread."""
+        if not self.is_absent:
+            self._tasks.append((task, arguments))
+            os.eventfd_write(self._bell, 1)
+
+    def is_here(self):
+        return self._thread == threading.get_ident()
+
+    def soon(self, task):
+        """Runs `task` once the present one has ended, and once however often this is called."""
+        self._soon[task] = None
+
+    def set_timer(self, task, deadline):
+        """Each task has one timer, which a deadline of `None` clears."""
+        if deadline is None:
+            self._timers.pop(task, None)
+        else:
+            self._timers[task] = deadline
+
+    def watch(self, end, task):
+        """Runs `task` whenever more can be read from a socket or written to it, or it has ended."""
+        self.private.add(end)
+        self._watchers[end.fileno()] = task
+        self._epoll.register(end, select.EPOLLIN | select.EPOLLOUT | select.EPOLLRDHUP | select.EPOLLET)
+
+    def close(self, end):
+        if self._watchers.pop(end.fileno(), None):
+            self._epoll.unregister(end)
+        end.close()
+
+    def turn(self, patience):
+        """Waits for news, does what it calls for, and returns how long the next turn may wait."""
+        # Nothing here allocates until the collector is off. A finalizer that ran on this thread could
+        # wait for a lock of the program's, whose holder waits for this thread.
+        events = self._epoll.poll(patience, 256)
+        _working.acquire()
+        threshold = gc.get_threshold()[0]
+        gc.set_threshold(0)
+        self.is_working = True
+        try:
+            return self._work(events)
+        except Exception as error:
+            traceback.print_exc()
+            for link in list(self.links):
+                link.hang_up(f"the library has failed: {error!r}")
+            return 0
+        finally:
+            self.is_working = False
+            # The program may have chosen another meanwhile.
+            if not gc.get_threshold()[0]:
+                gc.set_threshold(threshold)
+            _working.release()
+
+    def _run(self):
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        self._thread = threading.get_ident()
+        patience = -1
+        while True:
+            patience = self.turn(patience)
+
+    def _work(self, events):
+        for descriptor, _ in events:
+            if task := self._watchers.get(descriptor):
+                task()
+        for _ in range(len(self._tasks)):
+            task, arguments = self._tasks.popleft()
+            task(*arguments)
+        now = time.monotonic()
+        for task in [task for task, deadline in self._timers.items() if deadline <= now]:
+            del self._timers[task]
+            self.soon(task)
+        soon, self._soon = self._soon, {}
+        for task in soon:
+            task()
+        if self._soon or self._tasks:
+            return 0
+        return min(max(0, min(self._timers.values()) - time.monotonic()), 3600) if self._timers else -1
+
+    def _leave_behind(self):
+        self.is_absent = True
+        self._epoll.close()
+        os.close(self._bell)
+        for end in list(self.private):
+            end.close()
+
+
+def _in_child():
+    global _current
+    _working._at_fork_reinit()
+    pump, _current = _current, None
+    if pump:
+        pump._leave_behind()
+
+
+os.register_at_fork(before=_working.acquire, after_in_parent=_working.release, after_in_child=_in_child)

@@ -1,0 +1,199 @@
+"""What peers see when a program, a thread or a wrapper ends: the table "Endings" of docs/client.md.
+
+It needs what test_streams.py does.
+"""
+
+import faulthandler
+import gzip
+import socket
+import subprocess
+import sys
+import textwrap
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import driftline
+
+PROLOGUE = """
+import atexit, sys
+late = []
+atexit.register(lambda: [work() for work in late])
+import asyncio, contextlib, csv, driftline, gc, gzip, io, os, select, signal, socket, subprocess, threading, time
+node, name = driftline.connect(), sys.argv[1]
+def out():
+    return node.open(name, "w")
+def half():
+    stream = out()
+    stream.write(b"half")
+    return stream
+def failing(first):
+    yield first
+    raise RuntimeError
+def in_a_thread(work):
+    thread = threading.Thread(target=work)
+    thread.start()
+    thread.join()
+def linger():
+    os.read(0, 1)
+    os._exit(0)
+"""
+
+#: Each writes "all", and must then be seen to close.
+CLEAN = {
+    "the end of the program": "s = out(); s.write_ahead(b'all')",
+    "sys.exit()": "s = out(); s.write_ahead(b'all'); sys.exit()",
+    "SystemExit(0)": "s = out(); s.write_ahead(b'all'); raise SystemExit(0)",
+    "sys.exit(0) in a with": "with out() as s: s.write(b'all'); sys.exit(0)",
+    "unflushed text": "f = out().makefile('w'); f.write('all')",
+    "unflushed text and sys.exit(0)": "f = out().makefile('w'); f.write('all'); sys.exit(0)",
+    "unflushed text and Node.close": "f = out().makefile('w'); f.write('all'); node.close(); linger()",
+    "unflushed wrappers": "f = io.TextIOWrapper(io.BufferedWriter(out())); f.write('all')",
+    "an unflushed file on fileno": "s = out(); f = open(s.fileno(), 'w', closefd=False); f.write('all')",
+    "an earlier function of atexit": "s = out(); late.append(lambda: s.write(b'all'))",
+    "a drop and a call": "out().write(b'all'); node.sleep(0); linger()",
+    "a drop with writes ahead": "out().write_ahead(b'all'); node.sleep(0); linger()",
+    "a dropped wrapper": "out().makefile('w').write('all'); node.sleep(0); linger()",
+    "a collected wrapper": """
+        cycle = [out().makefile('w'), node.pipe()[1].makefile('w')]
+        cycle[0].write('all'); cycle.append(cycle); del cycle
+        gc.collect(); node.sleep(0); linger()""",
+    "a drop in a thread": "in_a_thread(lambda: out().write(b'all')); linger()",
+    "a close in a handler": """
+        s = out()
+        try: 1 / 0
+        except ZeroDivisionError: s.write(b'all'); s.close()
+        linger()""",
+    "a program that lives in a handler": """
+        try: 1 / 0
+        except ZeroDivisionError: out().write(b'all'); node.sleep(0); linger()""",
+    "another stream's broken pipe": """
+        source, sink = node.pipe(); source.close(); sink.write_ahead(b'unwanted')
+        s = out(); s.write(b'all')""",
+    "a movable program's drop": """
+        class Program(driftline.Movable):
+            def __init__(self, node): node.open(name, 'w').write(b'all')
+            def step(self, node): linger()
+        driftline.run(Program)""",
+}
+
+#: Each writes "half", and must then be seen to be lost.
+LOST = {
+    "an exception": "s = half(); 1 / 0",
+    "a signal": "s = half(); os.kill(os.getpid(), signal.SIGTERM); linger()",
+    "Ctrl-C": "s = half(); raise KeyboardInterrupt",
+    "sys.exit(1)": "s = half(); sys.exit(1)",
+    "SystemExit with a message": "s = half(); raise SystemExit('fatal')",
+    "sys.exit(1) in a function": "def main(): s = half(); sys.exit(1)\nmain()",
+    "sys.exit(1) with unflushed text": "f = out().makefile('w'); f.write('half'); sys.exit(1)",
+    "sys.exit(1) with a fileno": "s = out(); os.write(s.fileno(), b'half'); sys.exit(1)",
+    "sys.exit(1) in a with": "with half(): sys.exit(1)",
+    "sys.exit(1) in the node's with": "with node: s = half(); sys.exit(1)",
+    "a drop and an exception": "half(); time.sleep(0.3); 1 / 0",
+    "a temporary": "out().writelines(failing(b'half'))",
+    "a temporary, and a call on the way out": "try: out().writelines(failing(b'half'))\nfinally: node.sleep(0.3)",
+    "a temporary wrapper": "out().makefile('w').writelines(failing('half'))",
+    "two temporary wrappers": "csv.writer(io.TextIOWrapper(half())), node.pipe()[1].makefile('w'), 1 / 0",
+    "a makefile's with": "with contextlib.suppress(Exception), half().makefile('w'): 1 / 0\nlinger()",
+    "a wrapper's with": "with contextlib.suppress(Exception), io.TextIOWrapper(half()): 1 / 0\nlinger()",
+    "closing": "with contextlib.suppress(Exception), contextlib.closing(half()): 1 / 0\nlinger()",
+    "a thread's exception": "def work(): s = half(); 1 / 0\nin_a_thread(work); linger()",
+    "a thread's temporary": "in_a_thread(lambda: out().writelines(failing(b'half')))",
+    "an asyncio task": """
+        async def produce(): s = half(); await asyncio.sleep(60)
+        async def main(): asyncio.create_task(produce()); await asyncio.sleep(0); 1 / 0
+        asyncio.run(main())""",
+    "a movable program's step": """
+        class Program(driftline.Movable):
+            def __init__(self, node): pass
+            def step(self, node): node.open(name, 'w').writelines(failing(b'half'))
+        driftline.run(Program)""",
+}
+
+
+class Endings(unittest.TestCase):
+    def setUp(self):
+        faulthandler.dump_traceback_later(100, exit=True)
+        self.node, self.pool = driftline.connect(name="n1"), ThreadPoolExecutor(4)
+        self.addCleanup(self.pool.shutdown)
+        self.addCleanup(self.node.abort)
+
+    def start(self, program, name, **options):
+        command = [sys.executable, "-c", PROLOGUE + textwrap.dedent(program), name]
+        return subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL, **options)
+
+    def drain(self, stream):
+        data = b""
+        stream.settimeout(20)
+        try:
+            while more := stream.recv(1 << 20):
+                data += more
+        except OSError as error:
+            return data, type(error)
+        return data, None
+
+    def outcome(self, name, program):
+        with self.node.open(name) as source, self.start(program, name):
+            return self.drain(source)
+
+    def assert_all(self, programs, expected):
+        outcomes = zip(programs, self.pool.map(self.outcome, programs, programs.values()))
+        self.assertEqual({name: it for name, it in outcomes if it != expected}, {})
+
+    def test_an_end_in_good_order_is_a_close_after_all_that_was_written(self):
+        self.assert_all(CLEAN, (b"all", None))
+
+    def test_every_other_end_is_a_loss(self):
+        self.assert_all(LOST, (b"half", driftline.WriterLost))
+
+    def test_a_compressor_is_finished_at_the_exit(self):
+        data, error = self.outcome("compressed", "f = gzip.open(out(), 'wt'); f.write('all')")
+        self.assertEqual((gzip.decompress(data), error), (b"all", None))
+
+    def test_text_that_a_failed_write_has_swallowed_makes_the_close_a_loss(self):
+        source, sink = self.node.pipe()
+        sink.settimeout(0)
+        with self.assertRaises(BlockingIOError):
+            while True:
+                sink.write(bytes(1 << 16))
+        text = sink.makefile("w")
+        sink.close()
+        text.write("never sent")
+        self.assertRaises(BlockingIOError, text.close)
+        self.assertEqual(self.drain(source)[1], driftline.WriterLost)
+
+    def test_a_child_takes_no_cut_input_for_its_end(self):
+        program = """
+            stream = node.connect(name)
+            subprocess.Popen(["sh", "-c", "cat >/dev/null; echo $?"], stdin=stream)
+            stream.shutdown(socket.SHUT_WR)
+            os.read(0, 1)"""
+        with self.node.listen(self.id()) as listener, self.start(program, self.id(), stdout=subprocess.PIPE) as client:
+            server, _ = listener.accept()
+            self.assertEqual(server.read(), b"")
+            server.write(b"half")
+            self.assertEqual(client.communicate()[0], b"1\n")
+
+    def test_a_connection_that_was_never_taken_is_reset(self):
+        program = "listener = node.listen(name); listener.fileno(); print(flush=True); os.read(0, 1)"
+        with self.start(program, self.id(), stdout=subprocess.PIPE) as server:
+            server.stdout.readline()
+            connection = self.node.connect(self.id())
+        self.assertEqual(self.drain(connection), (b"", driftline.WriterLost))
+
+    def test_a_write_ahead_stays_whole_after_fileno(self):
+        near, far = self.node.socketpair(messages=True)
+        near.fileno()
+        self.pool.submit(lambda: (near.write_ahead(bytes(2 << 20)), near.shutdown(socket.SHUT_WR)))
+        self.assertEqual([len(data) for data, _ in iter(far.receive, None)], [2 << 20])
+
+    def test_a_long_write_that_runs_out_of_time_says_what_it_delivered(self):
+        source, sink = self.node.pipe()
+        sink.settimeout(1)
+        with self.assertRaises(driftline.WriteUnknown) as raised:
+            sink.write(bytes(9 << 20))
+        sink.close()
+        self.assertEqual(len(source.read()), raised.exception.characters_written)
+
+
+if __name__ == "__main__":
+    unittest.main()
