@@ -14,6 +14,20 @@ pub(crate) const RUN_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - 64;
 /// An id takes up to ten bytes, and an age one.
 pub(crate) const OBITUARIES_MAX: usize = RUN_BYTES_MAX / 11;
 
+/// The driver's proof of who wrote a probe or an answer. The mesh only passes it on.
+pub type Tag = [u8; 16];
+pub(crate) const UNTAGGED: Tag = [0; 16];
+
+/// What one node tells another in a probe or an answer. Third nodes may carry it, and an epoch that
+/// one of them had made up would end the session of the two. So the driver authenticates it from end
+/// to end, and calls [`Datagram::ignore_epoch`] where that fails.
+pub struct Statement<'a> {
+    pub author: NodeId,
+    pub addressee: NodeId,
+    pub epoch: Epoch,
+    pub tag: &'a mut Tag,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram(pub(crate) Body);
 
@@ -30,9 +44,9 @@ pub(crate) enum Body {
     /// Between witnesses: what the sender has heard at first hand. `wanted` asks for the same back.
     Gossip { stamp: Time, echo: Option<Echo>, wanted: bool, ages: Ages },
     /// Asks the target for an answer, and tells it the origin's epoch.
-    Probe { path: Path, stamp: Time, epoch: Epoch },
+    Probe { path: Path, stamp: Time, epoch: Epoch, tag: Tag },
     /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop.
-    Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool },
+    Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool, tag: Tag },
     /// The ages of nodes that have just died, for a node that has just started and may yet inherit
     /// their peers. It also answers a heartbeat that names an old roster, about those that have left.
     Obituaries { echo: Time, ages: Vec<(NodeId, u8)> },
@@ -99,6 +113,25 @@ impl Datagram {
             Body::Probe { path, .. } | Body::Answer { path, .. } => path.validate()?,
         }
         Ok(Self(body))
+    }
+
+    pub fn statement(&mut self) -> Option<Statement<'_>> {
+        match self.0 {
+            Body::Probe { path, epoch, ref mut tag, .. } => {
+                Some(Statement { author: path.origin, addressee: path.target, epoch, tag })
+            }
+            Body::Answer { path, epoch, ref mut tag, .. } => {
+                Some(Statement { author: path.target, addressee: path.origin, epoch, tag })
+            }
+            _ => None,
+        }
+    }
+
+    /// The rest still counts, so two nodes that lack each other's keys can stay in touch through a third.
+    pub fn ignore_epoch(&mut self) {
+        if let Body::Probe { epoch, .. } | Body::Answer { epoch, .. } = &mut self.0 {
+            *epoch = Epoch::default();
+        }
     }
 
     /// For traces and counters.

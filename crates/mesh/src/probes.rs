@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::datagram::{Body, Datagram, Hops, Path};
+use crate::datagram::{Body, Datagram, Hops, Path, UNTAGGED};
 use crate::driver::{Epoch, NodeId, Order};
 use crate::limits::*;
 use crate::output::Output;
@@ -115,7 +115,7 @@ impl Probes {
     fn send(&mut self, now: Time, to: NodeId, epoch: Epoch, out: &mut Output) {
         self.inquiry.get_or_insert(Inquiry { since: now, last_round: now, sent: 0 }).sent += 1;
         self.last_direct = now;
-        out.send(to, Body::Probe { path: self.path, stamp: now, epoch });
+        out.send(to, Body::Probe { path: self.path, stamp: now, epoch, tag: UNTAGGED });
     }
 
     /// As `ask`, for a peer that gets no rounds. It may be in reach only of a relay, so every
@@ -143,7 +143,7 @@ impl Probes {
         for _ in 1..relays.clone().count().min(LAST_CALL_RELAYS) {
             self.rounds += 1;
             let relay = in_turn(relays.clone(), self.rounds).expect("there are relays");
-            out.send(relay, Body::Probe { path: self.path, stamp: now, epoch });
+            out.send(relay, Body::Probe { path: self.path, stamp: now, epoch, tag: UNTAGGED });
         }
     }
 
@@ -166,7 +166,7 @@ impl Probes {
         let witness = in_turn(witnesses.filter(|&node| node != peer), self.rounds);
         let relay = in_turn(relays, self.rounds);
         let relay = self.helper.filter(|_| is_first).or(relay).filter(|&it| Some(it) != witness);
-        let probe = Body::Probe { path: self.path, stamp: now, epoch };
+        let probe = Body::Probe { path: self.path, stamp: now, epoch, tag: UNTAGGED };
         for to in [Some(peer), witness, relay].into_iter().flatten() {
             out.send(to, probe.clone());
         }
@@ -177,7 +177,7 @@ impl Probes {
 
     /// Probes over the open link.
     pub fn carry(&self, now: Time, epoch: Epoch, out: &mut Output) {
-        let datagram = Datagram(Body::Probe { path: self.path, stamp: now, epoch });
+        let datagram = Datagram(Body::Probe { path: self.path, stamp: now, epoch, tag: UNTAGGED });
         out.order(Order::Carry { peer: self.path.target, datagram });
     }
 

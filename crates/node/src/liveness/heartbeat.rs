@@ -91,7 +91,8 @@ impl Heartbeat {
         }
         addresses.into_iter().for_each(|(node, entry)| self.keys.update(node, entry));
         self.shared.datagrams_sent.fetch_add(self.to_send.len() as u64, Relaxed);
-        for (to, datagram) in self.to_send.drain(..) {
+        for (to, mut datagram) in self.to_send.drain(..) {
+            self.keys.vouch_for(&mut datagram);
             self.keys.seal(to, &mut self.batch, |into| datagram.encode(into));
         }
         self.batch.send(&self.socket);
@@ -103,8 +104,11 @@ impl Heartbeat {
         let mut count = 0;
         for bytes in self.buffers.receive(&self.socket) {
             count += 1;
-            if let Some((from, body)) = self.keys.open(bytes) {
-                self.received.extend(Datagram::decode(body).ok().map(|it| (from, it)));
+            if let Some((from, body)) = self.keys.open(bytes)
+                && let Ok(mut datagram) = Datagram::decode(body)
+            {
+                self.keys.verify(from, &mut datagram);
+                self.received.push((from, datagram));
             }
         }
         count

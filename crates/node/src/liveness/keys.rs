@@ -5,12 +5,16 @@
 //!
 //! A datagram is the sender's id, the receiver's id, a rising number, the body, and the 128-bit
 //! SipHash-2-4 of all those. Each number is accepted once, and only if few later ones came before it.
+//!
+//! The epoch in a probe or an answer may pass through third nodes, so it has a tag of its own, with the
+//! key of its two ends. To replay it does no harm, since epochs only rise.
 
 use std::collections::hash_map;
 use std::sync::Arc;
 
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
+use driftline_mesh::{Datagram, Statement};
 use ring::hkdf;
 use rustc_hash::FxHashMap;
 use siphasher::sip128::SipHasher24;
@@ -18,6 +22,7 @@ use subtle::ConstantTimeEq;
 use x25519_dalek::{PublicKey, StaticSecret};
 
 use super::datagrams::Batch;
+use super::from_mesh;
 
 const TAG_BYTES: usize = 16;
 pub(super) const OVERHEAD_BYTES: usize = 3 * size_of::<u64>() + TAG_BYTES;
@@ -97,6 +102,27 @@ impl Keys {
         Some((NodeId(from), body))
     }
 
+    /// Tags the datagram's statement, if this node is its author.
+    pub(super) fn vouch_for(&mut self, datagram: &mut Datagram) {
+        if let Some(statement) = datagram.statement().filter(|it| from_mesh(it.author) == self.me)
+            && let Some(pair) = self.pair(from_mesh(statement.addressee))
+        {
+            *statement.tag = statement_tag(&pair.key, &statement);
+        }
+    }
+
+    /// Voids the epoch of a statement for this node that `from` has passed on and its author has not tagged.
+    pub(super) fn verify(&mut self, from: NodeId, datagram: &mut Datagram) {
+        let Some(statement) = datagram.statement() else { return };
+        let author = from_mesh(statement.author);
+        let is_genuine =
+            |pair: &mut Pair| statement_tag(&pair.key, &statement).ct_eq(statement.tag).into();
+        let is_passed_on = from_mesh(statement.addressee) == self.me && author != from;
+        if is_passed_on && !self.pair(author).is_some_and(is_genuine) {
+            datagram.ignore_epoch();
+        }
+    }
+
     fn pair(&mut self, node: NodeId) -> Option<&mut Pair> {
         Some(match self.pairs.entry(node) {
             hash_map::Entry::Occupied(known) => known.into_mut(),
@@ -116,6 +142,13 @@ impl Keys {
 /// SipHash is a MAC made for short messages, and its key takes a twentieth of the room of HMAC's.
 fn tag(key: &[u8; 16], message: &[u8]) -> [u8; TAG_BYTES] {
     SipHasher24::new_with_key(key).hash(message).as_bytes()
+}
+
+/// The zero stands where a datagram has its number, which is never that, so neither passes for the other.
+fn statement_tag(key: &[u8; 16], statement: &Statement) -> [u8; TAG_BYTES] {
+    let Statement { author, addressee, epoch, .. } = statement;
+    let words = [author.0, addressee.0, 0, epoch.session.into(), epoch.link.into()];
+    tag(key, words.map(u64::to_le_bytes).as_flattened())
 }
 
 /// Lets a fuzzer send node 0 a datagram, which must be heard only if node 1 has signed it.
@@ -182,6 +215,33 @@ mod tests {
         }
         assert_eq!(b.open(&genuine), Some((NodeId(1), &b"alive"[..])));
         assert_eq!(b.open(&genuine), None, "it was replayed");
+    }
+
+    /// The probe with which node 1 tells node 2 that their link has ended.
+    fn news_of_a_reset() -> Datagram {
+        let [me, peer] = [1, 2].map(driftline_mesh::NodeId);
+        let (now, roster) = (driftline_mesh::Time(0), driftline_mesh::Roster::new([]));
+        let mut mesh = driftline_mesh::Mesh::new(now, me, roster.into());
+        mesh.use_link(now, peer);
+        mesh.release(now, peer);
+        mesh.on_time(now);
+        mesh.poll_datagram().unwrap().1
+    }
+
+    #[test]
+    fn a_relay_can_pass_an_epoch_on_but_cannot_make_one_up() {
+        let [mut origin, mut target, mut relay] = nodes();
+        let mut is_believed = |mut probe: Datagram| {
+            target.verify(NodeId(3), &mut probe);
+            probe.statement().unwrap().epoch != Default::default()
+        };
+        let (mut genuine, mut forged) = (news_of_a_reset(), news_of_a_reset());
+        origin.vouch_for(&mut genuine);
+        relay.me = origin.me;
+        relay.vouch_for(&mut forged);
+
+        assert!(is_believed(genuine));
+        assert!(!is_believed(forged) && !is_believed(news_of_a_reset()));
     }
 
     #[test]
