@@ -1,9 +1,35 @@
 //! A daemon's log, on stderr.
+//!
+//! A thread of its own writes it, since stderr may be a pipe that nobody reads. Whoever logs waits
+//! for that thread only briefly, which keeps a healthy log complete up to the instant of a crash.
 
+use std::collections::VecDeque;
 use std::io::{self, IsTerminal, Write};
+use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Instant;
 
+use driftline_node::Patience;
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, Registry, fmt, reload};
+
+/// Lines that would take the queue past this are dropped, and counted.
+const QUEUED_BYTES_MAX: usize = 1 << 20;
+
+static QUEUE: LazyLock<Mutex<Queue>> = LazyLock::new(Mutex::default);
+static QUEUED: Condvar = Condvar::new();
+static WRITTEN: Condvar = Condvar::new();
+
+#[derive(Default)]
+struct Queue {
+    lines: VecDeque<String>,
+    bytes: usize,
+    /// How many lines have ever been queued, and written.
+    queued: u64,
+    written: u64,
+    dropped: u64,
+    patience: Patience,
+}
 
 #[derive(clap::Args, Clone)]
 #[group(id = "logging")]
@@ -26,7 +52,8 @@ pub enum Format {
 pub struct Log(reload::Handle<EnvFilter, Registry>);
 
 impl Options {
-    pub fn start(&self) -> Log {
+    pub fn start(&self) -> io::Result<Log> {
+        thread::Builder::new().name("log".into()).spawn(write_lines)?;
         let (filter, handle) = reload::Layer::new(EnvFilter::new(&self.log));
         let colour = io::stderr().is_terminal() && console::colors_enabled_stderr();
         let layer = fmt::layer().with_writer(|| OneLine);
@@ -35,7 +62,7 @@ impl Options {
             Format::Json => layer.json().flatten_event(true).boxed(),
         };
         tracing_subscriber::registry().with(filter).with(layer).init();
-        Log(handle)
+        Ok(Log(handle))
     }
 }
 
@@ -53,12 +80,53 @@ impl Write for OneLine {
     fn write(&mut self, event: &[u8]) -> io::Result<usize> {
         let is_a_break = |it: char| it.is_whitespace() && !matches!(it, ' ' | '\t');
         let line = String::from_utf8_lossy(event).trim_end().replace(is_a_break, " ") + "\n";
-        io::stderr().write_all(line.as_bytes()).map(|()| event.len())
+        enqueue(line);
+        Ok(event.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn enqueue(line: String) {
+    let mut queue = lock_queue();
+    if queue.bytes > 0 && queue.bytes + line.len() > QUEUED_BYTES_MAX {
+        queue.dropped += 1;
+        return;
+    }
+    queue.bytes += line.len();
+    queue.queued += 1;
+    queue.lines.push_back(line);
+    QUEUED.notify_one();
+    // The thread that writes cannot wait for itself.
+    if thread::current().name() != Some("log") {
+        let (ours, began, most) = (queue.queued, Instant::now(), queue.patience.left());
+        let waited = WRITTEN.wait_timeout_while(queue, most, |queue| queue.written < ours);
+        waited.unwrap_or_else(PoisonError::into_inner).0.patience.spend(began.elapsed());
+    }
+}
+
+fn write_lines() {
+    loop {
+        let waited = QUEUED.wait_while(lock_queue(), |queue| queue.lines.is_empty());
+        let line = waited.unwrap_or_else(PoisonError::into_inner).lines.pop_front();
+        let Some(line) = line else { continue };
+        io::stderr().write_all(line.as_bytes()).ok();
+        let mut queue = lock_queue();
+        queue.bytes -= line.len();
+        queue.written += 1;
+        let dropped = if queue.lines.is_empty() { std::mem::take(&mut queue.dropped) } else { 0 };
+        drop(queue);
+        WRITTEN.notify_all();
+        if dropped > 0 {
+            tracing::warn!(dropped, "the log was not read for a while, and has lost lines");
+        }
+    }
+}
+
+fn lock_queue() -> MutexGuard<'static, Queue> {
+    QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn filter(text: &str) -> Result<String, String> {

@@ -1,16 +1,21 @@
 //! How busy a node and its processes are. Counting costs an addition; rates are worked out when asked.
 
-use std::fs;
+use std::sync::mpsc::{self, Sender, SyncSender};
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::Patience;
+
 /// A rate covers the window under way and the one before it.
 const WINDOW: Duration = Duration::from_secs(2);
 /// The most of one process's descendants that are looked at.
 const FAMILY_MAX: usize = 64;
+/// Reading one family is ordinary work up to this long, and a wait beyond it.
+const READING_TIME: Duration = Duration::from_millis(5);
 
 /// A count, and how fast it has lately grown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +29,8 @@ pub struct Flow {
 pub struct Load {
     pub written_bytes: Flow,
     pub read_bytes: Flow,
-    /// For a node, the daemon's own. `None` for a process that runs inside the daemon.
+    /// For a node, the daemon's own. `None` for a process that runs inside the daemon, and
+    /// if the kernel was slow to tell.
     pub cost: Option<Cost>,
 }
 
@@ -152,6 +158,33 @@ pub(crate) struct Used {
     memory_bytes: u64,
 }
 
+/// Reads what users' processes have used, on a thread of its own. Some kernels hold that up for as long
+/// as a process is in `exec`, and its user can make that as long as they like.
+#[derive(Default)]
+pub(crate) struct Gauge {
+    /// Started for the first question.
+    thread: Option<SyncSender<(u32, Sender<Used>)>>,
+    patience: Patience,
+}
+
+impl Gauge {
+    /// `None` if the kernel is slow to tell.
+    pub fn read_family(&mut self, pid: u32) -> Option<Used> {
+        if self.thread.is_none() {
+            let (questions, asked) = mpsc::sync_channel(1);
+            let answer = |(pid, to): (u32, Sender<Used>)| _ = to.send(Used::by_family(pid));
+            let builder = thread::Builder::new().name("gauge".into());
+            builder.spawn(move || asked.iter().for_each(answer)).ok()?;
+            self.thread = Some(questions);
+        }
+        let ((to, answer), began) = (mpsc::channel(), Instant::now());
+        self.thread.as_ref()?.try_send((pid, to)).ok()?;
+        let used = answer.recv_timeout(self.patience.left().max(READING_TIME)).ok();
+        self.patience.spend(began.elapsed().saturating_sub(READING_TIME));
+        used
+    }
+}
+
 impl Used {
     pub fn by_daemon() -> Self {
         let memory_bytes = Self::by(std::process::id()).map_or(0, |it| it.memory_bytes);
@@ -159,7 +192,7 @@ impl Used {
     }
 
     /// A process and its descendants, living and waited for.
-    pub fn by_family(pid: u32) -> Self {
+    fn by_family(pid: u32) -> Self {
         let (mut family, mut sum) = (vec![pid], Self::default());
         for index in 0..FAMILY_MAX {
             let Some(&pid) = family.get(index) else { break };

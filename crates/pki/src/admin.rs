@@ -10,7 +10,7 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
-use crate::{CredentialPaths, Credentials, Error, Trust, certifies, read};
+use crate::{Certificate, CredentialPaths, Credentials, Error, Trust, certifies, read};
 
 /// The name in an administrator's certificate, which no node may have.
 pub const ADMINISTRATOR: &str = "administrator";
@@ -51,6 +51,10 @@ impl AdminKey {
 }
 
 impl AdminProof {
+    pub fn certificate(&self) -> Certificate {
+        Certificate::first_of(&[CertificateDer::from(&self.certificate[..])])
+    }
+
     /// Says what is wrong, unless the proof was lately made for `node` by an administrator.
     pub fn check(&self, trust: &Trust, node: &str) -> Result<(), &'static str> {
         let chain = [CertificateDer::from(&self.certificate[..])];

@@ -50,7 +50,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        self.logging.start();
+        self.logging.start()?;
         self.monitor.start(monitor::arbiter::watch(self.listen, self.certificates.clone()))?;
         Ok(run_member(self.config()?)?)
     }

@@ -85,7 +85,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let log = self.logging.start();
+        let log = self.logging.start()?;
         dir.create()?;
         if self.users.names_others() {
             dir.open_to_all()?;

@@ -174,7 +174,7 @@ impl Daemon {
         }))
     }
 
-    /// Only tunnels are closed when a certificate is revoked, so only they can be given its rights.
+    /// Only tunnels are closed when a certificate is revoked or expires, so only they can be given its rights.
     fn on_proof(
         &mut self,
         asker: Asker,
@@ -187,6 +187,7 @@ impl Daemon {
             Refusal::Denied(format!("the administrator's key was not accepted: {why}"))
         })?;
         debug!(from = from.ok(), user = caller.uid, "a client has shown the administrator's key");
+        self.peers.watch_expiry(&proof.certificate());
         self.control.make_admin(asker);
         Ok(())
     }

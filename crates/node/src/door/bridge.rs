@@ -118,7 +118,8 @@ impl Bridge {
                     for opened in passed {
                         cx.call(Request::Close(opened.descriptor));
                     }
-                    self.unsent.extend(chunks);
+                    // A chunk may be the last slice of a large write, all of which it would keep.
+                    self.unsent.extend(chunks.iter().map(|chunk| Bytes::copy_from_slice(chunk)));
                     Outward::Idle
                 }
                 Ok(Reply::End) => {

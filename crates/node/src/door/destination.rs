@@ -4,6 +4,7 @@
 //! door's callers. A wide network in the list therefore does not include that machine.
 
 use std::fmt;
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
@@ -24,8 +25,9 @@ pub(super) fn allows(list: &[Destination], server: SocketAddr) -> bool {
     let ip = server.ip().to_canonical();
     let mut matching =
         list.iter().filter(|it| it.network.contains(&ip) && it.ports.contains(&server.port()));
-    // Only this machine's own addresses can be bound.
-    let is_own = || is_local(ip) || UdpSocket::bind((ip, 0)).is_ok();
+    // Only this machine's own addresses can be bound. A user can make binding fail in other ways.
+    let is_foreign = |error: io::Error| error.kind() == ErrorKind::AddrNotAvailable;
+    let is_own = || is_local(ip) || !UdpSocket::bind((ip, 0)).is_err_and(is_foreign);
     !ip.is_unspecified() && matching.any(|it| it.is_specific() || !is_own())
 }
 
@@ -110,5 +112,24 @@ mod tests {
             assert_eq!(allows(&[rule], server.parse().unwrap()), is_allowed, "{server}");
         }
         assert!("10.0.0.1:90-80".parse::<Destination>().is_err());
+    }
+
+    /// It runs itself again in a network namespace that has one port to spare.
+    #[test]
+    fn the_machines_own_address_is_refused_when_its_ports_have_run_out() {
+        const INSIDE: &str = "DRIFTLINE_TEST_HAS_ONE_PORT";
+        if std::env::var_os(INSIDE).is_none() {
+            let script = "ip link set lo up && ip address add 10.1.0.1/32 dev lo && \
+                          echo 40000 40000 >/proc/sys/net/ipv4/ip_local_port_range && exec $0 $1";
+            let mut again = std::process::Command::new("unshare");
+            again.args(["-rn", "sh", "-c", script]).arg(std::env::current_exe().unwrap());
+            let output = again.arg("its_ports_have_run_out").env(INSIDE, "1").output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+            return;
+        }
+        let _last_port = UdpSocket::bind("0.0.0.0:0").unwrap();
+        let list = ["10.1.0.0/16".parse().unwrap()];
+        assert!(!allows(&list, "10.1.0.1:80".parse().unwrap()));
+        assert!(allows(&list, "10.1.0.2:80".parse().unwrap()));
     }
 }

@@ -4,7 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use driftline_core::{CallError, CallId, Reply, Request};
+use driftline_arbiter::complain;
+use driftline_core::{CallError, CallId, Framing, Opened, Reply, Request};
 use mio::net::{TcpListener, TcpStream};
 use tracing::{debug, warn};
 
@@ -105,6 +106,11 @@ impl Program for Visitor {
         match self {
             Self::Joined(bridge) => bridge.completed(cx, call, result),
             Self::Connecting { name, outside } => match (outside.take(), result) {
+                // A message is read whole, so each connection could hold megabytes that no quota counts.
+                (_, Ok(Reply::Opened(Opened { framing: Some(Framing::Messages), .. }))) => {
+                    complain!("reset a connection to `{name}`: a door carries bytes, not messages");
+                    cx.abort();
+                }
                 (Some(outside), Ok(Reply::Opened(opened))) => {
                     *self = Self::Joined(Bridge::start(cx, outside, opened.descriptor, None, None));
                 }

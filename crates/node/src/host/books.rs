@@ -6,7 +6,7 @@ use driftline_core::{Call, CallError, CallId, MoveOutcome, ProcessId, Reply, Req
 
 use super::Host;
 use crate::control::{HostUsage, ProcessInfo};
-use crate::load::{Meter, Used, Window, daemon_cpu_us};
+use crate::load::{Gauge, Meter, Used, Window, daemon_cpu_us};
 
 /// One write in this many is timed.
 const WRITES_A_SAMPLE: u64 = 16;
@@ -14,6 +14,7 @@ const WRITES_A_SAMPLE: u64 = 16;
 pub(super) struct Books {
     window: Window,
     meter: Meter,
+    gauge: Gauge,
     pub usage: HostUsage,
 }
 
@@ -29,6 +30,7 @@ impl Books {
         Self {
             window: Window::first(Instant::now()),
             meter: Meter::new(),
+            gauge: Gauge::default(),
             usage: HostUsage::default(),
         }
     }
@@ -95,13 +97,14 @@ impl Host {
     }
 
     pub fn usage(&mut self) -> HostUsage {
-        let Books { window, meter, usage } = &mut self.books;
+        let Books { window, meter, usage, .. } = &mut self.books;
         HostUsage { load: meter.load(window, Some(Used::by_daemon())), ..*usage }
     }
 
     pub fn describe(&mut self, id: ProcessId) -> Option<ProcessInfo> {
         let process = self.processes.get_mut(&id)?;
         let pid = process.pid();
+        let used = pid.and_then(|pid| self.books.gauge.read_family(pid));
         Some(ProcessInfo {
             id,
             command: process.passport.command.clone(),
@@ -112,7 +115,7 @@ impl Host {
             shared_with: process.passport.shared_with.to_vec(),
             came_through: process.passport.came_through.clone(),
             pid,
-            load: process.books.meter.load(&self.books.window, pid.map(Used::by_family)),
+            load: process.books.meter.load(&self.books.window, used),
         })
     }
 }

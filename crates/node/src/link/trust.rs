@@ -1,5 +1,6 @@
 //! What becomes of links when the node's credentials change, or a certificate is revoked or expires.
 
+use driftline_arbiter::Entry;
 use driftline_pki::{Certificate, Credentials, Revoked, Trust};
 
 use super::fault::Fault;
@@ -24,6 +25,16 @@ impl Links {
     pub fn on_revoked(&mut self, revoked: &Revoked, peers: &mut Peers) {
         if self.pending.us.trust.revoked.add(revoked) {
             self.drop_distrusted(peers);
+        }
+    }
+
+    /// Call it before `peers` takes these entries in. A caller that the roster does not list yet is
+    /// believed about its id, and must not come to pass for the node whose id that is.
+    pub fn drop_impostors(&mut self, joined: &[Entry], peers: &Peers) {
+        for entry in joined {
+            if let Some(met) = peers.find(entry.id).filter(|met| met.name != entry.name) {
+                self.on_broken(entry.id, &Fault::Impostor(met.name.clone()));
+            }
         }
     }
 

@@ -3,7 +3,8 @@
 //! Heartbeats speak for a node whose main loop is busy, and its peers then wait however long that
 //! takes. So they must not speak for one that has hung, and the daemon aborts if it does.
 //! A loop that is only waiting for a core has not hung: with a sixtieth of one, a turn can take
-//! over ten seconds.
+//! over ten seconds. So while it is runnable only its own CPU time counts, however it is kept from
+//! running: by other threads, by a cgroup's limit or by signals.
 
 use std::fs::File;
 use std::io;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use driftline_mesh::Time;
 use mio::{Poll, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::param::clock_ticks_per_second;
 use tracing::error;
 
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
@@ -33,16 +35,47 @@ pub(crate) struct MainLoop {
     /// Its poll set, which is readable while it has events that it has not taken.
     events: OwnedFd,
     waker: Arc<Waker>,
-    /// The scheduler's statistics for its thread, if the kernel keeps them.
+    /// The kernel's statistics for its thread, and the scheduler's if it keeps them.
+    stat: Option<File>,
     schedstat: Option<File>,
+}
+
+/// What the kernel says of the main loop's thread.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    is_runnable: bool,
+    /// For how long in all it has run, and has stood in the scheduler's queue.
+    ran: Duration,
+    queued: Duration,
+}
+
+/// Adds up the time in which the main loop could have run, but was not let.
+#[derive(Default)]
+struct Starvation {
+    last: Option<(Time, Sample)>,
+    total: Duration,
+}
+
+impl Starvation {
+    fn note(&mut self, now: Time, sample: Sample) -> Duration {
+        let (then, before) = self.last.replace((now, sample)).unwrap_or((now, sample));
+        let gap = now.since(then).min(LOOK_GAP_MAX);
+        self.total += if sample.is_runnable {
+            gap.saturating_sub(sample.ran.saturating_sub(before.ran))
+        } else {
+            gap.min(sample.queued.saturating_sub(before.queued))
+        };
+        self.total
+    }
 }
 
 impl MainLoop {
     /// Call it on the main loop's thread.
     pub fn new(poll: &Poll, waker: Arc<Waker>) -> io::Result<Self> {
         let events = poll.registry().as_fd().try_clone_to_owned()?;
-        let schedstat = File::open("/proc/thread-self/schedstat").ok();
-        Ok(Self { turns: 0.into(), waiting_since: ASLEEP.into(), events, waker, schedstat })
+        let [stat, schedstat] =
+            ["stat", "schedstat"].map(|it| File::open(format!("/proc/thread-self/{it}")).ok());
+        Ok(Self { turns: 0.into(), waiting_since: ASLEEP.into(), events, waker, stat, schedstat })
     }
 
     pub(super) fn on_turn(&self, waiting_since: Time) {
@@ -58,12 +91,22 @@ impl MainLoop {
         self.waker.wake().ok();
     }
 
-    /// For how long, in all, it could have run but had no core.
-    fn starved(&self) -> Option<Duration> {
-        let mut buffer = [0; 80];
-        let length = self.schedstat.as_ref()?.read_at(&mut buffer, 0).ok()?;
-        let nanos = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
-        nanos.parse().ok().map(Duration::from_nanos)
+    fn sample(&self) -> Option<Sample> {
+        let read = |file: &Option<File>| {
+            let mut buffer = [0; 512];
+            let length = file.as_ref()?.read_at(&mut buffer, 0).ok()?;
+            Some(String::from_utf8_lossy(&buffer[..length]).into_owned())
+        };
+        let stat = read(&self.stat)?;
+        let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
+        let ticks: u64 = fields.get(11..13)?.iter().flat_map(|it| it.parse::<u64>()).sum();
+        let queued = read(&self.schedstat).and_then(|it| it.split(' ').nth(1)?.parse().ok());
+        Some(Sample {
+            // The watchdog's own thread may have been continued a moment before it.
+            is_runnable: matches!(fields[0], "R" | "T"),
+            ran: Duration::from_millis(ticks * 1000 / clock_ticks_per_second()),
+            queued: Duration::from_nanos(queued.unwrap_or(0)),
+        })
     }
 
     /// A starved loop can have been woken long ago, and still be waiting for a core.
@@ -84,6 +127,7 @@ pub(super) struct Watchdog {
     /// How long it had been starved in all when the standstill was first seen, and has been since.
     starved_before: Option<Duration>,
     starved: Duration,
+    starvation: Starvation,
 }
 
 impl Watchdog {
@@ -91,7 +135,7 @@ impl Watchdog {
     pub fn look(&mut self, now: Time, main_loop: &MainLoop) -> Duration {
         let turn = main_loop.turns.load(Relaxed);
         if self.looked_at.is_none_or(|last| now.since(last) >= LOOK_GAP_MIN) {
-            self.note(now, main_loop.has_work().then_some(turn), || main_loop.starved());
+            self.observe(now, main_loop.has_work().then_some(turn), || main_loop.sample());
         }
         if self.has_hung() {
             error!("the main loop has not turned for {STANDSTILL_MAX:?}; aborting");
@@ -102,6 +146,12 @@ impl Watchdog {
 
     fn has_hung(&self) -> bool {
         self.standstill >= STANDSTILL_MAX + self.starved
+    }
+
+    fn observe(&mut self, now: Time, busy_turn: Option<u64>, sample: impl Fn() -> Option<Sample>) {
+        let stands_still = busy_turn.is_some() && busy_turn == self.busy_turn;
+        let starved = stands_still.then(sample).flatten().map(|it| self.starvation.note(now, it));
+        self.note(now, busy_turn, || starved);
     }
 
     fn note(&mut self, now: Time, busy_turn: Option<u64>, starved: impl Fn() -> Option<Duration>) {
@@ -139,6 +189,33 @@ mod tests {
         assert_eq!(hung_at(every_beat().map(|ms| (ms, Some(ms / 9_000)))), None, "it is slow");
         let paused = [0, 250, 60_000, 60_250].map(|ms| (ms, Some(7)));
         assert_eq!(hung_at(paused), None, "it was paused");
+    }
+
+    /// The whole process is let run for `ran_ms` in every 400 ms, and the scheduler knows of no wait.
+    fn hung_when_paused_often(is_runnable: bool, ran_ms: u64) -> Option<u64> {
+        let mut watchdog = Watchdog::default();
+        (0..1500).find_map(|look| {
+            let ran = Duration::from_millis(look * ran_ms);
+            let sample = || Some(Sample { is_runnable, ran, ..Sample::default() });
+            watchdog.observe(Time(look as i64 * 400_000), Some(7), sample);
+            watchdog.has_hung().then_some(look * 400)
+        })
+    }
+
+    #[test]
+    fn a_loop_that_is_paused_again_and_again_has_not_hung_unless_it_sleeps_or_spins() {
+        assert_eq!(hung_when_paused_often(true, 2), None);
+        assert_eq!(hung_when_paused_often(true, 400), Some(10_000));
+        assert_eq!(hung_when_paused_often(false, 0), Some(10_000));
+    }
+
+    #[test]
+    fn the_kernel_shows_a_running_loop_as_runnable() {
+        let poll = Poll::new().unwrap();
+        let waker = Waker::new(poll.registry(), mio::Token(0)).unwrap();
+        let main_loop = MainLoop::new(&poll, waker.into()).unwrap();
+        while main_loop.sample().unwrap().ran.is_zero() {}
+        assert!(main_loop.sample().unwrap().is_runnable);
     }
 
     #[test]

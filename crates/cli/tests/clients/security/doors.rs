@@ -11,6 +11,7 @@ crate::tests! {
     one_users_connections_shut_no_door_to_the_others,
     bytes_that_wait_at_a_door_count_against_their_writer,
     a_door_reaches_only_what_its_list_allows,
+    a_door_takes_no_message_that_it_would_have_to_hold,
 }
 
 const DOOR: &str = "~0/for/everyone/out";
@@ -95,4 +96,20 @@ fn a_door_reaches_only_what_its_list_allows() {
         log_of(&rig, 0).lines().find(|it| it.contains("may not reach")).unwrap(),
         "user=61002",
     );
+}
+
+fn a_door_takes_no_message_that_it_would_have_to_hold() {
+    let rig = Rig::with(USERS);
+    let bob = BOB.node(&rig, 0);
+    let listener = bob.listen("messages", Framing::Messages, 1).unwrap();
+    let door =
+        Request::OpenInboundDoor { listen: (rig.0.node(0).ip, 0).into(), name: "messages".into() };
+    let Ok(Response::Door { address, .. }) = ask(&mut BOB.control(&rig, 0), door) else { panic!() };
+    let visitor = TcpStream::connect(address).unwrap();
+    let inside = listener.accept().unwrap();
+    inside.send(b"message").ok();
+    let read = std::io::Read::read(&mut &visitor, &mut [0; 8]);
+    assert_eq!(read.unwrap_err().kind(), ErrorKind::ConnectionReset);
+    inside.receive(1).unwrap_err();
+    assert_says(log_of(&rig, 0), "a door carries bytes");
 }

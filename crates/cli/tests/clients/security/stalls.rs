@@ -8,6 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::ptr::null_mut;
 use std::sync::mpsc;
 
+use driftline_cluster::ClusterDir;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -15,6 +16,9 @@ use super::*;
 crate::tests! {
     a_child_that_has_its_parent_trace_it_is_not_taken_for_ended,
     a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else,
+    a_log_that_is_not_read_holds_up_nothing,
+    a_reload_that_waits_for_a_file_holds_up_nothing,
+    a_process_that_the_kernel_is_slow_to_describe_holds_up_nothing,
 }
 
 /// The longest that another user's stream may stand still.
@@ -120,4 +124,60 @@ fn a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else() {
     kill_process(Pid::from_child(&run.0), Signal::CONT).unwrap();
     assert!(witness.ends_whole() < STALL_MAX);
     assert_eq!(run.finish().len(), BYTES - 1);
+}
+
+fn a_log_that_is_not_read_holds_up_nothing() {
+    let rig = Rig::with(USERS);
+    let (pki, dir) =
+        (ClusterDir::new(rig.0.dir()).pki(), ClusterDir::new(&rig.0.dir().join("own")));
+    ROOT.runs(&rig, &["certs", "--out", pki.to_str().unwrap(), "own"]).unwrap();
+    let (unread, mut log) = std::io::pipe().unwrap();
+    log.write_all(&vec![b'\n'; rustix::pipe::fcntl_getpipe_size(&log).unwrap()]).unwrap();
+    let flags = format!("{USERS} --dir {}", dir.path().display());
+    let _own = rig.run(0, by_hand(&rig, "own", &pki, &flags).stderr(log));
+    eventually("it joins", || dir.client("own").ok()?.info(STALL_MAX).ok());
+
+    // The node logs each start.
+    let socket = driftline_local::socket_beside(&dir.socket("own"));
+    let ann = ANN.does(|| Node::connect_at(&socket).unwrap());
+    let relays = [(); 20].map(|()| Relay::start_on(&ann, &relay(&rig), None));
+    relays.iter().for_each(Relay::passes_a_record);
+    let lines = std::io::BufRead::lines(std::io::BufReader::new(unread));
+    let starts = lines.map(Result::unwrap).filter(|line| line.contains("started a program"));
+    assert_eq!(starts.take(relays.len()).count(), relays.len());
+}
+
+/// Reading it waits until the test has written to it, as reading from a slow server would.
+fn make_fifo(path: &Path) {
+    rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+}
+
+fn a_reload_that_waits_for_a_file_holds_up_nothing() {
+    let rig = Rig::with(USERS);
+    let (witness, path) = (Witness::start(&rig), ClusterDir::new(rig.0.dir()).pki().join("n0.key"));
+    let key = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    make_fifo(&path);
+    kill_process(Pid::from_raw(rig.0.node(0).pid.unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    let mut slow = File::create(&path).unwrap();
+    assert!(witness.ends_whole() < STALL_MAX);
+    slow.write_all(&key).unwrap();
+    drop(slow);
+    eventually("the reload", || log_of(&rig, 0).contains("reloaded the settings").then_some(()));
+}
+
+/// Older kernels hold a reader of `/proc/PID/stat` up for as long as that process is in `exec`.
+fn a_process_that_the_kernel_is_slow_to_describe_holds_up_nothing() {
+    let rig = Rig::with(USERS);
+    let (witness, bob) = (Witness::start(&rig), BOB.node(&rig, 0));
+    let relay = Relay::start_on(&bob, &relay(&rig), None);
+    let child = in_core(relay.id);
+    let pid = eventually("the child", || rig.look_for(|it| it.id == child)?.1.pid);
+    let (fifo, stat) = (rig.0.dir().join("slow"), format!("/proc/{pid}/stat"));
+    make_fifo(&fifo);
+    rustix::mount::mount_bind(&fifo, &*stat).unwrap();
+    let (_, described) = rig.look_for(|it| it.id == child).unwrap();
+    assert_eq!(described.load.cost, None);
+    assert!(witness.ends_whole() < STALL_MAX);
+    rustix::mount::unmount(&*stat, rustix::mount::UnmountFlags::DETACH).unwrap();
 }

@@ -17,6 +17,7 @@ crate::tests! {
     a_system_user_is_not_taken_from_another_node,
     a_nodes_key_is_no_administrators,
     an_administrators_key_manages_other_nodes_until_it_is_revoked,
+    an_administrators_key_that_expires_ends_the_connection_that_showed_it,
     a_node_whose_certificate_expires_is_warned_of_and_then_cut_off,
     what_came_from_a_node_is_found_and_killed,
 }
@@ -159,6 +160,19 @@ fn an_administrators_key_manages_other_nodes_until_it_is_revoked() {
     certs(&["--revoke"]);
     rig.0.reload_arbiter().unwrap();
     eventually("its refusal", || cordon(&pki).err().filter(|it| it.contains("not accepted")));
+}
+
+fn an_administrators_key_that_expires_ends_the_connection_that_showed_it() {
+    let rig = Rig::with(USERS);
+    let (_far, pki) = (Remote::start(&rig, "far", &[]), ClusterDir::new(rig.0.dir()).pki());
+    let mut tunnel = Client::connect_through(&rig.0.node(0).socket, "far").unwrap();
+    tunnel.usage(PATIENCE).unwrap();
+    let certs = ["certs", "--out", pki.to_str().unwrap(), "--valid-for", "6s", "administrator"];
+    ROOT.runs(&rig, &certs).unwrap();
+    let key = driftline_pki::AdminKey::load(&pki).unwrap().unwrap();
+    tunnel.prove(key.prove_to("far").unwrap());
+    tunnel.processes(PATIENCE).unwrap();
+    tunnel.wait(PATIENCE / 4).map(drop).expect_err("the connection has outlasted the key");
 }
 
 fn a_node_whose_certificate_expires_is_warned_of_and_then_cut_off() {
