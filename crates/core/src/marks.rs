@@ -65,6 +65,7 @@ marks! {
     TargetAsked,
     TargetWon,
     TargetYielded,
+    SourceGaveWay,
     DeskMessage,
     DeskReplaced,
     ConnectionGranted,

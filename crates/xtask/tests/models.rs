@@ -16,6 +16,8 @@ fn the_move_holds_and_needs_each_of_its_rules() {
         "-DRESUME_ALONE",
         "-DCOMMIT_AFTER_ASK",
         "-DT_NEVER_ASKS",
+        "-DPREPARED_YIELDS",
+        "-DHOLDER_DISCARDS",
         "-DLITERAL_CLAIM",
         "-DNO_TICKET",
         "-DFORGET_EARLY",

@@ -12,7 +12,6 @@ use crate::driver::{Effect, MoveStep};
 use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
 use crate::process::Processes;
-use crate::time::Time;
 use crate::timing::TARGET_HANDICAP;
 use crate::wire::*;
 
@@ -25,7 +24,6 @@ pub(super) struct Arrival {
     pub account: Account,
     reserved: Held,
     phase: Phase,
-    since: Time,
     /// The nodes of its peers that have been lost while the process was prepared.
     lost_peers: Vec<NodeId>,
     /// What is to be remembered, for a source that may still be in doubt.
@@ -42,7 +40,8 @@ enum Phase {
     Prepared {
         seal: Box<Seal>,
         doubt: Option<Doubt>,
-        yielded: bool,
+        /// It has told a source in doubt that it may commit.
+        holding: bool,
     },
     Settling(Unsettled),
     Over,
@@ -68,7 +67,6 @@ impl Arrival {
             account,
             reserved,
             phase,
-            since: cx.now,
             lost_peers: Vec::new(),
             winner: None,
         }
@@ -80,6 +78,15 @@ impl Arrival {
 
     pub fn is_settling(&self) -> bool {
         matches!(self.phase, Phase::Settling(_))
+    }
+
+    pub fn awaits_state(&self) -> bool {
+        matches!(self.phase, Phase::Reserved)
+    }
+
+    /// It has the process's saved state, and has yet to run it.
+    pub fn has_state(&self) -> bool {
+        matches!(self.phase, Phase::Restoring | Phase::Ready)
     }
 
     pub fn is_waiting_on_node(&self) -> bool {
@@ -124,40 +131,36 @@ impl Arrival {
             }
             (Phase::Ready, ToTarget::State(_)) => self.send_ready(cx),
             (Phase::Ready, ToTarget::Seal(seal)) if seal.ticket == self.ticket => {
+                // Other arrivals may have been told of the same free bytes, and have taken them.
+                let (free, held) = (self.room(cx), seal.cargo.bytes());
+                if held > free {
+                    return self.give_way(cx, processes, MoveRefusal::TargetFull { free, held });
+                }
                 // So that the loss of one is known here no later than elsewhere.
                 seal.cargo.nodes().for_each(|node| cx.watch(node));
                 seal.cargo
                     .inboxes
                     .iter()
                     .for_each(|inbox| processes.endpoints.inboxes.expect(inbox.id));
-                (self.phase, self.since) =
-                    (Phase::Prepared { seal, doubt: None, yielded: false }, cx.now);
+                self.phase = Phase::Prepared { seal, doubt: None, holding: false };
                 self.step(cx, MoveStep::Prepared);
                 self.send(cx, ToSource::Prepared);
             }
             (Phase::Prepared { .. }, ToTarget::Seal(_)) => self.send(cx, ToSource::Prepared),
             (Phase::Prepared { .. }, ToTarget::Commit) => self.run(cx, processes, false),
+            (Phase::Settling(_), ToTarget::Commit) => self.winner = None,
             (Phase::Settling(_), ToTarget::Doubt) => self.send(cx, ToSource::Taken),
             (Phase::Settling(unsettled), ToTarget::PeerLost(node)) if node != cx.id => {
                 unsettled.give_up(cx, &mut processes.endpoints, node)
             }
             (Phase::Settling(_) | Phase::Over, _) => {}
-            // It may have won, and the source may have heard so. It gives way, but holds on until
-            // the source says which it is.
-            (Phase::Prepared { doubt: Some(doubt), yielded, .. }, ToTarget::Doubt) => {
-                *yielded |= cx.now.since(doubt.since) >= TARGET_HANDICAP;
-                if *yielded {
-                    cx.mark(Mark::TargetYielded);
-                    self.send(cx, ToSource::Yield);
-                }
+            // Were it to give way, the source's crash before it had heard so would cost the process.
+            (Phase::Prepared { holding, .. }, ToTarget::Doubt) => {
+                *holding = true;
+                self.send(cx, ToSource::Holding);
             }
-            // It has not asked and now never will, so the source cannot lose.
-            (_, ToTarget::Doubt) => {
-                cx.mark(Mark::TargetYielded);
-                self.winner = Some(Winner::Source);
-                self.send(cx, ToSource::Yield);
-                self.discard(cx, processes);
-            }
+            // It never got the seal, and now never will.
+            (_, ToTarget::Doubt) => self.give_way(cx, processes, MoveRefusal::TargetSilent),
             (_, ToTarget::Abort) => self.discard(cx, processes),
             _ => {} // A repeat, whose answer is still to come.
         }
@@ -197,17 +200,20 @@ impl Arrival {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, processes: &mut Processes, answer: &Answer) {
-        let Phase::Prepared { doubt: Some(doubt), yielded, .. } = &mut self.phase else { return };
+        let Phase::Prepared { doubt: Some(doubt), holding, .. } = &mut self.phase else { return };
         match doubt.on_answer(cx, answer) {
-            Some(winner) if winner != cx.id => self.discard(cx, processes),
-            Some(_) if !*yielded => {
+            // The source may have committed before it heard that it had won.
+            Some(winner) if winner != cx.id && *holding => doubt.futile = true,
+            Some(winner) if winner != cx.id => {
+                self.winner = Some(Winner::Source);
+                self.discard(cx, processes)
+            }
+            Some(_) => {
                 cx.mark(Mark::TargetWon);
                 self.winner = Some(Winner::Target);
                 self.send(cx, ToSource::Taken);
                 self.run(cx, processes, true);
             }
-            // It has won, but the source may have taken it at its word.
-            Some(_) => doubt.futile = true,
             None => {}
         }
     }
@@ -237,7 +243,8 @@ impl Arrival {
             }
             _ if node != self.source => {}
             Phase::Linking(_) | Phase::Reserved | Phase::Restoring | Phase::Ready => {
-                self.winner = Some(Winner::Source);
+                // Only one that has been told `Ready` can have sealed.
+                self.winner = matches!(self.phase, Phase::Ready).then_some(Winner::Source);
                 self.discard(cx, processes);
             }
             Phase::Prepared { doubt, .. } => {
@@ -274,19 +281,16 @@ impl Arrival {
     }
 
     pub fn tick(&mut self, cx: &mut Context, processes: &mut Processes) {
-        let waited = cx.now.since(self.since);
         match &mut self.phase {
             Phase::Linking(peers) => {
                 if let Some(&peer) = peers.iter().find(|&&peer| seems_dead(cx, peer)) {
                     self.refuse(cx, processes, MoveRefusal::PeerUnreachable(peer));
                 }
             }
-            Phase::Prepared { doubt, .. }
-                if is_hopeless(doubt.as_ref(), waited, self.source_dead) =>
-            {
+            Phase::Prepared { doubt, .. } if is_hopeless(doubt.as_ref(), self.source_dead) => {
                 self.discard(cx, processes)
             }
-            Phase::Prepared { seal, doubt, yielded } => {
+            Phase::Prepared { seal, doubt, .. } => {
                 if doubt.as_mut().is_some_and(|doubt| doubt.forsakes(cx.now)) {
                     stop_expecting(cx, processes, seal.cargo.inbox_ids());
                 }
@@ -295,8 +299,7 @@ impl Arrival {
                     *doubt = Some(Doubt::new(cx, self.id, self.process));
                 }
                 if doubt.as_mut().is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question)) {
-                    let body = if *yielded { ToSource::Yield } else { ToSource::Prepared };
-                    self.send(cx, body);
+                    self.send(cx, ToSource::Prepared);
                 }
             }
             Phase::Reserved | Phase::Restoring | Phase::Ready => {}
@@ -327,8 +330,16 @@ impl Arrival {
         self.awaited_cargo().map(Cargo::inbox_ids).unwrap_or_default()
     }
 
-    fn refuse(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
+    pub fn refuse(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
         self.send(cx, ToSource::Refuse(refusal));
+        self.discard(cx, processes);
+    }
+
+    /// Lets a source that has sealed resume. Only for a target that is not prepared.
+    fn give_way(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
+        cx.mark(Mark::TargetYielded);
+        self.winner = Some(Winner::Source);
+        self.send(cx, ToSource::Yield(refusal));
         self.discard(cx, processes);
     }
 
@@ -341,8 +352,11 @@ impl Arrival {
     }
 
     fn send_ready(&self, cx: &mut Context) {
-        let room = self.reserved.bytes.saturating_add(cx.budget.free_bytes(Account::UNLIMITED));
-        self.send(cx, ToSource::Ready { room });
+        self.send(cx, ToSource::Ready { room: self.room(cx) });
+    }
+
+    fn room(&self, cx: &Context) -> u64 {
+        self.reserved.bytes.saturating_add(cx.budget.free_bytes(Account::UNLIMITED))
     }
 
     fn send(&self, cx: &mut Context, body: ToSource) {

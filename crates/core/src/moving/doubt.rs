@@ -9,7 +9,7 @@ use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
-use crate::timing::{DOUBT_MAX, FAST_TICK, RETRY, SOURCE_DOUBT, URGENT_SILENCE, VERDICT_PATIENCE};
+use crate::timing::{FAST_TICK, RETRY, SOURCE_DOUBT, URGENT_SILENCE, VERDICT_PATIENCE};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Winner {
@@ -92,9 +92,10 @@ impl Doubt {
     }
 }
 
-/// Nobody will ever say who has the process, so there is nothing to wait for.
-pub(super) fn is_hopeless(doubt: Option<&Doubt>, waited: Duration, other_dead: bool) -> bool {
-    waited >= DOUBT_MAX || (other_dead && doubt.is_some_and(|doubt| doubt.futile))
+/// Nobody will ever say who has the process, so there is nothing to wait for. No length of silence
+/// proves that: the other side may only be paused or cut off.
+pub(super) fn is_hopeless(doubt: Option<&Doubt>, other_dead: bool) -> bool {
+    other_dead && doubt.is_some_and(|doubt| doubt.futile)
 }
 
 /// Keeps heartbeats going with the other node of a move, and says whether it has been silent for

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use self::arrival::Arrival;
 use self::departure::Departure;
 use self::doubt::Winner;
-use crate::arbiter::{Answer, Era};
+use crate::arbiter::Answer;
 use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
@@ -24,7 +24,7 @@ use crate::marks::Mark;
 use crate::process::Processes;
 use crate::roster::Duty;
 use crate::time::Time;
-use crate::timing::DOUBT_MAX;
+use crate::timing::CACHE_LIFE;
 use crate::wire::{Cargo, Message, ToSource, ToTarget};
 
 const MOVES_MAX: usize = 10_000;
@@ -35,14 +35,12 @@ pub(crate) struct Moves {
     arrivals: BTreeMap<MoveId, Arrival>,
     /// Moves whose phase ends by something other than a message of their own.
     waiting: BTreeSet<MoveId>,
-    /// How moves ended that the other side may not know to have ended.
-    remembered: BTreeMap<MoveId, (Winner, Time)>,
-    /// When the arbiter last dropped questions before their time, while a doubt can be that old.
-    amnesia: Option<Time>,
-    /// Nodes that are known to be dead, and since when, for as long.
-    superseded: BTreeMap<NodeId, Time>,
-    /// Those of them that left here, with their targets. One that gave way waits for our word alone.
-    unconfirmed: BTreeMap<MoveId, NodeId>,
+    /// How moves ended that the other side may not know to have ended, and which node that is. Each
+    /// stays until that node has confirmed it or is dead. A source notes only its commits: of a move
+    /// that it does not know, it says that it was called off.
+    remembered: BTreeMap<MoveId, (Winner, NodeId)>,
+    /// When those that have left the roster were last reminded.
+    reminded_absent: Option<Time>,
 }
 
 impl Moves {
@@ -52,8 +50,14 @@ impl Moves {
 
     /// Those for which another node may still need this one.
     pub fn unfinished(&self, cx: &Context) -> usize {
-        let awaited = self.unconfirmed.values().filter(|&&target| self.may_need_us(cx, target));
-        self.departures.len() + self.arrivals.len() + awaited.count() + self.yielded(cx).count()
+        // One that has left the roster may be back after its verdict is forgotten. It can then keep
+        // the process only on this node's word, unless the process has been run here.
+        let needs_us = |&(id, &(winner, other)): &(&MoveId, &(Winner, NodeId))| {
+            id.0.birth == cx.id || winner == Winner::Source || cx.roster.contains(other)
+        };
+        self.departures.len()
+            + self.arrivals.len()
+            + self.remembered.iter().filter(needs_us).count()
     }
 
     pub fn cargoes(&self) -> impl Iterator<Item = &Cargo> {
@@ -123,16 +127,17 @@ impl Moves {
         if self.departures.get(&id).is_some_and(|departure| departure.target == from) {
             return self.depart(cx, id, |departure, cx| departure.on_message(cx, processes, body));
         }
-        if let ToSource::Settled { .. } = body {
-            self.unconfirmed.remove(&id);
-        }
-        let body = match (self.remembered.get(&id), body) {
-            (Some((Winner::Target, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Commit,
-            (Some((Winner::Source, _)), ToSource::Prepared | ToSource::Yield) => ToTarget::Abort,
-            (None | Some((Winner::Source, _)), ToSource::Ticket(_) | ToSource::Ready { .. }) => {
-                ToTarget::Abort
+        let committed = self.remembered.get(&id) == Some(&(Winner::Target, from));
+        let body = match body {
+            _ if id.0.birth != cx.id => return,
+            ToSource::Settled { .. } if committed => {
+                self.remembered.remove(&id);
+                return;
             }
-            _ => return,
+            ToSource::Settled { .. } | ToSource::Refuse(_) => return,
+            ToSource::Taken => ToTarget::Commit,
+            _ if committed => ToTarget::Commit,
+            _ => ToTarget::Abort,
         };
         cx.send(from, Message::ToTarget { id, body });
     }
@@ -148,10 +153,19 @@ impl Moves {
         if id.0.birth != from {
             return;
         }
+        let free = cx.budget.free_bytes(Account::UNLIMITED);
+        // One state may pass the budget, or a process that is larger could never move.
+        if let ToTarget::State(state) = &body
+            && state.len() as u64 > free
+            && self.arrivals.get(&id).is_some_and(Arrival::awaits_state)
+            && self.arrivals.values().any(Arrival::has_state)
+        {
+            let refusal = MoveRefusal::TargetFull { free, held: state.len() as u64 };
+            return self.arrive(cx, id, |arrival, cx| arrival.refuse(cx, processes, refusal));
+        }
         if self.arrivals.contains_key(&id) {
             return self.arrive(cx, id, |arrival, cx| arrival.on_message(cx, processes, body));
         }
-        let free = cx.budget.free_bytes(Account::UNLIMITED);
         let full = free == 0 || self.arrivals.len() >= MOVES_MAX;
         let body = match (self.remembered.get(&id), body) {
             (_, ToTarget::Reserve { .. }) if cx.duty != Duty::Open => {
@@ -174,7 +188,9 @@ impl Moves {
                 self.waiting.insert(id);
                 return cx.budget.record(account, Held::NOTHING, held);
             }
-            (Some((Winner::Source, _)), ToTarget::Doubt) => ToSource::Yield,
+            (Some((Winner::Source, _)), ToTarget::Doubt) => {
+                ToSource::Yield(MoveRefusal::TargetSilent)
+            }
             (Some((Winner::Source, _)), ToTarget::Abort) => {
                 self.remembered.remove(&id);
                 return;
@@ -186,7 +202,10 @@ impl Moves {
                 ToSource::Refuse(MoveRefusal::TargetSilent)
             }
             // Only a target that was prepared is told to commit, so it has run the process.
-            (_, ToTarget::Commit) => ToSource::Settled { attached: false },
+            (_, ToTarget::Commit) => {
+                self.remembered.remove(&id);
+                ToSource::Settled { attached: false }
+            }
             _ => return,
         };
         cx.send(from, Message::ToSource { id, body });
@@ -259,15 +278,8 @@ impl Moves {
         }
     }
 
-    pub fn on_era(&mut self, cx: &mut Context, era: Era) {
-        if era.generation != cx.era.generation || era.number.saturating_sub(cx.era.number) > 1 {
-            self.amnesia = Some(cx.now);
-        }
-        cx.era = era;
-    }
-
-    pub fn on_superseded(&mut self, now: Time, node: NodeId) {
-        self.superseded.insert(node, now);
+    pub fn on_superseded(&mut self, node: NodeId) {
+        self.remembered.retain(|_, &mut (_, other)| other != node);
         self.departures.values_mut().for_each(|it| it.target_dead |= it.target == node);
         self.arrivals.values_mut().for_each(|it| it.source_dead |= it.source == node);
     }
@@ -300,35 +312,23 @@ impl Moves {
         }
     }
 
+    /// Repeats how each remembered move ended, which the other side's answer then confirms.
     pub fn sweep(&mut self, cx: &mut Context) {
-        if cx.duty == Duty::Draining {
-            // A source that is done with the move answers this with an abort.
-            for id in self.yielded(cx).collect::<Vec<_>>() {
-                cx.send(id.0.birth, Message::ToSource { id, body: ToSource::Ready { room: 0 } });
-            }
+        // The driver reports that a node has been superseded only while it is still sought.
+        let all = self.reminded_absent.is_none_or(|at| cx.now.since(at) >= CACHE_LIFE);
+        if all {
+            self.reminded_absent = Some(cx.now);
         }
-        self.amnesia.take_if(|since| cx.now.since(*since) >= DOUBT_MAX);
-        self.superseded.retain(|_, since| cx.now.since(*since) < DOUBT_MAX);
-        self.remembered.retain(|_, (_, ended)| cx.now.since(*ended) < DOUBT_MAX);
-        self.unconfirmed.retain(|id, _| self.remembered.contains_key(id));
-        for (&id, &target) in &self.unconfirmed {
-            if cx.duty == Duty::Draining && cx.roster.contains(target) {
-                cx.send(target, Message::ToTarget { id, body: ToTarget::Commit });
-            }
+        for (&id, &(winner, other)) in &self.remembered {
+            let to_source = |body| Message::ToSource { id, body };
+            let message = match winner {
+                _ if !all && !cx.roster.contains(other) => continue,
+                _ if id.0.birth == cx.id => Message::ToTarget { id, body: ToTarget::Commit },
+                Winner::Source => to_source(ToSource::Yield(MoveRefusal::TargetSilent)),
+                Winner::Target => to_source(ToSource::Taken),
+            };
+            cx.send(other, message);
         }
-    }
-
-    /// Moves that this node has yielded to a source that has not said that it knows. That one may be
-    /// in doubt, with an arbiter that has forgotten, and then only this node can give it its process back.
-    fn yielded(&self, cx: &Context) -> impl Iterator<Item = MoveId> {
-        let lost = self.remembered.iter().filter(|(_, (winner, _))| *winner == Winner::Source);
-        lost.map(|(&id, _)| id).filter(|id| id.0.birth != cx.id && self.may_need_us(cx, id.0.birth))
-    }
-
-    /// A node that has left the roster is dead, or gets its verdict when it is back. But an arbiter
-    /// that has forgotten has none to give.
-    fn may_need_us(&self, cx: &Context, node: NodeId) -> bool {
-        cx.roster.contains(node) || self.amnesia.is_some() && !self.superseded.contains_key(&node)
     }
 
     fn departure_of(&self, process: ProcessId) -> Option<MoveId> {
@@ -348,14 +348,13 @@ impl Moves {
         let before = departure.bytes();
         change(departure, cx);
         cx.budget.record(departure.account, Held::bytes(before), Held::bytes(departure.bytes()));
-        let (waiting, winner) = (departure.is_waiting_on_node(), departure.winner);
+        let waiting = departure.is_waiting_on_node();
         if departure.is_over() {
-            if winner == Some(Winner::Target) {
-                self.unconfirmed.insert(id, departure.target);
-            }
+            let winner = departure.winner.filter(|_| !departure.target_dead);
+            self.remembered.extend(winner.map(|winner| (id, (winner, departure.target))));
             self.departures.remove(&id);
         }
-        self.note(cx.now, id, waiting, winner);
+        self.note(id, waiting);
     }
 
     fn arrive(
@@ -368,19 +367,20 @@ impl Moves {
         let before = arrival.held();
         change(arrival, cx);
         cx.budget.record(arrival.account, before, arrival.held());
-        let (waiting, winner) = (arrival.is_waiting_on_node(), arrival.winner);
+        let waiting = arrival.is_waiting_on_node();
         if arrival.is_over() {
+            let winner = arrival.winner.filter(|_| !arrival.source_dead);
+            self.remembered.extend(winner.map(|winner| (id, (winner, arrival.source))));
             self.arrivals.remove(&id);
         }
-        self.note(cx.now, id, waiting, winner);
+        self.note(id, waiting);
     }
 
-    fn note(&mut self, now: Time, id: MoveId, waiting: bool, winner: Option<Winner>) {
+    fn note(&mut self, id: MoveId, waiting: bool) {
         if waiting {
             self.waiting.insert(id);
         } else {
             self.waiting.remove(&id);
         }
-        self.remembered.extend(winner.map(|winner| (id, (winner, now))));
     }
 }

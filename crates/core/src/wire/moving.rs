@@ -49,8 +49,11 @@ pub(crate) enum ToSource {
     },
     Refuse(MoveRefusal),
     Prepared,
-    /// The target will not run the process unless the source commits.
-    Yield,
+    /// The target has no copy of the process and never will run it, for this reason.
+    Yield(MoveRefusal),
+    /// Answers a doubt. The target is prepared, and stays so whatever the arbiter says, until the
+    /// source commits or aborts.
+    Holding,
     /// The target runs the process, by the arbiter's verdict.
     Taken,
     /// `attached` is false if a reference ended without attaching from the target.
@@ -80,7 +83,8 @@ impl ToSource {
             Self::Ready { .. } => "ready",
             Self::Refuse(_) => "refuse",
             Self::Prepared => "prepared",
-            Self::Yield => "yield",
+            Self::Yield(_) => "yield",
+            Self::Holding => "holding",
             Self::Taken => "taken",
             Self::Settled { .. } => "settled",
         }

@@ -161,7 +161,7 @@ impl Hazard {
 /// has acted for good and the other has yet to hear so.
 pub(super) fn lure(kind: &str) -> f32 {
     match kind {
-        "yield" => 200.0,
+        "yield" | "holding" => 200.0,
         "granted" | "handover" | "connection-claim" => 8.0,
         "seal" => 2.0,
         _ => 0.15,

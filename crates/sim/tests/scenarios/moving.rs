@@ -62,7 +62,7 @@ fn a_target_reaches_the_peers_of_its_process_by_a_detour() {
 #[test]
 fn the_seal_of_a_move_that_was_called_off_cannot_be_used_again() {
     let (mut s, writer, reader) = reader_with_bytes();
-    let outage = s.strike(Fault::ArbiterDown);
+    let outage = s.strike(Fault::ArbiterCut(TARGET));
     s.start_taping();
     let tag = prepared_unheard(&mut s, reader.process);
     assert!(matches!(s.outcome(tag), MoveOutcome::Refused(_)));
@@ -86,36 +86,57 @@ fn the_seal_of_a_move_that_was_called_off_cannot_be_used_again() {
     s.finish();
 }
 
+/// Both have asked, and come to terms without an answer. The arbiter then rules for one or the other.
 #[test]
-fn a_target_that_has_given_way_does_not_run_the_process_if_it_wins() {
-    for cut in [Fault::cut(SOURCE, TARGET), division(&[TARGET, 3], 4)] {
+fn a_verdict_after_an_agreement_neither_repeats_nor_loses_the_process() {
+    let cuts = [Fault::cut(SOURCE, TARGET), division(&[TARGET, 3], 4)];
+    for (cut, slow) in cuts.iter().flat_map(|cut| [(cut, SOURCE), (cut, TARGET)]) {
         let (mut s, _, reader) = reader_with_bytes();
         let outage = s.strike(Fault::ArbiterDown);
+        s.strike(Fault::ArbiterCut(slow));
         prepared_unheard(&mut s, reader.process);
         s.hold(frames("doubt"));
         s.stop_when_asked_by(TARGET);
         s.run(1500 * MS);
         s.release_all();
-        s.stop_after(frames("yield"));
-        s.strike(cut);
+        s.stop_before(frames("commit"));
+        let cut = s.strike(cut.clone());
         s.run(3 * SECOND);
         s.heal(outage);
         s.run(3 * SECOND);
-        assert_eq!(s.machine_of(reader.process), SOURCE);
+        s.release_all();
+        s.heal(cut);
         assert_eq!(s.read(reader, 64), Ok(24));
         s.finish();
     }
+}
+
+/// The source's proposal stands, but it commits before it hears so, and the target hears first.
+#[test]
+fn a_target_that_may_be_committed_to_keeps_its_copy_though_it_loses() {
+    let (mut s, _, reader) = reader_with_bytes();
+    let mute = s.strike(Fault::ArbiterMute);
+    prepared_unheard(&mut s, reader.process);
+    s.stop_before(frames("commit"));
+    s.heal(mute);
+    s.stop_when_asked_by(TARGET);
+    s.run(SECOND);
+    s.release_and_reset();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
 }
 
 #[test]
 fn a_sealed_source_never_resumes_alone_however_long_it_waits() {
     let (mut s, _, reader) = reader_with_bytes();
     let tag = prepared_unheard(&mut s, reader.process);
-    s.strike(Fault::Partition(vec![SOURCE]));
+    let partition = s.strike(Fault::Partition(vec![SOURCE]));
     s.run(11 * 60 * SECOND);
-    assert_eq!(s.outcome(tag), MoveOutcome::Unconfirmed);
     assert_eq!(s.machine_of(reader.process), TARGET);
     assert_eq!(s.read(reader, 64), Ok(24));
+    s.release_all();
+    s.heal(partition);
+    assert_eq!(s.outcome(tag), MoveOutcome::Completed);
     s.finish();
 }
 

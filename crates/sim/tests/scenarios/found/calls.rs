@@ -118,22 +118,24 @@ fn a_name_is_kept_until_every_sharer_that_left_has_arrived() {
 }
 
 #[test]
-fn a_target_that_gave_way_and_then_won_does_not_wait_for_a_dead_source() {
+fn a_target_that_answered_a_doubt_and_then_won_does_not_wait_for_a_dead_source() {
     let mut s = Scenario::new(3);
     let process = s.spawn(0);
     let outage = s.strike(Fault::ArbiterDown);
     s.lose(frames("prepared"));
     s.lose(frames("doubt"));
-    s.lose(frames("yield"));
+    s.lose(frames("holding"));
     s.start_move(process, 1);
     s.stop_at(MoveStep::Prepared);
     s.silence(0, 1);
     s.run(2 * SECOND);
     s.release(frames("doubt"));
-    s.stop_on(Mark::TargetYielded);
+    s.stop_after(frames("doubt"));
     s.strike(Fault::Crash(0));
     s.run(3 * SECOND);
     s.heal(outage);
+    s.run(PROMISED);
+    assert!(s.can_act(process));
     s.finish();
 }
 
