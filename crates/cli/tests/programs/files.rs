@@ -43,8 +43,10 @@ impl Apart {
              --key cluster/pki/{name}.key"
         ));
         let script = "mount -t tmpfs none local && yes $0 | head -c 9000 >local/data && \
-                      touch local/spare && chmod 666 local/* && chmod 777 local && \
-                      mkdir local/copies && cp local/data local/copies && exec \"$@\"";
+                      touch local/spare local/replaced && chmod 666 local/* && chmod 777 local && \
+                      mkdir local/copies && cp local/data local/copies && \
+                      truncate -s 1M local/copies/big && echo $0 >>local/copies/big && \
+                      truncate -s 2M local/copies/big && exec \"$@\"";
         let mut apart = Command::new("unshare");
         // As if each machine had been booted on another day.
         apart.arg(format!("--monotonic={}", 100_000 * self.nodes.len())).arg("--time");
@@ -129,6 +131,7 @@ fn a_loop_that_appends_to_a_local_file_loses_no_line() {
 #[test]
 fn a_stage_that_has_changed_a_local_file_in_any_way_stays() {
     let apart = Apart::new();
+    let python = |code: &str| format!("/usr/bin/python3 -c 'from os import *; {code}'");
     for (change, said) in [
         ("echo >local/new", "local/new,"),
         ("mkdir local/dir", "local/dir,"),
@@ -136,6 +139,8 @@ fn a_stage_that_has_changed_a_local_file_in_any_way_stays() {
         ("touch -c local/data", "local/data,"),
         ("echo >shared/x; mv shared/x local/moved", "local/moved,"),
         ("rm local/spare", "removed"),
+        (&*python("truncate(\"local/data\", 5)"), "local/data,"),
+        (&python("f = \"local/replaced\"; unlink(f); mknod(f); unlink(f)"), "removed"),
     ] {
         apart.stays(&format!("{change}; cat"), &["could not be saved", said, "--shared-paths"]);
     }
@@ -168,6 +173,12 @@ fn a_target_that_does_not_share_what_the_source_does_refuses() {
 fn a_file_that_is_wrongly_declared_the_same_is_not_mixed() {
     let apart = Apart::new();
     apart.stays("cat 3<local/copies/data", &["/copies/data, which differs on the target"]);
+    apart.stays("cat 4<local/copies/big", &["/copies/big, which differs on the target"]);
+}
+
+#[test]
+fn a_walk_through_a_copy_does_not_go_on_in_another_copy() {
+    Apart::new().stays("cat 3<local/copies", &["the directory", "/local/copies (device"]);
 }
 
 #[test]
@@ -199,4 +210,15 @@ print(*base.execute('select a from t').fetchone())
     assert_eq!(job.read_line(), "ready");
     job.await_moves(job.said(&["moved from"]).len() + 3);
     assert_eq!(job.finish().expect(0, &[]), "7\n");
+}
+
+#[test]
+#[should_panic(expected = "it found another file")]
+fn a_local_file_that_was_read_and_closed_is_the_same_after_a_move() {
+    let apart = Apart::new();
+    let mut job = apart.start("", "head -1 local/data; cat; head -1 local/data");
+    let first = job.read_line();
+    // A refusal would keep the promise too.
+    apart.run(&apart.move_command("head"));
+    assert_eq!(job.finish().expect(0, &[]).trim(), first, "it found another file");
 }

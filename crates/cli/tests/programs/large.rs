@@ -19,14 +19,14 @@ print('ready'); input()
 print(hashlib.md5(heap).digest() == sum)
 ";
 
-fn start(rig: &Rig) -> Job {
+pub fn start(rig: &Rig) -> Job {
     rig.write("large.py", LARGE);
     let mut job = rig.start("", COMMAND);
     assert_eq!(job.read_line(), "ready");
     job
 }
 
-fn is_whole(mut job: Job) {
+pub fn is_whole(mut job: Job) {
     job.feed(b"\n");
     assert_eq!(job.finish().expect(0, &[]), "True\n");
 }
@@ -39,15 +39,15 @@ pub fn figure(pid: impl std::fmt::Display, file: &str, name: &str) -> i64 {
 }
 
 /// A move whose dump is stopped, after some of the memory has crossed and long before all has.
-struct Halfway {
-    mover: Child,
-    dumper: Pid,
+pub struct Halfway {
+    pub mover: Child,
+    pub dumper: Pid,
     source: Value,
     target: Value,
 }
 
 impl Halfway {
-    fn reach(rig: &Rig) -> Self {
+    pub fn reach(rig: &Rig) -> Self {
         let (all, source) = (rig.list("ps"), rig.stage(COMMAND)["node"].clone());
         let is_empty = |node: &Value| all.iter().all(|it| it["node"] != node["name"]);
         let node = rig.list("nodes").into_iter().find(is_empty).unwrap();

@@ -22,6 +22,7 @@ mod sandbox;
 mod serve;
 mod shell;
 mod signals;
+mod state;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::ops::Deref;

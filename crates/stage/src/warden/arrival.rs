@@ -13,9 +13,13 @@ use rustix::process::Pid;
 use super::clocks::Clocks;
 use super::criu::Criu;
 use super::holdings::field;
+use super::inodes::Inodes;
+use super::scratch::Scratch;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
-use super::{Root, Warden, copies, locks};
+use super::{Root, Warden, copies, file_table, locks};
 use crate::leash::Tree;
+
+const INODES: &str = "inodes";
 
 impl Warden {
     /// The program is left held.
@@ -40,10 +44,10 @@ impl Warden {
         if let Some(locks) = &tree.locks {
             let (twin, files) = locks::take(locks, self)?;
             self.twin = Some(twin);
-            self.handed_over = locks.files.clone();
+            let paths = locks.files.iter().map(|(name, path)| (name.clone(), path.into()));
+            self.handed_over = paths.collect();
             given.extend(files);
         }
-        self.scratch.iter().try_for_each(|it| it.reserve(&tree.temporary, &self.user))?;
         self.threads.clocks = Clocks::resume(tree.clocks)?;
         self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull => {
@@ -51,7 +55,8 @@ impl Warden {
             }
             _ => error,
         })?;
-        self.scratch.iter().try_for_each(|it| it.check_reserved(&tree.temporary))?;
+        let nameless = self.scratch.as_ref().map(Scratch::nameless);
+        file_table::mend(&criu.images, &tree.locked_names(), nameless.as_deref())?;
         let restorer = self.spawn_in_cgroup(criu.restore(tree, &given)?)?;
         let is_restored = self.await_tool(restorer)?;
         self.learn_from(&criu)?;
@@ -62,6 +67,7 @@ impl Warden {
         if !self.hold_parked()? {
             return Err(io::Error::other("one of its processes died while it was restored"));
         }
+        tree.inventory.check_kept_in(&self.take_inventory()?)?;
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });
         Ok(())
@@ -85,11 +91,19 @@ impl Warden {
 
     fn fetch(&mut self, criu: &Criu, mut tunnel: Tunnel) -> io::Result<()> {
         let mut unpacker: Option<(Pid, OwnedFd)> = None;
+        let mut inodes = Inodes::default();
         let not_unpacked = || io::Error::other("its $TMPDIR does not fit on the target");
         loop {
             match tunnel.receive(self)? {
                 Part::Bytes(Destination::Image(name), count) => {
                     tunnel.receive_into(criu.images.append(&name)?.as_fd(), count, self)?;
+                }
+                Part::Bytes(Destination::Inodes, count) => {
+                    // In a file first, so that its size is bounded as the image's is.
+                    tunnel.receive_into(criu.images.append(INODES)?.as_fd(), count, self)?;
+                    let encoded = criu.images.read(INODES)?;
+                    inodes = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
+                    self.scratch.iter().try_for_each(|it| it.reserve(&inodes, &self.user))?;
                 }
                 Part::Bytes(Destination::Scratch, count) => {
                     let (_, input) = match &unpacker {
@@ -109,7 +123,8 @@ impl Warden {
         }
         let Some((tar, input)) = unpacker else { return Ok(()) };
         drop(input);
-        self.await_tool(tar)?.then_some(()).ok_or_else(not_unpacked)
+        self.await_tool(tar)?.then_some(()).ok_or_else(not_unpacked)?;
+        self.scratch.iter().try_for_each(|it| inodes.check(&it.tmpdir()))
     }
 
     fn spawn_unpacker(&mut self) -> io::Result<(Pid, OwnedFd)> {

@@ -1,32 +1,35 @@
 //! A check on the operator's word that a file is the same on two nodes.
 //!
 //! CRIU compares only sizes, and a library often keeps its size through an update that has reached
-//! only some machines. The ends of a file are cheap to read, and hold a library's build id.
+//! only some machines. So each file that the program has open or mapped is read whole, on both nodes.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rustix::fs::{Mode, OFlags};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::user::User;
 
-const END_BYTES: u64 = 32 << 10;
+const CHUNK_BYTES: usize = 256 << 10;
 
 /// What cannot be read here is left out, and CRIU judges it by its size.
 pub(super) fn digests<'a>(
-    paths: impl Iterator<Item = &'a PathBuf>,
+    paths: impl Iterator<Item = &'a Path>,
     user: &User,
-) -> BTreeMap<PathBuf, u64> {
-    user.with_file_rights(|| paths.filter_map(|it| Some((it.clone(), digest(it).ok()?))).collect())
+) -> BTreeMap<OsString, u64> {
+    user.with_file_rights(|| paths.filter_map(|it| Some((it.into(), digest(it).ok()?))).collect())
 }
 
-pub(super) fn check(theirs: &BTreeMap<PathBuf, u64>, user: &User) -> io::Result<()> {
-    match digests(theirs.keys(), user).iter().find(|(path, ours)| theirs[*path] != **ours) {
+pub(super) fn check(theirs: &BTreeMap<OsString, u64>, user: &User) -> io::Result<()> {
+    match digests(theirs.keys().map(Path::new), user)
+        .iter()
+        .find(|(path, ours)| theirs[*path] != **ours)
+    {
         Some((path, _)) => Err(io::Error::other(format!(
             "it uses {}, which differs on the target although it is in --same-paths",
             path.display()
@@ -38,13 +41,13 @@ pub(super) fn check(theirs: &BTreeMap<PathBuf, u64>, user: &User) -> io::Result<
 fn digest(path: &Path) -> io::Result<u64> {
     // Opening a device or a FIFO in earnest could have effects.
     let found = File::from(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
-    let size =
-        Some(found.metadata()?).filter(|it| it.is_file()).ok_or(rustix::io::Errno::INVAL)?.len();
-    let file = File::open(format!("/proc/self/fd/{}", found.as_raw_fd()))?;
-    let count = size.min(END_BYTES);
-    let mut ends = vec![0; 2 * count as usize];
-    let (head, tail) = ends.split_at_mut(count as usize);
-    file.read_exact_at(head, 0)?;
-    file.read_exact_at(tail, size - count)?;
-    Ok(xxh3_64(&ends) ^ size)
+    found.metadata()?.is_file().then_some(()).ok_or(rustix::io::Errno::INVAL)?;
+    let mut file = File::open(format!("/proc/self/fd/{}", found.as_raw_fd()))?;
+    let (mut digest, mut chunk) = (Xxh3Default::new(), vec![0; CHUNK_BYTES]);
+    loop {
+        match file.read(&mut chunk)? {
+            0 => return Ok(digest.digest()),
+            count => digest.update(&chunk[..count]),
+        }
+    }
 }

@@ -8,21 +8,20 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use bytes::{Buf, BufMut, Bytes};
-use prost::Message;
+use bytes::Bytes;
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::Pid;
 use rustix::thread::CapabilitySet;
 
 use super::images::Images;
+use super::trace::Thread;
 use super::user::User;
 use crate::leash::Tree;
 
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
 const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
-const MAGIC_BYTES: usize = 8;
 /// Where CRIU keeps what it has found out about the kernel, which takes longer than a whole move.
 const FINDINGS: &str = "criu.kdat";
 const FINDINGS_BYTES_MAX: u64 = 64 << 10;
@@ -81,10 +80,6 @@ impl Criu {
 
     /// The processes come back parked, as they were dumped. Each page is freed once it is restored.
     pub fn restore(&self, tree: &Tree, given: &[OwnedFd]) -> io::Result<Command> {
-        let mut table = Vec::new();
-        File::from(self.images.open("files.img", OFlags::RDONLY)?).read_to_end(&mut table)?;
-        let mut file = File::from(self.images.open("files.img", OFlags::WRONLY)?);
-        file.write_all(&mend_externals(&table, &tree.locked_names())?)?;
         let mut command = self.command("restore", CapabilitySet::empty(), given.iter())?;
         command.args(["--restore-detached", "--auto-dedup"]);
         // As CRIU's child, such a process would get that signal when CRIU ends.
@@ -146,48 +141,27 @@ impl Criu {
     }
 }
 
-/// All that CRIU's `file_entry` holds for a regular file.
-#[derive(Message)]
-struct FileEntry {
-    #[prost(int32, required, tag = 1)]
-    kind: i32,
-    #[prost(uint32, required, tag = 2)]
-    id: u32,
-    #[prost(bytes = "vec", optional, tag = 3)]
-    regular: Option<Vec<u8>>,
+/// What CRIU changes in a process for a while, and would leave changed if it died at the wrong moment.
+#[derive(PartialEq, Eq)]
+pub(super) struct Tracks {
+    descriptors: usize,
+    /// It makes its first system calls from the start of the process's code.
+    code: Option<Vec<u8>>,
+    /// Its own code in the process gets this signal if it writes to CRIU after that has died.
+    has_sigpipe: bool,
 }
 
-/// The part of its `reg_file_entry` that matters here.
-#[derive(Message)]
-struct RegularFile {
-    #[prost(uint64, optional, tag = 3)]
-    position: Option<u64>,
-    #[prost(bytes = "vec", optional, tag = 6)]
-    name: Option<Vec<u8>>,
-    #[prost(bool, optional, tag = 9)]
-    external: Option<bool>,
-}
-
-/// CRIU opens each external file anew, and seeks in it unless the position is all ones. Our FUSE files
-/// cannot seek. A locked file must not be opened anew, and is not if its name looks like a path.
-/// The image is a series of protocol buffers, in which a later value wins.
-fn mend_externals(mut image: &[u8], locked: &[String]) -> io::Result<Vec<u8>> {
-    let truncated = || io::Error::other("CRIU's image of the files is cut short");
-    let mut patched = image.split_off(..MAGIC_BYTES).ok_or_else(truncated)?.to_vec();
-    while let Ok(size) = image.try_get_u32_ne() {
-        let mut bytes = image.split_off(..size as usize).ok_or_else(truncated)?.to_vec();
-        let mut entry = FileEntry::decode(&bytes[..])?;
-        if let Some(regular) = &mut entry.regular
-            && let RegularFile { external: Some(true), name: Some(name), .. } =
-                RegularFile::decode(&regular[..])?
-        {
-            let is_locked = locked.iter().any(|it| it.as_bytes() == name);
-            let name = is_locked.then(|| [b"/", &name[..]].concat());
-            RegularFile { position: Some(u64::MAX), name, external: None }.encode(regular)?;
-            bytes = entry.encode_to_vec();
+impl Tracks {
+    pub fn of(pid: i32) -> Self {
+        let (process, maps) = (Thread(pid), Thread(pid).text("maps"));
+        let start = maps
+            .lines()
+            .find(|line| line.contains("xp "))
+            .and_then(|line| u64::from_str_radix(line.split('-').next()?, 16).ok());
+        Self {
+            descriptors: std::fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count),
+            code: start.and_then(|start| process.read(start, 64)),
+            has_sigpipe: process.signals("SigPnd:") >> (libc::SIGPIPE - 1) & 1 == 1,
         }
-        patched.put_u32_ne(bytes.len() as u32);
-        patched.extend(bytes);
     }
-    Ok(patched)
 }

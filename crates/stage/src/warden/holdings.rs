@@ -5,18 +5,20 @@
 //! and each refusal tells the user what to change.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
-use rustix::net::sockopt::socket_domain;
-use rustix::net::{AddressFamily, SocketAddrAny, SocketAddrUnix, getpeername, getsockname};
+use rustix::net::sockopt::{socket_domain, socket_type};
+use rustix::net::{
+    AddressFamily, SocketAddrAny, SocketAddrUnix, SocketType, getpeername, getsockname,
+};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use super::mapping::{Mapping, hexadecimal};
 use super::user::User;
 use crate::Paths;
 
@@ -24,7 +26,8 @@ const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random"
 /// Descriptors that refer to nothing outside their processes.
 const SELF_CONTAINED: [&str; 5] =
     ["[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[pidfd]"];
-const DELETED: &[u8] = b" (deleted)";
+/// The positions of a directory's start and end. Those between differ from copy to copy.
+const LISTING_ENDS: [i64; 3] = [0, i32::MAX as i64, i64::MAX];
 
 pub(super) struct Rules<'a> {
     pub paths: &'a Paths,
@@ -46,14 +49,32 @@ pub(super) struct Holdings {
     pub memory_bytes: u64,
     /// Files that are open or mapped, and of which each node has a copy.
     pub copies: BTreeSet<PathBuf>,
-    /// Open files in `TMPDIR`, by inode number.
-    pub temporary: BTreeMap<u64, PathBuf>,
+    /// It has files in `TMPDIR`, with or without a name.
+    pub uses_tmpdir: bool,
+    /// The highest inode number of those that are open.
+    pub highest_inode: u64,
+    /// The files that it has locked through a descriptor, as `Mapping::identity` names them.
+    pub locked: BTreeSet<String>,
+    /// Those on which the process that is being inspected has a POSIX lock.
+    posix_locked: BTreeSet<String>,
     /// Open files that the target opens by their paths.
     pub files: Vec<OpenFile>,
     /// One of those on which it has a lock.
     pub locked_path: Option<PathBuf>,
     /// Files that are mapped and have no name, by device and inode. Only root can get at them.
     pub deleted: BTreeMap<String, OwnedFd>,
+}
+
+impl Holdings {
+    fn note_locks(&mut self, info: &str) {
+        for line in info.lines().filter(|line| line.starts_with("lock:")) {
+            if let [_, _, kind, _, _, _, file, ..] = line.split_whitespace().collect::<Vec<_>>()[..]
+            {
+                let set = if kind == "POSIX" { &mut self.posix_locked } else { &mut self.locked };
+                set.insert(file.to_owned());
+            }
+        }
+    }
 }
 
 pub(super) struct OpenFile {
@@ -89,7 +110,7 @@ impl OpenFile {
 }
 
 /// Completes "it ..." with what a process does that keeps the stage here.
-type Objection = Option<String>;
+pub(super) type Objection = Option<String>;
 
 impl Rules<'_> {
     /// If the processes are running, the answer may be out of date at once.
@@ -123,6 +144,7 @@ impl Rules<'_> {
         if let Some(objection) = self.judge_status(&status) {
             return Ok(Some(objection));
         }
+        held.posix_locked.clear();
         for entry in fs::read_dir(process.join("fd"))? {
             match self.judge_descriptor(
                 pid,
@@ -140,9 +162,7 @@ impl Rules<'_> {
             return Ok(Some(only_here("works in", &directory)));
         }
         let maps = fs::read(process.join("maps"))?;
-        Ok(maps
-            .split(|&byte| byte == b'\n')
-            .find_map(|line| self.judge_mapping(process, line, held)))
+        Ok(Mapping::all_in(&maps).find_map(|it| self.judge_mapping(process, &it, held)))
     }
 
     fn judge_status(&self, status: &str) -> Objection {
@@ -171,40 +191,61 @@ impl Rules<'_> {
         let link = process.join(format!("fd/{number}"));
         let path = fs::read_link(&link)?;
         let name = path.to_string_lossy();
+        let info = String::from_utf8_lossy(&fs::read(process.join(format!("fdinfo/{number}")))?)
+            .into_owned();
         if name.starts_with("pipe:") {
             return Ok(None);
         } else if name.starts_with("socket:") {
-            return judge_socket(pid, number);
+            return judge_socket(&duplicate(pid, number)?, &info);
+        } else if field(&info, "eventfd-semaphore:") == Some("1") {
+            return Ok(Some("uses an eventfd as a semaphore, which cannot move".to_owned()));
         } else if let Some(kind) = name.strip_prefix("anon_inode:") {
             let objection = || format!("uses {}, which cannot move", kind.trim_matches(['[', ']']));
             return Ok((!SELF_CONTAINED.contains(&kind)).then(objection));
         }
         // From the cache, since asking a FUSE file would wait for its server.
         let file = statx(CWD, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?;
-        let info = String::from_utf8_lossy(&fs::read(process.join(format!("fdinfo/{number}")))?)
-            .into_owned();
-        let mount = field(&info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
-        let known_as = format!("file[{mount:x}:{:x}]", file.stx_ino);
+        let known_as = known_as(&info, file.stx_ino);
         if self.streams.contains(&known_as) {
             return Ok(None);
         }
+        held.note_locks(&info);
         let old_path = self.handed_over.get(&known_as);
         let path = old_path.unwrap_or(&path).clone();
         let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
-        let writes = OFlags::from_bits_retain(flags.unwrap_or(0)).intersects(OFlags::ACCMODE);
+        let flags = OFlags::from_bits_retain(flags.unwrap_or(0));
+        let writes = flags.intersects(OFlags::ACCMODE);
         let (is_own, shown) = (self.is_own(&path), path.display());
+        if self.scratch.is_some_and(|scratch| path.starts_with(scratch.join("tmp"))) {
+            (held.uses_tmpdir, held.highest_inode) = (true, held.highest_inode.max(file.stx_ino));
+        }
+        let position = field(&info, "pos:").and_then(|it| it.parse().ok()).unwrap_or(0);
         Ok(match FileType::from_raw_mode(file.stx_mode.into()) {
             FileType::CharacterDevice if DEVICES.iter().any(|it| path == Path::new(it)) => None,
             FileType::CharacterDevice | FileType::BlockDevice => {
                 Some(format!("has the device {shown} open"))
             }
+            FileType::Directory if is_own => Some(format!(
+                "has the directory {shown} open, as a program that lists or walks it does, and would \
+                 miss or repeat names after a move; it can move once it has closed that"
+            )),
+            FileType::Directory
+                if !LISTING_ENDS.contains(&position)
+                    && (!self.paths.is_shared(&path) || path.starts_with("/proc")) =>
+            {
+                Some(format!(
+                    "is halfway through listing {shown}, and would miss or repeat names on another \
+                     node; it can move once it has read them all"
+                ))
+            }
+            FileType::RegularFile if flags.contains(OFlags::TMPFILE) => Some(format!(
+                "has a file open that it made with O_TMPFILE in {}, and could not give it a name \
+                 after a move; it can move once it has closed that",
+                path.parent().unwrap_or(&path).display()
+            )),
             // A file without a name is carried in the image.
             FileType::RegularFile if file.stx_nlink == 0 => {
                 held.memory_bytes += if is_own { 0 } else { file.stx_blocks * 512 };
-                None
-            }
-            FileType::RegularFile if is_own && path.parent() != self.scratch => {
-                held.temporary.insert(file.stx_ino, path);
                 None
             }
             _ if is_own => None,
@@ -244,27 +285,31 @@ impl Rules<'_> {
         None
     }
 
-    fn judge_mapping(&self, process: &Path, line: &[u8], held: &mut Holdings) -> Objection {
-        let (head, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
-        let words: Vec<_> = str::from_utf8(head).ok()?.split_whitespace().collect();
-        let [range, access, offset, device, inode] = words[..] else { return None };
-        let Some(name) = path.strip_suffix(DELETED) else {
-            let (path, writes) = (Path::new(OsStr::from_bytes(path)), access == "rw-s");
+    fn judge_mapping(&self, process: &Path, mapping: &Mapping, held: &mut Holdings) -> Objection {
+        let Mapping { ref range, access, offset, device, inode, path, is_deleted } = *mapping;
+        // CRIU takes the locks first, and then opens and closes each mapped file, which drops them.
+        if held.posix_locked.contains(&mapping.identity()) {
+            return Some(format!(
+                "holds a lock on {} and has that mapped, as SQLite has in WAL mode; a move would drop \
+                 the lock, so it can move once it has closed the file",
+                path.display()
+            ));
+        }
+        if !is_deleted {
             return self
-                .judge_path("has mapped", path, writes, held)
+                .judge_path("has mapped", path, access == "rw-s", held)
                 .filter(|_| path != "/dev/zero");
-        };
-        let name = String::from_utf8_lossy(name);
-        if self.user.is_root() || name == "/dev/zero" && hexadecimal(offset) == 0 {
+        }
+        let name = path.to_string_lossy();
+        if self.user.is_root() || name == "/dev/zero" && offset == 0 {
             return None;
         }
         // Without root's rights, CRIU takes these for whole pieces of memory that no file has.
         if name == "/dev/zero" || name.starts_with("/memfd:") || name.starts_with("/SYSV") {
             return Some(format!("has {name} mapped, with which only root's programs move"));
         }
-        let ((start, end), (major, minor)) = (range.split_once('-')?, device.split_once(':')?);
-        let link =
-            process.join(format!("map_files/{:x}-{:x}", hexadecimal(start), hexadecimal(end)));
+        let (major, minor) = device.split_once(':')?;
+        let link = process.join(format!("map_files/{:x}-{:x}", range.start, range.end));
         match rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
             Ok(file) => {
                 let identity = format!("{}_{}_{inode}", hexadecimal(major), hexadecimal(minor));
@@ -293,7 +338,7 @@ impl Rules<'_> {
         (!self.is_readable_everywhere(path)).then(|| only_here(verb, path))
     }
 
-    fn is_own(&self, path: &Path) -> bool {
+    pub fn is_own(&self, path: &Path) -> bool {
         self.scratch.is_some_and(|scratch| path.starts_with(scratch))
     }
 
@@ -311,12 +356,11 @@ fn only_here(verb: &str, path: &Path) -> String {
 }
 
 /// Only a pair of Unix sockets without names can move. CRIU checks that both are in the stage.
-fn judge_socket(pid: i32, number: i32) -> io::Result<Objection> {
-    let socket = duplicate(pid, number)?;
-    let ours = getsockname(&socket).ok().and_then(describe);
-    let theirs = getpeername(&socket).ok().flatten().and_then(describe);
-    let tie = match (socket_domain(&socket)?, ours, theirs) {
-        (AddressFamily::UNIX, None, None) => return Ok(None),
+fn judge_socket(socket: &OwnedFd, info: &str) -> io::Result<Objection> {
+    let ours = getsockname(socket).ok().and_then(describe);
+    let theirs = getpeername(socket).ok().flatten().and_then(describe);
+    let tie = match (socket_domain(socket)?, ours, theirs) {
+        (AddressFamily::UNIX, None, None) => return judge_queue(socket, info),
         (AddressFamily::UNIX, Some(name), _) => format!("listens on the Unix socket {name}"),
         (AddressFamily::UNIX, _, Some(name)) => format!("is connected to the Unix socket {name}"),
         (_, _, Some(address)) => format!("has a network connection to {address}"),
@@ -324,6 +368,25 @@ fn judge_socket(pid: i32, number: i32) -> io::Result<Objection> {
         (_, None, None) => "has a socket to this machine's kernel".to_owned(),
     };
     Ok(Some(format!("{tie}, and a program's own sockets cannot move")))
+}
+
+/// Descriptors on their way escape every other check, and CRIU drops all that follows an empty message.
+fn judge_queue(socket: &OwnedFd, info: &str) -> io::Result<Objection> {
+    let mut watched = [PollFd::new(socket, PollFlags::IN | PollFlags::RDHUP)];
+    rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())))?;
+    let has_any = watched[0].revents() == PollFlags::IN || rustix::io::ioctl_fionread(socket)? > 0;
+    let has_messages = has_any && socket_type(socket)? != SocketType::STREAM;
+    let has_descriptors = field(info, "scm_fds:").is_some_and(|count| count != "0");
+    Ok((has_messages || has_descriptors).then(|| {
+        "has messages or descriptors waiting in a pair of sockets; it can move once it has read them"
+            .to_owned()
+    }))
+}
+
+/// What CRIU calls an open file that it is not to open itself.
+pub(super) fn known_as(info: &str, inode: u64) -> String {
+    let mount = field(info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+    format!("file[{mount:x}:{inode:x}]")
 }
 
 /// `None` for an address that names nothing.
@@ -346,10 +409,6 @@ pub(super) fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
 pub(super) fn duplicate(pid: i32, number: i32) -> io::Result<OwnedFd> {
     let process = pidfd_open(Pid::from_raw(pid).expect("it is positive"), PidfdFlags::empty())?;
     Ok(pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
-}
-
-fn hexadecimal(digits: &str) -> u64 {
-    u64::from_str_radix(digits, 16).unwrap_or(0)
 }
 
 fn own_pid() -> String {

@@ -3,7 +3,8 @@
 //! They are the user's, since CRIU runs as the user, and on a target their names are another node's
 //! word. The warden may be root, so it follows no link here and takes no name on trust.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::fs::{
@@ -51,6 +52,12 @@ impl Images {
         let file = self.open(name, OFlags::WRONLY | OFlags::CREATE)?;
         seek(&file, SeekFrom::End(0))?;
         Ok(file)
+    }
+
+    pub fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        File::from(self.open(name, OFlags::RDONLY)?).read_to_end(&mut bytes)?;
+        Ok(bytes)
     }
 
     pub fn open(&self, name: &str, flags: OFlags) -> io::Result<OwnedFd> {

@@ -33,7 +33,8 @@ pub(super) struct Offer {
 pub(super) struct Twin(OwnedFd);
 
 impl Offer {
-    /// `None` if the program has no such lock. It must be stopped.
+    /// `None` if the program has no such lock. It must be held, as it was when
+    /// `holdings` was made.
     pub fn of(holdings: &Holdings) -> io::Result<Option<(Self, Locks)>> {
         let Some(example) = holdings.locked_path.clone() else { return Ok(None) };
         let locked = holdings.files.iter().filter(|file| file.is_passed);
@@ -48,8 +49,12 @@ impl Offer {
         bind(&listener, &SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
         listen(&listener, 16)?;
         let files = locked.values().map(|file| file.duplicate()).collect::<io::Result<_>>()?;
-        let paths = locked.values().map(|file| (file.name.clone(), file.path.clone())).collect();
-        Ok(Some((Self { listener, files }, Locks { address, files: paths, example })))
+        let paths =
+            locked.values().map(|file| (file.name.clone(), file.path.clone().into())).collect();
+        Ok(Some((
+            Self { listener, files },
+            Locks { address, files: paths, example: example.into() },
+        )))
     }
 
     pub fn give(self, wait: &mut impl Wait) -> io::Result<Twin> {

@@ -5,7 +5,7 @@
 //! parked original, and is copied from there into the image.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 
 use prost::Message;
@@ -52,9 +52,7 @@ pub(super) fn heeds_parent(images: &Images, pid: i32) -> io::Result<bool> {
 }
 
 fn read_core(images: &Images, thread: i32) -> io::Result<Core> {
-    let mut image = Vec::new();
-    File::from(images.open(&format!("core-{thread}.img"), OFlags::RDONLY)?)
-        .read_to_end(&mut image)?;
+    let image = images.read(&format!("core-{thread}.img"))?;
     Ok(Core::decode(image.get(LENGTH_AT + 4..).unwrap_or_default())?)
 }
 

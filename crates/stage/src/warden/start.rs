@@ -1,9 +1,9 @@
 //! Starting a program as its owner, in a session of its own, with nothing of the node's.
 
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::fs::Mode;
@@ -17,7 +17,7 @@ use crate::Plan;
 pub(super) fn start(
     plan: &Plan,
     user: &User,
-    tmpdir: Option<PathBuf>,
+    environment: Vec<(OsString, OsString)>,
     mut streams: Vec<OwnedFd>,
 ) -> io::Result<Pid> {
     let numbers = plan.inherited.iter().map(|it| it.number);
@@ -27,8 +27,7 @@ pub(super) fn start(
     let reserve = |(number, stream): &(i32, OwnedFd)| fcntl_dupfd_cloexec(stream, *number);
     let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
     let mut command = Command::new(&plan.program);
-    command.args(&plan.arguments).env_clear().envs(plan.environment.iter().cloned());
-    command.envs(tmpdir.map(|path| ("TMPDIR", path)));
+    command.args(&plan.arguments).env_clear().envs(environment);
     command.stdin(input).stdout(output).stderr(errors);
     let (user, directory, umask) = (user.clone(), plan.directory.clone(), plan.umask);
     let settle = move || {

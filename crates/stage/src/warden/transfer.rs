@@ -29,6 +29,8 @@ pub(super) enum Part {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Destination {
     Image(String),
+    /// The encoded `Inodes` of its `TMPDIR`, which come before the archive.
+    Inodes,
     Scratch,
 }
 

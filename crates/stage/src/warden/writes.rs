@@ -2,7 +2,7 @@
 //!
 //! Only a watch on a whole file system hears of names being made and removed. It hears of every
 //! process on the machine, but the kernel gives a pid of zero for those outside our pid namespace.
-//! A file that is still open is not reported until it is closed; `holdings` finds those.
+//! What is written through a mapping is not reported until that ends; `holdings` finds those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CString, OsStr};
@@ -22,10 +22,12 @@ use crate::Paths;
 
 const MADE: u64 = libc::FAN_CREATE;
 const REMOVED: u64 = libc::FAN_DELETE | libc::FAN_MOVED_FROM;
-const CHANGED: u64 = libc::FAN_CLOSE_WRITE | libc::FAN_ATTRIB | libc::FAN_MOVED_TO;
+/// `truncate` by path, and setting only the time of modification, are reported as `FAN_MODIFY` alone.
+const CHANGED: u64 =
+    libc::FAN_MODIFY | libc::FAN_CLOSE_WRITE | libc::FAN_ATTRIB | libc::FAN_MOVED_TO;
 /// A stage that has changed more than this is not expected to undo it all.
 const CHANGES_MAX: usize = 4096;
-/// These hold no files of a program's.
+/// File systems of these types hold no files of a program's.
 const KERNEL_FILE_SYSTEMS: &str = "autofs binfmt_misc bpf cgroup cgroup2 configfs debugfs devpts \
     devtmpfs efivarfs fusectl hugetlbfs mqueue nfsd nsfs proc pstore rpc_pipefs securityfs \
     selinuxfs sysfs tracefs";
@@ -37,7 +39,8 @@ pub(super) struct Writes {
     /// The device of each watched file system, by the id that events give it.
     watched: BTreeMap<u64, String>,
     mounts: Vec<Mount>,
-    changes: BTreeMap<PathBuf, Change>,
+    /// By path and by file, since one name may be given to several files in turn.
+    changes: BTreeMap<(PathBuf, Option<Handle>), Change>,
     /// Devices that are not watched, and need not be, as the user cannot get at them.
     unreachable: BTreeSet<String>,
 }
@@ -49,6 +52,9 @@ enum Change {
     Changed,
     Removed,
 }
+
+/// The id of a file system, and a `file_handle` in it.
+type Handle = (u64, Vec<u8>);
 
 struct Mount {
     device: String,
@@ -95,10 +101,18 @@ impl Writes {
     pub fn check(&mut self, user: &User, paths: &Paths) -> io::Result<()> {
         self.catch_up()?;
         let is_full = self.changes.len() >= CHANGES_MAX;
-        let lasts = |(path, change): &(&PathBuf, &Change)| {
-            is_full || **change == Change::Removed || path.symlink_metadata().is_ok()
+        // A file may have been changed through a second name, which is gone again.
+        let is_linked = |handle: &Handle| {
+            self.open(handle).any(|it| it.metadata().is_ok_and(|it| it.nlink() > 0))
         };
-        if let Some((path, change)) = self.changes.iter().find(lasts) {
+        let lasts = |&((path, file), change): &(&(PathBuf, Option<Handle>), &Change)| {
+            is_full
+                || *change == Change::Removed
+                || path.symlink_metadata().is_ok()
+                || file.as_ref().is_some_and(is_linked)
+        };
+        let mut changes = self.changes.iter();
+        if let Some(((path, _), change)) = changes.find(lasts) {
             let verb = if *change == Change::Removed { "removed" } else { "written" };
             return Err(io::Error::other(format!(
                 "it has {verb} {}, which only this node has; work in $TMPDIR, or under one of the \
@@ -136,30 +150,47 @@ impl Writes {
         Ok(())
     }
 
-    /// The layout is `fanotify_event_metadata`, `fanotify_event_info_fid`, a handle and a name.
+    /// The layout is `fanotify_event_metadata`, and then records: a `fanotify_event_info_fid` and a
+    /// handle, for the directory with a name after it, and for the file.
     fn on_event(&mut self, event: &[u8]) {
         let (mask, pid) = ((&event[8..]).get_u64_ne(), (&event[20..]).get_i32_ne());
         if pid == 0 || self.changes.len() >= CHANGES_MAX {
             return;
         }
-        let (system, handle) = ((&event[28..]).get_u64_ne(), &event[36..]);
-        let (handle, name) = handle.split_at(8 + (&handle[..]).get_u32_ne() as usize);
+        let (mut records, mut place, mut file) = (&event[24..], None, None);
+        while !records.is_empty() {
+            let (record, rest) = records.split_at((&records[2..]).get_u16_ne().into());
+            let (handle, name) = record[12..].split_at(8 + (&record[12..]).get_u32_ne() as usize);
+            let handle = ((&record[4..]).get_u64_ne(), handle.to_vec());
+            match record[0] {
+                libc::FAN_EVENT_INFO_TYPE_DFID_NAME => place = Some((handle, name)),
+                _ => file = Some(handle),
+            }
+            records = rest;
+        }
+        // A change to a file's count of links comes without a place, beside an event that has one.
+        let Some((directory, name)) = place else { return };
         let name = OsStr::from_bytes(name.split(|&byte| byte == 0).next().unwrap_or_default());
         // A file system may be mounted in several places. If the directory is in none, it has been
         // removed since, which is an event of its own.
-        let mounts = self.mounts.iter().filter(|it| self.watched.get(&system) == Some(&it.device));
-        let paths: Vec<PathBuf> = (mounts.filter_map(|it| resolve(&it.point, handle)))
+        let paths: Vec<PathBuf> = (self.open(&directory).filter_map(|it| path_of(&it)))
             .map(|directory| directory.join(name).components().collect())
             .collect();
         if let Some(path) = paths.first()
             && !paths.iter().any(|path| self.is_portable(path))
         {
             let first = if mask & MADE != 0 { Change::Made } else { Change::Changed };
-            let change = self.changes.entry(path.clone()).or_insert(first);
+            let change = self.changes.entry((path.clone(), file)).or_insert(first);
             if *change == Change::Changed && mask & REMOVED != 0 {
                 *change = Change::Removed;
             }
         }
+    }
+
+    /// Opens the file through each mount of its file system.
+    fn open(&self, (system, handle): &Handle) -> impl Iterator<Item = File> {
+        let mounts = self.mounts.iter().filter(|it| self.watched.get(system) == Some(&it.device));
+        mounts.filter_map(|it| open_handle(&it.point, handle))
     }
 
     fn is_portable(&self, path: &Path) -> bool {
@@ -171,7 +202,7 @@ fn open_group() -> io::Result<OwnedFd> {
     let flags = libc::FAN_CLOEXEC | libc::FAN_NONBLOCK | libc::FAN_UNLIMITED_QUEUE;
     // SAFETY: the call takes two numbers, and returns a new descriptor.
     unsafe {
-        match libc::fanotify_init(flags | libc::FAN_REPORT_DFID_NAME, 0) {
+        match libc::fanotify_init(flags | libc::FAN_REPORT_DFID_NAME_TARGET, 0) {
             -1 => Err(io::Error::last_os_error()),
             group => Ok(OwnedFd::from_raw_fd(group)),
         }
@@ -190,18 +221,21 @@ fn mark(group: &OwnedFd, point: &Path) -> Option<u64> {
     (!failed).then(|| Some(rustix::fs::statvfs(point).ok()?.f_fsid))?
 }
 
-/// The path of the directory with this handle, if it is under this mount point.
-fn resolve(point: &Path, handle: &[u8]) -> Option<PathBuf> {
+fn open_handle(point: &Path, handle: &[u8]) -> Option<File> {
     let mount = File::open(point).ok()?;
     let flags = libc::O_PATH | libc::O_CLOEXEC;
     // SAFETY: the handle is whole, as the kernel wrote it, and the call returns a new descriptor.
-    let directory = unsafe {
+    unsafe {
         match libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), handle.as_ptr(), flags)
         {
-            -1 => return None,
-            directory => File::from_raw_fd(directory as i32),
+            -1 => None,
+            file => Some(File::from_raw_fd(file as i32)),
         }
-    };
+    }
+}
+
+/// `None` if the directory is not under the mount through which it was opened.
+fn path_of(directory: &File) -> Option<PathBuf> {
     let path = fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).ok()?;
     let identity = |it: fs::Metadata| (it.dev(), it.ino());
     (identity(path.metadata().ok()?) == identity(directory.metadata().ok()?)).then_some(path)

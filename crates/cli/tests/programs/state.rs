@@ -1,0 +1,204 @@
+//! What a program holds is the same after a move, or the move is refused and says why.
+
+use super::signals::around_criu;
+use super::{Job, Rig, as_nobody};
+
+/// The code runs up to `pause()`, which lasts until the end of its input.
+const PRELUDE: &str = "
+import ctypes, fcntl, mmap, os, select, socket, sqlite3, struct, subprocess, sys, time
+libc, tmp = ctypes.CDLL(None), os.environ['TMPDIR']
+def pause(): print('ready'); sys.stdin.read()
+";
+const COMMAND: &str = "/usr/bin/python3 -u case.py";
+
+/// As an ordinary user, with a `TMPDIR` of the stage's own.
+fn start(rig: &Rig, code: &str) -> Job {
+    let mut run = as_nobody(rig, "run");
+    rig.write("case.py", &format!("{PRELUDE}{code}"));
+    let mut job = Job::start(run.arg(COMMAND).env_remove("TMPDIR"));
+    assert_eq!(job.read_line(), "ready", "{}", job.last_words());
+    job
+}
+
+#[track_caller]
+fn stays(rig: &Rig, code: &str, phrases: &[&str]) {
+    let job = start(rig, &format!("{code}\npause()"));
+    rig.fails(&rig.move_command(COMMAND), 1, phrases);
+    job.finish().expect(0, &[]);
+}
+
+/// The code asserts what must hold after its pause.
+#[track_caller]
+fn moves(rig: &Rig, code: &str) {
+    let job = start(rig, code);
+    (0..2).for_each(|_| drop(rig.ok(&rig.move_command(COMMAND))));
+    job.finish().expect(0, &[]);
+}
+
+fn rig() -> Rig {
+    super::shell::open_to_all()
+}
+
+#[test]
+fn a_posix_lock_on_a_mapped_file_is_not_dropped() {
+    let rig = rig();
+    for directory in ["'.'", "tmp"] {
+        let code = format!(
+            "base = sqlite3.connect({directory} + '/db'); base.execute('pragma journal_mode=wal')\n\
+             base.execute('create table t(a)')"
+        );
+        stays(&rig, &code, &["holds a lock on", "/db-shm and has that mapped"]);
+    }
+}
+
+#[test]
+fn a_listing_of_tmpdir_is_not_scrambled() {
+    let code = "for name in range(3000): os.mkdir(f'{tmp}/{name}')\n\
+                names = os.scandir(tmp); next(names)";
+    stays(&rig(), code, &["has the directory", "/tmp open"]);
+}
+
+#[test]
+fn files_in_tmpdir_keep_their_device_and_inode_numbers_and_odd_names() {
+    let code = "
+os.chdir(tmp); open('gone', 'w'); odd = open(b'\\xff', 'w'); os.makedirs('old/new'); os.remove('gone')
+open('young', 'w'); os.rename('young', 'old/new/f'); os.link('old/new/f', 'link')
+look = lambda: [(os.lstat(it).st_dev, os.lstat(it).st_ino) for it in ('.', b'\\xff', 'old/new', 'link')]
+was = look(); pause(); assert look() == was and os.fstat(odd.fileno()).st_ino == was[1][1]";
+    moves(&rig(), code);
+}
+
+#[test]
+fn a_program_that_would_see_its_tmpdir_on_another_device_stays() {
+    let code =
+        "open(tmp + '/f', 'w'); cat = subprocess.Popen('/bin/cat', env={}, stdin=-1, stdout=-1)";
+    stays(&rig(), code, &["`cat`", "another device number"]);
+}
+
+#[test]
+fn what_criu_would_drop_keeps_a_program_where_it_is() {
+    let rig = rig();
+    let mapped = "file = os.open('f', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 4096)\n\
+                  libc.mmap.restype = ctypes.c_void_p\n\
+                  page = ctypes.c_void_p(libc.mmap(None, 4096, 3, 1, file, ctypes.c_long(0)))\n";
+    let robust = "kind = ctypes.create_string_buffer(8); libc.pthread_mutexattr_setpshared(kind, 1)\n\
+                  libc.pthread_mutexattr_setrobust(kind, 1); libc.pthread_mutex_init(page, kind)\n\
+                  libc.pthread_mutex_lock(page)";
+    let pair = "one, other = socket.socketpair(type=socket.SOCK_SEQPACKET)\n";
+    for (code, said) in [
+        (&*format!("{mapped}fcntl.flock(file, fcntl.LOCK_EX); os.close(file)"), "only by having"),
+        (&format!("{mapped}{robust}"), "robust mutex in"),
+        (&format!("{pair}one.send(b''); one.send(b'a')"), "messages or descriptors waiting"),
+        ("one, other = socket.socketpair(); socket.send_fds(one, [b'x'], [0])", "or descriptors"),
+        ("os.eventfd(3, os.EFD_SEMAPHORE)", "eventfd as a semaphore"),
+        ("os.close(libc.mq_open(b'/jobs', os.O_CREAT, 0o600, None))", "message queue /jobs"),
+        ("os.mkfifo(tmp + '/p'); os.open(tmp + '/p', os.O_NONBLOCK)", "which has not ended"),
+        ("os.mkfifo(tmp + '/p'); os.link(tmp + '/p', tmp + '/q')", "FIFO with two names"),
+        ("socket.socket(socket.AF_UNIX).bind(tmp + '/s')", "$TMPDIR/s is a socket"),
+        ("os.open('.', os.O_TMPFILE | os.O_WRONLY)", "O_TMPFILE"),
+        ("page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); page.madvise(18)", "MADV_WIPEONFORK"),
+    ] {
+        stays(&rig, code, &[said]);
+    }
+}
+
+#[test]
+fn a_program_that_may_have_a_landlock_sandbox_stays() {
+    stays(&rig(), "libc.prctl(38, 1, 0, 0, 0)", &["Landlock"]);
+}
+
+#[test]
+fn roots_own_mounts_do_not_vanish() {
+    let rig = Rig::new();
+    let job = rig.start("", "mkdir point; mount -t tmpfs none point; cat");
+    super::moves::stays(&rig, job, "mkdir", &["has mounted something on", "/point,"]);
+}
+
+#[test]
+fn a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic() {
+    let code = "
+spent, periodic = libc.timerfd_create(1, 0), libc.timerfd_create(1, 0)
+libc.timerfd_settime(spent, 1, struct.pack('4q', 0, 0, 1, 0), None); os.read(spent, 8)
+libc.timerfd_settime(periodic, 0, struct.pack('4q', 0, 10**7, 0, 1), None); select.select([periodic], [], [])
+pause(); os.read(periodic, 8)
+assert select.select([spent, periodic], [], [], 30)[0] == [periodic]";
+    moves(&rig(), code);
+}
+
+#[test]
+fn a_file_that_is_replaced_during_a_move_is_not_taken_for_the_old_one() {
+    let rig = around_criu("[ $1 = restore ] && echo new >next && mv next data; exec criu \"$@\"");
+    let job = start(
+        &rig,
+        "print('old', file=open('data', 'w')); f = open('data'); pause(); print(f.read())",
+    );
+    rig.fails(&rig.move_command(COMMAND), 1, &["/data (inode", "would not be the same"]);
+    assert_eq!(job.finish().expect(0, &[]), "old\n\n");
+}
+
+/// A target that died in the restore would leave behind whatever had a name at that moment.
+#[test]
+fn a_deleted_file_never_has_a_name_in_its_old_directory_during_a_move() {
+    let code = "
+os.mkdir('d'); file = open('d/secret', 'w+'); file.write('kept'); file.flush(); os.remove('d/secret')
+os.utime('d', (1, 1)); pause(); file.seek(0)
+assert file.read() == 'kept' and os.stat('d').st_mtime == 1";
+    moves(&rig(), code);
+}
+
+#[test]
+fn a_program_outlives_a_criu_that_is_killed_while_it_reads_memory() {
+    let rig = Rig::new();
+    let job = super::large::start(&rig);
+    let mut halfway = super::large::Halfway::reach(&rig);
+    rustix::process::kill_process(halfway.dumper, rustix::process::Signal::KILL).unwrap();
+    assert!(!halfway.mover.wait().unwrap().success());
+    super::large::is_whole(job);
+}
+
+/// In CRIU's place is a tracer that dies as CRIU would during its first call inside the program.
+#[test]
+#[should_panic(expected = "the program died with CRIU")]
+fn a_program_outlives_a_criu_that_is_killed_at_any_moment() {
+    const TRACER: &str = r#"
+#include <sys/ptrace.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+int main(int count, char **arguments) {
+    struct user_regs_struct at;
+    long pid = atol(arguments[1]), call_and_trap = 0xcc050f;
+    ptrace(PTRACE_SEIZE, pid, 0, 0), ptrace(PTRACE_INTERRUPT, pid, 0, 0), waitpid(pid, 0, __WALL);
+    ptrace(PTRACE_GETREGS, pid, 0, &at);
+    at.rax = SYS_getpid, at.orig_rax = -1;
+    ptrace(PTRACE_POKETEXT, pid, at.rip, call_and_trap), ptrace(PTRACE_SETREGS, pid, 0, &at);
+    ptrace(PTRACE_CONT, pid, 0, 0);
+    raise(SIGKILL);
+}
+"#;
+    let rig = around_criu("exec ./tracer $(cat pid)");
+    super::signals::compile(&rig, "tracer", TRACER);
+    let job = start(&rig, "print(os.getpid(), file=open('pid', 'w')); pause()");
+    assert!(!rig.run(&rig.move_command(COMMAND)).status.success());
+    assert_eq!(job.finish().status, 0, "the program died with CRIU");
+}
+
+#[test]
+#[should_panic(expected = "its processor time went back")]
+fn a_programs_processor_time_goes_on_from_where_it_was() {
+    let rig = rig();
+    let code = "while time.process_time() < 0.5: pass\npause(); print(time.process_time() >= 0.5)";
+    let job = start(&rig, code);
+    rig.ok(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "True\n", "its processor time went back");
+}
+
+#[test]
+#[should_panic(expected = "the time of its last change is the move's")]
+fn a_file_in_tmpdir_keeps_the_time_of_its_last_change() {
+    let rig = rig();
+    let code = "open(tmp + '/f', 'w'); look = lambda: os.stat(tmp + '/f').st_ctime_ns\n\
+                was = look(); pause(); print(look() == was)";
+    let job = start(&rig, code);
+    rig.ok(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "True\n", "the time of its last change is the move's");
+}

@@ -1,0 +1,145 @@
+//! Corrections to CRIU's image of the open files, made on the target before the restore.
+//!
+//! The image is a series of protocol buffers, in which a later value wins over an earlier one.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use bytes::{Buf, BufMut};
+use prost::Message;
+use rustix::fs::OFlags;
+
+use super::images::Images;
+
+const TABLE: &str = "files.img";
+const MAGIC_BYTES: usize = 8;
+/// The `remap_type` of a file that has no name.
+const GHOST: i32 = 1;
+
+/// `locked` has the names of the files that are passed as they are. Files without a name are made in
+/// `nameless`, which is on the stage's own file system.
+pub(super) fn mend(images: &Images, locked: &[String], nameless: Option<&Path>) -> io::Result<()> {
+    let remaps = match images.read("remap-fpath.img") {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        image => entries(&image?)?.into_iter().map(Remap::decode).collect::<Result<_, _>>()?,
+    };
+    let is_ghost = |id| remaps.iter().any(|it| it.file == id && it.kind == Some(GHOST));
+    let image = images.read(TABLE)?;
+    let mut mended = image.get(..MAGIC_BYTES).unwrap_or_default().to_vec();
+    for bytes in entries(&image)? {
+        let mut entry = FileEntry::decode(bytes)?;
+        let place = nameless.filter(|_| is_ghost(entry.id));
+        let place = place.map(|directory| directory.join(entry.id.to_string()));
+        let bytes = match (&mut entry.regular, &mut entry.timer) {
+            (Some(regular), _) => {
+                mend_file(RegularFile::decode(&regular[..])?, locked, place.as_deref())
+                    .encode(regular)?;
+                entry.encode_to_vec()
+            }
+            (_, Some(timer)) => {
+                mend_timer(&Timer::decode(&timer[..])?).encode(timer)?;
+                entry.encode_to_vec()
+            }
+            _ => bytes.to_vec(),
+        };
+        mended.put_u32_ne(bytes.len() as u32);
+        mended.extend(bytes);
+    }
+    File::from(images.open(TABLE, OFlags::WRONLY)?).write_all(&mended)
+}
+
+/// CRIU opens each external file anew, and seeks in it unless the position is all ones. Our FUSE files
+/// cannot seek. A locked file must not be opened anew, and is not if its name looks like a path.
+///
+/// It makes a deleted file again beside its old name, and then under that name for a moment. Others
+/// could see both in a shared directory, and for good if the target died meanwhile.
+fn mend_file(file: RegularFile, locked: &[String], place: Option<&Path>) -> RegularFile {
+    match file {
+        RegularFile { external: Some(true), name: Some(name), .. } => {
+            let is_locked = locked.iter().any(|it| it.as_bytes() == name);
+            let name = is_locked.then(|| [b"/", &name[..]].concat());
+            RegularFile { position: Some(u64::MAX), name, external: None }
+        }
+        _ => {
+            let name = place.map(|it| it.as_os_str().as_bytes().to_vec());
+            RegularFile { name, ..RegularFile::default() }
+        }
+    }
+}
+
+/// A `timerfd` that has expired shows no time left. CRIU would set one with an absolute time to ring
+/// again at once, and a periodic one never to ring again.
+fn mend_timer(timer: &Timer) -> Timer {
+    if (timer.seconds, timer.nanoseconds) != (Some(0), Some(0)) {
+        return Timer::default();
+    }
+    let is_unread = timer.ticks.is_some_and(|ticks| ticks > 0);
+    Timer {
+        flags: Some(0),
+        seconds: timer.interval_seconds.filter(|_| is_unread),
+        nanoseconds: timer.interval_nanoseconds.filter(|_| is_unread),
+        ..Timer::default()
+    }
+}
+
+fn entries(image: &[u8]) -> io::Result<Vec<&[u8]>> {
+    let (mut rest, mut entries) = (image.get(MAGIC_BYTES..).unwrap_or_default(), Vec::new());
+    while let Ok(size) = rest.try_get_u32_ne() {
+        let entry = rest.split_off(..size as usize);
+        entries
+            .push(entry.ok_or_else(|| io::Error::other("CRIU's image of the files is cut short"))?);
+    }
+    Ok(entries)
+}
+
+/// All that CRIU's `file_entry` holds for a regular file or a `timerfd`.
+#[derive(Message)]
+struct FileEntry {
+    #[prost(int32, required, tag = 1)]
+    kind: i32,
+    #[prost(uint32, required, tag = 2)]
+    id: u32,
+    #[prost(bytes = "vec", optional, tag = 3)]
+    regular: Option<Vec<u8>>,
+    #[prost(bytes = "vec", optional, tag = 12)]
+    timer: Option<Vec<u8>>,
+}
+
+/// The part of its `reg_file_entry` that matters here.
+#[derive(Message)]
+struct RegularFile {
+    #[prost(uint64, optional, tag = 3)]
+    position: Option<u64>,
+    #[prost(bytes = "vec", optional, tag = 6)]
+    name: Option<Vec<u8>>,
+    #[prost(bool, optional, tag = 9)]
+    external: Option<bool>,
+}
+
+/// The part of its `timerfd_entry` that matters here.
+#[derive(Message)]
+struct Timer {
+    #[prost(uint64, optional, tag = 5)]
+    ticks: Option<u64>,
+    #[prost(uint32, optional, tag = 6)]
+    flags: Option<u32>,
+    #[prost(uint64, optional, tag = 7)]
+    seconds: Option<u64>,
+    #[prost(uint64, optional, tag = 8)]
+    nanoseconds: Option<u64>,
+    #[prost(uint64, optional, tag = 9)]
+    interval_seconds: Option<u64>,
+    #[prost(uint64, optional, tag = 10)]
+    interval_nanoseconds: Option<u64>,
+}
+
+/// The part of its `remap_file_path_entry` that matters here.
+#[derive(Message)]
+struct Remap {
+    #[prost(uint32, required, tag = 1)]
+    file: u32,
+    #[prost(int32, optional, tag = 3)]
+    kind: Option<i32>,
+}

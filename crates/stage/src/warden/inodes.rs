@@ -1,0 +1,129 @@
+//! Keeping the inode numbers of the files and directories in a stage's `TMPDIR` through a move.
+//!
+//! Programs tell files apart by those numbers: `du` and `cp -a` to find hard links, `rm -r` to check
+//! where it is, SQLite to see whether its database was replaced. Nobody can choose a number, but a
+//! tmpfs gives them in order. So the target makes each file, empty, when its number comes up, and uses
+//! up the numbers between. `tar` then fills the files where they are.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Component, Path, PathBuf};
+
+use rustix::fs::{Mode, OFlags, fstat, open};
+use serde::{Deserialize, Serialize};
+
+/// Using up more numbers than this would take many seconds.
+const NUMBER_MAX: u64 = 1 << 20;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Inodes {
+    named: BTreeMap<u64, Inode>,
+    /// Links, FIFOs and files without a name get new numbers. Those must be above every old one, or
+    /// a program could take one of them for another file that it remembers.
+    highest: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Inode {
+    is_directory: bool,
+    /// Relative to `TMPDIR`.
+    paths: Vec<OsString>,
+}
+
+impl Inodes {
+    /// The program must be held. `highest` is the highest number of a file that it has open.
+    pub fn of(tmpdir: &Path, highest: u64) -> io::Result<Self> {
+        let (mut inodes, mut unread) = (Self { highest, ..Self::default() }, vec![PathBuf::new()]);
+        while let Some(directory) = unread.pop() {
+            for entry in fs::read_dir(tmpdir.join(&directory))? {
+                let entry = entry?;
+                let (file, path) = (entry.metadata()?, directory.join(entry.file_name()));
+                inodes.highest = inodes.highest.max(file.ino());
+                let is_directory = file.is_dir();
+                let kind = file.file_type();
+                if kind.is_socket() || kind.is_fifo() && file.nlink() > 1 {
+                    return Err(io::Error::other(format!(
+                        "$TMPDIR/{} is a socket, or a FIFO with two names, which cannot move; it \
+                         can move once it has removed that",
+                        path.display()
+                    )));
+                }
+                if is_directory || file.is_file() {
+                    let inode = inodes.named.entry(file.ino());
+                    let inode = inode.or_insert(Inode { is_directory, paths: Vec::new() });
+                    inode.paths.push(path.clone().into());
+                }
+                unread.extend(is_directory.then_some(path));
+            }
+        }
+        if inodes.highest > NUMBER_MAX {
+            return Err(io::Error::other(
+                "it has made over a million files in its $TMPDIR, so that those which are left could \
+                 not keep their inode numbers; give it a TMPDIR under the node's --shared-paths",
+            ));
+        }
+        Ok(inodes)
+    }
+
+    /// Makes the files in an empty `tmpdir`, whose file system has given out the numbers up to `last`.
+    /// The caller must have only the user's rights.
+    pub fn reserve(&self, tmpdir: &Path, mut last: u64) -> io::Result<()> {
+        // A directory may be younger than what is in it, so all are made side by side at first.
+        let prefix = format!(".{:x}", fastrand::u64(..));
+        let aside = |number: u64| tmpdir.join(format!("{prefix}-{number}"));
+        for (&number, inode) in &self.named {
+            use_up(tmpdir, last, number.saturating_sub(1))?;
+            if inode.is_directory {
+                fs::create_dir(aside(number))?;
+            } else {
+                File::create_new(aside(number))?;
+            }
+            last = number;
+        }
+        use_up(tmpdir, last, self.highest)?;
+        // In this order a directory comes before what is in it. There is no link yet to follow.
+        for (path, (number, inode)) in self.by_path() {
+            // The path is another node's word.
+            if !path.components().all(|part| matches!(part, Component::Normal(_))) {
+                return Err(io::Error::other(format!("{path:?} is not in its $TMPDIR")));
+            }
+            let place = if inode.is_directory { fs::rename } else { fs::hard_link };
+            place(aside(number), tmpdir.join(path))?;
+        }
+        let mut files = self.named.iter().filter(|(_, inode)| !inode.is_directory);
+        files.try_for_each(|(&number, _)| fs::remove_file(aside(number)))
+    }
+
+    /// Fails unless the files have kept their numbers through `tar`.
+    pub fn check(&self, tmpdir: &Path) -> io::Result<()> {
+        for (path, (number, _)) in self.by_path() {
+            if !tmpdir.join(path).symlink_metadata().is_ok_and(|it| it.ino() == number) {
+                let path = path.display();
+                return Err(io::Error::other(format!(
+                    "$TMPDIR/{path} would not keep its inode number"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn by_path(&self) -> BTreeMap<&Path, (u64, &Inode)> {
+        let inodes = self.named.iter();
+        let each = inodes.flat_map(|(&number, inode)| {
+            inode.paths.iter().map(move |path| (Path::new(path), (number, inode)))
+        });
+        each.collect()
+    }
+}
+
+/// Takes the numbers after `last`, up to and including `until`.
+fn use_up(tmpdir: &Path, mut last: u64, until: u64) -> io::Result<()> {
+    while last < until.min(NUMBER_MAX) {
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        last = fstat(open(tmpdir, flags, Mode::empty())?)?.st_ino;
+    }
+    Ok(())
+}

@@ -1,0 +1,140 @@
+//! State of the kernel's that belongs to no descriptor, and that CRIU would drop without a word.
+//!
+//! These checks are slow, or wrong for a process that is starting, so they wait until it is held.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::{fs, io};
+
+use rustix::fs::{Dir, Mode, OFlags, openat};
+
+use super::holdings::{Holdings, Objection, Rules, field};
+use super::mapping::Mapping;
+use super::plumbing::mount_detached;
+use super::trace::Thread;
+use crate::preload;
+
+/// The kernel follows a list of robust mutexes no further than this.
+const ROBUST_LIST_MAX: usize = 2048;
+const NAMESPACES: [&str; 4] = ["ipc", "mnt", "net", "uts"];
+
+/// Each thread comes after its process. `mounts` is what `own_mounts` said before the program began.
+pub(super) fn check(
+    rules: &Rules,
+    held: &Holdings,
+    threads: &[(i32, i32)],
+    mounts: &BTreeSet<String>,
+) -> io::Result<()> {
+    let locks = fs::read_to_string("/proc/locks")?;
+    for threads in threads.chunk_by(|one, other| one.0 == other.0) {
+        let process = Thread(threads[0].0);
+        if process.state() == Some('Z') {
+            continue;
+        }
+        let maps = fs::read(format!("/proc/{}/smaps", process.0))?;
+        let mappings: Vec<_> = Mapping::all_in(&maps).collect();
+        let objection = judge_process(process, held, &maps)?
+            .or_else(|| mappings.iter().find_map(|it| judge_mapping(it, held, &locks)))
+            .or_else(|| threads.iter().find_map(|it| judge_thread(Thread(it.1), rules, &mappings)));
+        if let Some(objection) = objection {
+            let name = process.text("comm");
+            return Err(io::Error::other(format!("`{}` {objection}", name.trim_end())));
+        }
+    }
+    if let Some(point) = own_mounts()?.difference(mounts).next() {
+        let why =
+            format!("it has mounted something on {point}, and can move once that is unmounted");
+        return Err(io::Error::other(why));
+    }
+    match message_queue() {
+        Some(name) => Err(io::Error::other(format!(
+            "it has the POSIX message queue /{name}, and can move once it has removed that"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Where something is mounted that does not follow a mount of the machine's.
+pub(super) fn own_mounts() -> io::Result<BTreeSet<String>> {
+    let table = String::from_utf8_lossy(&fs::read("/proc/self/mountinfo")?).into_owned();
+    let own = table.lines().filter(|line| !line.contains(" master:"));
+    Ok(own.filter_map(|line| Some(line.split(' ').nth(4)?.to_owned())).collect())
+}
+
+fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Objection> {
+    let is_wiped = |line: &[u8]| {
+        line.starts_with(b"VmFlags:") && line.split(|&byte| byte == b' ').any(|flag| flag == b"wf")
+    };
+    let link = |owner: &str, kind: &str| fs::read_link(format!("/proc/{owner}/ns/{kind}")).ok();
+    let is_apart = |kind: &&str| link(&process.0.to_string(), kind) != link("self", kind);
+    Ok(if maps.split(|&byte| byte == b'\n').any(is_wiped) {
+        Some("has memory that a fork is to wipe (MADV_WIPEONFORK), which cannot move".to_owned())
+    } else if let Some(kind) = NAMESPACES.into_iter().find(is_apart) {
+        Some(format!("is in a {kind} namespace of its own, which cannot move"))
+    } else if held.uses_tmpdir && !preload::reaches(Path::new(&format!("/proc/{}", process.0)))? {
+        Some(
+            "is static, written in Go, or without Driftline's LD_PRELOAD, so it would see the files \
+             in $TMPDIR get another device number; it moves while there are none, or with a TMPDIR \
+             under the node's --shared-paths"
+                .to_owned(),
+        )
+    } else {
+        None
+    })
+}
+
+/// A mapping keeps its file open, and with that a lock that no descriptor shows any more.
+fn judge_mapping(mapping: &Mapping, held: &Holdings, locks: &str) -> Objection {
+    let file = mapping.identity();
+    let is_on_it = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, "FLOCK" | "OFDLCK" | "LEASE", _, _, _, locked, ..] => locked == file,
+        _ => false,
+    };
+    (locks.lines().any(is_on_it) && !held.locked.contains(&file)).then(|| {
+        format!(
+            "holds a lock on {} only by having it mapped; it can move once it has unmapped that",
+            mapping.path.display()
+        )
+    })
+}
+
+fn judge_thread(thread: Thread, rules: &Rules, mappings: &[Mapping]) -> Objection {
+    // Nothing shows a Landlock sandbox, but a user can have one only with this flag.
+    if field(&thread.text("status"), "NoNewPrivs:") == Some("1") {
+        return Some(
+            "has no_new_privs set, by itself or by what started its node, so it may have a Landlock \
+             sandbox, which a move would lift"
+                .to_owned(),
+        );
+    }
+    // When the old copy is killed, the kernel would tell every other process that the owner has died.
+    let is_seen_outside =
+        |it: &&Mapping| it.is_shared() && !it.is_deleted && !rules.is_own(it.path);
+    let mutexes = robust_mutexes(thread);
+    let mut outside = mappings.iter().filter(is_seen_outside);
+    let mapping = outside.find(|it| mutexes.iter().any(|mutex| it.range.contains(mutex)))?;
+    Some(format!(
+        "holds a robust mutex in {}, which a move would free; it can move once it lets go",
+        mapping.path.display()
+    ))
+}
+
+/// The addresses of those that the thread holds, or is just taking or giving up.
+fn robust_mutexes(thread: Thread) -> Vec<u64> {
+    let (mut head, mut size) = (0_u64, 0_usize);
+    // SAFETY: the kernel writes one word to each place.
+    unsafe { libc::syscall(libc::SYS_get_robust_list, thread.0, &raw mut head, &raw mut size) };
+    let Some([first, _, pending]) = thread.words(head) else { return Vec::new() };
+    // The lowest bit of a link says whether the mutex passes on priority.
+    let next = |&entry: &u64| thread.words(entry & !1).map(|[next]| next);
+    let listed = std::iter::successors(Some(first), next).take_while(|&entry| entry & !1 != head);
+    listed.take(ROBUST_LIST_MAX).chain([pending]).collect()
+}
+
+/// A kernel on which their file system cannot be mounted has no such queues.
+fn message_queue() -> Option<String> {
+    let root = mount_detached("mqueue", &[]).ok()?;
+    let root = openat(&root, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let names = Dir::new(root).ok()?.flatten().map(|it| it.file_name().to_string_lossy().into());
+    names.into_iter().find(|name: &String| name != "." && name != "..")
+}

@@ -1,0 +1,15 @@
+# A move swapped an open file, missed changes, and left a deleted file behind
+
+Status: partly fixed
+
+**How it showed.** A shared file that was replaced by one of its size during a move was read on from the new one. A stage moved although it had truncated a local file, or removed, made and removed one. A copy that differed in its middle passed. A target that died left `NAME.cr.1.ghost` in a shared directory.
+
+**Cause.** CRIU opens files by path and compares sizes, and makes a deleted file again beside its old name. The watch left out `FAN_MODIFY`, and the kernel merged its events for one name. Copies were compared by their ends.
+
+**Fix.** The inode number of each shared file is compared after the restore. Deleted files are made on the stage's own file system. The watch hears of modifications, and its events name the file. Copies are compared whole.
+
+**Test.** `state::a_file_that_is_replaced_during_a_move_is_not_taken_for_the_old_one`, `state::a_deleted_file_never_has_a_name_in_its_old_directory_during_a_move`, `files::a_stage_that_has_changed_a_local_file_in_any_way_stays`, `files::a_file_that_is_wrongly_declared_the_same_is_not_mixed`.
+
+**Cost.** Both nodes read every open or mapped file of `--same-paths` in each move. The watch needs Linux 5.17, and has more events to discard. A shared file system must give a file one inode number on all machines. A deleted file is in memory after a move.
+
+**Open.** A stage can read a local file, close it, move, and find another at that path. No fix was tried: every program reads `/proc`, `/sys` or `/run` so, and refusing them all would be no cure. `files::a_local_file_that_was_read_and_closed_is_the_same_after_a_move` is expected to fail.
