@@ -8,10 +8,11 @@ use std::path::{Path, PathBuf};
 use std::{env, io};
 
 use anyhow::{Context, Result, bail};
-use driftline_client::Framing;
+use driftline_client::{Framing, Listener, Stream};
 use driftline_cluster::ClusterDir;
+use driftline_core::{NodeId, ProcessId};
 use driftline_node::control::{Client, Request, Response};
-use driftline_stage::Input;
+use driftline_stage::{Input, Plan};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::crew::{self, Crew, News, stdio};
@@ -44,7 +45,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let Self { listen, workers, options, mut command } = self;
+        let Self { mut listen, workers, options, mut command } = self;
         let title = command.join(" ".as_ref()).to_string_lossy().into_owned();
         let program = locate(&command.remove(0));
         let mut homes = dir.live_here(survey::TIMEOUT)?;
@@ -52,22 +53,9 @@ impl Args {
         homes.sort_by_key(|home| !open.contains(home));
         let mut crew = Crew::join(dir, &homes, "worker", options)?;
         crew.catch(&[SIGHUP, SIGINT, SIGTERM])?;
-
-        let name = format!("serve {}", crew.node().process());
-        let listener = crew.node().listen(&name, Framing::Bytes, BACKLOG)?;
-        let open = |(&address, home): (_, &String)| open_door(dir, home, address, &name);
-        let doors =
-            listen.iter().zip(homes.iter().cycle()).map(open).collect::<Result<Vec<_>>>()?;
-        let (complaints, errors) = crew.pipe_from_members()?;
-        crew.task(|| stdio::drain(complaints, io::stderr()));
         let plan = crew.plan(program.into(), command, Input::Listener)?;
-        let hire = |crew: &mut Crew, count| {
-            crew.places(count)?.into_iter().try_for_each(|place| {
-                let streams = vec![errors.duplicate()?.into(), listener.duplicate()?.into()];
-                crew.launch(&title, &plan, streams, place)
-            })
-        };
-        hire(&mut crew, workers.get())?;
+        let mut service = Service::open(&crew, dir, &homes, &mut listen)?;
+        service.hire(&mut crew, &title, &plan, workers.get())?;
 
         let mut started = 0;
         loop {
@@ -75,10 +63,26 @@ impl Args {
                 News::Started => {
                     started += 1;
                     if started == workers.get() {
-                        doors.iter().try_for_each(|(_, address)| output::line(address))?;
+                        listen.iter().try_for_each(output::line)?;
                     }
                 }
-                News::Ended(..) => hire(&mut crew, 1).context("cannot replace the worker")?,
+                News::Ended(..) if crew.node().nodes().is_err() => {
+                    let dead = crew.node().name().to_owned();
+                    let lost = || format!("cannot go on without node {dead}");
+                    crew.rejoin(service.home).with_context(lost)?;
+                    output::warning(format_args!(
+                        "starting again through node {}",
+                        crew.node().name()
+                    ));
+                    service.close();
+                    homes.retain(|home| dir.client(home).is_ok());
+                    service = Service::open(&crew, dir, &homes, &mut listen).with_context(lost)?;
+                    service.hire(&mut crew, &title, &plan, workers.get()).with_context(lost)?;
+                }
+                News::Ended(..) => {
+                    let hired = service.hire(&mut crew, &title, &plan, 1);
+                    hired.context("cannot replace the worker")?
+                }
                 News::Signal(_) => return Ok(crew.node().exit()?),
                 News::Wants { .. } | News::Loss | News::TaskDone => {}
             }
@@ -86,18 +90,61 @@ impl Args {
     }
 }
 
-/// The door stays open as long as the client does.
+/// What the workers share, all of which is lost with this command's own node.
+struct Service {
+    home: NodeId,
+    listener: Listener,
+    errors: Stream,
+    /// Each stays open as long as its client does.
+    doors: Vec<(Client, ProcessId)>,
+}
+
+impl Service {
+    /// Replaces each address by the one that its door has got.
+    fn open(
+        crew: &Crew,
+        dir: &ClusterDir,
+        homes: &[String],
+        listen: &mut [SocketAddr],
+    ) -> Result<Self> {
+        let name = format!("serve {}", crew.node().process());
+        let listener = crew.node().listen(&name, Framing::Bytes, BACKLOG)?;
+        let open = |(address, home): (_, &String)| open_door(dir, home, address, &name);
+        let doors = listen.iter_mut().zip(homes.iter().cycle()).map(open).collect::<Result<_>>()?;
+        let (complaints, errors) = crew.pipe_from_members()?;
+        crew.task(|| stdio::drain(complaints, io::stderr()));
+        let home = dir.client(crew.node().name())?.info(survey::TIMEOUT)?.identity.id;
+        Ok(Self { home, listener, errors, doors })
+    }
+
+    fn hire(&self, crew: &mut Crew, title: &str, plan: &Plan, count: usize) -> Result<()> {
+        crew.places(count)?.into_iter().try_for_each(|place| {
+            let streams = vec![self.errors.duplicate()?.into(), self.listener.duplicate()?.into()];
+            crew.launch(title, plan, streams, place)
+        })
+    }
+
+    /// Returns once the ports are free. That of a dead node is so already.
+    fn close(self) {
+        for (mut client, door) in self.doors {
+            client.call(Request::Kill(door), survey::TIMEOUT).ok();
+        }
+    }
+}
+
 fn open_door(
     dir: &ClusterDir,
     home: &str,
-    listen: SocketAddr,
+    listen: &mut SocketAddr,
     name: &str,
-) -> Result<(Client, SocketAddr)> {
+) -> Result<(Client, ProcessId)> {
     let mut client = dir.client(home)?;
-    match client.call(Request::OpenInboundDoor { listen, name: name.into() }, survey::TIMEOUT)? {
+    let request = Request::OpenInboundDoor { listen: *listen, name: name.into() };
+    match client.call(request, survey::TIMEOUT)? {
         Response::Door { process, address } => {
             client.call(Request::Tie(process), survey::TIMEOUT)?;
-            Ok((client, address))
+            *listen = address;
+            Ok((client, process))
         }
         other => bail!("{home} sent {other:?} for a door; do versions match?"),
     }

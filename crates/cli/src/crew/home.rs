@@ -37,6 +37,16 @@ impl Home {
         Ok(Self { node, streams: Arc::default(), socket, sockets, next_look })
     }
 
+    /// Becomes a new process, on another node of this machine.
+    pub fn rejoin(&mut self) -> Result<()> {
+        match self.sockets.join()? {
+            Found::Joined(node, socket) => (self.node, self.socket) = (node, socket),
+            Found::Leaving(name) => bail!("node {name} is being drained"),
+        }
+        self.streams = Arc::default();
+        Ok(())
+    }
+
     /// Until `leave_if_drained` has something to do.
     pub fn time_left(&self) -> Duration {
         self.next_look.saturating_duration_since(Instant::now())

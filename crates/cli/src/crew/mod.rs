@@ -56,6 +56,8 @@ pub struct Options {
 
 pub struct Crew {
     home: Home,
+    /// The roster lists a dead node until its lease has run out.
+    dead_homes: Vec<NodeId>,
     options: Options,
     /// What a member is called.
     noun: &'static str,
@@ -120,6 +122,7 @@ impl Crew {
         let backlog = VecDeque::new();
         Ok(Self {
             home,
+            dead_homes: Vec::new(),
             options,
             noun,
             members,
@@ -136,6 +139,13 @@ impl Crew {
         &self.home.node
     }
 
+    /// For when this command's own node has died. Its members are lost with that.
+    pub fn rejoin(&mut self, dead: NodeId) -> Result<()> {
+        self.members.iter_mut().for_each(|member| member.line = None);
+        self.dead_homes.push(dead);
+        self.home.rejoin()
+    }
+
     pub fn pipe_from_members(&self) -> Result<(Portable, Stream)> {
         let (reader, writer) = self.home.node.pipe()?;
         Ok((self.home.streams.add(reader), writer))
@@ -150,6 +160,7 @@ impl Crew {
     /// member, since all is lost with it.
     pub fn places(&self, count: usize) -> Result<Vec<NodeId>> {
         let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
+        nodes.retain(|node| !self.dead_homes.contains(node));
         let spare = usize::from(nodes.len() > count);
         nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
         let mut places: Vec<_> = nodes.into_iter().skip(spare).cycle().take(count).collect();

@@ -1,6 +1,9 @@
 //! Unmodified programs on one named FIFO.
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use super::{MODES, Rig, numbers};
+use crate::sandbox::Process;
 
 #[test]
 fn each_record_goes_to_exactly_one_of_the_moving_readers() {
@@ -77,8 +80,50 @@ fn a_reader_fails_if_a_writer_of_its_fifo_is_lost() {
         let mut reader = rig.start(&format!("{flags} --stdin-fifo {index}"), "cat");
         let writer = rig.start(&format!("--stdout-fifo {index}"), "echo half; sleep 600");
         assert_eq!(reader.read_line(), "half");
-        writer.signal(rustix::process::Signal::KILL);
+        writer.signal(Signal::KILL);
         writer.finish();
         reader.finish().expect(125, &["a writer was lost"]);
     }
+}
+
+/// The holder's node is stopped while the read is interrupted, so that the bytes win the race with
+/// the cancellation. They must then be the result of that read.
+#[test]
+fn an_interrupted_read_takes_nothing_from_the_other_sharers() {
+    const SIP: &str = "
+import ctypes, os, signal, time
+signal.signal(signal.SIGUSR1, lambda *_: None)
+print('ready', flush=True)
+while not os.path.exists('go'): time.sleep(0.01)
+room = ctypes.create_string_buffer(4)
+count = ctypes.CDLL(None).read(0, room, 4)
+os.write(1, room.raw[:max(count, 0)])
+";
+    let rig = Rig::new();
+    rig.write("sip.py", SIP);
+    let mut rest =
+        rig.start("--stdin-fifo jobs", "echo ready; until [ -e rest ]; do sleep 0.1; done; cat");
+    assert_eq!(rest.read_line(), "ready");
+    let mut sipper = rig.start("--stdin-fifo jobs", "python3 sip.py");
+    assert_eq!(sipper.read_line(), "ready");
+    rig.move_to_empty_node("python3");
+    rig.start("--stdout-fifo jobs", "printf abcdefgh").finish().expect(0, &[]);
+    let holder = rig.list("streams jobs")[0]["holder"].as_str().unwrap().to_owned();
+    assert_ne!(rig.stage("python3")["node"], holder.as_str());
+    let node = rig.list("nodes").into_iter().find(|node| node["name"] == holder).unwrap();
+    let holder_pid = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
+    let is_program =
+        |it: &Process| it.command.ends_with(" sip.py ") && !it.command.contains(" run ");
+    let program = rig.processes().into_iter().find(is_program).unwrap();
+
+    kill_process(holder_pid, Signal::STOP).unwrap();
+    rig.write("go", "");
+    rig.await_blocked(program.command.trim(), libc::SYS_read);
+    kill_process(program.pid, Signal::USR1).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    kill_process(holder_pid, Signal::CONT).unwrap();
+
+    let sipped = sipper.finish().expect(0, &[]);
+    rig.write("rest", "");
+    assert_eq!(sipped + &rest.finish().expect(0, &[]), "abcdefgh");
 }

@@ -87,6 +87,27 @@ fn a_stage_dies_with_its_node_and_never_sees_a_false_end() {
     assert!(!rig.path().join("acted").exists());
 }
 
+/// A recipe's input is a FUSE file. The program would have only a moment to act, so each way of
+/// dying is tried several times.
+#[test]
+fn nor_does_a_recipe_when_its_caller_or_its_node_is_killed() {
+    for round in 0..12 {
+        let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 3"));
+        rig.write("recipe", "read -r line; : >acted");
+        let job = Job::start(rig.command("sh --verbose -c").arg("exec bash recipe"));
+        rig.await_blocked("bash recipe", libc::SYS_read);
+        if round % 2 == 0 {
+            job.signal(Signal::KILL);
+        } else {
+            rig.signal_node(rig.stage("exec bash")["node"].as_str().unwrap(), Signal::KILL);
+        }
+        eventually("the recipe is gone", || rig.calls("bash recipe").is_empty());
+        assert!(!rig.path().join("acted").exists(), "in round {round}");
+        job.signal(Signal::KILL);
+        job.finish();
+    }
+}
+
 #[test]
 fn the_stages_die_with_run_or_with_its_node() {
     let rig = Rig::new();

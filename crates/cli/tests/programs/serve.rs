@@ -1,10 +1,11 @@
 //! Real TCP clients against workers that keep moving.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Job, MODES, Rig};
 use crate::sandbox::{eventually, text};
@@ -108,10 +109,68 @@ fn a_lost_worker_resets_its_connection_and_is_replaced() {
     socket.write_all(b"x").unwrap();
     socket.read_exact(&mut [0]).unwrap();
     rig.signal_node(rig.stage("cat")["node"].as_str().unwrap(), Signal::KILL);
-    assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+    assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
     server.await_said(&["worker 1 (`cat`) was lost on node"], 1);
     assert_eq!(exchange(&address, "again"), "again");
     stop(server);
+}
+
+/// Each of the three processes that stand behind a worker is killed in turn, and then its program.
+#[test]
+fn a_worker_that_is_killed_in_mid_answer_resets_its_connection() {
+    let rig = Rig::new();
+    for flags in MODES {
+        let command = ["sh", "-c", "echo half; exec sleep 600"];
+        let (server, address) = serve(&rig, &format!("{flags} --workers 1"), &command);
+        for victim in 0..4 {
+            let mut socket = TcpStream::connect(&address).unwrap();
+            socket.read_exact(&mut [0; 5]).unwrap();
+            let children = |pid: i32| {
+                let list = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"));
+                Vec::<i32>::from_iter(
+                    list.unwrap().split_whitespace().map(|it| it.parse().unwrap()),
+                )
+            };
+            let outer = rig.stage("sh -c")["pid"].as_i64().unwrap() as i32;
+            let [init, warden] = children(outer)[..] else { panic!("not two children") };
+            let pid = [outer, init, warden, children(warden)[0]][victim];
+            kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+            let ending = socket.read(&mut [0]).map_err(|error| error.kind());
+            assert_eq!(ending, Err(ErrorKind::ConnectionReset), "victim {victim} {flags}");
+        }
+        stop(server);
+    }
+}
+
+/// Returns the server, its two doors, and a connection through the second, once the first's node is killed.
+fn lose_the_first_node(rig: &Rig) -> (Job, [String; 2], TcpStream) {
+    let (mut server, first) = serve(rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
+    let doors = [first, server.read_line()];
+    let mut socket = TcpStream::connect(&doors[1]).unwrap();
+    socket.write_all(b"x").unwrap();
+    socket.read_exact(&mut [0]).unwrap();
+    rig.signal_node(rig.stage("driftline")["node"].as_str().unwrap(), Signal::KILL);
+    server.await_said(&["worker 2", "started on"], 1);
+    (server, doors, socket)
+}
+
+#[test]
+fn serve_goes_on_through_another_node_when_its_own_dies() {
+    let rig = Rig::new();
+    let (server, doors, _) = lose_the_first_node(&rig);
+    doors.iter().for_each(|door| assert_eq!(exchange(door, "again"), "again"));
+    stop(server);
+}
+
+#[test]
+#[should_panic(expected = "the connection goes on")]
+fn a_connection_that_does_not_use_the_node_of_serve_outlives_that() {
+    let rig = Rig::new();
+    let (server, _, mut socket) = lose_the_first_node(&rig);
+    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    let ending = socket.read(&mut [0]).map_err(|error| error.kind());
+    stop(server);
+    assert_eq!(ending, Err(ErrorKind::WouldBlock), "the connection goes on");
 }
 
 #[test]

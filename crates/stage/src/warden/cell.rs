@@ -14,6 +14,7 @@ use std::{fs, io};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitOptions, getegid, geteuid, getpid, kill_process, pidfd_open,
@@ -22,6 +23,7 @@ use rustix::process::{
 use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
 
 use super::trace::Thread;
+use crate::leash::Leash;
 
 const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
 const KINDS: Kinds =
@@ -31,6 +33,7 @@ pub(super) struct Cell {
     namespaces: Result<(), Errno>,
     /// What a child must join to have capabilities over this stage and over nothing else.
     pub user_namespace: Option<OwnedFd>,
+    to_init: Option<Leash>,
 }
 
 impl Cell {
@@ -41,12 +44,16 @@ impl Cell {
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
         let made = Init::start(KINDS | Kinds::USER, leash).or_else(|_| Init::start(KINDS, leash));
         let cell = match made {
-            Err(error) => Self { namespaces: Err(error), user_namespace: None },
-            Ok(mut init) => {
+            Err(error) => Self { namespaces: Err(error), user_namespace: None, to_init: None },
+            Ok(init) => {
                 // SAFETY: the process has one thread.
                 match unsafe { libc::fork() } {
                     -1 => return Err(io::Error::last_os_error()),
-                    0 => Self { namespaces: Ok(()), user_namespace: init.user_namespace.take() },
+                    0 => Self {
+                        namespaces: Ok(()),
+                        user_namespace: init.user_namespace,
+                        to_init: Some(Leash::new(init.socket)),
+                    },
                     warden => {
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
                         end(init.pid);
@@ -61,6 +68,15 @@ impl Cell {
 
     pub fn has_namespaces(&self) -> bool {
         self.namespaces.is_ok()
+    }
+
+    /// Until the init has stopped the program. The warden could not keep a FUSE device open itself,
+    /// as it may be waiting for the node on that very device when the node dies.
+    pub fn keep_open(&self, files: &[BorrowedFd]) -> io::Result<()> {
+        self.to_init
+            .iter()
+            .filter(|_| !files.is_empty())
+            .try_for_each(|it| it.send_now(&0_u8, files))
     }
 
     pub fn check_movable(&self) -> io::Result<()> {
@@ -142,12 +158,16 @@ impl Cell {
 struct Init {
     pid: Pid,
     user_namespace: Option<OwnedFd>,
+    /// Only the init has the other end, and never reads it. So files sent here last as long as it does.
+    socket: OwnedFd,
 }
 
 impl Init {
     /// On success, the caller's next child is born in the new namespaces. A failure changes nothing.
     fn start(kinds: Kinds, leash: BorrowedFd) -> Result<Self, Errno> {
         let (report, reporter) = pipe_with(PipeFlags::CLOEXEC)?;
+        let (socket, _inits) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let flags = u64::from(kinds.bits()) | libc::SIGCHLD as u64;
         // SAFETY: without a stack this is `fork`, and the process has one thread.
         let pid = match unsafe { libc::syscall(libc::SYS_clone, flags, 0, 0, 0, 0) } {
@@ -175,7 +195,7 @@ impl Init {
                 joined => joined.map(|()| user),
             }
         };
-        join().map(|user_namespace| Self { pid, user_namespace }).inspect_err(|_| end(pid))
+        join().map(|user_namespace| Self { pid, user_namespace, socket }).inspect_err(|_| end(pid))
     }
 }
 
@@ -227,6 +247,18 @@ fn errno(error: &io::Error) -> Errno {
 
 fn numbers(entries: fs::ReadDir) -> impl Iterator<Item = i32> {
     entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
+}
+
+/// Whether each thread of the process has begun to exit.
+pub(super) fn is_exiting(process: Pid) -> bool {
+    let has_begun = |thread| {
+        let stat = fs::read(format!("/proc/{process}/task/{thread}/stat")).unwrap_or_default();
+        let fields = String::from_utf8_lossy(stat.rsplit(|&byte| byte == b')').next()?);
+        let flags: u32 = fields.split_whitespace().nth(6)?.parse().ok()?;
+        Some(flags & libc::PF_EXITING as u32 != 0)
+    };
+    let threads = fs::read_dir(format!("/proc/{process}/task"));
+    threads.is_ok_and(|threads| numbers(threads).all(|thread| has_begun(thread) != Some(false)))
 }
 
 fn send(to: i32, signal: i32) {
