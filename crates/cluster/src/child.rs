@@ -9,18 +9,23 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal,
+};
 
 use crate::error::{ClusterError, Doing};
 
 const LOG_LINES_SHOWN: usize = 12;
+const DYING_MAX: Duration = Duration::from_secs(10);
 
 type Order = (Command, mpsc::Sender<io::Result<process::Child>>);
 
@@ -96,6 +101,21 @@ impl Child {
         }
     }
 
+    /// Also those that have left its process group. Returns a pidfd for each.
+    pub fn stop_descendants(&self) -> Vec<OwnedFd> {
+        let mut found = Vec::new();
+        let mut unvisited =
+            if self.reaped { Vec::new() } else { children_of(Pid::from_child(&self.process)) };
+        while let Some(pid) = unvisited.pop() {
+            if let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) {
+                let _ = pidfd_send_signal(&process, Signal::STOP);
+                unvisited.extend(children_of(pid));
+                found.push(process);
+            }
+        }
+        found
+    }
+
     /// Sends SIGHUP to the process alone, since its descendants would die of it.
     pub fn hang_up(&self) {
         if !self.reaped {
@@ -137,6 +157,25 @@ impl Drop for Child {
         self.signal(Signal::KILL);
         let _ = self.process.wait();
     }
+}
+
+/// A process that sleeps in the kernel may not die for a long time, and is not waited for that long.
+pub(crate) fn kill_and_await(pidfds: &[OwnedFd]) {
+    pidfds.iter().for_each(|process| _ = pidfd_send_signal(process, Signal::KILL));
+    let deadline = Instant::now() + DYING_MAX;
+    for process in pidfds {
+        let left = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
+        let _ = rustix::io::retry_on_intr(|| {
+            poll(&mut [PollFd::new(process, PollFlags::IN)], left.as_ref())
+        });
+    }
+}
+
+fn children_of(process: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let lists: String =
+        threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+    lists.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
 }
 
 /// A child and its descendants. This reads all of `/proc`.

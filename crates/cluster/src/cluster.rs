@@ -14,7 +14,7 @@ use driftline_pki::{CredentialPaths, Credentials};
 use rustix::process::{Resource, Rlimit, Signal};
 
 use crate::block::{Block, NODES_MAX};
-use crate::child::{Child, Launcher, cpu_time, family, log_tail};
+use crate::child::{Child, Launcher, cpu_time, family, kill_and_await, log_tail};
 use crate::dir::{ClusterDir, Tenancy};
 use crate::error::{ClusterError, Doing};
 use crate::network::{Cut, Impairment, Traffic, Wiring};
@@ -160,15 +160,19 @@ impl Cluster {
         machine.signal(Signal::KILL);
     }
 
-    /// Returns once every node is gone.
+    /// Returns once every node is gone, and every program that one has started.
     pub fn kill_all(&self) {
         lock(&self.crashes).extend(self.machines.iter().filter_map(|it| lock(it).check().err()));
         // Stopping them first keeps the last from spending the machine on mourning the others. None
         // is waited for until all have their signals, since on a full machine each wait is long.
-        for signal in [Signal::STOP, Signal::KILL] {
-            self.machines.iter().for_each(|machine| lock(machine).signal(signal));
-        }
+        self.machines.iter().for_each(|machine| lock(machine).signal(Signal::STOP));
+        let programs = self.machines.iter().flat_map(|machine| {
+            lock(machine).daemon.as_ref().map(Child::stop_descendants).unwrap_or_default()
+        });
+        let programs: Vec<_> = programs.collect();
+        self.machines.iter().for_each(|machine| lock(machine).signal(Signal::KILL));
         self.machines.iter().for_each(|machine| *lock(machine) = Machine::default());
+        kill_and_await(&programs);
     }
 
     /// Starts a killed node again, empty. Returns once it is in the cluster.

@@ -41,8 +41,6 @@ pub(crate) const PARCEL_BYTES: u64 = 512;
 pub(crate) const OUTBOX_BYTES_MAX: u64 = 4 * WRITE_BYTES_MAX as u64;
 pub(crate) const CALLS_MAX: usize = 1 << 16;
 pub(crate) const PARCELS_MAX: usize = 253;
-/// How deep a reading end may lie in messages that can only be read through other messages.
-pub(crate) const NESTING_MAX: u8 = 32;
 pub(crate) const NAME_BYTES_MAX: usize = 255;
 pub(crate) const SET_ASIDE_MAX: usize = 256;
 pub(crate) const DESKS: usize = 32;

@@ -96,7 +96,7 @@ fn assert_has_two_copies(rig: &Rig, killed: usize, gone: driftline_core::NodeId)
                 inbox.mirrors.contains(&gone) || inbox.ends.iter().any(|it| it.node == gone);
             assert!(!relies, "n{killed} was still needed: {inbox:?}");
             // Only the lazy readers have ten records waiting, each with its overhead.
-            if inbox.queued_bytes >= 10 * (32 + 64) && !inbox.shared && writers().count() <= 1 {
+            if inbox.queued_bytes >= 10 * 32 && !inbox.shared && writers().count() <= 1 {
                 let has_outbox = writers().any(|end| end.node != here);
                 assert!(has_outbox || !inbox.mirrors.is_empty(), "one copy only: {inbox:?}");
                 unread += 1;

@@ -86,3 +86,22 @@ fn the_directory_of_a_killed_cluster_is_used_again() {
     sandbox.ok("up --detach --nodes 2");
     assert_eq!(sandbox.list("nodes").len(), 2);
 }
+
+#[test]
+fn down_ends_the_programs_that_the_nodes_have_started() {
+    const SPAWNER: &str = "
+import driftline, sys
+sleeper = 'import driftline, time; node = driftline.connect(); time.sleep(600)'
+driftline.connect(name='n0').spawn([sys.executable, '-Bc', sleeper], on='n1')
+";
+    let sandbox = Sandbox::new();
+    sandbox.ok("up --detach --nodes 2");
+    let mut python = std::process::Command::new("python3");
+    python.envs(sandbox.command("").get_envs().filter_map(|(name, value)| Some((name, value?))));
+    python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../python"));
+    assert!(python.args(["-Bc", SPAWNER]).current_dir(sandbox.path()).status().unwrap().success());
+    let is_running = || sandbox.processes().iter().any(|it| it.command.contains("time.sleep"));
+    eventually("it runs", is_running);
+    sandbox.ok("down");
+    assert!(!is_running());
+}

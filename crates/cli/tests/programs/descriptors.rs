@@ -175,3 +175,16 @@ fn an_idle_writer_learns_that_its_reader_has_gone() {
         job.finish().expect(0, &["True EPIPE"]);
     }
 }
+
+/// `cmp -s` takes two regular files of different sizes to differ, and reads neither.
+#[test]
+#[should_panic(expected = "equal bytes compare equal")]
+fn cmp_compares_a_shared_input_even_without_the_preloaded_library() {
+    let rig = Rig::new();
+    rig.write("same", "same\n");
+    let mut reader = rig
+        .start("--stdin-fifo jobs", "echo ready; read -r first; env -u LD_PRELOAD cmp -s - same");
+    assert_eq!(reader.read_line(), "ready");
+    rig.start("--stdout-fifo jobs", "printf 'first\\nsame\\n'").finish().expect(0, &[]);
+    assert_eq!(reader.finish().status, 0, "equal bytes compare equal");
+}

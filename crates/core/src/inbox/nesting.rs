@@ -3,20 +3,26 @@
 //! Their addresses are kept up to date, so that the nodes which those replace can be forgotten. And
 //! inboxes are freed that nobody can ever read, because their readers lie in each other's messages.
 //! An inbox's depth is that of its shallowest reader, and a reader in a message lies one deeper than
-//! the inbox that carries it. Where some process can reach them, depths stay small. In a cycle they
-//! count up without end, and at the limit the readers go as the last reachable one did: closed or lost.
+//! the inbox that carries it. Where some process can reach an inbox, its most direct way has no laps,
+//! however long it is. In a cycle every way goes round without end, and after a few laps the readers go
+//! as the last reachable one did: closed or lost.
 
 use super::holder::Holder;
 use super::replication::Sequel;
 use crate::context::{Context, Event};
 use crate::id::{NodeId, ReferenceId};
 use crate::ledger::Command;
-use crate::limits::NESTING_MAX;
 use crate::marks::Mark;
 use crate::roster::affinity;
-use crate::stream::{Address, Keeper, Parcel, Passed};
+use crate::stream::{Address, Depth, Keeper, Parcel, Passed};
 use crate::timing::FAST_TICK;
 use crate::wire::ToReference;
+
+/// A change of depth is passed on at once for this many steps, and after that by one step in each
+/// sweep. That bounds the work which a long chain can cause.
+const PROMPT_STEPS_MAX: u32 = 32;
+/// While messages are read and sent again, old news can make a way seem to have a lap or two.
+const LAPS_MAX: u8 = 2;
 
 impl Holder {
     /// `hint` gives the address that a reference on this node names. One that has ended has none.
@@ -47,7 +53,7 @@ impl Holder {
 
     pub(super) fn report_stored(&self, cx: &mut Context) {
         let agreed = self.replication.agreed() >= self.replication.readdressed_at;
-        let depth = self.depth().saturating_add(1);
+        let depth = self.depth().through(self.id);
         for half in self.ledger.parcels().flat_map(Parcel::halves) {
             // A standby or a reader may have the message with an older address.
             let is_everywhere = agreed && !self.ledger.has_granted(half.reference);
@@ -66,12 +72,19 @@ impl Holder {
             && followed.all(|seat| matches!(seat.epoch.keeper, Keeper::Carrier(_)))
     }
 
-    pub(super) fn on_stored(&mut self, cx: &mut Context, id: ReferenceId, depth: u8, knows: u64) {
+    pub(super) fn on_stored(
+        &mut self,
+        cx: &mut Context,
+        id: ReferenceId,
+        depth: Depth,
+        knows: u64,
+    ) {
         let before = self.depth();
         if let Some(seat) = self.ledger.seats.get_mut(id) {
             (seat.depth, seat.knows) = (depth, seat.knows.max(knows));
         }
-        if self.depth() > NESTING_MAX {
+        let depth = self.depth();
+        if depth.steps > PROMPT_STEPS_MAX && depth.laps > LAPS_MAX {
             cx.mark(Mark::CycleCollected);
             let lost = self.ledger.lost_latest_reader;
             for id in self.ledger.seats.keys() {
@@ -80,14 +93,16 @@ impl Holder {
                     self.remove(cx, id, lost);
                 }
             }
-        } else if self.depth() != before {
+        } else if depth != before && depth.steps <= PROMPT_STEPS_MAX {
             self.report_stored(cx);
         }
     }
 
-    fn depth(&self) -> u8 {
-        let depths =
-            self.ledger.readers().map(|seat| if seat.is_attached() { seat.depth } else { 0 });
-        depths.min().unwrap_or(0)
+    fn depth(&self) -> Depth {
+        let depths = self
+            .ledger
+            .readers()
+            .map(|seat| if seat.is_attached() { seat.depth } else { Depth::default() });
+        depths.min().unwrap_or_default()
     }
 }

@@ -279,3 +279,16 @@ fn a_detour_leaves_its_draining_relay_for_another() {
         s.finish();
     }
 }
+
+#[test]
+#[should_panic(expected = "the drain ends")]
+fn a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain() {
+    let mut s = lossless(3);
+    let (writer, _) = s.pipe(0, 1);
+    s.write(writer, 300_000).unwrap();
+    s.start_write(writer, 24);
+    s.start(writer.process, Request::Exit);
+    s.set_duty(0, Duty::Draining);
+    s.start_move(writer.process, 2);
+    assert!(s.drains_within(4 * DRAINED_WITHIN, &[0]), "the drain ends");
+}

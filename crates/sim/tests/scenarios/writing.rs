@@ -127,3 +127,12 @@ fn each_of_many_writers_is_told_once_that_the_reader_has_gone() {
     assert_eq!(s.delivered(frames("receipt")) - before, WRITERS);
     s.finish();
 }
+
+#[test]
+fn listings_count_only_the_bytes_that_were_written() {
+    let mut s = Scenario::new(2);
+    let (writer, _) = s.pipe(0, 1);
+    (0..10).for_each(|_| s.write(writer, 8).unwrap());
+    assert_eq!(s.holder().1.queued_bytes, 80);
+    assert_eq!(s.node(0).references()[0].outbox_bytes, 80);
+}

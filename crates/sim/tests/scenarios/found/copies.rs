@@ -108,3 +108,17 @@ fn a_mirror_is_sought_nearby_when_the_whole_other_zone_is_lost() {
     s.within(2 * SECOND, write).unwrap();
     s.finish();
 }
+
+#[test]
+fn a_standby_that_asks_the_old_holder_during_a_swap_starts_no_election() {
+    let mut s = Scenario::with(Setup { zones: vec![0, 0, 1], ..Setup::plain(3) });
+    let reader = s.open(0, super::fifo(Direction::Read));
+    s.run(SECOND);
+    s.start_move(reader.process, 1);
+    s.stop_before(frames("handover"));
+    s.set_duty(2, Duty::Draining);
+    s.stop_after(frames("mirror-idle").from(2));
+    s.run(3 * PROMPT);
+    assert!(!s.log.contains(&Notice::Proposed(2)));
+    s.finish();
+}
