@@ -178,6 +178,8 @@ class Lane:
         self.failure = None
         #: Something that was meant for it was never written, so it must not end cleanly.
         self.is_spoiled = False
+        #: Bytes were read from it that the program will never have, which other sharers must be told.
+        self.forfeits = False
         self.is_ending = False
         #: Outputs pass through these in turn: held up by the window, waiting to be sent, in flight.
         self._waiting, self._queue, self._flying = collections.deque(), collections.deque(), {}
@@ -217,13 +219,15 @@ class Lane:
         slot.call = self.books.make(kind, (self.descriptor, *numbers), then=then)
         return slot.call
 
-    def forsake(self, sharer, counts):
+    def forsake(self, sharer, counts, has_unread):
         """Gives up what was taken for an endpoint that has had only `counts` of its replies."""
+        self.forfeits |= has_unread
         for kind, count in counts.items():
             if (slot := self.slots.get((kind, sharer))) and (reply := slot.untaken(count)):
                 self.discard(reply)
 
     def discard(self, reply):
+        self.forfeits |= reply.kind == Kind.DATA and bool(reply.data)
         if reply.kind != Kind.OPENED:
             return self.books.discard(reply)
         # A connection that was accepted for nobody is reset, so that its maker does not take it as served.
@@ -236,6 +240,9 @@ class Lane:
         elif reply.cause in EXPIRED:
             if not was_displaced or reply.cause != Cause.CANCELLED:
                 job.finish(reply)
+            if self.is_ending:
+                for waiter, _ in slot.waiters:
+                    waiter.finish(_CANCELLED)
             self.ask(slot)
         elif self.is_ending and slot.first_waiter()[0] is None:
             self.discard(reply)
@@ -263,18 +270,24 @@ class Lane:
     def close(self, job):
         if self._mourners is not None:
             return self._mourners.append((job, DONE))
-        self.is_ending = True
-        self.append(Output(job, Kind.CLOSE))
+        self._end(Output(job, Kind.CLOSE))
 
     def settle(self, job):
         """Before the process exits: waits for its writes, and loses it unless they are all of its output."""
         if self._mourners is not None:
             return self._mourners.append((job, DONE))
+        self._end(Output(job, Kind.EXIT))
+
+    def _end(self, output):
         self.is_ending = True
-        for slot in self.slots.values():
-            if slot.kind == Kind.ACCEPT:
-                self.books.cancel(slot.call)
-        self.append(Output(job, Kind.EXIT))
+        for call in self._calls_before_end():
+            self.books.cancel(call)
+        self.append(output)
+
+    def _calls_before_end(self):
+        """Those that may yet bring something for nobody. The node ends a read that somebody waits for."""
+        slots = [slot for slot in self.slots.values() if slot.call is not None]
+        return [slot.call for slot in slots if slot.kind == Kind.ACCEPT or not slot.first_waiter()[0]]
 
     def abort(self, job, reply=DONE):
         if self._mourners is not None:
@@ -343,15 +356,16 @@ class Lane:
         # A write that is sent while earlier ones wait to go again would overtake them.
         if self._is_resting or self._refused:
             return False
-        if output.kind == Kind.EXIT and any(
-            slot.kind == Kind.ACCEPT and slot.call is not None for slot in self.slots.values()
-        ):
+        if output.kind in (Kind.CLOSE, Kind.EXIT) and self._calls_before_end():
             return False
         return not self._flying or (output.chains and self._is_chaining and not self.failure)
 
     def _begin(self, output):
         job, kind = output.job, output.kind
         ends = kind in (Kind.CLOSE, Kind.EXIT) or (kind == Kind.SHUTDOWN and self.is_spoiled)
+        if self.forfeits and kind in (Kind.CLOSE, Kind.EXIT):
+            self.forfeits = False
+            self.books.make(Kind.FORFEIT, (self.descriptor,))
         if ends and (self.failure or self.is_spoiled):
             self.abort(job, self.failure or DONE)
         elif self.failure or (kind == Kind.WRITE and job.is_withdrawn and not output.is_ahead):

@@ -182,6 +182,7 @@ class Bridge(Proxy):
             return
         except ConnectionError:
             # Nobody reads the outer end any more.
+            self._lane.forfeits = True
             self._unfed, self._ending = b"", Reply(Kind.END)
         if self._ending and not self._ending.cause:
             self._inner.shutdown(socket.SHUT_WR)
@@ -230,6 +231,7 @@ class Bridge(Proxy):
             return False
         except ConnectionResetError:
             # The kernel says this once, if the program has closed with bytes unread.
+            self._lane.forfeits = True
             return self._save()
         if not data:
             self._is_saving = False
@@ -263,6 +265,8 @@ class Bridge(Proxy):
         """Whoever still reads the outer end gets `ECONNRESET`, unless it has been given the end."""
         if self._inner.fileno() < 0:
             return
+        if self._unfed or self._inner.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            self._lane.forfeits = True
         if self._ending and not self._ending.cause and not self._unfed:
             with contextlib.suppress(OSError):
                 self._inner.recv(_queued(self._inner))

@@ -151,7 +151,10 @@ class Endpoint:
         return self._descriptor
 
     def _identity(self):
-        return self._number(), self._sharer, dict(self._taken)
+        return self._number(), self._sharer, dict(self._taken), self._has_unread()
+
+    def _has_unread(self):
+        return False
 
     def _close(self):
         # If this is interrupted the close may or may not be under way, so it stays open to be closed again.
@@ -391,6 +394,9 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if not self.closed:
             self._session.attempt("spoil", self._number())
 
+    def _has_unread(self):
+        return bool(self._unread.size)
+
     def _is_bridged(self):
         """Also finishes a `fileno()` that was interrupted."""
         return self._unread.bridged is not None and self.fileno() is not None
@@ -440,7 +446,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if not reply or taken[_READ] != count or self._unread is not unread:
             return None, None
         for descriptor in reply.opened:
-            self._session.attempt("close", (descriptor, 0, {}), True)
+            self._session.attempt("close", (descriptor, 0, {}, False), True)
         filled = unread.plus(reply.data)
         if self._unread is unread and taken[_READ] == count: self._unread, taken[_READ] = filled, count + 1  # fmt: skip
         return reply, filled

@@ -52,7 +52,7 @@ class WriteUnknown(ConnectionResetError):
 
 
 class WriterLost(ConnectionResetError):
-    """A writer died. This comes once, after every saved byte; then the stream ends."""
+    """A writer died, or another reader left with bytes unused. This comes once; then the stream ends."""
 
 
 def failure(cause, message):

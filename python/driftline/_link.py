@@ -50,7 +50,7 @@ class Link:
         self._pump.soon(self._flush)
 
     def drop(self, endpoint, drop):
-        """`endpoint` is a descriptor, a sharer of it and the counts of the replies that it has had."""
+        """`endpoint` is a descriptor, a sharer of it, and the arguments of `Lane.forsake`."""
         self.dropped[endpoint[:2]] = endpoint, drop
         self._pump.soon(self._close_dropped)
 
@@ -112,9 +112,9 @@ class Link:
         job.finish(DONE)
 
     def do_close(self, job, endpoint, waits):
-        descriptor, sharer, counts = endpoint
+        descriptor, sharer, *left = endpoint
         lane = self.books.lane(descriptor)
-        lane.forsake(sharer, counts)
+        lane.forsake(sharer, *left)
         if self.is_leaving:
             return job.finish(DONE)
         if lane.proxy and not waits:
@@ -125,9 +125,8 @@ class Link:
             lane.close(job)
 
     def do_abort(self, job, endpoint):
-        descriptor, sharer, counts = endpoint
-        lane = self.books.lane(descriptor)
-        lane.forsake(sharer, counts)
+        lane = self.books.lane(endpoint[0])
+        lane.forsake(*endpoint[1:])
         lane.abort(job)
 
     def do_forget(self, job, descriptors):
@@ -161,8 +160,8 @@ class Link:
         self.is_leaving = True
         for endpoint, drop in self.dropped.values():
             self.books.lane(endpoint[0]).is_spoiled |= drop.is_lost
-        for descriptor, sharer, counts in (*endpoints, *(it for it, _ in self.dropped.values())):
-            self.books.lane(descriptor).forsake(sharer, counts)
+        for descriptor, *left in (*endpoints, *(it for it, _ in self.dropped.values())):
+            self.books.lane(descriptor).forsake(*left)
         job.finish(Reply(Kind.DONE, tuple(self.books.lanes)))
 
     def do_settle(self, job, descriptor):

@@ -5,6 +5,7 @@ It needs what test_streams.py does.
 
 import faulthandler
 import gzip
+import select
 import socket
 import subprocess
 import sys
@@ -179,6 +180,29 @@ class Endings(unittest.TestCase):
             server.stdout.readline()
             connection = self.node.connect(self.id())
         self.assertEqual(self.drain(connection), (b"", driftline.WriterLost))
+
+    def test_what_a_sharer_read_ahead_and_never_used_is_not_hidden_behind_a_clean_end(self):
+        ways = {
+            "fileno": (lambda it: select.select([it], [], []) and it.recv(4), driftline.WriterLost),
+            "readline": (lambda it: it.readline(), driftline.WriterLost),
+            "all of it": (lambda it: select.select([it], [], []) and it.read(8), None),
+        }
+        for way, (read, ending) in ways.items():
+            with self.subTest(way):
+                staying, sink = self.node.pipe()
+                with sink, staying.dup() as leaving:
+                    sink.write(b"one\ntwo\n")
+                    read(leaving)
+                self.assertEqual(self.drain(staying), (b"", ending))
+
+    @unittest.expectedFailure
+    def test_fileno_takes_no_bytes_from_other_sharers(self):
+        reading, sink = self.node.pipe()
+        with reading.dup() as selecting:
+            with sink:
+                sink.write(b"one\ntwo\n")
+            select.select([selecting], [], [])
+            self.assertEqual(self.drain(reading), (b"one\ntwo\n", None))
 
     def test_a_write_ahead_stays_whole_after_fileno(self):
         near, far = self.node.socketpair(messages=True)

@@ -70,6 +70,7 @@ impl Endpoint {
 
     pub(crate) async fn close(mut self) -> Result<()> {
         let flushed = self.session.flush(self.descriptor).await;
+        self.session.forsake_read(self.descriptor).await;
         self.disown();
         flushed.and(self.session.call(Kind::Close, &[self.descriptor], &[]).await.map(drop))
     }

@@ -28,7 +28,8 @@ numbered! {
         Lost = 12,
         /// The write was delivered whole or not at all, and nobody can say which.
         Unknown = 13,
-        /// Comes once, after every saved byte, and before the end of the stream.
+        /// Comes once, after every saved byte, and before the end of the stream. It also stands for
+        /// bytes that another reader left with, unused.
         WriterLost = 14,
         NameInUse = 15,
         NoSuchName = 16,

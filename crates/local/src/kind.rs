@@ -88,6 +88,9 @@ numbered! {
         /// `[node's identifier, descriptors...]` a kind of program that nodes offer, a zero byte,
         /// what `ps` is to show, a zero byte, and that kind's arguments. Replies as `Spawn` does.
         Launch = 36,
+        /// `[descriptor]`. As `Shutdown` of reading, by a client that will never use some bytes that
+        /// it has read. Other readers get `WriterLost` before their end.
+        Forfeit = 37,
 
         /// `[version, the two halves of the process's identifier, descriptors inherited, arriving]`
         /// the node's name. Comes first. If the process is arriving, `Restore` follows.

@@ -242,6 +242,7 @@ impl Scenario {
                 Ok(0) => return format!("{bytes} bytes, {ending}end"),
                 Ok(len) => bytes += len,
                 Err(CallError::WriterLost) => ending += "WriterLost, ",
+                Err(CallError::Skipped) => ending += "Skipped, ",
                 Err(error) => return format!("{bytes} bytes, {ending}{error:?}"),
             }
         }

@@ -9,11 +9,11 @@ use driftline_history as history;
 /// Maps each variant of one enum to its namesake in another, dropping any fields. A history knows
 /// no users, so a quota is one more way for a node to be full.
 macro_rules! namesake {
-    ($value:expr, $from:ty => $to:ty: $($variant:ident)* $(; $other:ident => $as:ident)?) => {{
+    ($value:expr, $from:ty => $to:ty: $($variant:ident)* $(; $other:ident => $as:ident)*) => {{
         type From = $from;
         match $value {
             $(From::$variant { .. } => <$to>::$variant,)*
-            $(From::$other { .. } => <$to>::$as,)?
+            $(From::$other { .. } => <$to>::$as,)*
         }
     }};
 }
@@ -56,6 +56,7 @@ pub fn request(request: &core::Request, written: Option<Written>) -> history::Re
         From::Read { from, max } => To::Read { from: descriptor(*from), max: *max },
         From::Recover(from) => To::Recover(descriptor(*from)),
         From::Shutdown(of, end) => To::Shutdown(descriptor(*of), direction(*end)),
+        From::Forfeit(of) => To::Shutdown(descriptor(*of), history::Direction::Read),
         From::Close(of) => To::Close(descriptor(*of)),
         From::Status(of) => To::Status(descriptor(*of)),
         From::Wait(list) => To::Wait(interests(list)),
@@ -162,7 +163,7 @@ fn failure(error: &core::CallError) -> history::Failure {
         error, core::CallError => history::Failure:
         BadDescriptor Busy NoSuchProcess TooLarge Invalid WouldBlock TimedOut Cancelled
         EarlierRefused Overloaded BrokenPipe Lost Unknown WriterLost NameInUse NoSuchName WrongKind
-        ConnectionRefused BacklogFull ArbiterUnavailable; OverQuota => Overloaded
+        ConnectionRefused BacklogFull ArbiterUnavailable; OverQuota => Overloaded; Skipped => WriterLost
     )
 }
 

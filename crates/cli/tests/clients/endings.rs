@@ -1,9 +1,10 @@
 //! What peers see when a Rust program ends: the table "Endings" of docs/client.md.
 
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind, Read};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
+use std::task::Poll;
 use std::thread;
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ crate::tests! {
     a_connection_that_was_never_taken_is_reset_at_the_exit,
     an_error_is_a_loss_once_closes_are_required,
     what_was_given_to_a_refused_spawn_is_lost,
+    bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end,
 }
 
 /// Several of these are races between a runtime's threads.
@@ -195,4 +197,30 @@ fn what_was_given_to_a_refused_spawn_is_lost() {
     let to = node.open_fifo("output", Direction::Write).unwrap();
     node.spawn(&Command::new("true"), vec![to.into()], Some("nowhere")).unwrap_err();
     assert_eq!(read_all(from), (0, Ending::Loss));
+}
+
+fn bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end() {
+    let rig = Rig::start();
+    let far = rig.node(1);
+    for way in ["close", "drop", "exit"] {
+        let staying = far.open_fifo(way, Direction::Read).unwrap();
+        let to = far.open_fifo(way, Direction::Write).unwrap();
+        to.send(b"taken").unwrap();
+        assert!(run(&rig, async |node| {
+            let mut leaving = node.open_fifo(way, Direction::Read).await.unwrap();
+            // The library takes a reply for a buffer that has room, and hands it to one that has less.
+            let mut buffer = [0; 5];
+            let mut read = Box::pin(leaving.read(&mut buffer));
+            assert!(poll_fn(|cx| Poll::Ready(read.as_mut().poll(cx))).await.is_pending());
+            drop(read);
+            assert_eq!(leaving.read_u8().await.unwrap(), b't');
+            match way {
+                "close" => leaving.close().await.unwrap(),
+                "drop" => drop(leaving),
+                _ => node.exit().await.unwrap(),
+            }
+        }));
+        to.close().unwrap();
+        assert_eq!(read_all(staying), (0, Ending::Loss), "{way}");
+    }
 }

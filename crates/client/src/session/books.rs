@@ -5,7 +5,7 @@
 //! So a caller can go away at any moment, and the next one finds what it would have had.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::task::{Poll, Waker};
+use std::task::{Poll, Waker, ready};
 
 use bytes::Bytes;
 use driftline_local::{Cause, Encoder, Frame, Kind};
@@ -54,7 +54,7 @@ pub(crate) struct Reply {
 enum Exit {
     #[default]
     NotYet,
-    /// It accepts nothing more, and a caller makes the call once the books are settled.
+    /// It reads and accepts nothing more, and a caller makes the call once the books are settled.
     Begun,
     /// Nobody is left to make the call, so the books do.
     Due,
@@ -176,7 +176,7 @@ impl Books {
             Some(waiting) => *asked = Some(waiting),
             None => {
                 self.check()?;
-                if slot == Slot::Accept && self.exit != Exit::NotYet {
+                if slot.takes() && self.exit != Exit::NotYet {
                     return Poll::Ready(Err(Error::new(
                         Cause::Cancelled,
                         "the process is exiting",
@@ -283,22 +283,37 @@ impl Books {
         }
     }
 
-    /// Accepts no more, and returns the descriptors that have writes in flight.
-    pub fn begin_exit(&mut self) -> Vec<u64> {
+    /// Ends the descriptor's read. If that leaves bytes that nobody will take, other sharers are told.
+    pub fn poll_forsaken(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<()> {
+        let is_answered = ready!(self.poll_settled(descriptor, Slot::Read, waker));
+        if is_answered
+            && let Some(Asked::Answered(reply)) =
+                self.lane(descriptor).slots[Slot::Read as usize].take()
+        {
+            self.forsake(descriptor, Slot::Read, reply);
+        }
+        Poll::Ready(())
+    }
+
+    pub fn writing_ahead(&self) -> Vec<u64> {
+        self.lanes.iter().filter(|(_, it)| !it.ahead.is_empty()).map(|(&at, _)| at).collect()
+    }
+
+    pub fn begin_exit(&mut self) {
         if self.exit == Exit::NotYet {
             self.exit = Exit::Begun;
         }
         for descriptor in Vec::from_iter(self.lanes.keys().copied()) {
-            self.cancel_slot(descriptor, Slot::Accept);
-            let Some(lane) = self.lanes.get_mut(&descriptor) else { continue };
-            let accepted = &mut lane.slots[Slot::Accept as usize];
-            if let Some(Asked::Answered(reply)) =
-                accepted.take_if(|it| matches!(it, Asked::Answered(_)))
-            {
-                self.discard(reply, Fate::Lost);
+            for slot in [Slot::Read, Slot::Accept] {
+                self.cancel_slot(descriptor, slot);
+                let Some(lane) = self.lanes.get_mut(&descriptor) else { continue };
+                let answered =
+                    lane.slots[slot as usize].take_if(|it| matches!(it, Asked::Answered(_)));
+                if let Some(Asked::Answered(reply)) = answered {
+                    self.forsake(descriptor, slot, reply);
+                }
             }
         }
-        self.lanes.iter().filter(|(_, it)| !it.ahead.is_empty()).map(|(&at, _)| at).collect()
     }
 
     /// Waits until it would be no lie to close all that is left in good order.
@@ -379,10 +394,11 @@ impl Books {
                 let Some(lane) = self.lanes.get_mut(&descriptor) else {
                     return self.discard(result, untaken(slot == Slot::Accept));
                 };
-                if slot == Slot::Accept && self.exit != Exit::NotYet {
+                if slot.takes() && (self.exit != Exit::NotYet || lane.fate == Some(Fate::Closed)) {
                     lane.slots[slot as usize] = None;
                     lane.wake();
-                    return self.discard(result, Fate::Lost);
+                    self.forsake(descriptor, slot, result);
+                    return self.part(descriptor);
                 }
                 let asked = &mut lane.slots[slot as usize];
                 let withdrawn = matches!(asked, Some(Asked::Waiting { cancelled: true, .. }))
@@ -430,7 +446,10 @@ impl Books {
             Some(Fate::Closed) => Kind::Close,
             Some(Fate::Lost) => Kind::Abandon,
         };
-        lane.parting = true;
+        if kind == Kind::Close && self.poll_forsaken(descriptor, None).is_pending() {
+            return;
+        }
+        self.lane(descriptor).parting = true;
         if kind == Kind::Abandon {
             for (&call, _) in self.pending.iter().filter(|(_, it)| it.is_on(descriptor)) {
                 self.outgoing.push(Kind::Cancel, &[call], &[]);
@@ -439,11 +458,20 @@ impl Books {
         self.make(kind, &[descriptor], &[], Purpose::Parting(descriptor));
     }
 
-    /// A call that has to end first: a write ahead, an accept, or a part of losing a descriptor.
+    /// Gives up a reply that the program will never see.
+    fn forsake(&mut self, descriptor: u64, slot: Slot, reply: Result<Reply>) {
+        if self.gone.is_none() && reply.as_ref().is_ok_and(|it| !it.data.is_empty()) {
+            self.make(Kind::Forfeit, &[descriptor], &[], Purpose::Nobody);
+        }
+        self.discard(reply, untaken(slot == Slot::Accept));
+    }
+
+    /// A call that has to end first: a write ahead, a read, an accept, or a part of losing a descriptor.
     fn call_before_exit(&self) -> Option<u64> {
         let is_lost = |it| self.lanes.get(it).is_some_and(|lane| lane.fate == Some(Fate::Lost));
         let holds_up = |purpose| match purpose {
-            &Purpose::Ahead(_) | &Purpose::Retry(_) | &Purpose::Slot(_, Slot::Accept) => true,
+            &Purpose::Ahead(_) | &Purpose::Retry(_) => true,
+            &Purpose::Slot(_, slot) => slot.takes(),
             Purpose::Parting(descriptor) | Purpose::Pause(descriptor) => is_lost(descriptor),
             _ => false,
         };
@@ -502,6 +530,13 @@ impl Books {
 
     fn lane(&mut self, descriptor: u64) -> &mut Lane {
         self.lanes.entry(descriptor).or_default()
+    }
+}
+
+impl Slot {
+    /// Whether its reply may be something that another sharer could have had.
+    fn takes(self) -> bool {
+        matches!(self, Self::Read | Self::Accept)
     }
 }
 

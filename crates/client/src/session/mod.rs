@@ -111,6 +111,10 @@ impl Session {
             || self.until(|books, waker| books.poll_settled(descriptor, Slot::Accept, waker)).await
     }
 
+    pub async fn forsake_read(&self, descriptor: u64) {
+        self.until(|books, waker| books.poll_forsaken(descriptor, waker)).await;
+    }
+
     pub async fn write_ahead(&self, descriptor: u64, data: Bytes) -> Result<()> {
         check_size(&[], &data)?;
         let write = self.until(|books, waker| {
@@ -147,10 +151,11 @@ impl Session {
 
     pub async fn exit(&self) -> Result<()> {
         let mut flushed = Ok(());
-        for descriptor in self.with(Books::begin_exit) {
+        for descriptor in self.with(|books| books.writing_ahead()) {
             flushed = flushed.and(self.flush(descriptor).await);
         }
         let exit = async {
+            self.with(Books::begin_exit);
             self.until(Books::poll_may_exit).await;
             self.unrecorded_call(Kind::Exit, &[], &[]).await
         };

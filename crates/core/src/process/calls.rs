@@ -291,16 +291,11 @@ impl Calls<'_> {
             }
             Request::Read { from, max } => self.read(call, from, Want::Read { max }),
             Request::Recover(from) => self.read(call, from, Want::SetAside),
-            Request::Shutdown(descriptor, direction) => {
-                let half = self
-                    .process
-                    .descriptors
-                    .get_mut(descriptor)
-                    .and_then(|found| found.take_half(direction));
-                let remaining = self
-                    .close_reference(half.ok_or(CallError::BadDescriptor(descriptor))?, Some(call));
-                self.on_stirred();
-                Ok(Started::Pending(Task::Closing { remaining, error: None }))
+            Request::Shutdown(descriptor, direction) => self.shut_down(call, descriptor, direction),
+            Request::Forfeit(descriptor) => {
+                let reader = self.half(descriptor, Direction::Read)?;
+                self.endpoints.references.update(self.cx, reader, |reader, _| reader.forfeit());
+                self.shut_down(call, descriptor, Direction::Read)
             }
             Request::Close(descriptor) => {
                 self.process.description(descriptor)?;
@@ -334,8 +329,8 @@ impl Calls<'_> {
 
     /// Why there is no room for the call, if there is none.
     fn refusal(&self, request: &Request) -> Option<CallError> {
-        let frees =
-            matches!(request, Request::Close(_) | Request::Exit) && self.process.parked.is_empty();
+        let frees = matches!(request, Request::Close(_) | Request::Forfeit(_) | Request::Exit)
+            && self.process.parked.is_empty();
         let crowded =
             self.process.calls.len() >= CALLS_MAX || self.process.parked.len() >= PARKED_MAX;
         let listens = matches!(request, Request::Listen { .. } | Request::JoinListener { .. });
@@ -461,6 +456,23 @@ impl Calls<'_> {
             .references
             .update(self.cx, writer, |reference, cx| reference.write(cx, call, item, unborn));
         Ok(Started::Pending(Task::Transfer(writer)))
+    }
+
+    fn shut_down(
+        &mut self,
+        call: CallId,
+        descriptor: Descriptor,
+        direction: Direction,
+    ) -> Result<Started, CallError> {
+        let half = self
+            .process
+            .descriptors
+            .get_mut(descriptor)
+            .and_then(|found| found.take_half(direction));
+        let remaining =
+            self.close_reference(half.ok_or(CallError::BadDescriptor(descriptor))?, Some(call));
+        self.on_stirred();
+        Ok(Started::Pending(Task::Closing { remaining, error: None }))
     }
 
     fn close(&mut self, call: CallId, descriptors: &[Descriptor]) -> Started {

@@ -343,8 +343,10 @@ impl Calls {
             || tab.call_bytes + bytes > all.share(self.payer(), room, |it| it.call_bytes)
             || tab.items + interests > all.items_max(self.payer()) / if queues { 2 } else { 1 };
         // Were reads refused for the writes that wait, a client could never drain its own pipe.
-        let frees = matches!(request, Request::Close(_) | Request::Shutdown(..) | Request::Exit)
-            || (contents + extra_bytes == 0 && self.open.len() < CALLS_MAX / 8);
+        let frees = matches!(
+            request,
+            Request::Close(_) | Request::Shutdown(..) | Request::Forfeit(_) | Request::Exit
+        ) || (contents + extra_bytes == 0 && self.open.len() < CALLS_MAX / 8);
         // A read may bring descriptors that were passed.
         let opens = takes > 0 || matches!(request, Request::Read { .. });
         let failure = if opens && self.descriptors + takes > DESCRIPTORS_MAX {

@@ -118,6 +118,7 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
         (Kind::Duplicate, &[on]) => Request::Duplicate(Descriptor(on)),
         (Kind::Recover, &[on]) => Request::Recover(Descriptor(on)),
         (Kind::Shutdown, &[on, number]) => Request::Shutdown(Descriptor(on), direction(number)?),
+        (Kind::Forfeit, &[on]) => Request::Forfeit(Descriptor(on)),
         (Kind::Close, &[on]) => Request::Close(Descriptor(on)),
         (Kind::Status, &[on]) => Request::Status(Descriptor(on)),
         (Kind::OpenFifo, &[end]) => Request::OpenFifo { name: name()?, end: direction(end)? },

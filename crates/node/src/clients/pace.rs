@@ -36,7 +36,9 @@ impl Pace {
             }
             Kind::Connect => CONNECTION,
             Kind::Wait => look(frame.numbers.len() / 2),
-            Kind::Close | Kind::Shutdown | Kind::Abandon | Kind::Duplicate => look(0),
+            Kind::Close | Kind::Shutdown | Kind::Forfeit | Kind::Abandon | Kind::Duplicate => {
+                look(0)
+            }
             _ => return,
         };
         let now = Instant::now();

@@ -69,7 +69,7 @@ impl From<CallError> for Failure {
             CallError::BrokenPipe => Cause::BrokenPipe,
             CallError::Lost => Cause::Lost,
             CallError::Unknown => Cause::Unknown,
-            CallError::WriterLost => Cause::WriterLost,
+            CallError::WriterLost | CallError::Skipped => Cause::WriterLost,
             CallError::NameInUse(_) => Cause::NameInUse,
             CallError::NoSuchName(_) => Cause::NoSuchName,
             CallError::WrongKind(_) => Cause::WrongKind,

@@ -120,9 +120,10 @@ impl Program<'_> {
             (Request::Read { from, .. }, Ok(Reply::End) | Err(CallError::Lost)) => {
                 (Op::Close, *from, 0.6)
             }
-            (Request::Read { from, .. }, Ok(_) | Err(CallError::WriterLost)) => {
-                (Op::Read, *from, eagerness)
-            }
+            (
+                Request::Read { from, .. },
+                Ok(_) | Err(CallError::WriterLost | CallError::Skipped),
+            ) => (Op::Read, *from, eagerness),
             (Request::Write { to, .. }, Ok(_)) => (Op::Write, *to, eagerness * 0.7),
             (Request::Write { to, .. }, Err(CallError::Lost | CallError::BrokenPipe)) => {
                 (Op::Close, *to, 0.6)
