@@ -105,7 +105,8 @@ class Bridge(Proxy):
         self._sent = 0
         #: The reply that ended the input.
         self._ending = None
-        self._is_saving, self._is_leaving, self._is_over = True, False, False
+        self._is_feeding = self._is_saving = True
+        self._is_leaving = self._is_over = False
 
     def adopt(self, reply):
         self._call = None
@@ -184,7 +185,9 @@ class Bridge(Proxy):
             # Nobody reads the outer end any more.
             self._lane.forfeits = True
             self._unfed, self._ending = b"", Reply(Kind.END)
-        if self._ending and not self._ending.cause:
+        if self._ending and not self._ending.cause and self._is_feeding:
+            # Only once, since each time wakes the pump again.
+            self._is_feeding = False
             self._inner.shutdown(socket.SHUT_WR)
         elif not self._ending and self._call is None:
             self._forget_what_was_read()

@@ -33,8 +33,8 @@ class _Thread(threading.local):
 
 
 this_thread = _Thread()
-#: The outermost frame of the main thread.
-_main_frame = None
+#: The outermost frame of the main thread, and in which process that was.
+_main_frame = _main_pid = None
 
 
 class Drop(typing.NamedTuple):
@@ -53,8 +53,9 @@ class Drop(typing.NamedTuple):
 
 
 def watch_main():
-    global _main_frame
-    _main_frame = _outermost_frame() or _main_frame
+    global _main_frame, _main_pid
+    if _main_pid != os.getpid():
+        _main_frame, _main_pid = _outermost_frame(), os.getpid()
 
 
 def handled():

@@ -10,6 +10,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from test import test_ssl
@@ -51,6 +52,14 @@ class Fileno(unittest.TestCase):
         far.close()
         self.assertTrue(is_readable(near))
         self.assertEqual(near.recv(1), b"")
+
+    def test_a_stream_that_has_ended_costs_no_time(self):
+        near, far = self.connected()
+        far.shutdown(socket.SHUT_WR)
+        self.assertTrue(is_readable(near))
+        before = time.process_time()
+        time.sleep(1)
+        self.assertLess(time.process_time() - before, 0.1)
 
     def test_messages_stay_whole_and_bring_their_streams(self):
         near, far = self.connected(messages=True)
