@@ -190,6 +190,11 @@ pub enum Effect {
     },
     /// For histories only.
     Placement(Placement),
+    /// For the log: this node's copy of a shared inbox has begun to wait for a verdict, or has ceased to.
+    Stalled {
+        inbox: InboxId,
+        is_stalled: bool,
+    },
 }
 
 /// Says which nodes a stream or a name depends on, so that a checker can tell whose faults matter.

@@ -43,7 +43,7 @@ impl Questions {
             return;
         }
         if moves.may_bring(party.reference)
-            || endpoints.inboxes.may_carry(party.reference, party.epoch.keeper)
+            || endpoints.inboxes.may_carry(cx, party.reference, party.epoch.keeper)
             || endpoints.listeners.may_open(party.reference, serial)
             || cx.events.iter().any(|event| begins_custody(event, party.reference))
         {

@@ -42,6 +42,9 @@ pub enum Blockage {
     OverBudget,
     /// No second node has taken a copy.
     NoSecondCopy,
+    /// One of a shared stream's two copies is missing, and the arbiter has not said which goes on.
+    /// Reads wait too.
+    NoVerdict,
 }
 
 /// A reference, as its inbox knows it.

@@ -44,6 +44,23 @@ fn the_failover_holds_and_needs_each_of_its_rules() {
 }
 
 #[test]
+fn the_succession_holds_and_needs_each_of_its_rules() {
+    let expected: [(&[&str], u32); 8] = [
+        (&[], 0),
+        (&["-DPINNED_BIDS"], 1),
+        (&["-DPIN_AFTER_BID"], 1),
+        (&["-DNO_HEIR"], 1),
+        (&["-DHEIR_SKIPS", "-DQUESTIONS=5", "-DPINS=0"], 1),
+        (&["-DOUTBID_GOES"], 1),
+        (&["-DONE_ROUND"], 1),
+        (&["-DGONE_YIELDS"], 1),
+    ];
+    expected.into_par_iter().for_each(|(flags, count)| {
+        assert_eq!(errors("succession", flags, Search::Safety), count, "{flags:?}");
+    });
+}
+
+#[test]
 fn asking_holds_and_needs_each_of_its_rules() {
     let expected = [
         ("-DAS_IT_IS", 0),

@@ -73,6 +73,19 @@ fn a_keep_from_an_abandoned_connection_does_not_undo_a_release() {
 }
 
 #[test]
+fn a_keeper_is_evicted_only_once_it_has_missed_a_renewal() {
+    let mut ledger = Ledger::new(7);
+    [1, 2].into_iter().for_each(|node| register(&mut ledger, node, 1, false));
+    let bound = ask(&mut ledger, 1, 2, keep());
+    pass(&mut ledger, EVICTION_TICKS - 1);
+    ask(&mut ledger, 2, 2, Query::Evict(NodeId(1)));
+    assert_eq!(ask(&mut ledger, 2, 3, resolve()), bound);
+    pass(&mut ledger, 1);
+    ask(&mut ledger, 2, 4, Query::Evict(NodeId(1)));
+    assert_eq!(ask(&mut ledger, 2, 5, resolve()), Answer::Unbound);
+}
+
+#[test]
 fn a_node_outside_the_roster_keeps_nothing() {
     let mut ledger = Ledger::new(7);
     assert_eq!(ask(&mut ledger, 1, 1, keep()), Answer::Unavailable);

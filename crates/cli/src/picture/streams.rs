@@ -236,6 +236,7 @@ fn reason(blockage: Blockage) -> &'static str {
         Blockage::SlowReader => "slow-reader",
         Blockage::OverBudget => "over-budget",
         Blockage::NoSecondCopy => "no-second-copy",
+        Blockage::NoVerdict => "no-verdict",
     }
 }
 

@@ -47,6 +47,8 @@ pub(super) struct Parked {
     pub node: NodeId,
     pub from: Party,
     pub body: ToInbox,
+    /// Its sender has been told that the inbox waits for a verdict.
+    pub is_told: bool,
 }
 
 impl Absent {

@@ -153,7 +153,9 @@ impl Holder {
         let replication = &self.replication;
         let uncopied = replication.election.is_open(self.ledger.questions())
             || !replication.mirrors.iter().any(|it| it.seeded);
-        if replication.owes() && uncopied {
+        if self.is_stalled {
+            Some(Blockage::NoVerdict)
+        } else if replication.owes() && uncopied {
             Some(Blockage::NoSecondCopy)
         } else if !self.declined.has_waiting() {
             None

@@ -5,7 +5,7 @@
 //! a seat needs no deadline.
 
 use super::holder::Holder;
-use super::replication::{Health, Sequel};
+use super::replication::Sequel;
 use crate::context::{Context, Event, Reach};
 use crate::id::{NodeId, ReferenceId};
 use crate::ledger::{Command, Presence, Seat};
@@ -36,18 +36,14 @@ impl Holder {
     pub(super) fn evict_all_on(&mut self, cx: &mut Context, node: NodeId) {
         let lost = self.seats_on(node);
         lost.iter().for_each(|&id| self.detach(id));
-        let may_be_deposed = cx.peers.has_just_woken(cx.now)
-            || self.replication.standbys().any(|member| member.health != Health::Present);
         // One announcement for all, or each reader would be told once for every writer.
         let mut is_news = false;
         for id in lost {
             cx.mark(Mark::SeatLost);
             is_news |= self.unseat(cx, id, true);
         }
-        match (is_news, may_be_deposed) {
-            (false, _) => {}
-            (true, true) => self.replication.defer(Sequel::Vanished),
-            (true, false) => self.announce_losses(cx),
+        if is_news {
+            self.replication.defer(Sequel::Vanished);
         }
     }
 

@@ -320,7 +320,18 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
         let waited = now.since(opening.asked.unwrap_or(now));
         opening.started = opening.started + waited.saturating_sub(SWEEP / 2);
     }
+    let description = calls.process.descriptors.get(descriptor);
+    let half = description.and_then(|it| calls.endpoints.halves(it).next());
+    let is_stalled = half.is_some_and(|half| half.tether.is_stalled);
+    // A dead keeper would hold the name until its lease ran out.
+    let silent = half.map(|half| half.tether.hint().node).filter(|_| !has_answered);
+    if let Some(keeper) = silent.filter(|&node| node != calls.cx.id) {
+        calls.cx.ask(Asker::Eviction, Query::Evict(keeper));
+    }
     discard(calls, descriptor);
+    if is_stalled {
+        return calls.complete(call, Err(CallError::ArbiterUnavailable));
+    }
     if let Some(error) = calls.process.calls.get(call).and_then(|pending| pending.expiry.clone()) {
         return calls.complete(call, Err(*error));
     }

@@ -6,6 +6,7 @@
 use super::PROMISED;
 use super::dependencies::LINGER;
 use super::reach::{lasts, maybe_cut_from};
+use super::stalls::awaiting_verdict;
 use crate::id::{Nanos, Node};
 use crate::model::{Duty, Model, Process, SHORT_FAULT, Stream, Strike, Tenure};
 use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
@@ -86,7 +87,13 @@ pub fn may_have_failed(model: &Model, stream: &Stream, user: &Process, window: S
     failures.iter().filter(|it| it.is_severe() && it.during.meets(window)).any(|severe| {
         lacks_verdict(model, stream, &failures, severe, window.to)
             || failures.iter().any(|other| leave_no_copy(model, stream, &failures, [severe, other]))
-    })
+    }) || has_lost_verdict(model, stream, window)
+}
+
+/// Whether the stream waited in `window` for a verdict that the arbiter may have forgotten.
+fn has_lost_verdict(model: &Model, stream: &Stream, window: Span) -> bool {
+    let waits = awaiting_verdict(model, stream, span(0, window.to));
+    waits.meeting(window).any(|wait| model.faults.arbiter_forgot(wait.widened(PROMISED, 0)))
 }
 
 impl Failure<'_> {

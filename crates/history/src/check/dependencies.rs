@@ -5,6 +5,7 @@
 use rustc_hash::FxHashMap;
 
 use super::PROMISED;
+use super::stalls::awaiting_verdict;
 use crate::call::Request;
 use crate::event::Fault;
 use crate::id::{Nanos, Node};
@@ -24,6 +25,8 @@ pub struct Dependencies<'a> {
     window: Span,
     nodes: FxHashMap<Node, Vec<Span>>,
     needs_arbiter: bool,
+    /// The shared streams among them.
+    shared: Vec<&'a Stream>,
 }
 
 /// A crash or a pause of one of the nodes, or a cut between two of them, while they were depended on.
@@ -36,7 +39,13 @@ impl<'a> Dependencies<'a> {
     /// Nothing yet. What is added counts if it bears on `window`.
     pub fn new(model: &'a Model, window: Span) -> Self {
         let window = window.widened(PROMISED, 0);
-        Self { model, window, nodes: FxHashMap::default(), needs_arbiter: false }
+        Self {
+            model,
+            window,
+            nodes: FxHashMap::default(),
+            needs_arbiter: false,
+            shared: Vec::new(),
+        }
     }
 
     pub fn node(mut self, node: Node, during: Span) -> Self {
@@ -58,8 +67,9 @@ impl<'a> Dependencies<'a> {
     }
 
     /// The nodes that had its queue or a copy, or that matched a listener's callers.
-    pub fn stream(self, stream: &Stream) -> Self {
+    pub fn stream(mut self, stream: &'a Stream) -> Self {
         let model = self.model;
+        self.shared.extend(stream.is_shared().then_some(stream));
         match stream.readers[..] {
             // The queue travels with its only reader, whose node may not have said so yet.
             [reader] if stream.kind != Kind::Listener => {
@@ -159,6 +169,12 @@ impl<'a> Dependencies<'a> {
         self.whenever(|node| self.model.faults.strained(node))
     }
 
+    /// When one of the streams may have waited for a verdict.
+    pub fn stalls(&self) -> Spans {
+        let each = self.shared.iter().map(|it| awaiting_verdict(self.model, it, self.window));
+        each.fold(Spans::NONE, |all, waits| all.or(&waits))
+    }
+
     pub fn is_strained(&self) -> bool {
         self.nodes.iter().any(|(&node, needed)| {
             let strained = self.model.faults.strained(node);
@@ -185,6 +201,7 @@ impl<'a> Dependencies<'a> {
         let alone = self.whenever(|node| faults.alone(node));
         let hindrances = hindrances
             .or(&self.strained())
+            .or(&self.stalls())
             .or(&alone.iter().map(|it| it.first(PASSING_OVER)).collect());
         if self.needs_arbiter { hindrances.or(&shaken) } else { hindrances }
     }

@@ -17,7 +17,7 @@ pub enum Limit {
     NotRunning,
     /// A move whose nodes have lost each other and can get no verdict may lose its streams.
     MoveInDoubt,
-    /// A shared stream is lost if both its copies fail, or one fails and no verdict can be had.
+    /// A shared stream is lost if both its copies die. If one fails and no verdict can be had, it waits.
     CopiesFailed,
     /// A shared stream whose holder fails may report another loss up to 5 s after that.
     HolderFailed,

@@ -19,6 +19,7 @@ mod naming;
 mod order;
 mod reach;
 mod refusals;
+mod stalls;
 mod touches;
 mod unrecorded;
 mod verdicts;

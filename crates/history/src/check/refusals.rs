@@ -72,8 +72,12 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
             shaken() || !is_served(case, name, caller, during) || may_be_unkept(case, name, lately)
         }
         Failure::BacklogFull => case.calls_on(name, during).any(|other| !std::ptr::eq(other, call)),
+        Failure::ArbiterUnavailable if name.is_empty() => {
+            !own().call(call).stalls().is_empty() || overloaded()
+        }
         Failure::ArbiterUnavailable => {
             shaken()
+                || !own().call(call).stalls().is_empty()
                 || own().is_strained()
                 || case.faults.is_arbiter_strained(lately)
                 || own().troubles().iter().any(|trouble| trouble.strike.stops())

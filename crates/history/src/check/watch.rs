@@ -4,6 +4,7 @@
 use super::dependencies::Dependencies;
 use super::hindrances::{self, calm, stopped};
 use super::limits::{Case, Limit};
+use super::stalls::awaiting_verdict;
 use super::{Breach, Lateness, PROMISED, Verdict, copies};
 use crate::call::{Direction, Failure};
 use crate::event::Seconds;
@@ -149,6 +150,12 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
             if fault.from < due && case.allows(Limit::HolderFailed) {
                 due = put_off(due, fault);
             }
+        }
+    }
+    // Saved bytes come before the news of a loss, and may be waiting for a verdict.
+    for wait in awaiting_verdict(case, stream, span(chance.since, NEVER)).iter() {
+        if wait.from < due.max(patience) && case.allows(Limit::CopiesFailed) {
+            due = due.max(wait.to.saturating_add(PROMISED));
         }
     }
     // A later call is served like any other, so overload or a further fault can hold it up.

@@ -130,7 +130,7 @@ impl Lane {
             }
             // End-of-stream must follow at once, and the history should show that it does.
             Err(CallError::WriterLost | CallError::Skipped) => State::Idle,
-            Err(CallError::Overloaded) => self.back_off(now),
+            Err(CallError::Overloaded | CallError::ArbiterUnavailable) => self.back_off(now),
             Ok(_) | Err(_) => State::Over,
         };
         set(&mut self.input, state);
@@ -139,7 +139,7 @@ impl Lane {
     pub fn written(&mut self, result: &Result<Reply, CallError>, now: Nanos) {
         let state = match result {
             Ok(_) => State::Idle,
-            Err(CallError::Overloaded) => return self.refused(now),
+            Err(CallError::Overloaded | CallError::ArbiterUnavailable) => return self.refused(now),
             Err(_) => State::Over,
         };
         self.queue.pop_front();

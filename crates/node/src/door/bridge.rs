@@ -127,7 +127,9 @@ impl Bridge {
                     cx.set_timer(HALF_CLOSED_TIMER, Instant::now() + HALF_CLOSED_GAP);
                     Outward::Ended
                 }
-                Err(CallError::Overloaded) => Outward::Waiting(retry_at),
+                Err(CallError::Overloaded | CallError::ArbiterUnavailable) => {
+                    Outward::Waiting(retry_at)
+                }
                 // Only `doom` cancels a read.
                 Err(CallError::Cancelled) => Outward::Idle,
                 _ => {
@@ -140,7 +142,9 @@ impl Bridge {
         {
             self.inward = match result {
                 Ok(_) => Inward::Idle,
-                Err(CallError::Overloaded) => Inward::Waiting(data.clone(), retry_at),
+                Err(CallError::Overloaded | CallError::ArbiterUnavailable) => {
+                    Inward::Waiting(data.clone(), retry_at)
+                }
                 Err(CallError::BrokenPipe) => Inward::Refused { discarded: 0 },
                 Err(_) => {
                     self.doom(cx);

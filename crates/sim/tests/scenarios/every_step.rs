@@ -130,11 +130,11 @@ fn of_the_move_of_a_listeners_worker() {
 fn of_a_failover() {
     fn script(s: &mut Scenario) -> Done {
         let pipe = busy_shared_pipe(s);
-        s.start_read(pipe.elsewhere, 8);
+        let read = s.start_read(pipe.elsewhere, 8);
         s.start_write(pipe.writer, 16);
         s.stop_after(frames("feed"));
         s.strike(Fault::PowerLoss(0));
-        Box::new(has_come_to_rest)
+        Box::new(move |s| has_come_to_rest(s) && s.poll(read).is_some())
     }
     enumerate("failover", &Play { script, features: &["ask", "seed", "granted"], calm: false });
 }

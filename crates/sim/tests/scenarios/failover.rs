@@ -71,13 +71,15 @@ fn a_standby_that_has_asked_is_not_demoted() {
     s.close(pipe.at_standby).unwrap();
     let mute = s.strike(Fault::ArbiterMute);
     let cut = s.strike(Fault::ArbiterCut(0));
-    s.hold(frames("feed"));
-    s.start_close(pipe.elsewhere);
+    s.hold(all_frames(0, pipe.standby));
     s.stop_when_asked_by(pipe.standby);
+    s.start_close(pipe.elsewhere);
     s.run(PROMPT);
+    let renewals = s.marks().count(Mark::QuestionRenewed);
     s.release_all();
-    s.run(PROMPT);
-    assert!(s.holder().1.shared, "the two parted by agreement");
+    s.stop_on(Mark::StandbyDemoted);
+    let is_void = s.marks().count(Mark::QuestionRenewed) > renewals;
+    assert!(is_void, "the two parted by agreement, though the standby's bid still counted");
     s.heal(mute);
     s.heal(cut);
     s.run(PROMISED);
@@ -191,13 +193,15 @@ fn a_holder_whose_question_is_too_old_does_not_go_on_alone() {
     let pipe = s.shared_pipe();
     s.write(pipe.writer, 24).unwrap();
     let cut = s.strike(Fault::ArbiterCut(0));
-    s.strike(isolation(0, 5));
+    let isolated = s.strike(isolation(0, 5));
     let read = s.start_read(pipe.at_holder, 64);
     s.stop_on(Mark::StandbyWon);
     assert_eq!(s.read(pipe.at_standby, 64), Ok(24));
     s.strike(Fault::ErasPass(4));
     s.heal(cut);
     s.stop_on(Mark::QuestionRefused);
-    assert_eq!(s.result(read), Err(CallError::Lost));
+    s.assert_waits(LONG, read);
+    s.heal(isolated);
+    assert_eq!(s.within(PROMISED, read), Err(CallError::Lost));
     s.finish();
 }

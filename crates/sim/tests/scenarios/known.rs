@@ -43,8 +43,9 @@ fn a_holder_awaits_a_verdict_before_it_reports_a_loss() -> Scenario {
     let read = s.start_read(pipe.at_holder, 8);
     s.strike(Fault::PowerLoss(1));
     s.run(3 * SECOND);
-    s.strike(Fault::ArbiterDown);
-    s.strike(Fault::PowerLoss(pipe.standby));
+    // Its heartbeats still pass, so the holder gives it two seconds more.
+    let (from, to) = (vec![pipe.standby], (0..5).filter(|&it| it != pipe.standby).collect());
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Links });
     _ = s.result(read);
     s
 }

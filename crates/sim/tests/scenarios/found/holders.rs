@@ -96,11 +96,18 @@ fn a_writer_that_closes_beside_a_deposed_holder_is_not_reported_lost() {
     let mut s = lossless(4);
     let reader = s.open(0, fifo(Direction::Read));
     let writer = s.open(0, fifo(Direction::Write));
-    let second = s.share(reader, 0);
     s.run(PROMPT);
-    let cut = s.strike(Fault::Partition(vec![0]));
-    s.start_close(reader);
+    // The last reader is elsewhere, so the standby may bid. It never hears of that reader's close.
+    let standby = s.mirrors()[0];
+    s.lose(frames("offer"));
+    let second = s.share(reader, s.other_than(&[0, standby]));
+    s.close(reader).unwrap();
+    s.lose(frames("feed").from(0));
     s.start_close(second);
+    s.stop_after(frames("leave"));
+    let cut = s.strike(Fault::Partition(vec![0]));
+    s.release_all();
+    s.lose(frames("leave"));
     s.run(PROMPT);
     s.start_close(writer);
     let healing = s.now() + 1_300 * MS;
@@ -110,6 +117,7 @@ fn a_writer_that_closes_beside_a_deposed_holder_is_not_reported_lost() {
     s.run(healing - s.now());
     s.heal(cut);
     let late = s.opened(late, opening);
+    s.release_and_reset();
     s.run(PROMISED);
     assert_eq!(s.drain(late), "0 bytes, end");
     s.finish();
