@@ -9,14 +9,15 @@ readers had a clean end.
 knew nothing.
 
 **Fix.** While a grant that was certainly never delivered lies aside, each reader gets one error before its end. A reader that leaves with bytes unused says so, with
-`Forfeit`, to the same effect: Python after `fileno()`, `readline` or an interrupted read, and Rust after a dropped read or part of a message. To hand such bytes back
+`Forfeit`, to the same effect: Python after `fileno()`, `readline` or an interrupted read, Rust after a dropped read or part of a message, and a stage whose
+program has left bytes in its kernel pipe. To hand such bytes back
 for `recover` was considered and dropped, since it would let a process that can only read put bytes into a stream.
 
 **Still open.** A kernel pipe or socket does not say when its reader wants bytes, so `fileno()` and a stage with `--buffered-writes` must still read ahead. A sharer that
 reaches the end while another holds such bytes cannot know that they will never be used, and has a clean end. To hold its end back would let a stalled sharer
 stall the others.
 
-**Tests.** `sharing::a_dropped_grant_is_set_aside_if_a_later_one_was_made`, `endings::bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end`, and in
+**Tests.** `sharing::a_dropped_grant_is_set_aside_if_a_later_one_was_made`, `endings::bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end`, `fifos::bytes_that_a_sharer_leaves_in_its_kernel_pipe_are_not_hidden_behind_a_clean_end`, and in
 `python/tests/test_endings.py` the one on reading ahead. `test_fileno_takes_no_bytes_from_other_sharers` there is expected to fail.
 
 **Cost.** A new call in the local API, and new fields in the protocol. A close waits for a cancelled read to end.

@@ -74,6 +74,25 @@ fn bytes_in_a_kernel_pipe_move_with_their_reader() {
 }
 
 #[test]
+fn bytes_that_a_sharer_leaves_in_its_kernel_pipe_are_not_hidden_behind_a_clean_end() {
+    for (taking, status, complaints) in [(2, 125, &["no program has had them"][..]), (4, 0, &[])] {
+        let rig = Rig::new();
+        let command =
+            format!("dd bs={taking} count=1 status=none; until [ -e go ]; do sleep 0.1; done");
+        let mut sipper = rig.start("--buffered-writes --stdin-fifo jobs", &command);
+        let mut writer = rig.start("--stdout-fifo jobs", "cat");
+        writer.feed(b"1\n2\n");
+        assert_eq!(sipper.read_line(), "1");
+        let mut rest = rig.start("--stdin-fifo jobs", "sh -c 'echo ready; exec cat'");
+        assert_eq!(rest.read_line(), "ready");
+        rig.write("go", "");
+        sipper.finish().expect(0, &[]);
+        writer.finish().expect(0, &[]);
+        rest.finish().expect(status, complaints);
+    }
+}
+
+#[test]
 fn a_reader_fails_if_a_writer_of_its_fifo_is_lost() {
     let rig = Rig::new();
     for (index, flags) in MODES.into_iter().enumerate() {
