@@ -110,19 +110,21 @@ fn memory() {
     let (here, data) = (BOB.node(&rig, 0), vec![1; 1 << 20]);
     let mut kept = Vec::new();
     let patience = Some(Duration::from_millis(100));
-    for index in 0..60 {
+    for index in 0..100 {
+        // Large writes are stopped short of the quota, and smaller ones fill the rest.
+        let data = &data[..data.len() / if index < 60 { 1 } else { 4 }];
         let name = index.to_string();
         let mut from = here.open_fifo(&name, Direction::Read).unwrap();
         let mut to = BOB.node(&rig, 1 + index % 2).open_fifo(&name, Direction::Write).unwrap();
         from.set_read_timeout(patience);
         to.set_write_timeout(patience);
-        thread::scope(|scope| {
+        let sent = thread::scope(|scope| {
             scope.spawn(|| from.receive(1));
-            to.send(&data).ok();
+            to.send(data)
         });
         // What a lost writer has saved is still delivered, and is no longer on its node's books.
         to.abort();
-        kept.push(from);
+        kept.extend(sent.is_ok().then_some(from));
     }
     let held = ROOT.control(&rig, 0).usage(PATIENCE).unwrap().core.buffered_bytes as usize;
     assert!((MEMORY - data.len()..=MEMORY + data.len()).contains(&held), "n0 holds {held} bytes");

@@ -52,6 +52,7 @@ const FILTERS: &[&str] = &[
     "if cat; then false; fi",
     "cat - /dev/fd/3 3<<EN@touch ran |\nEN",
     "cat - <(echo a | cat)",
+    "(setsid sh -c 'cat; exit N')",
     "setsid sh -c 'cat; exit N'",
 ];
 const PIPES: &[&str] =

@@ -15,9 +15,8 @@ use std::process::{Command, Output, Stdio};
 use std::{env, io};
 
 /// A line with one of these may notice that each stage is a shell of its own, and not a subshell: by
-/// what the shell says of itself, by the status of a fatal error, or since a stage leads its session.
-const TELLING: [&[u8]; 8] =
-    [b"$$", b"${$", b"PPID", b"LINENO", b"SHLVL", b"BASH_", b"set -", b"setsid"];
+/// what the shell says of itself, or by the status of a fatal error.
+const TELLING: [&[u8]; 7] = [b"$$", b"${$", b"PPID", b"LINENO", b"SHLVL", b"BASH_", b"set -"];
 /// At the start of a pipeline these concern all of it, and after a `|` they mean something else.
 const PIPELINE_WORDS: [&[u8]; 3] = [b"!", b"time", b"coproc"];
 /// These change how the lines after them are parsed.
@@ -99,7 +98,12 @@ impl Shell {
         }
         stages.push(line[start..].to_vec());
         for stage in &stages {
-            if PIPELINE_WORDS.contains(&&first_word(stage)[..]) || !self.is_complete(stage)? {
+            // A stage leads its session, so `setsid` would fork and hide its command's status.
+            let leads = has(stage, b"setsid") && !stage.trim_ascii().starts_with(b"(");
+            if leads
+                || PIPELINE_WORDS.contains(&&first_word(stage)[..])
+                || !self.is_complete(stage)?
+            {
                 return Ok(None);
             }
         }
