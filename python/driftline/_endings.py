@@ -98,7 +98,10 @@ def has_gone_on(drop):
     """Whether the thread of a drop seems to have outlived it, as far as another thread can see."""
     error = sys._current_exceptions().get(drop.thread)
     error = error[1] if isinstance(error, tuple) else error
-    is_calm = error is None or id(error) == drop.born_in
+    # It may have lost the processor in the finalizer itself, where no exception shows.
+    frame = sys._current_frames().get(drop.thread)
+    is_dropping = frame and frame.f_globals.get("__package__") == __package__ and frame.f_code.co_name != "_wait"
+    is_calm = not is_dropping and (error is None or id(error) == drop.born_in)
     return is_calm and not _is_collecting() and not (drop.is_main and has_main_raised())
 
 

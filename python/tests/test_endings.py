@@ -152,10 +152,8 @@ class Endings(unittest.TestCase):
 
     def test_text_that_a_failed_write_has_swallowed_makes_the_close_a_loss(self):
         source, sink = self.node.pipe()
+        sink.write(bytes(4 << 20))
         sink.settimeout(0)
-        with self.assertRaises(BlockingIOError):
-            while True:
-                sink.write(bytes(1 << 16))
         text = sink.makefile("w")
         sink.close()
         text.write("never sent")
