@@ -239,13 +239,16 @@ class _MovableSession(Session):
         # The step has succeeded, so what it dropped is to be closed.
         if caller := self._caller():
             self._pump.post(self._link.begin, Job("nothing", ()), caller)
-        self._answer_freeze(idle=True)
+        # A signal handler may have made calls since the save, which the target could not repeat.
+        self._answer_freeze(idle=not self._journal)
 
     def refuse(self, reason):
-        """If the program was arriving, it stays on its source."""
+        """If the program was arriving, it goes on at its source. So this copy ends, and runs no handler."""
         if self.arriving:
-            self._run_aside("answer", Kind.NOT_RESTORED, (), reason.encode(errors="replace"))
-            self.hang_up(reason)
+            try:
+                self._run_aside("answer", Kind.NOT_RESTORED, (), reason.encode(errors="replace"))
+            finally:
+                _vanish(1)
 
     def attempt(self, action, *arguments):
         if threading.get_ident() != self._thread:
@@ -265,7 +268,6 @@ class _MovableSession(Session):
             self._arrive()
         elif is_posted and isinstance(job, Job):
             self.refuse(_DIVERGED)
-            job, is_posted = Job(action, arguments), False
         entry[1] = reply = job if isinstance(job, Reply) else self._await(job, is_posted)
         self._journal_bytes += 256 + len(reply.data)
         return reply

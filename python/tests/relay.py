@@ -51,6 +51,10 @@ class Relay(driftline.Movable):
 
 try:
     driftline.run(Relay)
+except Exception:
+    if "TROUBLE" in os.environ:
+        pathlib.Path(os.environ["TROUBLE"] + ".handled").touch()
+    raise
 finally:
     if status := os.environ.get("STATUS_IF_UNWOUND"):
         os._exit(int(status))

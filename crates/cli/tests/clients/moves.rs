@@ -198,6 +198,7 @@ pub fn failing(mut command: Command, saving: &[(&str, &str)]) {
     relay.into.send(&pattern(RECORD_BYTES as usize)[1..]).unwrap();
     (&relay.out_of).read_exact(&mut [0; RECORD_BYTES as usize]).unwrap();
     relay.ends_having_copied((records + 1) * RECORD_BYTES);
+    assert!(!trouble.with_extension("handled").exists(), "a refused copy has run a handler");
 }
 
 /// Leaves a relay on its way from node 0 to node 1, with its peer on node 2. Returns the client that

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 pub fn run(role: &str) -> io::Result<()> {
     match role {
-        "relay" => driftline_client::run::<Relay>(),
+        "relay" => driftline_client::run::<Relay>().inspect_err(|_| {
+            env::var("TROUBLE").into_iter().for_each(|it| drop(fs::write(it + ".handled", "")));
+        }),
         "server" => driftline_client::run::<Server>(),
         "large writer" => driftline_client::run::<LargeWriter>(),
         "forgetful" => forgetful(),

@@ -101,12 +101,14 @@ impl Session {
         self.answer_freeze();
     }
 
-    /// The program has failed. If it was arriving, it stays on its source; if not, it is lost.
+    /// The program has failed. If it was arriving, it stays on its source and this copy ends; if not, it is lost.
     pub fn refuse(&self, reason: &str) -> Error {
         if self.is_arriving() {
             let reason = Bytes::from(reason.to_owned());
             self.with(|books| books.outgoing.push(Kind::NotRestored, &[], &[reason]));
             self.link.drain();
+            // The original goes on, so this copy must not act, not even on the error.
+            process::exit(1);
         }
         self.hang_up(reason);
         Error::new(Cause::Disconnected, reason)
