@@ -85,7 +85,7 @@ def _judge(directories):
         totals.update(kinds)
         counts = _listed({"findings": 0} | kinds)
         print(f"{os.path.basename(directory):19} {_listed(figures)}; load {load:.0f}; {counts}")
-        shown = [(kind, it) for kind, it in verdicts if not it.limit][:_SHOWN_MAX]
+        shown = [(kind, it) for kind, it in verdicts if not it.limit and not it.known][:_SHOWN_MAX]
         for kind, finding in shown:
             print(f"    {finding.rule}: {finding.text}{'' if kind == 'findings' else ' [starved]'}")
         for fault in played.faults if shown else ():
@@ -100,6 +100,8 @@ def _judge(directories):
 def _verdict(played, finding):
     if finding.limit:
         return f"within limit {finding.limit}"
+    if finding.known:
+        return f"of the known issue that {finding.known}"
     starved = played.starvation(finding.nodes, finding.t - DEADLINE, finding.t)
     return "waits for a starved node" if starved > finding.late + PROMPTLY else "findings"
 

@@ -46,13 +46,17 @@ class Cast:
         self.names = fifo, listener, mailbox, door = [
             f"{it}-{tag}" for it in ("fifo", "listener", "mailbox", "exit")
         ]
+        #: Those that leave saved bytes or passed ends unread all through the fault.
+        self.lone_readers, self.late_takers, self.streamers = [], [], []
         with machines.join(dice.choice(NODES)) as self._node:
             self._fifo(fifo)
+            self._lone_readers(f"lone-{fifo}")
             self._pipes()
             self._sockets()
             self._listener(listener)
             self._datagrams(mailbox)
-            self._outbound_door(door)
+            self._outbound_door(door, 2000, slow=False)
+            self._outbound_door(f"slow-{door}", 2001, slow=True)
             for number in range(_HOARDS if floods else 0):
                 self._hoard(f"hoard{number}")
         everyone = [*self.processes, *(it.name for it in self.pipelines)]
@@ -71,6 +75,17 @@ class Cast:
         self._pipe("fan-out", ["writer"], ["reader"] * 3, {"pace": 0.01}, {"pace": 0.03})
         self._pipe("stalled-sharers", ["writer"], ["stalled reader"] * 2, {"sizes": "large"})
         self._pipe("mesh", ["writer"] * 2, ["reader"] * 2)
+        self._pipe("polled", ["writer"], ["polling reader"], {"pace": 0.1})
+
+    def _lone_readers(self, name):
+        """Streams that count as shared, though only one process reads each."""
+        for mode, role in (("r", "stalled reader"), ("w", "idle writer")):
+            actor = self._spawn(f"lone-fifo/{role}", "fifo", [], None, {"name": name, "mode": mode, "role": role})
+            self.lone_readers += [actor] if mode == "r" else []
+        reader, writer = self._node.pipe()
+        self._start("duplicated", "writer", [writer], stream="duplicated", sizes="large")
+        given = [reader, reader.dup()]
+        self.lone_readers.append(self._start("duplicated", "duplicating reader", given, stream="duplicated"))
 
     def _pipe(self, stream, writers, readers, writing=None, reading=None, on=None):
         for endpoint, roles, details in zip(self._node.pipe(), (readers, writers), (reading, writing)):
@@ -92,6 +107,7 @@ class Cast:
             one, other = self._node.socketpair(messages=True)
             taker = self._start(stream, "taker", [one], stream=stream, late=late)
             self._start(stream, "giver", [other], stream=stream, taker=taker, late=late)
+            self.late_takers += [taker] if late else []
 
     def _fifo(self, name):
         def start(mode, role):
@@ -118,13 +134,14 @@ class Cast:
         for _ in range(2):
             self._start("datagrams", "writer", [self._node.connect(name)], stream=name)
 
-    def _outbound_door(self, name):
+    def _outbound_door(self, name, number, slow):
         node = self._dice.choice(self._moorings)
         self.doors.append((node, self._machines.control(node).open_outbound_door(self._owned(name))))
-        server = Server(self._record, 2000, node, name)
+        server = Server(self._record, number, node, name, slow)
         self.outsiders.append(server)
         self.workers.append(server.name)
-        self._start("exit", "dialler", [], name=name, server=server.address)
+        dialler = self._start("exit", "streamer" if slow else "dialler", [], name=name, server=server.address)
+        self.streamers += [dialler] if slow else []
 
     def _owned(self, name):
         """What root calls a name of the cast."""
@@ -136,7 +153,7 @@ class Cast:
     def _spawn(self, title, role, give, on, details):
         number = len(self.processes) + 1
         name = f"{title.replace('/', '.').replace(' ', '-')}{number}"
-        in_rust = role in _IN_RUST and details.get("role") != "visitor"
+        in_rust = role in _IN_RUST and details.get("role") in (None, "reader", "writer")
         library = self._dice.choices(["python", "rust", "tokio"], [4, 4 * in_rust, in_rust and not on])[0]
         part = {"directory": self._record.directory, "seed": self._dice.getrandbits(32)}
         part |= {"name": name, "number": number, "role": role, "details": details, "library": library}

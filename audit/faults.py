@@ -55,6 +55,11 @@ class Nemesis:
         """The busier of two nodes."""
         return max(self.dice.sample(NODES, 2), key=lambda node: len(self.mover.actors_on(node)))
 
+    def node_of(self, actors):
+        """Where one of these is, unless it has just moved on."""
+        wanted = self.dice.choice(actors)
+        return next((node for node in NODES * 2 if wanted in self.mover.actors_on(node)), NODES[0])
+
     def harm(self, how, victim):
         """One way of taking one node out, as the arguments of `fault`."""
         rest = [name for name in EVERYONE if name != victim]
@@ -110,6 +115,31 @@ def _walled_in(it):
     it.hold(LONG + 2, only=it.dice.choice(["tcp", "large"]), **it.harm("isolate", it.victim()))
 
 
+def _wrong_mtu(it):
+    """A node passes no large packet, in one direction or both. It is as likely to have only a stream's copy."""
+    harm = it.harm(it.dice.choice(["isolate", "mute", "deafen"]), it.dice.choice(NODES))
+    with it.machines.ethernet():
+        it.hold(LONG + 2, only="large", **harm)
+
+
+def _lone_reader_out(it):
+    """For longer than a lease of the arbiter, with saved bytes unread on that node."""
+    it.hold(12, **it.harm(it.dice.choice(["pause", "isolate"]), it.node_of(it.cast.lone_readers)))
+
+
+def _streamer_dies(it):
+    """What it has saved is still on its way to a TCP server that reads slowly."""
+    it.hold(LONG, **it.harm(it.dice.choice(["kill", "power"]), it.node_of(it.cast.streamers)))
+
+
+def _arbiter_restart(it):
+    """Most members are back at once, having forgotten all, while a node's fault needs their verdict."""
+    with it.fault(**it.harm(it.dice.choice(["kill", "power", "pause", "isolate"]), it.dice.choice(NODES))):
+        time.sleep(it.dice.uniform(0, 3))
+        it.hold(it.dice.uniform(0, 1), dead=it.dice.sample(MEMBERS, it.dice.randint(2, 3)))
+        time.sleep(LONG)
+
+
 def _one_relay(it):
     """Two halves reach each other only through two nodes, and then one of those dies."""
     relay, spare, *nodes = it.dice.sample(NODES, len(NODES))
@@ -163,8 +193,12 @@ def _node_and_member(it):
 
 
 def _kill_processes(it):
-    """Their nodes live on. One that is moving just then dies on both, or on its source alone."""
+    """Their nodes live on. One that is moving just then dies on both, or on its source alone.
+
+    Among them is one that has yet to take the ends that were sent to it.
+    """
     actors = it.dice.sample([actor for node in NODES for actor in it.mover.actors_on(node)], 8)
+    actors = sorted({*actors, *it.cast.late_takers})
     began = now()
     for entry in glob.glob("/proc/[0-9]*/cmdline"):
         with contextlib.suppress(OSError), open(entry) as command:
@@ -276,6 +310,10 @@ PLOTS = {
     "node-and-member": _node_and_member,
     "storm": _storm,
     "walled-in": _walled_in,
+    "wrong-mtu": _wrong_mtu,
+    "lone-reader-out": _lone_reader_out,
+    "streamer-dies": _streamer_dies,
+    "arbiter-restart": _arbiter_restart,
     "one-relay": _one_relay,
     "overlap": _overlap,
     "without-arbiter": _without_arbiter,

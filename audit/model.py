@@ -17,7 +17,10 @@ RACES = ("NoSuchProcess", "AlreadyMoving", "AlreadyThere", "SaveFailed: it is ex
 
 #: `limit` is the letter of the limit in docs/guarantees.md that allows it, if one does. A wait that was `late` by
 #: so many seconds is put down to the machine if one of `nodes` was kept from a processor for longer than that.
-Finding = collections.namedtuple("Finding", "rule t text limit late nodes", defaults=[None, math.inf, ()])
+#: `known` names the entry of the README's known issues that it is.
+Finding = collections.namedtuple(
+    "Finding", "rule t text limit late nodes known", defaults=[None, math.inf, (), None]
+)
 
 
 class Call(SimpleNamespace):
@@ -35,10 +38,17 @@ class Hold(SimpleNamespace):
 
     listener, accepted, named, visitor, waits, carrier = None, False, False, False, False, False
     messages = False
+    #: The write that is to carry it, for as long as it has not been taken out of that.
+    message = None
     __hash__, __eq__ = object.__hash__, object.__eq__
 
     def first(self, op):
         return self.firsts.get(op)
+
+    @property
+    def is_mailbox(self):
+        """A datagram socket has no end, and hears of no loss."""
+        return self.messages and not self.carrier
 
 
 class Actor:

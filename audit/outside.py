@@ -40,19 +40,21 @@ class _Outsider(threading.Thread):
             time.sleep(0.01)
         return self._call("close", writing, lambda: connection.shutdown(socket.SHUT_WR)) == "OK"
 
-    def _hear(self, connection, on_runs=lambda runs: None):
-        """Whether it ended well."""
+    def _hear(self, connection, on_runs=lambda runs: None, slow=False):
+        """Whether it ended well. One that is `slow` takes a little twice a second, until the round stops."""
         rest, outcome = b"", "OK"
 
         def receive():
             nonlocal rest
-            data = connection.recv(1 << 16)
+            data = connection.recv(1 << 14 if slow else 1 << 16)
             runs, rest = parse(rest + data)
             on_runs(runs)
             return {"runs": runs} if data else {"outcome": "END"}
 
         while outcome == "OK":
             outcome = self._call("read", f"{self._lane}r", receive, cells=4096)
+            if slow and not self._record.flag("stop"):
+                time.sleep(0.5)
         return outcome == "END"
 
     def _call(self, op, hold, function, **arguments):
@@ -84,8 +86,9 @@ class Client(_Outsider):
 class Server(_Outsider):
     """It takes one connection at a time, as a worker does."""
 
-    def __init__(self, record, number, node, door):
+    def __init__(self, record, number, node, door, slow):
         super().__init__(record, number, node, door, "close")
+        self._slow = slow
         self._port = socket.create_server(("127.0.0.1", 0))
         self._port.settimeout(0.3)
         self.address = self._port.getsockname()
@@ -95,7 +98,7 @@ class Server(_Outsider):
         self._call("accept", None, lambda: taken.append(self._port.accept()[0]), name=self._listener)
 
         def declare(caller):
-            self._declare(f"{self._lane}r", f"{caller}>", writes=False, accepted=True)
+            self._declare(f"{self._lane}r", f"{caller}>", writes=False, accepted=True, waits=self._slow)
             self._declare(f"{self._lane}w", f"{caller}<", writes=True, accepted=True)
 
         def recognise(runs):
@@ -106,5 +109,5 @@ class Server(_Outsider):
         for connection in taken:
             with connection:
                 declare(f"{self._lane}?")
-                if self._hear(connection, recognise) and callers:
+                if self._hear(connection, recognise, self._slow) and callers:
                     self._say(connection)

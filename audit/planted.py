@@ -44,7 +44,7 @@ def _is_caught(name):
     if not (spoilt := plant(_site)):
         return None
     found = rules.check(Round(sorted(spoilt, key=lambda event: event["t"])))
-    return any(it.rule == rule and not it.limit and it not in _findings for it in found)
+    return any(it.rule == rule and not it.limit and not it.known and it not in _findings for it in found)
 
 
 class _Site:

@@ -102,6 +102,8 @@ class Read:
         cells = dice.choice(_READ_CELLS)
         receive = lambda: self.port.endpoint.receive(cells * CELL)
         outcome, got = me.call(node, "read", self.port.reading, receive, self.describe, cells=cells)
+        if outcome == "TIMED_OUT":
+            return [self]
         self.port.failed |= outcome not in ("OK", "END")
         if outcome != "OK":
             self.endings += outcome != "WRITER_LOST"
@@ -120,6 +122,14 @@ class Read:
 
     def got(self, me, runs, passed):
         return []
+
+
+class Poll(Read):
+    """Gives each read up after a moment, and asks again."""
+
+    def run(self, me, node):
+        self.port.endpoint.settimeout(0.05)
+        return super().run(me, node)
 
 
 class Collect(Read):
@@ -192,10 +202,13 @@ class OpenFifo:
 
 
 class Connect:
-    """Asks, half-closes and reads the answer, again and again. With a `server`, the name is a door's."""
+    """Asks, half-closes and reads the answer, again and again. With a `server`, the name is a door's.
 
-    def __init__(self, name, server=None):
-        self.name, self.server = name, server
+    One that `streams` asks a single question, which lasts until the round stops.
+    """
+
+    def __init__(self, name, server=None, streams=False):
+        self.name, self.server, self.streams = name, server, streams
 
     def run(self, me, node):
         if me.stopping:
@@ -206,6 +219,8 @@ class Connect:
             return [Nap(), self]
         port = Port(me, stream)
         port.reading, port.writing = declare_call(me.declare, port.lane, self.name)
+        if self.streams:
+            return [Write(port, None, "large", 0.05), HalfClose(port), Read(port), Close(port)]
         ask = Write(port, me.dice().randint(1, 4), "small", 0.01)
         return [ask, HalfClose(port), Read(port), Close(port), Nap(0.05), self]
 
@@ -270,7 +285,8 @@ class MakePipe:
             return []
         stream, sends_writer = _parcel(self.carrier.lane, self.carrier.written)
         reader, writer = Port(me, pair[0], reads=stream), Port(me, pair[1], writes=stream, waits=self.waits)
-        me.declare(f"{stream}.passed", stream, actor=self.taker, writes=sends_writer)
+        message = [self.carrier.lane, self.carrier.written]
+        me.declare(f"{stream}.passed", stream, actor=self.taker, writes=sends_writer, message=message)
         if sends_writer:
             work = [Send(self.carrier, writer), Close(writer), Read(reader), Close(reader)]
         else:
@@ -305,9 +321,9 @@ def _writer(me, endpoint, stream, sizes="mixed", pace=0.03, **traits):
     return [Write(port, 1, "small"), Write(port, None, sizes, pace), Close(port)]
 
 
-def _idle_writer(me, endpoint, stream):
-    port = Port(me, endpoint, writes=stream, waits=True)
-    return [Write(port, 2), Nap(until="stopping"), Write(port, 2), Close(port)]
+def _idle_writer(me, endpoint, stream, **traits):
+    port = Port(me, endpoint, writes=stream, waits=True, **traits)
+    return [Write(port, 8 if traits else 2), Nap(until="stopping"), Write(port, 2), Close(port)]
 
 
 def _reader(me, endpoint, stream, pace=0.01, **traits):
@@ -315,9 +331,18 @@ def _reader(me, endpoint, stream, pace=0.01, **traits):
     return [Read(port, pace=pace), Recover(port), Close(port)]
 
 
-def _stalled_reader(me, endpoint, stream):
-    port = Port(me, endpoint, reads=stream, waits=True)
+def _polling_reader(me, endpoint, stream):
+    port = Port(me, endpoint, reads=stream)
+    return [Poll(port), Close(port)]
+
+
+def _stalled_reader(me, endpoint, stream, **traits):
+    port = Port(me, endpoint, reads=stream, waits=True, **traits)
     return [Read(port, 2), Nap(until="stopping"), Read(port), Recover(port), Close(port)]
+
+
+def _duplicating_reader(me, endpoint, duplicate, stream):
+    return [*_stalled_reader(me, endpoint, stream), Close(Port(me, duplicate, reads=stream))]
 
 
 def _asker(me, endpoint, stream, count):
@@ -358,6 +383,8 @@ ROLES = {
     "idle writer": _idle_writer,
     "reader": _reader,
     "stalled reader": _stalled_reader,
+    "polling reader": _polling_reader,
+    "duplicating reader": _duplicating_reader,
     "asker": _asker,
     "answerer": _answerer,
     "giver": _giver,
@@ -365,6 +392,7 @@ ROLES = {
     "fifo": lambda me, name, mode, role: [OpenFifo(name, mode, role)],
     "caller": lambda me, name: [Connect(name)],
     "dialler": lambda me, name, server: [Connect(name, server)],
+    "streamer": lambda me, name, server: [Connect(name, server, streams=True)],
     "mailbox": lambda me, endpoint, name: [Collect(Port(me, endpoint, reads=name, messages=True))],
     "worker": lambda me, endpoint=None, *, name: [Accept(name, endpoint and endpoint.as_listener())],
 }

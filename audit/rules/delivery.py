@@ -3,7 +3,10 @@
 import collections
 import math
 
-from ..model import Finding
+from ..model import DEADLINE, Finding
+
+#: A queue has followed its only reader within this.
+_SETTLING = 1.0
 
 Write = collections.namedtuple("Write", "hold call cells fate")
 
@@ -133,17 +136,33 @@ class Stream:
             owed = write.fate == "saved" or (cells > 0 and not outside)
             owed |= outside and witness is not None and witness.outcome == "END"
             passed_over = write.fate != "refused" and number < last_of_lane.get(lane, -1)
-            if cells < write.cells and ((witness and owed) or (passed_over and (witness or not self.shared))):
-                missing.append((write, write.cells - cells))
-        # A sharer that dies takes along what its last read could have held, and no more.
-        allowance = sum(
-            reads[-1].cells
-            for it, reads in self.reads.items()
-            if self.shared and reads and not reads[-1].outcome
-        )
-        if (total := sum(cells for _, cells in missing)) > allowance:
+            if cells < write.cells and ((witness and owed) or passed_over):
+                missing.append(((lane, number), write.cells - cells))
+        missing = self._beyond_allowances(missing, witness)
+        if total := sum(cells for _, cells in missing):
             text = f"{total} cells of {len(missing)} writes never arrived, the first being"
-            yield self._found("lost", missing[0][0].call, text)
+            yield self._found("lost", self.writes[missing[0][0]].call, text)
+
+    def _beyond_allowances(self, missing, witness):
+        """A sharer that dies takes along what its last read could have held, and nothing that was read past before.
+
+        What a sharer was granted as it was cut off is set aside, and only one that stays to the end recovers it.
+        """
+        taking = (None,) if witness else (None, "LOST")
+        lasts = (next((it for it in reads if it.outcome != "OK"), None) for reads in self.reads.values())
+        lasts = sorted((it for it in lasts if self.shared and it and it.outcome in taking), key=lambda it: -it.began)
+        left, beyond = [it.cells for it in lasts], []
+        reads = [call for calls in self.reads.values() for call in calls] if missing else []
+        for (lane, number), cells in reversed(missing):
+            later = (it.ended for it in reads if any(run[0] == lane and run[1] > number for run in it.runs))
+            overtaken, written = min(later, default=math.inf), self.writes[lane, number].call.began
+            for at, read in enumerate(lasts):
+                gone = read.ended if read.outcome else self.harm.death(read.actor)[1]
+                if read.began < overtaken and written < gone + DEADLINE:
+                    spent = min(cells, left[at])
+                    cells, left[at] = cells - spent, left[at] - spent
+            beyond += [((lane, number), cells)] if cells else []
+        return beyond[::-1]
 
     def _witness(self):
         """A read that shows that some reader stayed to the end, and so is owed every saved byte."""
@@ -152,16 +171,32 @@ class Stream:
             ending = next((call for call in reads if call.outcome not in ("OK", None)), None)
             if ending is None or (self.shared and actor.fate != "done"):
                 continue
-            # A reset may discard what TCP holds. A shared inbox may be on the far side of a cut.
-            cut_off = self.shared and ending.outcome == "LOST" and self.harm.blow_to(hold, ending.ended)
-            excused = actor.outside or cut_off
+            if actor.outside:
+                excused = self.harm.death(actor.name)[0] < ending.ended
+            else:
+                excused = self.shared and ending.outcome == "LOST" and self._may_be_parted(hold, ending)
             if ending.outcome == "END" or not excused:
                 return ending
         return None
 
+    def _may_be_parted(self, hold, ending):
+        """Whether a fault may have left the queue on its far side. A reader that is alone and at rest has it."""
+        if not (blow := self.harm.blow_to(hold, ending.ended)):
+            return False
+        since = blow.began - _SETTLING
+        closes = (it.first("close") for it in self.readers if it is not hold and it.actor != hold.actor)
+        moves = (it for it in self.played.actors[hold.actor].moves if it.outcome != "Refused")
+        return (
+            bool(blow.limit)
+            or any(not close or close.ended > since for close in closes)
+            or any(it.began < blow.ended and since < it.ended for it in moves)
+            or (len(self.readers) > 1 and (hold.message or hold.t > since))
+        )
+
     def _endings(self):
         # A TCP client's writes are not saved, but its door's loss must not look like its close either.
         writers = {write.hold for write in self.writes.values() if write.call.outcome == "OK"}
+        writers |= {it for it in self.played.streams[self.name] if it.writes and self._is_surely_open(it)}
         for reads in self.reads.values():
             for call, after in zip(reads, reads[1:]):
                 follows = {"OK": after.outcome, "WRITER_LOST": "END"}.get(call.outcome, call.outcome)
@@ -174,6 +209,17 @@ class Stream:
                     close = writer.first("close")
                     if close is None or close.began > ending.ended:
                         yield self._found("false-end", ending, f"{writer.actor} had not closed")
+
+    def _is_surely_open(self, writer):
+        """Of one that has saved nothing. A FIFO's may have joined the next FIFO of that name."""
+        actor = self.played.actors[writer.actor]
+        if not writer.message:
+            return not writer.named and not actor.outside
+        # One that lies in a saved message is closed with that message's socket, and lost with it.
+        is_it = lambda call: call.op == "write" and call.writes[0][:2] == writer.message
+        carrier = next((it.hold for it in self.played.calls if is_it(it) and it.outcome == "OK"), None)
+        takers = self.played.opposite(self.played.holds[carrier]) if carrier else ()
+        return bool(takers) and not any(it.first("close") or it.first("abort") for it in takers)
 
 
 def _covered(pieces):

@@ -123,6 +123,10 @@ def _deadline(played, harm, hold):
         if ended > due:
             limit = _limit_of_lateness(played, harm, hold, since, due, ended)
             yield Finding("late-error", due, text, limit, ended - due, [call.node])
+        elif call.op == "read" and call.outcome == "TIMED_OUT" and not hold.is_mailbox:
+            if call.began > since + DEADLINE:
+                limit = _limit_of_lateness(played, harm, hold, since, since + DEADLINE, call.began)
+                yield Finding("late-error", since + DEADLINE, text, limit, call.began - since - DEADLINE, [call.node])
         elif call.op == "write" and call.outcome == "OK" and call.began > since + DEADLINE:
             if not played.actors[call.actor].outside and not leaky:
                 yield Finding("late-error", call.ended, f"{text}, as if nothing had happened")

@@ -211,9 +211,15 @@ class Harm:
         return _best(it for it in blows if it.began < until and is_recent(it))
 
     def _has_outlived(self, hold, blow, until):
-        """Whether it was served after the blow had long been healed. A sole reader is served from its own node."""
-        if self._played.actors[hold.actor].outside or not (hold.writes or self.is_shared(hold.stream)):
+        """Whether it was served after the blow had long been healed.
+
+        A sole reader is served from its own node, so for that one it is the writers who show it.
+        """
+        if self._played.actors[hold.actor].outside:
             return False
+        if not (hold.writes or self.is_shared(hold.stream)):
+            writers = self._played.opposite(hold)
+            return bool(writers) and all(self._has_outlived(it, blow, until) for it in writers)
         served = (it for it in hold.calls if it.op == ("write" if hold.writes else "read"))
         return any(
             it.outcome == "OK" and blow.ended + DEADLINE < it.began < it.ended < until for it in served

@@ -82,6 +82,7 @@ def _depended_on(played, harm, move):
 def _may_be_refused(played, harm, move):
     # The mover goes on naming a restarted node by its old id.
     stale = any(move.target in it.dead and it.began < move.ended for it in played.faults)
+    stale = stale and move.why in ("NoSuchNode", "TargetSilent")
     if stale or move.why in RACES or any(_is_leaving(it, move) for it in played.drains):
         return True
     # A node that has long been cut from the arbiter drops out of the roster.

@@ -1,15 +1,19 @@
 """The rules about waits: every call ends, one way or the other, and openings work for all who are in reach."""
 
+import copy
 import math
 
 from ..model import DEADLINE, Finding
 from .failures import is_benign
 
+#: Reads that time out at least this often make one long wait.
+_POLLING = 1.0
+
 
 def check(played, harm):
     for name, holds in played.streams.items():
         for hold in holds:
-            slow = [it for it in hold.calls if _end(played, harm, it) > it.began + DEADLINE]
+            slow = [it for it in _waits(hold) if _end(played, harm, it) > it.began + DEADLINE]
             for call in slow:
                 if (began := _unblocked(played, harm, hold, call)) < math.inf:
                     yield from _stall(played, harm, name, call, began)
@@ -20,6 +24,22 @@ def check(played, harm):
             if failed and not _may_be_refused(played, harm, call):
                 yield Finding("needless-error", call.ended, f"{call.name}: {call}")
     yield from _hangs(played)
+
+
+def _waits(hold):
+    """Its calls, each read taken to have begun with the first of those that timed out just before it."""
+    polled = None
+    for call in hold.calls:
+        if polled and call.op == "read" and call.began < polled.ended + _POLLING:
+            call = copy.copy(call)
+            call.began = polled.began
+        elif polled:
+            yield polled
+        polled = call if (call.op, call.outcome) == ("read", "TIMED_OUT") else None
+        if not polled:
+            yield call
+    if polled:
+        yield polled
 
 
 def _end(played, harm, call):
@@ -33,7 +53,8 @@ def _unblocked(played, harm, hold, call):
         return math.inf if call.op == "write" and any(it.waits for it in holds) else call.began
     writers = played.opposite(hold)
     closes = [it.first("close") for it in writers]
-    times = [max(it.ended for it in closes)] if closes and all(closes) and not hold.named else []
+    ends = closes and all(closes) and not hold.named and not hold.is_mailbox
+    times = [max(it.ended for it in closes)] if ends else []
     # Bytes that a read got later were there to be had from the moment that they were saved.
     reads = (it for reader in holds if not reader.writes for it in reader.calls if it.op == "read")
     unread = {tuple(run[:2]) for it in reads if it.ended >= call.ended for run in it.runs or ()}

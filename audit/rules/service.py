@@ -9,6 +9,8 @@ from .pipelines import outages_of
 
 _STARTED = re.compile(r"worker (\d+) .* started on")
 _ENDED = re.compile(r"error: worker (\d+) .* was lost")
+#: No node is given up for a shorter silence than this.
+_LOSING = 3.0
 
 
 def check(played, harm):
@@ -18,15 +20,10 @@ def check(played, harm):
             yield Finding("accepted-twice", played.over, f"serve: {count} workers had connection {name}")
     for visit in service.visits:
         yield from _visit(played, harm, visit)
-    if not _is_out(played, service.homes[0], played.over):
-        workers = [
-            {it[1] for _, line in service.said if (it := kind.search(line))} for kind in (_STARTED, _ENDED)
-        ]
-        if service.status is not None or len(workers[0] - workers[1]) != WORKERS:
-            text = (
-                f"serve had the status {service.status} and the workers {workers[0] - workers[1]} at the end"
-            )
-            yield Finding("needless-error", played.over, text)
+    workers = [{it[1] for _, line in service.said if (it := kind.search(line))} for kind in (_STARTED, _ENDED)]
+    if service.status is not None or len(workers[0] - workers[1]) != WORKERS:
+        text = f"serve had the status {service.status} and the workers {workers[0] - workers[1]} at the end"
+        yield Finding("needless-error", played.over, text, known=_known(played, played.over))
 
 
 def _visit(played, harm, visit):
@@ -38,7 +35,7 @@ def _visit(played, harm, visit):
     elif visit.outcome == "END" and visit.got < visit.sent:
         yield Finding("false-end", visit.t, text)
     elif visit.outcome != "END" and not _may_fail(played, visit):
-        yield Finding("needless-error", visit.t, text)
+        yield Finding("needless-error", visit.t, text, known=_known(played, visit.t))
     began, ended = visit.wait
     if visit.outcome == "ETIMEDOUT" or ended > began + DEADLINE:
         nodes = {visit.door}.union(*(it.nodes for it in _outages(played, visit)))
@@ -56,12 +53,14 @@ def _outages(played, visit):
 
 
 def _may_fail(played, visit):
-    # All goes with the command's node, and a door does not come back with its own.
-    door_died = any(visit.door in it.dead and it.began < visit.t for it in played.faults)
-    if door_died or _is_out(played, played.service.homes[0], visit.t):
+    # A door does not come back with its node.
+    if any(visit.door in it.dead and it.began < visit.t for it in played.faults):
         return True
     return not visit.last and any(visit.began < it.ended + DEADLINE for it in _outages(played, visit))
 
 
-def _is_out(played, node, until):
-    return any(node in it.nodes and it.began < until for it in played.timeline.outages)
+def _known(played, until):
+    """Only if the command has really ended, after a fault of its node that was long enough to lose it."""
+    outages = (it for it in played.timeline.outages if played.service.homes[0] in it.nodes and it.began < until)
+    is_lost = any(it.dead or it.ended - it.began > _LOSING for it in outages)
+    return "serve ends with its first node" if is_lost and played.service.status is not None else None
