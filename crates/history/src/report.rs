@@ -87,6 +87,7 @@ pub struct Violation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Broken {
     SavedButLost,
+    ErrorBeforeSaved,
     SavedWithoutCopy,
     CrashLookedClean,
     Gap,
@@ -122,6 +123,7 @@ impl Broken {
         match self {
             Self::Malformed => (0, "the history contradicts itself"),
             Self::SavedButLost => (1, "saved bytes were lost"),
+            Self::ErrorBeforeSaved => (1, "an error came in place of saved bytes"),
             Self::SavedWithoutCopy => (2, "a write was saved without its two copies"),
             Self::CrashLookedClean => (3, "a loss looked like a clean close"),
             Self::Gap => (5, "bytes were skipped"),

@@ -36,10 +36,7 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
     if case.faults.is_empty() && !readers.clone().chain([hold]).any(|it| it.adrift) {
         return false;
     }
-    // A write that was saved proves that the faults well before it did no harm.
-    let saved = hold.last_saved.min(at).saturating_sub(PROMISED);
-    let sound = before_running(case, owner, hold.last_sound.min(at), HARM_SHOWS);
-    let window = exposure(hold).within(span(saved.max(sound), at));
+    let window = may_harm(case, hold, at);
     // A reader that the history has lost sight of may have the queue with it.
     if readers.clone().chain([hold]).any(|hold| hit_adrift(case, hold, window)) {
         return true;
@@ -81,6 +78,14 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
         || copies::may_have_failed(case, stream, owner, window) && case.allows(Limit::CopiesFailed)
 }
 
+/// When a fault must have struck in order to have lost the hold by `at`.
+pub fn may_harm(model: &Model, hold: &Hold, at: Nanos) -> Span {
+    // A write that was saved proves that the faults well before it did no harm.
+    let saved = hold.last_saved.min(at).saturating_sub(PROMISED);
+    let sound = before_running(model, model.owner(hold), hold.last_sound.min(at), HARM_SHOWS);
+    exposure(hold).within(span(saved.max(sound), at))
+}
+
 /// Whether every hold in `end` may be gone by `at`, in order or not.
 pub fn may_all_be_gone(case: &Case, end: &[usize], during: Span) -> bool {
     let gone = |hold: &Hold| {
@@ -106,7 +111,7 @@ pub fn count_parted(case: &Case, reader: &Hold, at: Nanos) -> usize {
 
 /// For how long a fault can turn the hold into a loss. A writer's close is saved when it returns.
 /// A reader's close still has to travel, as does a TCP client's or that of a refused write's parcel.
-fn exposure(hold: &Hold) -> Span {
+pub fn exposure(hold: &Hold) -> Span {
     let awaited = !hold.close_failed && !hold.outside && !hold.is_unseen();
     let saved = hold.direction == Direction::Write && awaited;
     let end = if hold.outside { NEVER } else { hold.closed };
@@ -115,7 +120,7 @@ fn exposure(hold: &Hold) -> Span {
 
 /// While a hold is adrift, the history shows only on which nodes it can be. Whatever can part two
 /// of those, or one of them from the hold's own stream, may have hit it.
-fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
+pub fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
     let dropped = hold.claimant.map_or(NEVER, |row| case.processes.all[row].died).min(hold.closed);
     let landed = (hold.opened + LANDING).min(dropped + PROMISED);
     let adrift = span(hold.asked, landed).widened(PROMISED, 0);

@@ -9,7 +9,7 @@ use super::stalls::awaiting_verdict;
 use crate::call::Request;
 use crate::event::Fault;
 use crate::id::{Nanos, Node};
-use crate::model::{Call, Duty, Kind, Model, Process, Stream, Strike, Tenure};
+use crate::model::{Call, Duty, Kind, Model, Process, REROUTING, Stream, Strike, Tenure};
 use crate::span::{Span, Spans, span};
 
 /// A node still counts for this long after it has given a duty or a process up: others may not have
@@ -195,6 +195,7 @@ impl<'a> Dependencies<'a> {
                 during.widened(0, PASSING_OVER)
             }
             Fault::DataCut { .. } if self.has_no_way_round(strike) => during,
+            _ if strike.sides().is_some() && !self.is_parted_by(strike) => during.first(1),
             _ => during.first(PASSING_OVER),
         };
         let hindrances: Spans = self.troubles().into_iter().map(held_up).collect();
@@ -207,11 +208,19 @@ impl<'a> Dependencies<'a> {
     }
 
     fn has_no_way_round(&self, cut: &Strike) -> bool {
+        self.is_parted_for(cut, PASSING_OVER)
+    }
+
+    /// Whether the cut did more than make two of the nodes look for the way round.
+    fn is_parted_by(&self, cut: &Strike) -> bool {
+        self.is_parted_for(cut, REROUTING.min(cut.maybe.length().saturating_sub(1)))
+    }
+
+    fn is_parted_for(&self, cut: &Strike, length: Nanos) -> bool {
         let (faults, nodes) = (&self.model.faults, self.nodes.keys().copied());
         nodes.clone().filter(|&a| cut.strikes(a)).any(|a| {
             let mut beyond = nodes.clone().filter(|&b| cut.cuts(a, b));
-            beyond
-                .any(|b| faults.maybe_cut_off(a, b, cut.maybe).longer_than(PASSING_OVER).is_some())
+            beyond.any(|b| faults.maybe_cut_off(a, b, cut.maybe).longer_than(length).is_some())
         })
     }
 

@@ -16,10 +16,12 @@ pub fn of_stream(model: &Model, stream: &Stream, breach: &Breach) -> bool {
     let either = |is: &dyn Fn(Direction) -> bool| is(Direction::Read) || is(Direction::Write);
     match breach.broken {
         // A lost read may have taken the bytes.
-        Broken::Gap | Broken::SavedButLost | Broken::PartialWrite => breach.written.map_or_else(
-            || blind(Direction::Read) || obscured(Direction::Read),
-            |written| model.may_lack_read(stream, span(written, breach.at)),
-        ),
+        Broken::Gap | Broken::SavedButLost | Broken::ErrorBeforeSaved | Broken::PartialWrite => {
+            breach.written.map_or_else(
+                || blind(Direction::Read) || obscured(Direction::Read),
+                |written| model.may_lack_read(stream, span(written, breach.at)),
+            )
+        }
         Broken::Hang => blind(Direction::Read) || either(&obscured),
         // A lost close may have ended the stream in good order.
         Broken::CrashLookedClean | Broken::EarlyEnd | Broken::ErrorWithoutCause => {

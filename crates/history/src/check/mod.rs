@@ -17,6 +17,7 @@ mod losses;
 mod moves;
 mod naming;
 mod order;
+mod owed;
 mod reach;
 mod refusals;
 mod stalls;
@@ -185,6 +186,7 @@ impl Part {
         let flow = bytes.and_then(|()| hangs::check_stream(&delivery));
         let verdicts = [flow, endings::check(&delivery), refusals::check_connected(model, stream)];
         verdicts.into_iter().filter_map(Result::err).for_each(|it| self.file(model, subject, it));
+        self.apply(model, subject, |case| owed::check(case, &delivery));
         self.apply(model, subject, |case| losses::check_stream(case, stream));
         self.check_deadlines(&delivery);
         if let Some(at) = delivery.unwritten {

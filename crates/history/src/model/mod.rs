@@ -24,7 +24,7 @@ pub use build::Builder;
 pub use faults::{Faults, SHORT_FAULT};
 pub use gaps::Gaps;
 pub use names::Names;
-pub use paths::Cargo;
+pub use paths::{Cargo, REROUTING};
 pub use placements::{Duty, Tenure};
 pub use processes::{Ask, Attempt, Process, Processes, Stay};
 pub use strike::Strike;

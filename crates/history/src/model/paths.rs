@@ -7,7 +7,7 @@ use crate::id::{Nanos, Node};
 use crate::span::{SECOND, Span, Spans, span};
 
 /// A cut with a way round counts as this much silence, while the way is found.
-const REROUTING: Nanos = SECOND;
+pub const REROUTING: Nanos = SECOND;
 /// A fault of this length is owed an error, whatever follows it.
 const LONG_FAULT: Nanos = 5 * SECOND;
 

@@ -161,6 +161,7 @@ fn a_client_is_reset_only_if_its_door_or_its_worker_fails() {
             let (client, request) = dial(s);
             serve(s, sharer, request);
             s.crash(if bug { 2 } else { victim });
+            s.read(client, &[request]);
             s.gets(client, Err(Failure::Lost));
         });
     }

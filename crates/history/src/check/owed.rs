@@ -1,0 +1,107 @@
+//! Promises 1, 3 and 13: a reader that lives and reads gets every saved byte before an error.
+//!
+//! That a fault may cost it the stream is not enough, since the bytes may be on its own node. They
+//! may be withheld only under a limit, or if a fault parted it from a queue that was with a sharer.
+
+use rustc_hash::FxHashSet;
+
+use super::causes::{exposure, hit_adrift, may_harm};
+use super::delivery::Delivery;
+use super::hindrances::{alone, pauses};
+use super::limits::{Case, Limit};
+use super::reach::{lasts, maybe_apart};
+use super::verdicts::in_doubt;
+use super::{Breach, PROMISED, Verdict, copies};
+use crate::call::Failure;
+use crate::id::Nanos;
+use crate::model::{Asks, Duty, Got, Hold, Model, Read, Write};
+use crate::report::Broken;
+use crate::span::{Span, span};
+
+pub fn check(case: &Case, delivery: &Delivery) -> Verdict {
+    let mut told = FxHashSet::default();
+    let is_loss = |read: &&Read| {
+        matches!((read.asks, read.got), (Asks::Bytes(_), Got::Failed(Failure::Lost)))
+    };
+    for read in delivery.stream.reads.iter().filter(is_loss).filter(|it| told.insert(it.hold)) {
+        let (reader, at) = (&case.holds[read.hold], read.during.to);
+        let Some(write) = last_unread(delivery, read) else { continue };
+        if reader.closing > at && !may_be_withheld(case, reader, write, at) {
+            return Err(Breach {
+                broken: Broken::ErrorBeforeSaved,
+                at,
+                evidence: format!("{} got Lost, and nobody got {write}", case.name(reader)),
+                late: None,
+                written: Some(write.during.from),
+            });
+        }
+    }
+    Ok(())
+}
+
+/// The last write that was saved before `read` failed, and that no reader got or took with it.
+fn last_unread<'a>(delivery: &Delivery<'a>, read: &Read) -> Option<&'a Write> {
+    let (model, mut vanishing) = (delivery.model, None);
+    let writes = delivery.stream.writes.iter().zip(&delivery.fates).filter(|&(write, fate)| {
+        write.is_saved()
+            && write.during.to < read.during.to
+            && !model.holds[write.hold].outside
+            && fate.bytes < write.record.len.into()
+            && !vanishing
+                .get_or_insert_with(|| delivery.vanishing_but(read.hold))
+                .takes(write, fate)
+    });
+    writes.last().map(|(write, _)| write)
+}
+
+fn may_be_withheld(case: &Case, reader: &Hold, write: &Write, at: Nanos) -> bool {
+    let (stream, owner) = (&case.streams[reader.stream], case.owner(reader));
+    if reader.outside {
+        return owner.dying <= at && case.allows(Limit::DoorDied);
+    }
+    // A copy of a lost descriptor is lost, and the fault may have struck any of its originals.
+    let line = std::iter::successors(Some(reader), |hold| Some(&case.holds[hold.original?]));
+    let window = may_harm(case, reader, at);
+    // A saved write proves that the faults well before it had left the queue with a reader.
+    let lately = window.within(span(write.during.from.saturating_sub(PROMISED), at));
+    let mut readers = case.holds_of(&stream.readers);
+    readers.clone().any(|other| is_rival(case, reader, other, window))
+        || line.skip(1).any(|it| exposure(it).meets(window) && case.owner(it).dying <= at)
+        || is_away(case, reader, window)
+            && readers.clone().any(|it| was_sharer(case, reader, it, lately))
+        || readers.any(|hold| hit_adrift(case, hold, lately))
+        || lasts(&in_doubt(case, owner, lately))
+        || copies::may_have_failed(case, stream, owner, lately) && case.allows(Limit::CopiesFailed)
+}
+
+/// Whether the queue may have stayed with `other`, on the far side of a fault.
+fn is_rival(case: &Case, reader: &Hold, other: &Hold, window: Span) -> bool {
+    let (mine, its) = (case.owner(reader), case.place(other));
+    let both = window.within(exposure(other)).within(span(0, case.owner(other).died + PROMISED));
+    if both.is_empty() || reader.process == other.process {
+        return false;
+    }
+    let apart = maybe_apart(case, mine, its, both);
+    let differ = |during| mine.nodes_in(during).any(|a| its.nodes_in(during).any(|b| a != b));
+    lasts(&apart) && apart.iter().any(differ)
+}
+
+/// Whether another process read the stream in that time, so that the queue had no need to be here.
+fn was_sharer(model: &Model, reader: &Hold, other: &Hold, during: Span) -> bool {
+    let life = exposure(other).within(span(0, model.owner(other).died + PROMISED));
+    other.process != reader.process && life.meets(during)
+}
+
+/// Whether a fault struck the reader while it was on a node that had no copy of the queue.
+pub fn is_away(model: &Model, reader: &Hold, window: Span) -> bool {
+    let (stream, owner) = (&model.streams[reader.stream], model.owner(reader));
+    let faults = copies::maybe_off_holder(model, stream, owner, window);
+    let faults =
+        faults.or(&pauses(model, owner, window).within(window)).or(&alone(model, owner, window));
+    let has_copy = |node, at| {
+        let mut copies = stream.tenures_as(Duty::Holder).chain(stream.tenures_as(Duty::Standby));
+        copies.any(|it| it.node == node && it.during.meets(Span::at(at)))
+    };
+    lasts(&faults)
+        && faults.iter().any(|fault| owner.nodes_in(fault).any(|it| !has_copy(it, fault.from)))
+}
