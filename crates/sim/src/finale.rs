@@ -202,14 +202,17 @@ impl Finale {
     /// A call that must end in this phase, and has not.
     fn stuck(&self, world: &World, phase: Phase) -> Option<String> {
         world.living().find_map(|(id, process)| {
-            let call = process.calls.values().find(|call| !self.may_wait(phase, process, call))?;
+            let call =
+                process.calls.values().find(|call| !self.may_wait(world, phase, process, call))?;
             Some(without_payloads(&format!("{:?} by {id} #{}", call.request, call.id.0)))
         })
     }
 
-    fn may_wait(&self, phase: Phase, process: &Process, call: &Call) -> bool {
+    fn may_wait(&self, world: &World, phase: Phase, process: &Process, call: &Call) -> bool {
         let named = |descriptor| match process.descriptors.get(descriptor) {
-            Some(Endpoint::Stream { reads: Some(inbox), .. }) => self.named.contains(inbox),
+            Some(Endpoint::Stream { reads: Some(inbox), .. }) => {
+                self.named.contains(inbox) && !world.has_queued(*inbox)
+            }
             _ => false,
         };
         let patient = match &call.request {

@@ -37,8 +37,9 @@ struct Sim {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1_000)]
     seeds: u64,
-    /// The first seed. Those from 1000000000 on are vigils, which aim at the five seconds, and
-    /// those from 2000000000 on add slow links, starved nodes and cuts of large packets.
+    /// The first seed. Those from 1000000000 on are vigils, which aim at the five seconds. Those
+    /// from 2000000000 on add slow links, starved nodes and cuts of large packets. Those from
+    /// 3000000000 on are sieges, which aim at the copies of shared streams.
     #[arg(long, default_value_t = 0, value_name = "SEED")]
     from: u64,
     /// How many threads to use [default: one for each core]

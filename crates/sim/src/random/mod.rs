@@ -13,7 +13,7 @@ use fastrand::Rng;
 
 use self::maintenance::{Next, Operator};
 use self::profile::Profile;
-pub use self::profile::{FIRST_STRAINED, FIRST_VIGIL, Weather};
+pub use self::profile::{FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather};
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
 use crate::finale;
@@ -198,9 +198,15 @@ impl Run<'_> {
         }
     }
 
-    fn strike(&mut self, machines: [Machine; 2]) -> Checked {
+    fn strike(&mut self, mut machines: [Machine; 2]) -> Checked {
         if self.left.faults == 0 || self.world.now() < self.left.respite {
             return Ok(());
+        }
+        if self.profile.siege {
+            let Some(victim) = nemesis::node_with_a_copy(&mut self.rng, self.world) else {
+                return Ok(());
+            };
+            machines = [victim, self.other_than(victim)];
         }
         self.left.faults -= 1;
         let Profile { hazards, weather, setup, .. } = self.profile;

@@ -34,6 +34,12 @@ pub(super) enum Hazard {
     Detour,
     /// Heartbeats reach a node, but no frames, or no large ones.
     DataIsolation,
+    /// A node hears every other, and none hears it.
+    Muteness,
+    /// One node's main loop falls behind for seconds at a time.
+    LoneStarvation,
+    /// A pause that is long enough to start an election, and too short to lose the node.
+    Hesitation,
 }
 
 impl Hazard {
@@ -48,6 +54,17 @@ impl Hazard {
     ];
 
     pub const SLOW: &[Self] = &[Self::SlowLink, Self::Starvation, Self::Detour];
+
+    pub const SIEGE: &[Self] = &[
+        Self::DataIsolation,
+        Self::DataIsolation,
+        Self::Muteness,
+        Self::LoneStarvation,
+        Self::Hesitation,
+        Self::Pause,
+        Self::Isolation,
+        Self::PowerLoss,
+    ];
 
     /// The commonest come more than once.
     pub const ALL: &[Self] = &[
@@ -92,7 +109,12 @@ impl Hazard {
                     .map(Fault::PowerLoss)
                     .collect();
             }
-            Self::Pause => Fault::Pause(victim),
+            Self::Pause | Self::Hesitation => Fault::Pause(victim),
+            Self::Muteness => {
+                let (from, to) = (vec![victim], machines.filter(|&it| it != victim).collect());
+                Fault::Cut { from, to, one_way: true, traffic: Traffic::All }
+            }
+            Self::LoneStarvation => Fault::Starve(victim, rng.u64(SECOND..=6 * SECOND)),
             Self::Isolation => {
                 let mut sides =
                     [vec![victim], machines.filter(|&machine| machine != victim).collect()];
@@ -147,6 +169,7 @@ impl Hazard {
 
     pub fn length(self, rng: &mut Rng, weather: Weather) -> Micros {
         match (weather, rng.u8(..8)) {
+            _ if self == Self::Hesitation => rng.u64(SECOND..3_500 * MS),
             (Weather::Brief, 0..2) if self == Self::ArbiterDown => rng.u64(..10 * SECOND),
             (Weather::Brief, 0..4) => rng.u64(SECOND..=BRIEF_MAX),
             (Weather::Brief, _) | (_, 0..2) => spread(rng, MS..=BRIEF_MAX),
@@ -155,6 +178,17 @@ impl Hazard {
             _ => rng.u64(5 * SECOND..13 * SECOND),
         }
     }
+}
+
+/// The holder or a standby of one of the shared streams, best of one that has bytes to lose.
+pub(super) fn node_with_a_copy(rng: &mut Rng, world: &World) -> Option<Machine> {
+    let living = || (0..world.machines()).filter(|&machine| world.is_alive(machine));
+    let held = living().flat_map(|it| world.node(it).inboxes().into_iter().map(move |x| (it, x)));
+    let mut shared: Vec<_> = held.filter(|(_, inbox)| inbox.shared).collect();
+    rng.shuffle(&mut shared);
+    let (holder, inbox) = shared.into_iter().max_by_key(|(_, inbox)| inbox.queued_bytes > 0)?;
+    let standby = living().find(|&it| inbox.mirrors.contains(&world.node(it).id()));
+    standby.filter(|_| rng.bool()).or(Some(holder))
 }
 
 /// How strongly the arrival of a frame of this kind draws a fault. After the strongest, one side

@@ -16,6 +16,9 @@ use crate::world::{Conditions, Setup};
 pub const FIRST_VIGIL: u64 = 1_000_000_000;
 /// The seeds from here on add slow links, starved nodes, and cuts that only some packets meet.
 pub const FIRST_STRAINED: u64 = 2_000_000_000;
+/// The seeds from here on are *sieges*. Shared streams have bytes unread and ends in messages, and
+/// one or two faults strike the nodes with their copies, mostly in ways that leave those half alive.
+pub const FIRST_SIEGE: u64 = 3_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -33,6 +36,7 @@ pub(super) struct Profile {
     pub setup: Setup,
     pub weather: Weather,
     pub vigil: bool,
+    pub siege: bool,
     /// Each as many times as its weight.
     pub ops: Vec<Op>,
     pub hazards: Vec<Hazard>,
@@ -53,6 +57,23 @@ pub(super) struct Profile {
 
 impl Profile {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
+        let profile = Self::draw_any(seed, rng);
+        if seed >= FIRST_SIEGE { profile.besieged(rng) } else { profile }
+    }
+
+    fn besieged(mut self, rng: &mut Rng) -> Self {
+        self.ops.retain(|&op| op != Op::Read || rng.u8(..3) == 0);
+        let sharing = [Op::Duplicate, Op::OpenFifo, Op::SocketPair, Op::Pass, Op::Pass, Op::Close];
+        self.ops.extend(sharing.repeat(2));
+        // A small budget counts as overload, which would excuse every wait.
+        let Limits { window_bytes, inbox_bytes, .. } = self.setup.limits;
+        self.setup.limits = Limits { window_bytes, inbox_bytes, ..Limits::default() };
+        self.setup.lossless = false;
+        let (weather, hazards, faults) = (Weather::Harsh, Hazard::SIEGE.to_vec(), rng.u32(1..=2));
+        Self { weather, siege: true, hazards, faults, grain: 8, ..self }
+    }
+
+    fn draw_any(seed: u64, rng: &mut Rng) -> Self {
         let (vigil, strained) =
             ((FIRST_VIGIL..FIRST_STRAINED).contains(&seed), seed >= FIRST_STRAINED);
         let weather = match rng.u8(..100) {
@@ -79,6 +100,7 @@ impl Profile {
             setup,
             weather,
             vigil,
+            siege: false,
             ops,
             hazards: draw_hazards(rng, weather, strained),
             actions: rng.u32(40..=260),

@@ -328,6 +328,12 @@ impl World {
         inboxes.filter_map(|inbox| Some((inbox.id, inbox.name?))).collect()
     }
 
+    pub(crate) fn has_queued(&self, inbox: InboxId) -> bool {
+        let living = (0..self.machines()).filter(|&machine| self.is_alive(machine));
+        let mut held = living.flat_map(|machine| self.node(machine).inboxes());
+        held.any(|it| it.id == inbox && it.queued_bytes > 0)
+    }
+
     pub(crate) fn has_had_faults(&self) -> bool {
         !self.faults.is_empty()
     }
