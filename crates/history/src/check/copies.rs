@@ -96,6 +96,25 @@ fn has_lost_verdict(model: &Model, stream: &Stream, window: Span) -> bool {
     waits.meeting(window).any(|wait| model.faults.arbiter_forgot(wait.widened(PROMISED, 0)))
 }
 
+/// Whether the saved bytes may be gone by the end of `window`. That takes the death of every node
+/// with a copy, or of one of them with the arbiter's memory.
+pub fn may_have_died(model: &Model, stream: &Stream, user: &Process, window: Span) -> bool {
+    let faults = &model.faults;
+    let copies = stream.tenures.iter().filter(|it| matches!(it.duty, Duty::Holder | Duty::Standby));
+    let death = |copy: &Tenure| {
+        let crash = faults.crash(copy.node, copy.during.from)?.maybe.from;
+        (crash <= window.to && crash <= copy.during.to + COPY_SETTLES).then_some(crash)
+    };
+    let deaths = copies.clone().filter_map(death);
+    let Some(last) = deaths.filter(|&at| at + PROMISED >= window.from).max() else { return false };
+    let outlives = |copy: &Tenure| {
+        copy.during.covers(span(last.saturating_sub(COPY_SETTLES), last))
+            && faults.crash(copy.node, last - 1).is_none_or(|it| it.maybe.from > window.to)
+    };
+    let is_forgotten = faults.arbiter_forgot(span(last, window.to).widened(PROMISED, 0));
+    (is_forgotten || !copies.clone().any(outlives)) && may_have_failed(model, stream, user, window)
+}
+
 impl Failure<'_> {
     fn is_severe(&self) -> bool {
         self.crash.is_some() || self.during.length() >= SHORT_FAULT

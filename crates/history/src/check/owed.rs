@@ -71,7 +71,7 @@ fn may_be_withheld(case: &Case, reader: &Hold, write: &Write, at: Nanos) -> bool
             && readers.clone().any(|it| was_sharer(case, reader, it, lately))
         || readers.any(|hold| hit_adrift(case, hold, lately))
         || lasts(&in_doubt(case, owner, lately))
-        || copies::may_have_failed(case, stream, owner, lately) && case.allows(Limit::CopiesFailed)
+        || copies::may_have_died(case, stream, owner, lately) && case.allows(Limit::CopiesFailed)
 }
 
 /// Whether the queue may have stayed with `other`, on the far side of a fault.

@@ -276,9 +276,16 @@ impl Faults {
         self.arbiter.iter().any(|&member| self.strained(member).meets(window))
     }
 
-    /// Whether the arbiter lost its memory during `window`.
+    /// Whether the arbiter lost its memory during `window`, as it does when most of its members are dead.
     pub fn arbiter_forgot(&self, window: Span) -> bool {
+        let deaths = self.arbiter.iter().flat_map(|&member| self.of(member, window));
+        let deaths: Vec<Span> = deaths.filter(|it| it.is_crash()).map(|it| it.maybe).collect();
+        let most_dead = |death: &Span| {
+            let at = Span::at(death.from.max(window.from));
+            2 * deaths.iter().filter(|other| other.meets(at)).count() > self.arbiter.len()
+        };
         self.of(Node::OUTSIDE, window).any(|strike| strike.fault == Fault::ArbiterForgets)
+            || deaths.iter().any(most_dead)
     }
 
     /// Whether the arbiter may have lost its memory, or moved on, while `node` was without it.
