@@ -141,7 +141,7 @@ fn first_long<'a>(spans: &Spans, hold: &Hold, peers: impl Iterator<Item = &'a Ho
 }
 
 /// From when heartbeats alone got through to the writer's readers, if that was before `doomed`.
-/// Under limit E the time runs only from a write that was sent into that, with none ahead of it.
+/// From the first byte, the time runs only from a write that was sent into that, with none ahead of it.
 fn first_stuck(delivery: &Delivery, from: StuckFrom, row: usize, doomed: Nanos) -> Nanos {
     let model = delivery.model;
     let (writer, readers) = (&model.holds[row], model.holds_of(&delivery.stream.readers));

@@ -5,15 +5,20 @@
 //! Each entry has a scenario of the same name in `crates/sim/tests/scenarios/known.rs`, which is
 //! asserted to fail in just this way. So an entry cannot outlive its defect.
 
+use super::causes::may_harm;
 use super::copies::holder_faults;
 use super::hindrances::stopped;
+use super::owed::faults_while_away;
 use super::reach::maybe_cut_from;
-use super::watch::{after_waking, put_off};
-use super::{Breach, Lateness};
-use crate::id::Node;
+use super::watch::after_waking;
+use super::{Breach, Lateness, PROMISED};
+use crate::id::{Nanos, Node};
 use crate::model::{Call, Duty, Model, SHORT_FAULT, Stream};
 use crate::report::Broken::{self, *};
-use crate::span::{NEVER, Span, Spans, span};
+use crate::span::{NEVER, SECOND, Span, Spans, span};
+
+/// A queue has followed its reader within this.
+const FOLLOWING: Nanos = SECOND;
 
 pub struct KnownFailure {
     pub name: &'static str,
@@ -25,6 +30,27 @@ pub struct KnownFailure {
 }
 
 pub const KNOWN_FAILURES: &[KnownFailure] = &[
+    KnownFailure {
+        name: "a_last_reader_moves_away_from_both_copies",
+        defect: "A shared stream's queue follows its last reader only after the move. If the reader's new node \
+             is paused or cut off before it has a copy, the reader is given up, and its saved bytes with it.",
+        breaks: &[ErrorBeforeSaved],
+        fits: |it| it.was_struck_on_arrival(),
+    },
+    KnownFailure {
+        name: "a_loss_waits_for_a_holder_that_fails",
+        defect: "Only the holder tells a sharer of a loss. If the holder fails while one is due, the news comes \
+             up to five seconds after that.",
+        breaks: &[LateError],
+        fits: |it| it.is_put_off_by(Finding::holder_faults),
+    },
+    KnownFailure {
+        name: "an_idle_path_that_passes_only_heartbeats_goes_unnoticed",
+        defect: "Heartbeats are small datagrams. A path that passes them but no data, and has no way round, is \
+             noticed only five seconds after the first byte that cannot cross.",
+        breaks: &[LateError],
+        fits: |it| it.breach.late.is_some_and(|late| late.lacked_data),
+    },
     KnownFailure {
         name: "a_holder_awaits_a_verdict_before_it_reports_a_loss",
         defect: "A holder ends no read until its standby agrees. If it has lost the standby while another \
@@ -70,6 +96,20 @@ impl Finding<'_> {
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
     }
 
+    /// The reader that was told of the loss had only just come to a node with no copy when a fault struck.
+    fn was_struck_on_arrival(&self) -> bool {
+        let Subject::Stream(stream) = self.subject else { return false };
+        let told = stream.reads.iter().find(|read| read.during.to == self.breach.at);
+        told.map(|read| &self.model.holds[read.hold]).is_some_and(|reader| {
+            let window = may_harm(self.model, reader, self.breach.at);
+            let moves = &self.model.processes;
+            faults_while_away(self.model, reader, window).any(|fault| {
+                let lately = Span::at(fault.from).widened(FOLLOWING, 0);
+                moves.attempts_in(self.model.owner(reader), lately).any(|it| it.running != NEVER)
+            })
+        })
+    }
+
     /// Whether the error was put off by one of these further faults, and by no more than it and the
     /// others that are listed here can explain.
     fn is_put_off_by(&self, own: fn(&Self, &Stream, Lateness) -> Vec<Span>) -> bool {
@@ -77,17 +117,25 @@ impl Finding<'_> {
             return false;
         };
         let (model, caller) = (self.model, &self.model.processes.all[late.caller]);
-        let kinds = [Self::standby_faults, Self::cuts_from_holder, Self::sharer_faults];
+        let kinds = [
+            Self::holder_faults,
+            Self::standby_faults,
+            Self::cuts_from_holder,
+            Self::sharer_faults,
+        ];
         let mut further: Vec<_> = kinds.iter().flat_map(|kind| kind(self, stream, late)).collect();
-        if stream.is_shared() {
-            further.extend(holder_faults(model, stream, caller, late.during));
-        }
         further.sort_unstable();
         further.dedup();
         let step = |due, fault: Span| if fault.from < due { put_off(due, fault) } else { due };
         let due = further.into_iter().fold(self.breach.at, step);
         let due = after_waking(&stopped(model, caller, span(late.during.from, NEVER)), due);
         late.during.to <= due && own(self, stream, late).iter().any(|it| it.from < self.breach.at)
+    }
+
+    fn holder_faults(&self, stream: &Stream, late: Lateness) -> Vec<Span> {
+        let (model, caller) = (self.model, &self.model.processes.all[late.caller]);
+        let faults = stream.is_shared().then(|| holder_faults(model, stream, caller, late.during));
+        faults.into_iter().flatten().filter(|it| it.from > late.during.from).collect()
     }
 
     /// When the caller came to be cut off from the holder, after the loss.
@@ -129,4 +177,11 @@ impl Finding<'_> {
         let strikes = self.model.faults.of(node, window).filter(move |it| it.strikes(node));
         strikes.map(|it| if it.is_crash() { span(it.surely.from, NEVER) } else { it.maybe })
     }
+}
+
+/// The deadline after a further fault that strikes before it. One that lasts is waited out anew,
+/// and a short one costs only itself and the retransmission after it.
+fn put_off(due: Nanos, fault: Span) -> Nanos {
+    let anew = fault.from + PROMISED;
+    due.max(if fault.length() >= SHORT_FAULT { anew } else { anew.min(due + 2 * fault.length()) })
 }

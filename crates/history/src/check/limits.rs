@@ -19,26 +19,21 @@ pub enum Limit {
     MoveInDoubt,
     /// A shared stream is lost if both its copies die. If one fails and no verdict can be had, it waits.
     CopiesFailed,
-    /// A shared stream whose holder fails may report another loss up to 5 s after that.
-    HolderFailed,
-    /// A path that passes heartbeats and no data is noticed only from the first byte that is stuck.
-    DataStuck,
     /// A TCP connection is reset when its door's node dies.
     DoorDied,
 }
 
 impl Limit {
-    const ALL: [Self; 6] = [
-        Self::NotRunning,
-        Self::MoveInDoubt,
-        Self::CopiesFailed,
-        Self::HolderFailed,
-        Self::DataStuck,
-        Self::DoorDied,
-    ];
+    const ALL: [Self; 4] =
+        [Self::NotRunning, Self::MoveInDoubt, Self::CopiesFailed, Self::DoorDied];
 
     pub fn letter(self) -> char {
-        char::from(b'A' + self as u8)
+        match self {
+            Self::NotRunning => 'A',
+            Self::MoveInDoubt => 'B',
+            Self::CopiesFailed => 'C',
+            Self::DoorDied => 'F',
+        }
     }
 
     fn bit(self) -> u8 {

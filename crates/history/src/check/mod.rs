@@ -34,7 +34,7 @@ use rustc_hash::FxHashMap;
 use self::deadlines::StuckFrom;
 use self::known::{Finding, Subject};
 pub use self::known::{KNOWN_FAILURES, KnownFailure};
-use self::limits::{Case, Limit};
+use self::limits::Case;
 use crate::event::Event;
 use crate::file::FileError;
 use crate::id::Nanos;
@@ -94,6 +94,8 @@ struct Lateness {
     during: Span,
     /// What failed was a watch for a loss, and not a read or a write.
     of_watch: bool,
+    /// It would have been in time, if a path that passed only heartbeats counted from the first stuck byte.
+    lacked_data: bool,
 }
 
 /// A rule stops at its first breach on a stream, since the rest would mostly be echoes.
@@ -208,9 +210,13 @@ impl Part {
         copied.unwrap_or_else(|breach| self.file(model, subject, breach));
         let strict = model.faults.has_data_cuts().then(|| watches(StuckFrom::Fault).1);
         for (place, watch) in due.iter().enumerate() {
-            self.apply(model, subject, |case| match &strict {
-                Some(strict) if !case.allows(Limit::DataStuck) => strict[place].check(case),
-                _ => watch.check(case),
+            self.apply(model, subject, |case| {
+                watch.check(case)?;
+                let unnoticed = strict.iter().try_for_each(|strict| strict[place].check(case));
+                unnoticed.map_err(|breach| {
+                    let late = breach.late.map(|late| Lateness { lacked_data: true, ..late });
+                    Breach { late, ..breach }
+                })
             });
             self.peerless.extend((watch.calls < NEVER).then_some((watch.row, watch.calls)));
             self.errors.extend(delays::of_looks(model, watch));

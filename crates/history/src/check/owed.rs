@@ -67,7 +67,7 @@ fn may_be_withheld(case: &Case, reader: &Hold, write: &Write, at: Nanos) -> bool
     let mut readers = case.holds_of(&stream.readers);
     readers.clone().any(|other| is_rival(case, reader, other, window))
         || line.skip(1).any(|it| exposure(it).meets(window) && case.owner(it).dying <= at)
-        || is_away(case, reader, window)
+        || faults_while_away(case, reader, window).next().is_some()
             && readers.clone().any(|it| was_sharer(case, reader, it, lately))
         || readers.any(|hold| hit_adrift(case, hold, lately))
         || lasts(&in_doubt(case, owner, lately))
@@ -92,8 +92,8 @@ fn was_sharer(model: &Model, reader: &Hold, other: &Hold, during: Span) -> bool 
     other.process != reader.process && life.meets(during)
 }
 
-/// Whether a fault struck the reader while it was on a node that had no copy of the queue.
-pub fn is_away(model: &Model, reader: &Hold, window: Span) -> bool {
+/// The lasting faults that struck the reader while it was on a node that had no copy of the queue.
+pub fn faults_while_away(model: &Model, reader: &Hold, window: Span) -> impl Iterator<Item = Span> {
     let (stream, owner) = (&model.streams[reader.stream], model.owner(reader));
     let faults = copies::maybe_off_holder(model, stream, owner, window);
     let faults =
@@ -102,6 +102,7 @@ pub fn is_away(model: &Model, reader: &Hold, window: Span) -> bool {
         let mut copies = stream.tenures_as(Duty::Holder).chain(stream.tenures_as(Duty::Standby));
         copies.any(|it| it.node == node && it.during.meets(Span::at(at)))
     };
-    lasts(&faults)
-        && faults.iter().any(|fault| owner.nodes_in(fault).any(|it| !has_copy(it, fault.from)))
+    let is_away = |fault: &Span| owner.nodes_in(*fault).any(|it| !has_copy(it, fault.from));
+    let away: Vec<Span> = faults.iter().filter(is_away).filter(|_| lasts(&faults)).collect();
+    away.into_iter()
 }

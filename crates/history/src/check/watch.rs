@@ -1,15 +1,15 @@
 //! Promise 13: within 5 s of a hold's being without a peer, every call on it ends and every status
-//! shows it. Only limits A and D give it longer.
+//! shows it. Only limits A and C give it longer.
 
 use super::dependencies::Dependencies;
 use super::hindrances::{self, calm, stopped};
 use super::limits::{Case, Limit};
 use super::stalls::awaiting_verdict;
-use super::{Breach, Lateness, PROMISED, Verdict, copies};
+use super::{Breach, Lateness, PROMISED, Verdict};
 use crate::call::{Direction, Failure};
 use crate::event::Seconds;
 use crate::id::Nanos;
-use crate::model::{Asks, Got, Hold, Model, Read, SHORT_FAULT, Saw, Write};
+use crate::model::{Asks, Got, Hold, Model, Read, Saw, Write};
 use crate::report::Broken;
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 
@@ -78,7 +78,12 @@ impl Watch<'_> {
             if worst.as_ref().is_some_and(|&(latest, _)| latest >= untold) {
                 continue;
             }
-            let late = Lateness { caller, during: span(since, untold), of_watch: what == WATCH };
+            let late = Lateness {
+                caller,
+                during: span(since, untold),
+                of_watch: what == WATCH,
+                lacked_data: false,
+            };
             let (name, since) = (case.name(hold), Seconds(since));
             let evidence =
                 format!("{name} had no peer from {since}, but its {what} {during} {how}");
@@ -143,15 +148,6 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     // The descriptor may have been given to a child since.
     let (caller, stream) = (&case.processes.all[chance.caller], &case.streams[hold.stream]);
     let (mut due, mut patience) = (chance.since + PROMISED, chance.during.from + PROMPT);
-    if stream.is_shared() {
-        let faults =
-            copies::holder_faults(case, stream, caller, span(chance.since, chance.during.to));
-        for fault in faults.into_iter().filter(|it| it.from > chance.since) {
-            if fault.from < due && case.allows(Limit::HolderFailed) {
-                due = put_off(due, fault);
-            }
-        }
-    }
     // Saved bytes come before the news of a loss, and may be waiting for a verdict.
     for wait in awaiting_verdict(case, stream, span(chance.since, NEVER)).iter() {
         if wait.from < due.max(patience) && case.allows(Limit::CopiesFailed) {
@@ -176,13 +172,6 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     } else {
         (due, patience)
     }
-}
-
-/// The deadline after a further fault that strikes before it. One that lasts is waited out anew,
-/// and a short one costs only itself and the retransmission after it.
-pub fn put_off(due: Nanos, fault: Span) -> Nanos {
-    let anew = fault.from + PROMISED;
-    due.max(if fault.length() >= SHORT_FAULT { anew } else { anew.min(due + 2 * fault.length()) })
 }
 
 /// Whether what left the hold without a peer at `at` was an orderly close.

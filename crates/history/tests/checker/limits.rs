@@ -176,8 +176,8 @@ fn a_holder_that_fails_while_a_loss_is_due() {
         s.wait(wait);
         s.end(read, Err(Failure::WriterLost));
     };
-    excused('D', |s| history(s, 2, 4_900));
-    fails(LateError, |s| history(s, 2, 5_100));
+    known("a_loss_waits_for_a_holder_that_fails", |s| history(s, 2, 4_900));
+    fails_anew(LateError, |s| history(s, 2, 5_100));
     fails(LateError, |s| history(s, 3, 1_100));
 }
 
@@ -192,8 +192,10 @@ fn a_path_that_passes_only_heartbeats() {
         s.end(write, Err(Failure::Unknown));
     };
     for passes in [0, RECORD_BYTES - 1] {
-        excused('E', |s| history(s, passes, 4_900));
-        fails(LateError, |s| history(s, passes, 5_100));
+        known("an_idle_path_that_passes_only_heartbeats_goes_unnoticed", |s| {
+            history(s, passes, 4_900)
+        });
+        fails_anew(LateError, |s| history(s, passes, 5_100));
     }
 }
 

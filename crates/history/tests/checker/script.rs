@@ -45,6 +45,20 @@ pub fn excused(limit: char, write: impl FnOnce(&mut Script)) {
     assert_eq!(Vec::from_iter(passes(write).excused_by_limit.into_keys()), [limit]);
 }
 
+/// The history breaks a promise, and only in the way of this known failure.
+#[track_caller]
+pub fn known(name: &str, write: impl FnOnce(&mut Script)) {
+    let (report, listing) = run(write);
+    assert_eq!(report.by_known_failure.get(name), Some(&report.violation_count), "{listing}");
+}
+
+/// The history breaks `broken` in a way that is no known failure.
+#[track_caller]
+pub fn fails_anew(broken: Broken, write: impl FnOnce(&mut Script)) {
+    let (report, listing) = run(write);
+    assert!(report.unknown_violations().any(|it| it.broken == broken), "{listing}");
+}
+
 #[track_caller]
 pub fn fails(broken: Broken, write: impl FnOnce(&mut Script)) {
     let (report, listing) = run(write);

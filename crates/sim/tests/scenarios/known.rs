@@ -10,6 +10,12 @@ use crate::support::*;
 type Story = fn() -> Scenario;
 
 const SCENARIOS: &[(&str, Story)] = &[
+    ("a_last_reader_moves_away_from_both_copies", a_last_reader_moves_away_from_both_copies),
+    ("a_loss_waits_for_a_holder_that_fails", a_loss_waits_for_a_holder_that_fails),
+    (
+        "an_idle_path_that_passes_only_heartbeats_goes_unnoticed",
+        an_idle_path_that_passes_only_heartbeats_goes_unnoticed,
+    ),
     (
         "a_holder_awaits_a_verdict_before_it_reports_a_loss",
         a_holder_awaits_a_verdict_before_it_reports_a_loss,
@@ -29,12 +35,50 @@ fn each_known_failure_still_fails() {
 
 /// A defect that misdelivers bytes, or loses them silently, is to be cured and never listed.
 #[test]
-fn no_known_failure_harms_a_byte() {
+fn no_known_failure_harms_a_byte_in_silence() {
     use Broken::*;
-    let tolerable = [LateError, Hang, ErrorWithoutCause, RefusalWithoutCause, NeverAccepted];
+    let tolerable =
+        [ErrorBeforeSaved, LateError, Hang, ErrorWithoutCause, RefusalWithoutCause, NeverAccepted];
     for known in KNOWN_FAILURES {
         assert!(known.breaks.iter().all(|broken| tolerable.contains(broken)), "{}", known.name);
     }
+}
+
+fn a_last_reader_moves_away_from_both_copies() -> Scenario {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.write(writer, 24).unwrap();
+    s.run(2 * SECOND);
+    let target = s.other_than(&[0, 1, s.mirrors()[0]]);
+    s.start_move(reader.process, target);
+    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+    s.endure(isolation(target, 4), LONG);
+    _ = s.read(reader, 64);
+    s
+}
+
+fn a_loss_waits_for_a_holder_that_fails() -> Scenario {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let read = s.start_read(pipe.elsewhere, 8);
+    s.strike(Fault::PowerLoss(1));
+    s.run(3_500 * MS);
+    s.strike(Fault::PowerLoss(0));
+    _ = s.result(read);
+    s
+}
+
+fn an_idle_path_that_passes_only_heartbeats_goes_unnoticed() -> Scenario {
+    let mut s = Scenario::new(2);
+    let (writer, _) = s.pipe(1, 0);
+    s.run(2 * SECOND);
+    s.watch_for_loss(writer);
+    s.endure(
+        Fault::Cut { from: vec![0], to: vec![1], one_way: false, traffic: Traffic::Links },
+        LONG,
+    );
+    s
 }
 
 fn a_holder_awaits_a_verdict_before_it_reports_a_loss() -> Scenario {
