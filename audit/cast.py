@@ -76,6 +76,7 @@ class Cast:
         self._pipe("stalled-sharers", ["writer"], ["stalled reader"] * 2, {"sizes": "large"})
         self._pipe("mesh", ["writer"] * 2, ["reader"] * 2)
         self._pipe("polled", ["writer"], ["polling reader"], {"pace": 0.1})
+        self._pipe("interrupted", ["writer"], ["interrupted reader"])
 
     def _lone_readers(self, name):
         """Streams that count as shared, though only one process reads each."""

@@ -1,6 +1,10 @@
 """What actors do. A task's `run` makes one call at most, and returns the tasks that take its place."""
 
+import os
+import signal
 import socket
+
+import driftline
 
 from .cells import CELL, parse, payload
 
@@ -12,6 +16,7 @@ SIZES = {"small": SMALL, "mixed": MIXED, "large": LARGE}
 _READ_CELLS = (16, 300, 4096, 4096, 16_384)
 _FLOOD_CELLS = (1, 20_000, 65_536, 65_536, 262_144)
 _RETRYABLE = ("OVERLOADED", "TIMED_OUT")
+_NO_VERDICT = "ARBITER_UNAVAILABLE"
 
 
 class Port:
@@ -66,6 +71,8 @@ class Write:
         dice = me.dice()
         flight = 1 if self.count or dice.random() < 0.8 else 4
         outcome = self.port.write(me, node, dice.choices(SIZES[self.sizes], k=flight))
+        if outcome == _NO_VERDICT:
+            return [Nap(), self]
         if outcome != "OK" and outcome not in _RETRYABLE:
             failed_before, self.port.failed = self.port.failed, True
             return [] if failed_before else [Nap(0.1), Write(self.port, 1, "small")]
@@ -100,10 +107,10 @@ class Read:
     def run(self, me, node):
         dice = me.dice()
         cells = dice.choice(_READ_CELLS)
-        receive = lambda: self.port.endpoint.receive(cells * CELL)
+        receive = lambda: self.receive(cells * CELL)
         outcome, got = me.call(node, "read", self.port.reading, receive, self.describe, cells=cells)
-        if outcome == "TIMED_OUT":
-            return [self]
+        if outcome in ("TIMED_OUT", _NO_VERDICT):
+            return [Nap(), self] if outcome == _NO_VERDICT else [self]
         self.port.failed |= outcome not in ("OK", "END")
         if outcome != "OK":
             self.endings += outcome != "WRITER_LOST"
@@ -113,6 +120,9 @@ class Read:
         if self.pace and not me.stopping:
             then.append(Nap(dice.uniform(0, 2 * self.pace)))
         return then + ([] if self.count == 0 else [self])
+
+    def receive(self, size):
+        return self.port.endpoint.receive(size)
 
     def describe(self, got):
         if got is None:
@@ -130,6 +140,38 @@ class Poll(Read):
     def run(self, me, node):
         self.port.endpoint.settimeout(0.05)
         return super().run(me, node)
+
+
+class Interrupted(Read):
+    """A timer's signal raises an exception somewhere in the library, and it asks again."""
+
+    def receive(self, size):
+        def interrupt(_, frame):
+            if frame.f_code.co_filename.startswith(os.path.dirname(driftline.__file__)) and self.reading:
+                self.reading = False
+                raise _Interruption
+
+        self.reading = True
+        signal.signal(signal.SIGALRM, interrupt)
+        signal.setitimer(signal.ITIMER_REAL, self.delay)
+        try:
+            return super().receive(size)
+        except _Interruption:
+            return "TIMED_OUT"
+        finally:
+            self.reading = False
+            signal.setitimer(signal.ITIMER_REAL, 0)
+
+    def run(self, me, node):
+        self.delay = me.dice().choice([1e-4, 3e-4, 1e-3, 0.01, 0.1])
+        return super().run(me, node)
+
+    def describe(self, got):
+        return {"outcome": got} if got == "TIMED_OUT" else super().describe(got)
+
+
+class _Interruption(BaseException):
+    pass
 
 
 class Collect(Read):
@@ -336,6 +378,11 @@ def _polling_reader(me, endpoint, stream):
     return [Poll(port), Close(port)]
 
 
+def _interrupted_reader(me, endpoint, stream):
+    port = Port(me, endpoint, reads=stream)
+    return [Interrupted(port), Close(port)]
+
+
 def _stalled_reader(me, endpoint, stream, **traits):
     port = Port(me, endpoint, reads=stream, waits=True, **traits)
     return [Read(port, 2), Nap(until="stopping"), Read(port), Recover(port), Close(port)]
@@ -384,6 +431,7 @@ ROLES = {
     "reader": _reader,
     "stalled reader": _stalled_reader,
     "polling reader": _polling_reader,
+    "interrupted reader": _interrupted_reader,
     "duplicating reader": _duplicating_reader,
     "asker": _asker,
     "answerer": _answerer,

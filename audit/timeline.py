@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import math
 
 from .machines import MEMBERS, NODES
 
@@ -57,6 +58,12 @@ class Timeline:
             sum(frozenset((node, member)) in it.cut for member in MEMBERS) > len(MEMBERS) // 2
             for it in stretches
         )
+
+    def has_arbiter_again(self, node, since, until):
+        """The end of the last fault that kept a living node from the arbiter in that time."""
+        faults = (it for it in self._faults if it.began < until and since < it.ended and node not in it.dead)
+        ends = (it.ended for it in faults if self.keeps_from_arbiter(node, max(since, it.began), min(until, it.ended)))
+        return max(ends, default=-math.inf)
 
     def disturbs(self, nodes, since, until):
         """Whether any fault, however brief or easy to go round, struck one of these or the hop between two."""

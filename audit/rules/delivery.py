@@ -36,7 +36,7 @@ class Stream:
     def __init__(self, played, harm, name, holds, writes):
         self.played, self.harm, self.name, self.writes = played, harm, name, writes
         self.readers = [hold for hold in holds if not hold.writes]
-        is_read = lambda call: call.op == "read" and call.outcome != "TIMED_OUT"
+        is_read = lambda call: call.op == "read" and call.outcome not in ("TIMED_OUT", "ARBITER_UNAVAILABLE")
         self.reads = {it: list(filter(is_read, it.calls)) for it in self.readers}
         self.recoveries = [call for it in self.readers for call in it.calls if call.op == "recover"]
         self.shared = harm.is_shared(name)
@@ -135,13 +135,15 @@ class Stream:
             outside = self.played.actors[write.hold.actor].outside
             owed = write.fate == "saved" or (cells > 0 and not outside)
             owed |= outside and witness is not None and witness.outcome == "END"
-            passed_over = write.fate != "refused" and number < last_of_lane.get(lane, -1)
+            refused = write.fate == "refused" or write.call.outcome == "ARBITER_UNAVAILABLE"
+            passed_over = not refused and number < last_of_lane.get(lane, -1)
             if cells < write.cells and ((witness and owed) or passed_over):
                 missing.append(((lane, number), write.cells - cells))
         missing = self._beyond_allowances(missing, witness)
         if total := sum(cells for _, cells in missing):
             text = f"{total} cells of {len(missing)} writes never arrived, the first being"
-            yield self._found("lost", self.writes[missing[0][0]].call, text)
+            found = self._found("lost", self.writes[missing[0][0]].call, text)
+            yield found._replace(known=self._has_just_moved(witness) and "a last reader moves away from both copies")
 
     def _beyond_allowances(self, missing, witness):
         """A sharer that dies takes along what its last read could have held, and nothing that was read past before.
@@ -180,18 +182,24 @@ class Stream:
         return None
 
     def _may_be_parted(self, hold, ending):
-        """Whether a fault may have left the queue on its far side. A reader that is alone and at rest has it."""
+        """Whether a fault may have left the queue on its far side. A reader that is alone has it."""
         if not (blow := self.harm.blow_to(hold, ending.ended)):
             return False
         since = blow.began - _SETTLING
         closes = (it.first("close") for it in self.readers if it is not hold and it.actor != hold.actor)
-        moves = (it for it in self.played.actors[hold.actor].moves if it.outcome != "Refused")
         return (
             bool(blow.limit)
             or any(not close or close.ended > since for close in closes)
-            or any(it.began < blow.ended and since < it.ended for it in moves)
             or (len(self.readers) > 1 and (hold.message or hold.t > since))
         )
+
+    def _has_just_moved(self, witness):
+        """Whether a reader of a shared stream was lost to a fault that struck as it came to a node."""
+        if not (witness and self.shared and witness.outcome == "LOST"):
+            return False
+        blow = self.harm.blow_to(self.played.holds[witness.hold], witness.ended)
+        moves = (it for it in self.played.actors[witness.actor].moves if it.outcome != "Refused")
+        return bool(blow) and any(it.began < blow.ended and blow.began - _SETTLING < it.ended for it in moves)
 
     def _endings(self):
         # A TCP client's writes are not saved, but its door's loss must not look like its close either.

@@ -40,7 +40,7 @@ def error_delays(played, harm):
 
 
 def loss(played, harm, hold):
-    """From when all of the other side was dead or cut off, for five seconds; and whether limit E applies."""
+    """From when all of the other side was dead or cut off, for five seconds; and whether that is only from the first stuck byte."""
     starts = [(max(it.struck, hold.t), None) for it in played.faults]
     for fault in (it for it in played.faults if it.only in _STOPPED_BYTES):
         writers = (it for it in played.streams[hold.stream] if it.writes and (it is hold or not hold.writes))
@@ -69,6 +69,11 @@ def _needless_errors(played, harm, hold):
             or call.hold != hold.hold
             or (hold.visitor and call.ended > played.stopped)
         ):
+            continue
+        if call.outcome == "ARBITER_UNAVAILABLE":
+            if call.ended > harm.verdict_due(hold.stream, call.began, call.ended):
+                yield Finding("needless-refusal", call.ended, f"{hold.stream}: {call}")
+                return
             continue
         # A door has one reset for both directions.
         twins = [hold]
@@ -111,7 +116,10 @@ def _two_copies(played, harm, hold):
 
 def _deadline(played, harm, hold):
     since, leaky = loss(played, harm, hold)
-    told = min((it.ended for it in hold.calls if not is_benign(played, it)), default=math.inf)
+    errors = (it for it in hold.calls if not is_benign(played, it) and it.outcome != "ARBITER_UNAVAILABLE")
+    told = min((it.ended for it in errors), default=math.inf)
+    if leaky:
+        yield from _unnoticed(played, hold, since, told)
     for call in calls_owed_an_error(hold, since):
         # A call that begins at the last moment, or later, still needs a moment.
         due = max(since + DEADLINE, call.began + PROMPTLY)
@@ -121,26 +129,37 @@ def _deadline(played, harm, hold):
         if call.began > min(told, since + DEADLINE) and played.strains_at(call.began, call.ended):
             continue
         if ended > due:
-            limit = _limit_of_lateness(played, harm, hold, since, due, ended)
-            yield Finding("late-error", due, text, limit, ended - due, [call.node])
+            yield _late(played, harm, hold, call, text, since, due, ended)
         elif call.op == "read" and call.outcome == "TIMED_OUT" and not hold.is_mailbox:
             if call.began > since + DEADLINE:
-                limit = _limit_of_lateness(played, harm, hold, since, since + DEADLINE, call.began)
-                yield Finding("late-error", since + DEADLINE, text, limit, call.began - since - DEADLINE, [call.node])
+                yield _late(played, harm, hold, call, text, since, since + DEADLINE, call.began)
         elif call.op == "write" and call.outcome == "OK" and call.began > since + DEADLINE:
             if not played.actors[call.actor].outside and not leaky:
                 yield Finding("late-error", call.ended, f"{text}, as if nothing had happened")
 
 
-def _limit_of_lateness(played, harm, hold, since, due, ended):
+def _unnoticed(played, hold, since, told):
+    """The error is due five seconds after the fault, though nothing was stuck until `since`."""
+    struck = max(it.struck for it in played.faults if it.only in _STOPPED_BYTES and it.struck <= since)
+    due = max(struck, hold.t) + DEADLINE
+    if any(it.began < due - PROMPTLY and due < min(it.ended, told) for it in hold.calls):
+        text = f"{hold.stream}: {hold.actor} was not told within five seconds of the fault"
+        yield Finding("late-error", due, text, known="an idle path that passes only heartbeats goes unnoticed")
+
+
+def _late(played, harm, hold, call, text, since, due, ended):
+    finding = Finding("late-error", due, text, None, ended - due, [call.node])
     if ended <= harm.runs_again(hold.actor, due):
-        return "A"
+        return finding._replace(limit="A")
+    if ended <= harm.runs_again(hold.actor, harm.verdict_due(hold.stream, since, due)):
+        return finding._replace(limit="C")
     for outage in played.timeline.outages if harm.is_shared(hold.stream) else ():
         copies = harm.copies(hold.stream, outage.began, outage.struck)
         is_holder = any(outage.nodes & it["Holder"] for it in copies if it["Standby"])
         if is_holder and since < outage.struck and outage.began < due:
             due = max(due, outage.struck + DEADLINE)
-    return "D" if ended <= harm.runs_again(hold.actor, due) else None
+    is_known = ended <= harm.runs_again(hold.actor, due)
+    return finding._replace(known="a loss waits for a holder that fails") if is_known else finding
 
 
 def _dials(played):

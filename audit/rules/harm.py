@@ -146,6 +146,20 @@ class Harm:
             due = max(due, end + DEADLINE) if start < due else due
         return due
 
+    def verdict_due(self, stream, since, until):
+        """Limit C: until when a shared stream may have waited for a verdict, if it did so in that time.
+
+        That takes an outage of a node with a copy, and a node with a copy that could get no verdict.
+        """
+        due = -math.inf
+        for outage in self._timeline.outages if self.is_shared(stream) else ():
+            for roles in self.copies(stream, outage.began, outage.struck):
+                pair = roles["Holder"] | roles["Standby"]
+                if roles["Standby"] and outage.nodes <= pair and outage.began < until:
+                    ends = (self._timeline.has_arbiter_again(it, outage.began, outage.struck + DEADLINE) for it in pair)
+                    due = max(due, *(end + DEADLINE for end in ends))
+        return due if since < due else -math.inf
+
     def runs_again(self, name, due):
         """Limit A: when a process that is paused or frozen around `due` has had its moment to hear the news."""
         actor = self._played.actors[name]

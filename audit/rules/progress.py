@@ -8,6 +8,7 @@ from .failures import is_benign
 
 #: Reads that time out at least this often make one long wait.
 _POLLING = 1.0
+_PUT_OFF = ("TIMED_OUT", "ARBITER_UNAVAILABLE")
 
 
 def check(played, harm):
@@ -35,7 +36,7 @@ def _waits(hold):
             call.began = polled.began
         elif polled:
             yield polled
-        polled = call if (call.op, call.outcome) == ("read", "TIMED_OUT") else None
+        polled = call if call.op == "read" and call.outcome in _PUT_OFF else None
         if not polled:
             yield call
     if polled:
@@ -73,7 +74,8 @@ def _stall(played, harm, stream, call, began):
     paused = here & {node for it in played.faults for node in it.paused}
     due = harm.due(nodes, began, local | paused)
     if ended > due:
-        yield _late(played, harm, "stall", f"{stream}: {call}", call, nodes, due)
+        found = _late(played, harm, "stall", f"{stream}: {call}", call, nodes, due)
+        yield found._replace(limit="C") if ended <= harm.verdict_due(stream, began, due) else found
 
 
 def _slow_opening(played, harm, call):

@@ -243,6 +243,9 @@ impl Script {
         let less = |count: Option<u32>| count.map(|it| it - 1);
         match (task, result) {
             (Task::Nap { until_stop: true, .. }, _) if !self.stopping => vec![task],
+            (Task::Write { .. } | Task::Read { .. }, Err(Cause::ArbiterUnavailable)) => {
+                vec![RETRY, task]
+            }
             (Task::Write { count, small, pace }, Ok(_) | Err(Cause::Overloaded)) => {
                 vec![rest(pace), Task::Write { count: less(count), small, pace }]
             }

@@ -58,7 +58,7 @@ fn fact<'a>(
     caller: usize,
     call: Span,
     peerless: Nanos,
-    needs: impl FnOnce() -> Dependencies<'a>,
+    needs: impl Fn() -> Dependencies<'a>,
 ) -> ErrorFact {
     let likeliest = || {
         let troubles = needs().troubles().into_iter().filter(|it| it.strike.is_severe());
@@ -68,7 +68,11 @@ fn fact<'a>(
     let since = if peerless <= call.to { peerless } else { likeliest() };
     let waited = span(if call.from <= since + PROMISED { since } else { call.from }, call.to);
     let process = &model.processes.all[caller];
-    let paused = pauses(model, process, waited).within(waited).total();
+    let mut halted = pauses(model, process, waited);
+    if waited.length() > PROMISED {
+        halted = halted.or(&needs().stalls());
+    }
+    let paused = halted.within(waited).total();
     ErrorFact {
         process: process.id,
         label: process.label,

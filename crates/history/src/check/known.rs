@@ -8,17 +8,14 @@
 use super::causes::may_harm;
 use super::copies::holder_faults;
 use super::hindrances::stopped;
-use super::owed::faults_while_away;
+use super::owed::{FOLLOWING, faults_while_away};
 use super::reach::maybe_cut_from;
 use super::watch::after_waking;
 use super::{Breach, Lateness, PROMISED};
 use crate::id::{Nanos, Node};
 use crate::model::{Call, Duty, Model, SHORT_FAULT, Stream};
 use crate::report::Broken::{self, *};
-use crate::span::{NEVER, SECOND, Span, Spans, span};
-
-/// A queue has followed its reader within this.
-const FOLLOWING: Nanos = SECOND;
+use crate::span::{NEVER, Span, Spans, span};
 
 pub struct KnownFailure {
     pub name: &'static str,

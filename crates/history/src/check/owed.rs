@@ -16,7 +16,10 @@ use crate::call::Failure;
 use crate::id::Nanos;
 use crate::model::{Asks, Duty, Got, Hold, Model, Read, Write};
 use crate::report::Broken;
-use crate::span::{Span, span};
+use crate::span::{SECOND, Span, span};
+
+/// A queue has followed its last reader within this.
+pub const FOLLOWING: Nanos = SECOND;
 
 pub fn check(case: &Case, delivery: &Delivery) -> Verdict {
     let mut told = FxHashSet::default();
@@ -48,7 +51,7 @@ fn last_unread<'a>(delivery: &Delivery<'a>, read: &Read) -> Option<&'a Write> {
             && !model.holds[write.hold].outside
             && fate.bytes < write.record.len.into()
             && !vanishing
-                .get_or_insert_with(|| delivery.vanishing_but(read.hold))
+                .get_or_insert_with(|| delivery.vanishing_with_the_dead())
                 .takes(write, fate)
     });
     writes.last().map(|(write, _)| write)
@@ -64,11 +67,15 @@ fn may_be_withheld(case: &Case, reader: &Hold, write: &Write, at: Nanos) -> bool
     let window = may_harm(case, reader, at);
     // A saved write proves that the faults well before it had left the queue with a reader.
     let lately = window.within(span(write.during.from.saturating_sub(PROMISED), at));
+    // While another process reads, the queue has no need to be with this one.
+    let was_sharer = |other: &Hold| {
+        other.process != reader.process && attracting(case, other).to > write.during.from
+    };
     let mut readers = case.holds_of(&stream.readers);
     readers.clone().any(|other| is_rival(case, reader, other, window))
         || line.skip(1).any(|it| exposure(it).meets(window) && case.owner(it).dying <= at)
         || faults_while_away(case, reader, window).next().is_some()
-            && readers.clone().any(|it| was_sharer(case, reader, it, lately))
+            && readers.clone().any(was_sharer)
         || readers.any(|hold| hit_adrift(case, hold, lately))
         || lasts(&in_doubt(case, owner, lately))
         || copies::may_have_died(case, stream, owner, lately) && case.allows(Limit::CopiesFailed)
@@ -77,7 +84,7 @@ fn may_be_withheld(case: &Case, reader: &Hold, write: &Write, at: Nanos) -> bool
 /// Whether the queue may have stayed with `other`, on the far side of a fault.
 fn is_rival(case: &Case, reader: &Hold, other: &Hold, window: Span) -> bool {
     let (mine, its) = (case.owner(reader), case.place(other));
-    let both = window.within(exposure(other)).within(span(0, case.owner(other).died + PROMISED));
+    let both = window.within(attracting(case, other));
     if both.is_empty() || reader.process == other.process {
         return false;
     }
@@ -86,10 +93,10 @@ fn is_rival(case: &Case, reader: &Hold, other: &Hold, window: Span) -> bool {
     lasts(&apart) && apart.iter().any(differ)
 }
 
-/// Whether another process read the stream in that time, so that the queue had no need to be here.
-fn was_sharer(model: &Model, reader: &Hold, other: &Hold, during: Span) -> bool {
-    let life = exposure(other).within(span(0, model.owner(other).died + PROMISED));
-    other.process != reader.process && life.meets(during)
+/// When the queue may have been with this reader.
+fn attracting(model: &Model, reader: &Hold) -> Span {
+    let died = model.owner(reader).died + PROMISED;
+    span(reader.lineage, died.min(reader.closed + FOLLOWING))
 }
 
 /// The lasting faults that struck the reader while it was on a node that had no copy of the queue.

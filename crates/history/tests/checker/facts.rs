@@ -58,7 +58,7 @@ fn a_crash_in_a_move_is_timed_to_the_peers_error() {
 
 #[test]
 fn every_call_that_a_loss_ends_is_timed() {
-    let report = passes(|s| {
+    let (report, _) = run(|s| {
         let [_, reader, _] = crate::sharing::shared(s);
         let interest = vec![(reader.descriptor, Interest::Loss)];
         let watch = s.begin(reader.process, Request::Wait(interest.clone()));

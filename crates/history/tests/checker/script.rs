@@ -66,7 +66,7 @@ pub fn fails(broken: Broken, write: impl FnOnce(&mut Script)) {
     assert!(kinds.contains(&broken) && !kinds.contains(&Broken::Malformed), "{listing}");
 }
 
-fn run(write: impl FnOnce(&mut Script)) -> (Report, String) {
+pub fn run(write: impl FnOnce(&mut Script)) -> (Report, String) {
     let mut script = Script { now: 100_000 * MS, ..Script::default() };
     write(&mut script);
     script.note(What::Finished { drained: false });

@@ -163,9 +163,19 @@ fn a_lasting_fault_of_a_copy_holds_a_shared_pipe_up_only_when_it_strikes() {
     }
 }
 
+/// The error is late either way. Only without the bug is that the known failure of a holder's fault.
+#[track_caller]
+fn blames_holder(write: impl Fn(&mut Script, bool)) {
+    const NAME: &str = "a_loss_waits_for_a_holder_that_fails";
+    known(NAME, |s| write(s, false));
+    let (report, listing) = run(|s| write(s, true));
+    let is_other = |it: &Violation| it.broken == LateError && it.known != Some(NAME);
+    assert!(report.violations.iter().any(is_other), "{listing}");
+}
+
 #[test]
 fn only_the_holders_fault_puts_a_watch_off() {
-    planted(LateError, |s, bug| {
+    blames_holder(|s, bug| {
         let [_, reader, _] = shared(s);
         let interest = vec![(reader.descriptor, Interest::Loss)];
         let watch = s.begin(reader.process, Request::Wait(interest.clone()));
@@ -180,7 +190,7 @@ fn only_the_holders_fault_puts_a_watch_off() {
 #[test]
 fn a_holder_has_not_failed_because_a_sharer_or_its_standby_is_cut_off() {
     for healthy in [1, 3] {
-        planted(LateError, |s, bug| {
+        blames_holder(|s, bug| {
             s.cluster(6);
             let [_, reader, _] = shared(s);
             let interest = vec![(reader.descriptor, Interest::Loss)];
