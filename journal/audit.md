@@ -30,18 +30,18 @@ and shares no code or format with it. The first two sections describe it as it i
 
 ## Method
 
-`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 42
-rounds has a fresh cast of 48 programs. Dice give each a library: Python, blocking Rust, or tokio, whose actors drop their futures all the
-time and cannot move (`crates/audit`). They use pipes (idle, stalled, local, with many writers, with many readers), half-closed sockets,
-descriptors in messages, a FIFO, a datagram socket, a shared listener and an outbound door, under about 12 moves a second. Beside them run
+`scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 46
+rounds has a fresh cast of 57 programs. Dice give each a library: Python, blocking Rust, or tokio, whose actors drop their futures all the
+time and cannot move (`crates/audit`). They use pipes (idle, stalled, local, polled, interrupted by signals, with a duplicate, with many writers, with many readers), half-closed sockets,
+descriptors in messages, two FIFOs, a datagram socket, a shared listener and two outbound doors, one to a slow server, under about 12 moves a second. Beside them run
 plain TCP clients and a server, 3 shell pipelines under `driftline run`, and a shell echo service under `driftline serve`. Each call is
 appended to a file before and after it is made. `--user` runs the cast under a quota. `scripts/test` plays three rounds. The seed fixes the faults and the placement, but not the timing.
 
 **Excuses.** The faults are in `audit/faults.py`. From them `audit/timeline.py` works out the *outages*: a node that was dead or reached no other,
 or two that had no path, direct or through a third, for 1.5 s. An error or a wait is excused only by an outage of a node that the stream
 depended on then, and only until 5 s after it (`audit/rules/harm.py`). So a cut with a way round excuses nothing, and faults that overlap are
-judged like single ones. Where holders, standbys and names were is taken from the nodes' logs. What needs one of the limits A to F of
-[guarantees.md](../docs/guarantees.md) is counted under its letter.
+judged like single ones. Where holders, standbys and names were is taken from the nodes' logs. What needs one of the limits of
+[guarantees.md](../docs/guarantees.md) is counted under its letter, and a known issue of the README under its name. Neither fails a run.
 
 **Overload and drains are no faults,** so they excuse no error (`audit/overload.py`, `audit/drains.py`). Memory is flooded at the smallest budget.
 Processor time is cut by letting the nodes run in turns, and by putting everything on one core. Links are slowed to 1 or 10 Mbit/s for each node, or lose 5% of their packets. A drained node's power is cut the moment that

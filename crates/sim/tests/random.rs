@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use driftline_core::Mark;
-use driftline_sim::{FIRST_VIGIL, Trace, run_seed, sweep};
+use driftline_sim::{FIRST_SIEGE, FIRST_VIGIL, Trace, run_seed, sweep};
 
 #[test]
 fn seeds_pass_and_take_every_rare_path() {
@@ -16,6 +16,12 @@ fn seeds_pass_and_take_every_rare_path() {
 #[test]
 fn vigils_pass() {
     let summary = sweep(FIRST_VIGIL..FIRST_VIGIL + 1_500, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn sieges_pass() {
+    let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 1_000, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

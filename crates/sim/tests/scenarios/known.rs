@@ -4,6 +4,7 @@
 //! scenario into one that must pass.
 
 use driftline_history::{Broken, KNOWN_FAILURES};
+use driftline_sim::Impairment;
 
 use crate::support::*;
 
@@ -58,14 +59,17 @@ fn a_last_reader_moves_away_from_both_copies() -> Scenario {
     s
 }
 
+/// On a quick network the failover leaves just enough of the five seconds.
 fn a_loss_waits_for_a_holder_that_fails() -> Scenario {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
-    let read = s.start_read(pipe.elsewhere, 8);
+    let loss = s.watch_for_loss(pipe.elsewhere);
     s.strike(Fault::PowerLoss(1));
-    s.run(3_500 * MS);
+    s.run(3_750 * MS);
     s.strike(Fault::PowerLoss(0));
-    _ = s.result(read);
+    let far = Impairment { delay: 100 * MS, loss_percent: 0, bytes_per_second: 0 };
+    s.strike(Fault::Slow(pipe.standby, far));
+    _ = s.result(loss);
     s
 }
 

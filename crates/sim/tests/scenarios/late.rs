@@ -82,10 +82,9 @@ fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
         let pipe = s.shared_pipe();
         let losses = [pipe.at_standby, pipe.elsewhere].map(|end| s.watch_for_loss(end));
         s.strike(Fault::PowerLoss(1));
+        let limit = s.now() + PROMISED;
         s.run(moment);
         s.strike(Fault::PowerLoss(0));
-        // This is limit D of the guarantees: the five seconds count from the holder's fault.
-        let limit = s.now() + PROMISED;
         losses.into_iter().for_each(|loss| _ = s.within(limit - s.now(), loss).unwrap());
         s.finish();
     }

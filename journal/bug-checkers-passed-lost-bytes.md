@@ -1,0 +1,26 @@
+# Both checkers passed lost bytes
+
+Status: fixed
+
+**How it showed.** Forty histories that break a promise were written by hand, and all passed: 31 in `crates/history` and 9 in `audit/`. In one a FIFO's only reader lost
+1,000 saved records to one pause. The product did just that on real nodes, and no test noticed.
+
+**Cause.** Saved bytes were owed before a clean end and before a lost writer, but not before any other error, so whatever excused the error excused the bytes.
+Other excuses had no bound in time: a dead sharer's read, records lost with a machine's power, an opening that was once slow, and the matchers of known failures.
+The workloads did not ask either. No FIFO had one reader that left bytes unread, no TCP peer read slowly, and no fault was aimed at a stream's copies.
+
+**Fix.**
+
+- A living reader is owed every saved byte before any ending (`check/owed.rs`, and `_witness` in the audit). [history.md](../docs/history.md#when-saved-bytes-are-owed) has the exceptions.
+- Each of those excuses is bounded. Each descriptor's lateness is judged by itself, which uncovered a late error that a matcher had hidden.
+- Limits D and E are known failures, and so count as broken promises.
+- The simulator has *sieges*, the seeds from 3,000,000,000 on. Its finale waits for queued datagrams.
+- The audit has lone, polling and interrupted readers and a slow TCP server, and plots for wrong MTUs, long pauses and restarts of the arbiter.
+  On `ea31892` it now finds the lost FIFO, the door that drops bytes, and the killed worker's clean close, each in one round.
+
+**Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
+
+**What the checkers still let through.** An end that lies in a message may be lost to any crash near it. A run with a small budget counts as overloaded throughout, so it checks no wait.
+A crashed keeper's name may be stale for 11 s. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
+
+**Cost.** None in the product.
