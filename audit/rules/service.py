@@ -21,9 +21,10 @@ def check(played, harm):
     for visit in service.visits:
         yield from _visit(played, harm, visit)
     workers = [{it[1] for _, line in service.said if (it := kind.search(line))} for kind in (_STARTED, _ENDED)]
-    if service.status is not None or len(workers[0] - workers[1]) != WORKERS:
+    is_whole = service.status is None and len(workers[0] - workers[1]) == WORKERS
+    if not is_whole and not _has_no_home(played, played.over):
         text = f"serve had the status {service.status} and the workers {workers[0] - workers[1]} at the end"
-        yield Finding("needless-error", played.over, text, known=_known(played, played.over))
+        yield Finding("needless-error", played.over, text)
 
 
 def _visit(played, harm, visit):
@@ -35,7 +36,7 @@ def _visit(played, harm, visit):
     elif visit.outcome == "END" and visit.got < visit.sent:
         yield Finding("false-end", visit.t, text)
     elif visit.outcome != "END" and not _may_fail(played, visit):
-        yield Finding("needless-error", visit.t, text, known=_known(played, visit.t))
+        yield Finding("needless-error", visit.t, text)
     began, ended = visit.wait
     if visit.outcome == "ETIMEDOUT" or ended > began + DEADLINE:
         nodes = {visit.door}.union(*(it.nodes for it in _outages(played, visit)))
@@ -54,13 +55,13 @@ def _outages(played, visit):
 
 def _may_fail(played, visit):
     # A door does not come back with its node.
-    if any(visit.door in it.dead and it.began < visit.t for it in played.faults):
+    if any(visit.door in it.dead and it.began < visit.t for it in played.faults) or _has_no_home(played, visit.t):
         return True
     return not visit.last and any(visit.began < it.ended + DEADLINE for it in _outages(played, visit))
 
 
-def _known(played, until):
-    """Only if the command has really ended, after a fault of its node that was long enough to lose it."""
-    outages = (it for it in played.timeline.outages if played.service.homes[0] in it.nodes and it.began < until)
-    is_lost = any(it.dead or it.ended - it.began > _LOSING for it in outages)
-    return "serve ends with its first node" if is_lost and played.service.status is not None else None
+def _has_no_home(played, until):
+    """Whether the command has ended, and every node of its machine had been out for long enough to be lost."""
+    outages = (it for it in played.timeline.outages if it.began < until)
+    lost = {node for it in outages if it.dead or it.ended - it.began > _LOSING for node in it.nodes}
+    return played.service.status is not None and lost >= set(played.service.homes)

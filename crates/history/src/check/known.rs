@@ -10,6 +10,7 @@ use super::copies::holder_faults;
 use super::hindrances::stopped;
 use super::owed::{FOLLOWING, faults_while_away};
 use super::reach::maybe_cut_from;
+use super::stalls::awaiting_verdict;
 use super::watch::after_waking;
 use super::{Breach, Lateness, PROMISED};
 use crate::id::{Nanos, Node};
@@ -30,9 +31,16 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
     KnownFailure {
         name: "a_last_reader_moves_away_from_both_copies",
         defect: "A shared stream's queue follows its last reader only after the move. If the reader's new node \
-             is paused or cut off before it has a copy, the reader is given up, and its saved bytes with it.",
+             is paused or cut off before that is done, the reader is given up, and its saved bytes with it.",
         breaks: &[ErrorBeforeSaved],
         fits: |it| it.was_struck_on_arrival(),
+    },
+    KnownFailure {
+        name: "a_forgotten_question_ends_the_wait_for_a_verdict",
+        defect: "A holder that is parted from its standby waits for a verdict. If the arbiter has lost its memory \
+             and refuses the question, the holder gives the saved bytes up, though both copies live.",
+        breaks: &[ErrorBeforeSaved],
+        fits: |it| it.awaited_a_forgotten_verdict(),
     },
     KnownFailure {
         name: "a_loss_waits_for_a_holder_that_fails",
@@ -93,18 +101,26 @@ impl Finding<'_> {
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
     }
 
-    /// The reader that was told of the loss had only just come to a node with no copy when a fault struck.
+    /// The reader that was told of the loss had only just moved, and its queue had yet to follow, when a fault struck.
     fn was_struck_on_arrival(&self) -> bool {
         let Subject::Stream(stream) = self.subject else { return false };
         let told = stream.reads.iter().find(|read| read.during.to == self.breach.at);
         told.map(|read| &self.model.holds[read.hold]).is_some_and(|reader| {
             let window = may_harm(self.model, reader, self.breach.at);
             let moves = &self.model.processes;
-            faults_while_away(self.model, reader, window).any(|fault| {
+            faults_while_away(self.model, reader, window, &[Duty::Holder]).any(|fault| {
                 let lately = Span::at(fault.from).widened(FOLLOWING, 0);
                 moves.attempts_in(self.model.owner(reader), lately).any(|it| it.running != NEVER)
             })
         })
+    }
+
+    /// The stream waited for a verdict with those bytes, and the arbiter lost its memory then or just before.
+    fn awaited_a_forgotten_verdict(&self) -> bool {
+        let Subject::Stream(stream) = self.subject else { return false };
+        let since = self.breach.written.unwrap_or(NEVER);
+        let waits = awaiting_verdict(self.model, stream, span(since, self.breach.at));
+        waits.iter().any(|wait| self.model.faults.arbiter_forgot(wait.widened(PROMISED, 0)))
     }
 
     /// Whether the error was put off by one of these further faults, and by no more than it and the

@@ -12,6 +12,10 @@ type Story = fn() -> Scenario;
 
 const SCENARIOS: &[(&str, Story)] = &[
     ("a_last_reader_moves_away_from_both_copies", a_last_reader_moves_away_from_both_copies),
+    (
+        "a_forgotten_question_ends_the_wait_for_a_verdict",
+        a_forgotten_question_ends_the_wait_for_a_verdict,
+    ),
     ("a_loss_waits_for_a_holder_that_fails", a_loss_waits_for_a_holder_that_fails),
     (
         "an_idle_path_that_passes_only_heartbeats_goes_unnoticed",
@@ -55,6 +59,22 @@ fn a_last_reader_moves_away_from_both_copies() -> Scenario {
     s.start_move(reader.process, target);
     s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
     s.endure(isolation(target, 4), LONG);
+    _ = s.read(reader, 64);
+    s
+}
+
+/// The last reader is away from the holder, which so cannot go on without a verdict.
+fn a_forgotten_question_ends_the_wait_for_a_verdict() -> Scenario {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.write(writer, 24).unwrap();
+    s.run(2 * SECOND);
+    s.start_move(reader.process, s.other_than(&[0, 1, s.mirrors()[0]]));
+    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+    s.strike(Fault::ArbiterForgets);
+    s.endure(Fault::Partition(vec![0]), LONG);
+    s.run(PROMISED);
     _ = s.read(reader, 64);
     s
 }
