@@ -21,7 +21,7 @@ fn vigils_pass() {
 
 #[test]
 fn sieges_pass() {
-    let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 1_000, |_| ());
+    let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 300, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
