@@ -20,11 +20,11 @@ const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
 impl Warden {
     pub(super) fn hold(&mut self) -> io::Result<()> {
         for patience in (0..STOP_TRIES).map(|tries| STOP_PATIENCE * (1 << tries)) {
-            if self.wait_until(patience, Self::is_held)? {
+            if self.wait_until(patience, Self::is_held)? && !self.threads.has_unknown_wait() {
                 return self.reap();
             }
             self.release()?;
-            self.watch(&[], Some(LOOK_EVERY))?;
+            self.wait_until(patience / 8, |_| Ok(false))?;
         }
         Err(io::Error::other("it would not stop; it may be waiting for a disk"))
     }
@@ -50,7 +50,7 @@ impl Warden {
         let firsts = self.cell.processes()?.map(Thread);
         let takers: Vec<_> =
             firsts.map(|it| (it, self.threads.takes(it))).filter(|(_, it)| *it != 0).collect();
-        self.threads.release(|thread| takers.iter().any(|(it, _)| *it == thread));
+        self.threads.release(takers.iter().map(|&(thread, _)| thread));
         let mut left = takers;
         self.wait_until(SIGNAL_PATIENCE, |_| {
             left.retain(|(thread, signals)| {
@@ -59,7 +59,8 @@ impl Warden {
             });
             Ok(left.is_empty())
         })?;
-        self.threads.release(|_| true);
+        // A parent comes before its children, whose end would otherwise find it still stopped.
+        self.threads.release(self.cell.threads()?.map(|(_, thread)| Thread(thread)));
         Ok(())
     }
 

@@ -78,7 +78,7 @@ impl Threads {
             unsafe { libc::syscall(libc::SYS_tkill, thread.0, libc::SIGPIPE) };
             return;
         }
-        self.interrupt(thread, Sleep::default);
+        self.interrupt(&[thread], |_| Sleep::default());
         if let Some(
             Traced::Stopping(_, failing) | Traced::Finishing(Finishing { failure: failing, .. }),
         ) = self.traced.get_mut(&thread)
@@ -90,14 +90,8 @@ impl Threads {
     /// Sets about holding these threads, and says whether all of them are held by now.
     pub fn hold(&mut self, all: &[Thread]) -> bool {
         self.is_holding = true;
-        for &thread in all {
-            if !matches!(self.traced.get(&thread), Some(Traced::Held(_))) {
-                let is_parked = self.parked.0.contains_key(&thread);
-                self.interrupt(thread, || {
-                    if is_parked { Sleep::default() } else { Sleep::of(thread) }
-                });
-            }
-        }
+        let is_free = |it: &Thread| !matches!(self.traced.get(it), Some(Traced::Held(_)));
+        self.interrupt(&all.iter().copied().filter(is_free).collect::<Vec<_>>(), Sleep::of);
         let is_held = |it| matches!(it, Some(&Traced::Held(Held { awaits_mend: false, .. })));
         all.iter().all(|thread| is_held(self.traced.get(thread)))
     }
@@ -156,11 +150,17 @@ impl Threads {
         }
     }
 
-    /// Lets these threads go on. One that has yet to stop goes on as soon as it has.
-    pub fn release(&mut self, is_wanted: impl Fn(Thread) -> bool) {
+    /// Whether a thread was caught just as it resumed a wait, so that nothing tells which kind it is.
+    pub fn has_unknown_wait(&self) -> bool {
+        self.held().any(|(_, held)| {
+            !held.is_paused && matches!(held.context, Some(Context { rest: Rest::Unknown, .. }))
+        })
+    }
+
+    /// Lets these threads go on, in this order. One that has yet to stop goes on as soon as it has.
+    pub fn release(&mut self, threads: impl Iterator<Item = Thread>) {
         self.is_holding = false;
-        let threads: Vec<_> = self.held().map(|(thread, _)| thread).collect();
-        threads.into_iter().filter(|&it| is_wanted(it)).for_each(|it| self.let_go(it));
+        threads.for_each(|thread| self.let_go(thread));
     }
 
     pub fn on_mended(&mut self, thread: i32) {
@@ -330,14 +330,16 @@ impl Threads {
         self.traced.insert(thread, Traced::Stopping(Sleep::default(), None));
     }
 
-    fn interrupt(&mut self, thread: Thread, look: impl FnOnce() -> Sleep) {
+    /// All are traced before any stops. An ignored signal for a thread that a tracer has stopped is not
+    /// dropped, and would interrupt another thread unseen.
+    fn interrupt(&mut self, threads: &[Thread], look: fn(Thread) -> Sleep) {
         // A thread that is not traced can take over the id of one that is, by `execve`.
-        if self.traced.contains_key(&thread) && thread.interrupt() {
-            return;
-        }
-        self.traced.remove(&thread);
-        let sleep = look();
-        if thread.seize() && thread.interrupt() {
+        let is_new = |it: &&Thread| !(self.traced.contains_key(it) && it.interrupt());
+        let mut new: Vec<_> = threads.iter().filter(is_new).map(|&it| (it, look(it))).collect();
+        new.iter().for_each(|(thread, _)| drop(self.traced.remove(thread)));
+        new.retain(|(thread, _)| thread.seize());
+        for (thread, sleep) in new {
+            thread.interrupt();
             self.traced.insert(thread, Traced::Stopping(sleep, None));
         }
     }
