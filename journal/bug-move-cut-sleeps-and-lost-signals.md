@@ -10,6 +10,8 @@ Status: fixed
 
 The kernel does not say how much of a `poll` is left, so that is taken from when the scheduler last ran the thread (`sleep.rs`). Where it cannot be known, the wait starts anew at its first move, and ends late but not early. So does a socket's own timeout, at every move.
 
+One effect of tracing is left. The kernel does not drop an ignored signal for a thread that is stopped by a tracer, and may wake another thread for it, whose `epoll_wait` then says `EINTR`. A program that forks a thousand times a second met that once in 200 moves. It meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
+
 **Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move` and the others of `programs/signals.rs`.
 
 **Cost.** The warden traces a thread until the wait that was moved ends, so no debugger can attach to it meanwhile. A process that was stopped twice in one timed wait moves only once it has been continued.

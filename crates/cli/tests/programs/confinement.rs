@@ -1,5 +1,6 @@
 //! A move gives a stage's user nothing of root's.
 
+use std::fmt::Display;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -37,11 +38,12 @@ print(flush=True); sys.stdin.read(); other.close()
     let mut delayer = delayer.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     BufReader::new(delayer.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
     let mut mover = rig.0.start(&command);
-    let is_still = || {
+    let state = |pid: &dyn Display, letter: char| {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
-        stat.to_lowercase().contains(") t ")
+        stat.to_lowercase().contains(&format!(") {letter} "))
     };
-    eventually("the program to stop", is_still);
+    let (is_still, warden) = (|| state(&pid, 't'), super::large::figure(pid, "status", "PPid:"));
+    eventually("the warden to wait for the pipe", || is_still() && state(&warden, 'd'));
     rig.write("go", "");
     // Before this returns, it has made a process that a signal had stopped runnable.
     kill_process(pid, Signal::CONT).unwrap();

@@ -95,11 +95,27 @@ fn what_criu_would_drop_keeps_a_program_where_it_is() {
         ("os.mkfifo(tmp + '/p'); os.open(tmp + '/p', os.O_NONBLOCK)", "which has not ended"),
         ("os.mkfifo(tmp + '/p'); os.link(tmp + '/p', tmp + '/q')", "FIFO with two names"),
         ("socket.socket(socket.AF_UNIX).bind(tmp + '/s')", "$TMPDIR/s is a socket"),
-        ("os.open('.', os.O_TMPFILE | os.O_WRONLY)", "O_TMPFILE"),
         ("page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); page.madvise(18)", "MADV_WIPEONFORK"),
     ] {
         stays(&rig, code, &[said]);
     }
+}
+
+#[test]
+fn a_file_made_with_o_tmpfile_can_still_be_given_a_name() {
+    let code = "
+import tempfile
+files = {it: os.open(it, os.O_TMPFILE | os.O_WRONLY, 0o640) for it in ('.', tmp)}
+for file in files.values(): os.write(file, b'before ')
+empty, mapped = tempfile.TemporaryFile(), tempfile.TemporaryFile(buffering=0)
+mapped.write(b'abc'); page = mmap.mmap(mapped.fileno(), 3); fcntl.flock(mapped, fcntl.LOCK_EX)
+pause()
+page[:1] = b'x'; assert os.pread(mapped.fileno(), 9, 0) == b'xbc' and empty.read() == b''
+for directory, file in files.items():
+    os.write(file, b'after'); path = directory + '/named'
+    assert libc.linkat(-100, b'/proc/self/fd/%d' % file, -100, path.encode(), 0x400) == 0
+    assert open(path).read() == 'before after' and os.stat(path).st_mode & 0o777 == 0o640";
+    moves(&rig(), code);
 }
 
 #[test]
@@ -201,4 +217,34 @@ fn a_file_in_tmpdir_keeps_the_time_of_its_last_change() {
     let job = start(&rig, code);
     rig.ok(&rig.move_command(COMMAND));
     assert_eq!(job.finish().expect(0, &[]), "True\n", "the time of its last change is the move's");
+}
+
+#[test]
+#[should_panic(expected = "its lock is gone")]
+fn a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept() {
+    let code = "
+file = os.open('f', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 4096)
+subprocess.run(['flock', str(file)], pass_fds=[file], check=True)
+libc.mmap(None, 4096, 3, 1, file, ctypes.c_long(0)); os.close(file)
+pause(); print(subprocess.run(['flock', '--wait', '5', 'f', 'true']).returncode)";
+    let rig = rig();
+    let job = start(&rig, code);
+    // A refusal would keep the promise too.
+    rig.run(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "1\n", "its lock is gone");
+}
+
+#[test]
+#[should_panic(expected = "its sandbox is gone")]
+fn a_landlock_sandbox_that_root_made_without_no_new_privs_is_kept() {
+    let code = "
+rules = libc.syscall(444, struct.pack('Q', 1 << 8), ctypes.c_long(8), 0)
+assert libc.syscall(446, rules, 0) == 0; os.close(rules)
+pause(); print(libc.creat(b'made', 0o600))";
+    let rig = Rig::new();
+    rig.write("case.py", &format!("{PRELUDE}{code}"));
+    let mut job = rig.start("", COMMAND);
+    assert_eq!(job.read_line(), "ready", "{}", job.last_words());
+    rig.run(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "-1\n", "its sandbox is gone");
 }

@@ -55,8 +55,11 @@ impl Warden {
             }
             _ => error,
         })?;
+        for (index, file) in tree.linkable.values().enumerate() {
+            given.push(file.make(index, &criu.images, &self.user)?);
+        }
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
-        file_table::mend(&criu.images, &tree.locked_names(), nameless.as_deref())?;
+        file_table::mend(&criu.images, tree, nameless.as_deref())?;
         let restorer = self.spawn_in_cgroup(criu.restore(tree, &given)?)?;
         let is_restored = self.await_tool(restorer)?;
         self.learn_from(&criu)?;

@@ -12,15 +12,15 @@ use prost::Message;
 use rustix::fs::OFlags;
 
 use super::images::Images;
+use crate::leash::Tree;
 
 const TABLE: &str = "files.img";
 const MAGIC_BYTES: usize = 8;
 /// The `remap_type` of a file that has no name.
 const GHOST: i32 = 1;
 
-/// `locked` has the names of the files that are passed as they are. Files without a name are made in
-/// `nameless`, which is on the stage's own file system.
-pub(super) fn mend(images: &Images, locked: &[String], nameless: Option<&Path>) -> io::Result<()> {
+/// Files without a name are made in `nameless`, which is on the stage's own file system.
+pub(super) fn mend(images: &Images, tree: &Tree, nameless: Option<&Path>) -> io::Result<()> {
     let remaps = match images.read("remap-fpath.img") {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         image => entries(&image?)?.into_iter().map(Remap::decode).collect::<Result<_, _>>()?,
@@ -34,7 +34,7 @@ pub(super) fn mend(images: &Images, locked: &[String], nameless: Option<&Path>) 
         let place = place.map(|directory| directory.join(entry.id.to_string()));
         let bytes = match (&mut entry.regular, &mut entry.timer) {
             (Some(regular), _) => {
-                mend_file(RegularFile::decode(&regular[..])?, locked, place.as_deref())
+                mend_file(RegularFile::decode(&regular[..])?, tree, place.as_deref())
                     .encode(regular)?;
                 entry.encode_to_vec()
             }
@@ -55,12 +55,17 @@ pub(super) fn mend(images: &Images, locked: &[String], nameless: Option<&Path>) 
 ///
 /// It makes a deleted file again beside its old name, and then under that name for a moment. Others
 /// could see both in a shared directory, and for good if the target died meanwhile.
-fn mend_file(file: RegularFile, locked: &[String], place: Option<&Path>) -> RegularFile {
+fn mend_file(file: RegularFile, tree: &Tree, place: Option<&Path>) -> RegularFile {
     match file {
-        RegularFile { external: Some(true), name: Some(name), .. } => {
-            let is_locked = locked.iter().any(|it| it.as_bytes() == name);
+        RegularFile { external: Some(true), name: Some(name), flags, .. } => {
+            if tree.linkable.keys().any(|it| it.as_bytes() == name) {
+                // CRIU opens it through its link in `/proc`.
+                let flags = flags.map(|it| it & !OFlags::NOFOLLOW.bits());
+                return RegularFile { flags, ..RegularFile::default() };
+            }
+            let is_locked = tree.locked_names().iter().any(|it| it.as_bytes() == name);
             let name = is_locked.then(|| [b"/", &name[..]].concat());
-            RegularFile { position: Some(u64::MAX), name, external: None }
+            RegularFile { position: Some(u64::MAX), name, ..RegularFile::default() }
         }
         _ => {
             let name = place.map(|it| it.as_os_str().as_bytes().to_vec());
@@ -110,6 +115,8 @@ struct FileEntry {
 /// The part of its `reg_file_entry` that matters here.
 #[derive(Message)]
 struct RegularFile {
+    #[prost(uint32, optional, tag = 2)]
+    flags: Option<u32>,
     #[prost(uint64, optional, tag = 3)]
     position: Option<u64>,
     #[prost(bytes = "vec", optional, tag = 6)]

@@ -18,6 +18,7 @@ use rustix::net::{
 };
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
 use super::user::User;
 use crate::Paths;
@@ -61,6 +62,8 @@ pub(super) struct Holdings {
     pub files: Vec<OpenFile>,
     /// One of those on which it has a lock.
     pub locked_path: Option<PathBuf>,
+    /// Open files that were made with `O_TMPFILE`, by what CRIU calls them.
+    pub linkable: BTreeMap<String, (PathBuf, OwnedFd)>,
     /// Files that are mapped and have no name, by device and inode. Only root can get at them.
     pub deleted: BTreeMap<String, OwnedFd>,
 }
@@ -238,14 +241,12 @@ impl Rules<'_> {
                      node; it can move once it has read them all"
                 ))
             }
-            FileType::RegularFile if flags.contains(OFlags::TMPFILE) => Some(format!(
-                "has a file open that it made with O_TMPFILE in {}, and could not give it a name \
-                 after a move; it can move once it has closed that",
-                path.parent().unwrap_or(&path).display()
-            )),
             // A file without a name is carried in the image.
             FileType::RegularFile if file.stx_nlink == 0 => {
                 held.memory_bytes += if is_own { 0 } else { file.stx_blocks * 512 };
+                if Linkable::is_one(&path, file.stx_ino) {
+                    held.linkable.insert(known_as, (path, duplicate(pid, number)?));
+                }
                 None
             }
             _ if is_own => None,
