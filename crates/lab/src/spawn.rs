@@ -142,3 +142,50 @@ impl PipelinePlan {
         Blueprint { name: format!("pipeline {:04x}, stage", first_member as u16), children }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftline_arbiter::{CERTIFICATE_NAME, Embedded};
+    use driftline_node::Config;
+
+    use super::*;
+
+    /// A peer can place a process with any brief, and it is made just as this one is.
+    #[test]
+    fn a_simulated_process_with_a_forged_state_dies_alone() {
+        let (authority, directory) = (driftline_pki::Authority::generate(), tempfile::tempdir());
+        let (authority, directory) = (authority.unwrap(), directory.unwrap());
+        let (anywhere, control) = (([127, 0, 0, 1], 0).into(), directory.path().join("alpha"));
+        let arbiter = Embedded::start(anywhere, &authority.issue(CERTIFICATE_NAME, &[]).unwrap());
+        let config = Config {
+            name: "alpha".into(),
+            zone: String::new(),
+            listen: anywhere,
+            control: control.clone(),
+            arbiter: vec![arbiter.as_ref().unwrap().address()],
+            credentials: authority.issue("alpha", &[]).unwrap(),
+            budget_bytes: Config::BUDGET_BYTES_DEFAULT,
+            users: Default::default(),
+            drain_timeout: Duration::ZERO,
+            spin: Duration::ZERO,
+        };
+        let node = std::thread::spawn(move || {
+            let mut programs = Default::default();
+            crate::register(&mut programs, directory.path());
+            driftline_node::run(config, programs)
+        });
+        let connect =
+            || node.is_finished().then_some(None).or(Client::connect(&control).ok().map(Some));
+        let mut client = std::iter::repeat_with(connect).flatten().next().flatten().unwrap();
+        client.call(Request::Subscribe, TIMEOUT).unwrap();
+
+        let plan = PipelinePlan { rate: 1e6, record_bytes: u32::MAX, state_bytes: 0 };
+        let blueprint = plan.blueprint(&[NodeId(0)], 0, &mut Random::new(1));
+        let launch = blueprint.children[0].0.launch("forged".into());
+        client.send(Request::Launch(launch));
+        let is_killed = |it| matches!(it, Incoming::Event(Event::Killed(_)));
+        while !is_killed(client.wait(TIMEOUT).unwrap().expect("it lives on")) {}
+        client.call(Request::Stop, TIMEOUT).unwrap();
+        node.join().unwrap().unwrap();
+    }
+}

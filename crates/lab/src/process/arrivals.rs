@@ -14,6 +14,9 @@ use crate::clock::Timeline;
 use crate::random::Random;
 use crate::workload::{Group, RECORD_BYTES_MIN, Workload};
 
+/// More than any run leaves to one source. A forged rate would make the list endless.
+const ABANDONED_MAX: usize = 1 << 22;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Arrivals {
     random: Random,
@@ -111,7 +114,7 @@ impl Arrivals {
     /// Ends the arrivals, and returns those that were queued.
     pub fn abandon(&mut self, now: Nanos) -> Vec<Due> {
         self.stop(now);
-        std::iter::from_fn(|| self.take(now)).map(|(due, _)| due).collect()
+        std::iter::from_fn(|| self.take(now)).map(|(due, _)| due).take(ABANDONED_MAX).collect()
     }
 
     pub fn is_finished(&self, now: Nanos) -> bool {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use driftline_core::{CallError, Descriptor, Direction, Interest, Reply, Request};
+use driftline_core::{CallError, Descriptor, Direction, Interest, Reply, Request, WRITE_BYTES_MAX};
 use driftline_history::{Nanos, Parser, Piece, Record, Records};
 use driftline_transcript::Written;
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,7 @@ impl Lane {
         }
         let lane = self.key();
         if let (Some(output), Some(&(record, due))) = (idle(&mut self.output), self.queue.front()) {
+            assert!(record.len as usize <= WRITE_BYTES_MAX, "no write holds such a record");
             output.state = State::Busy;
             let data = Bytes::from(step.records.bytes(record));
             let written = Written { record, due, tag: 0 };

@@ -12,6 +12,7 @@ mod arrivals;
 mod ballast;
 mod brief;
 mod caller;
+mod contained;
 mod lane;
 mod launcher;
 mod pace;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::acceptor::{Acceptor, Outcome};
 use super::caller::Calls;
+use super::contained::Contained;
 use super::lane::{Lane, Step};
 use super::pace::Leave;
 use super::purpose::{Caller, Purpose};
@@ -48,7 +49,7 @@ impl Simulated {
 
     pub fn launch(arguments: Bytes, scribe: Rc<Scribe>) -> Result<Box<dyn Program>, String> {
         let state = State::new(decode(&arguments)?)?;
-        Ok(Box::new(Self { scribe, calls: Calls::default(), state }))
+        Ok(Box::new(Contained(Self { scribe, calls: Calls::default(), state })))
     }
 
     pub fn restore(saved: Bytes, scribe: Rc<Scribe>) -> Result<Box<dyn Program>, String> {
@@ -57,7 +58,7 @@ impl Simulated {
         ballast::verify(state.brief.state_seed, state.brief.state_bytes as usize, rest)?;
         // No two moves carry the same bytes, so nothing on the way can gain by remembering them.
         state.brief.state_seed = state.brief.state_seed.wrapping_add(1);
-        Ok(Box::new(Self { scribe, calls, state }))
+        Ok(Box::new(Contained(Self { scribe, calls, state })))
     }
 
     fn split<'a, 'b>(&'a mut self, cx: &'a mut Context<'b>) -> (&'a mut State, Caller<'a, 'b>) {
