@@ -18,6 +18,7 @@ crate::tests! {
     processes,
     memory,
     memory_outside_streams,
+    memory_in_a_stages_inherited_pipes,
     connections_at_doors,
     turns_to_move,
     dear_calls,
@@ -239,4 +240,18 @@ fn dear_calls() {
     let (bob, began) = (BOB.node(&rig, 0), Instant::now());
     (0..125).for_each(|_| _ = bob.launch("no such kind", "", b"", vec![], 0).unwrap());
     assert!(began.elapsed() > Duration::from_millis(950), "{:?}", began.elapsed());
+}
+
+/// Each of a stage's outputs keeps one write outside the quota, for as long as that waits.
+fn memory_in_a_stages_inherited_pipes() {
+    let rig = Rig::with(USERS);
+    let script = "import os; os.write(3, bytes(1 << 20))";
+    let line = format!("/usr/bin/python3 -c '{script}'");
+    let mut shell = Command::new("/bin/sh");
+    shell.args(["-c", "exec $0 run \"$1\" 3>&1 >/dev/null </dev/null", DRIFTLINE, &line]);
+    let writes = || -> u64 {
+        (0..NODES).map(|it| ROOT.control(&rig, it).usage(PATIENCE).unwrap().host.writes).sum()
+    };
+    assert_eq!(rig.run(0, &mut shell).finish().len(), 1 << 20);
+    assert!(writes() >= 16, "a mebibyte was saved in {} writes at most", writes());
 }
