@@ -79,6 +79,12 @@ pub(crate) fn refuse_passed_descriptors(socket: &impl AsRawFd) -> io::Result<()>
     set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0)
 }
 
+/// `thread` is one of this process's.
+pub(crate) fn signal_thread(thread: Pid, signal: libc::c_int) {
+    // SAFETY: the call takes only numbers.
+    unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread.as_raw_pid(), signal) };
+}
+
 /// Lets `connect` choose the port, so that binding to an address does not use up a port for every
 /// connection, whatever its destination.
 pub(crate) fn defer_port_choice(socket: &impl AsRawFd) -> io::Result<()> {

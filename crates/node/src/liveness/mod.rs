@@ -5,6 +5,7 @@
 
 mod datagrams;
 mod heartbeat;
+mod interrupter;
 mod keys;
 mod watchdog;
 

@@ -21,6 +21,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::param::clock_ticks_per_second;
 use tracing::error;
 
+use super::interrupter::Interrupter;
+
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
 /// The watchdog is to look at least this often. Any longer gap was a pause of the whole process.
 pub(super) const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
@@ -38,6 +40,7 @@ pub(crate) struct MainLoop {
     /// The kernel's statistics for its thread, and the scheduler's if it keeps them.
     stat: Option<File>,
     schedstat: Option<File>,
+    interrupter: Option<Interrupter>,
 }
 
 /// What the kernel says of the main loop's thread.
@@ -75,7 +78,16 @@ impl MainLoop {
         let events = poll.registry().as_fd().try_clone_to_owned()?;
         let [stat, schedstat] =
             ["stat", "schedstat"].map(|it| File::open(format!("/proc/thread-self/{it}")).ok());
-        Ok(Self { turns: 0.into(), waiting_since: ASLEEP.into(), events, waker, stat, schedstat })
+        let interrupter = Interrupter::start()?;
+        Ok(Self {
+            turns: 0.into(),
+            waiting_since: ASLEEP.into(),
+            events,
+            waker,
+            stat,
+            schedstat,
+            interrupter,
+        })
     }
 
     pub(super) fn on_turn(&self, waiting_since: Time) {
@@ -135,7 +147,13 @@ impl Watchdog {
     pub fn look(&mut self, now: Time, main_loop: &MainLoop) -> Duration {
         let turn = main_loop.turns.load(Relaxed);
         if self.looked_at.is_none_or(|last| now.since(last) >= LOOK_GAP_MIN) {
-            self.observe(now, main_loop.has_work().then_some(turn), || main_loop.sample());
+            self.observe(now, main_loop.has_work().then_some(turn), || {
+                let sample = main_loop.sample();
+                if !sample.is_some_and(|it| it.is_runnable) {
+                    main_loop.interrupter.iter().for_each(Interrupter::raise);
+                }
+                sample
+            });
         }
         if self.has_hung() {
             error!("the main loop has not turned for {STANDSTILL_MAX:?}; aborting");

@@ -19,6 +19,7 @@ crate::tests! {
     a_log_that_is_not_read_holds_up_nothing,
     a_reload_that_waits_for_a_file_holds_up_nothing,
     a_process_that_the_kernel_is_slow_to_describe_holds_up_nothing,
+    sockets_that_linger_hold_up_nothing_where_the_kernel_cannot_refuse_them,
 }
 
 /// The longest that another user's stream may stand still.
@@ -180,4 +181,55 @@ fn a_process_that_the_kernel_is_slow_to_describe_holds_up_nothing() {
     assert_eq!(described.load.cost, None);
     assert!(witness.ends_whole() < STALL_MAX);
     rustix::mount::unmount(&*stat, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+/// As before Linux 6.16, for this thread and all that it starts.
+fn lose_the_option_to_refuse_descriptors() {
+    const SO_PASSRIGHTS: u32 = 83;
+    let step = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let load = |offset: usize| step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset as u32, 0);
+    let unless = |value, skip| step(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, value, skip);
+    let mut steps = [
+        load(std::mem::offset_of!(libc::seccomp_data, nr)),
+        unless(libc::SYS_setsockopt as u32, 3),
+        load(std::mem::offset_of!(libc::seccomp_data, args) + 2 * size_of::<u64>()),
+        unless(SO_PASSRIGHTS, 1),
+        step(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | libc::ENOPROTOOPT as u32, 0),
+        step(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    // SAFETY: the kernel copies the filter, whose steps outlive the call.
+    let set = unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &filter) };
+    assert_eq!(set, 0);
+}
+
+fn sockets_that_linger_hold_up_nothing_where_the_kernel_cannot_refuse_them() {
+    lose_the_option_to_refuse_descriptors();
+    let rig = Rig::with(USERS);
+    let witness = Witness::start(&rig);
+    // The node must be the last to hold them, so it is stopped while they are passed.
+    let pass = "import socket, struct, sys
+server = socket.create_server(('127.0.0.1', 0))
+server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+for path in sys.argv[1:]:
+    inner, envelope = socket.socketpair()
+    for _ in range(10):
+        with socket.create_connection(server.getsockname()) as lingerer:
+            lingerer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 60))
+            lingerer.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+            socket.send_fds(inner, [b'x'], [lingerer.fileno()])
+    node = socket.socket(socket.AF_UNIX)
+    node.connect(path)
+    os.kill(pid, signal.SIGSTOP)
+    while open(f'/proc/{pid}/stat').read().split()[2] != 'T': pass
+    socket.send_fds(node, [b'x'], [envelope.fileno()])
+    envelope.close()
+    os.kill(pid, signal.SIGCONT)
+    node.shutdown(socket.SHUT_WR)
+    while node.recv(4096): pass";
+    let script = format!("import os, signal\npid = {}\n{pass}", rig.0.node(0).pid.unwrap());
+    let mut python = Command::new("python3");
+    python.args(["-c", &script]).arg(rig.socket(0)).arg(rig.0.node(0).socket);
+    rig.run(0, &mut python).finish();
+    assert!(witness.ends_whole() < STALL_MAX);
 }
