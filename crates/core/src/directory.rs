@@ -51,14 +51,21 @@ impl Directory {
         self.to_look_up.insert(inbox);
     }
 
-    /// Sends one frame to each shard for all that has gathered.
-    pub fn flush(&mut self, cx: &mut Context) {
+    /// Sends one frame to each shard for all that has gathered. The `companions` serve as shards too,
+    /// since all the others may be out of reach.
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        companions: impl FnOnce(&Context) -> BTreeSet<NodeId>,
+    ) {
         if self.to_publish.is_empty() && self.to_look_up.is_empty() {
             return;
         }
-        let mut entries = BTreeMap::<_, Vec<_>>::new();
+        let (mut entries, companions) = (BTreeMap::<_, Vec<_>>::new(), companions(cx));
         for (inbox, (address, reach)) in take(&mut self.to_publish) {
-            for shard in self.shards_of(inbox, reach) {
+            let mut shards = self.shards_of(inbox, reach);
+            shards.extend(companions.iter().filter(|_| reach == Reach::Wide));
+            for shard in shards {
                 entries.entry(shard).or_default().push((inbox, address));
             }
         }
@@ -71,6 +78,7 @@ impl Directory {
             asked.insert(cx.id);
             // The holder may choose its shards from a roster that this node has lost.
             asked.extend(cx.buddies.former());
+            asked.extend(&companions);
             asked.into_iter().for_each(|node| lookups.entry(node).or_default().push(inbox));
         }
         lookups.into_iter().for_each(|(node, batch)| cx.send(node, Message::Lookup(batch)));

@@ -126,6 +126,8 @@ pub(crate) struct Opening {
     pub known: Option<Listener>,
     /// What it proposed in the tries that went unanswered, and from where. Each may have taken effect.
     pub strays: Vec<(crate::arbiter::Binding, crate::id::NodeId)>,
+    /// The keepers that it has reported to the arbiter as lost.
+    pub evicted: Vec<crate::id::NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

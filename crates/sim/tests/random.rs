@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use driftline_core::Mark;
-use driftline_sim::{FIRST_SIEGE, FIRST_VIGIL, Trace, run_seed, sweep};
+use driftline_sim::{FIRST_LONG, FIRST_SIEGE, FIRST_VIGIL, Trace, run_seed, sweep};
 
 #[test]
 fn seeds_pass_and_take_every_rare_path() {
@@ -22,6 +22,12 @@ fn vigils_pass() {
 #[test]
 fn sieges_pass() {
     let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 300, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn long_faults_and_restarts_of_the_arbiter_pass() {
+    let summary = sweep(FIRST_LONG..FIRST_LONG + 300, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

@@ -40,6 +40,7 @@ struct Sim {
     /// The first seed. Those from 1000000000 on are vigils, which aim at the five seconds. Those
     /// from 2000000000 on add slow links, starved nodes and cuts of large packets. Those from
     /// 3000000000 on are sieges, which aim at the copies of shared streams.
+    /// Those from 4000000000 on have faults of more than ten minutes, and an arbiter that restarts.
     #[arg(long, default_value_t = 0, value_name = "SEED")]
     from: u64,
     /// How many threads to use [default: one for each core]

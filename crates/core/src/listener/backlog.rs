@@ -132,6 +132,11 @@ impl Backlog {
         self.waiting.iter().any(|waiting| waiting.caller == caller && self.hope < waiting.serial)
     }
 
+    /// The desks that owe an answer, and so are not asked again.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.desks.iter().filter(|desk| desk.unanswered.is_some()).map(|desk| desk.node)
+    }
+
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }

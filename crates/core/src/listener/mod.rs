@@ -93,10 +93,14 @@ impl Listeners {
             .values()
             .flat_map(Station::nodes)
             .chain(self.desks.values().flat_map(Desk::nodes))
+            .chain(self.backlogs.values().flat_map(Backlog::nodes))
     }
 
-    pub fn accept(&mut self, cx: &mut Context, id: ListenerId, caller: Caller) {
+    pub fn accept(&mut self, cx: &mut Context, id: ListenerId, caller: Caller, waits: bool) {
         if let Some(station) = self.stations.get_mut(&id) {
+            if waits {
+                station.drop_old_leads(cx.now);
+            }
             station.accept(caller);
             station.pump(cx); // Now, so that a non-blocking accept has its claim before it expires.
         }

@@ -25,7 +25,8 @@ pub(super) struct Station {
     idle: VecDeque<Caller>,
     /// Each waits for its connector's answer, or for that node's loss.
     claims: VecMap<InboxId, Claim>,
-    /// Nodes on which a connection is believed to wait, and when that was heard.
+    /// Nodes on which a connection is believed to wait, and when that was heard. Each stays until it
+    /// is tried: an accept that cannot wait is over before any desk could answer it.
     leads: VecDeque<(NodeId, Time)>,
     /// Processes that wait for the listener to become readable.
     watchers: Vec<ProcessId>,
@@ -58,6 +59,7 @@ impl Station {
     /// The nodes from which an answer or a loss is awaited.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let connectors = self.claims.values().map(|claim| claim.connector);
+        let connectors = connectors.chain(self.leads.iter().map(|&(node, _)| node));
         self.sign_ins.nodes().chain(connectors).chain(self.successors.iter().copied())
     }
 
@@ -172,7 +174,13 @@ impl Station {
     }
 
     pub fn tick(&mut self, cx: &Context) {
-        self.leads.retain(|&(node, heard)| cx.now.since(heard) < LEAD_LIFE && !cx.suspects(node));
+        self.leads.retain(|&(node, _)| !cx.suspects(node));
+    }
+
+    /// For an accept that will wait. It hears of such a connection anew, and so need not risk a
+    /// claim at a node that may have died since.
+    pub fn drop_old_leads(&mut self, now: Time) {
+        self.leads.retain(|&(_, heard)| now.since(heard) < LEAD_LIFE);
     }
 
     /// Follows up leads and keeps the desks informed. Returns false once the station is not needed.
@@ -203,6 +211,7 @@ impl Station {
     }
 
     fn note_lead(&mut self, cx: &mut Context, connector: NodeId) {
+        cx.watch(connector);
         match self.leads.iter_mut().find(|(known, _)| *known == connector) {
             Some((_, heard)) => *heard = cx.now,
             None => self.leads.push_back((connector, cx.now)),

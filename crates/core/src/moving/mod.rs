@@ -82,6 +82,12 @@ impl Moves {
         self.prepared().any(|cargo| cargo.has_listener(id))
     }
 
+    /// Where the other ends of what has just arrived may have gone, from a source that cannot say.
+    pub fn companions(&self, cx: &Context) -> BTreeSet<NodeId> {
+        let orphans = self.arrivals.values().filter(|arrival| cx.suspects(arrival.source));
+        orphans.flat_map(|arrival| arrival.companions.iter().copied()).collect()
+    }
+
     fn prepared(&self) -> impl Iterator<Item = &Cargo> {
         self.arrivals.values().filter_map(Arrival::cargo)
     }
@@ -110,7 +116,8 @@ impl Moves {
         } else if !cx.roster.contains(target) {
             MoveRefusal::NoSuchNode(target)
         } else {
-            let (id, departure) = Departure::begin(cx, processes, process, target, tag);
+            let (id, departure) =
+                Departure::begin(cx, processes, process, target, tag, self.departures.values());
             return drop(self.departures.insert(id, departure));
         };
         cx.effects.push(Effect::MoveEnded { process, tag, outcome: MoveOutcome::Refused(refusal) });
@@ -181,9 +188,10 @@ impl Moves {
             {
                 ToSource::Refuse(MoveRefusal::OverQuota)
             }
-            (_, ToTarget::Reserve { process, account, bytes, references, peers }) => {
+            (_, ToTarget::Reserve { process, account, bytes, references, peers, companions }) => {
                 let held = Held { references, ..Held::bytes(bytes) };
-                let arrival = Arrival::begin(cx, from, id, process, (account, held), peers);
+                let mut arrival = Arrival::begin(cx, from, id, process, (account, held), peers);
+                arrival.companions = companions;
                 self.arrivals.insert(id, arrival);
                 self.waiting.insert(id);
                 return cx.budget.record(account, Held::NOTHING, held);

@@ -28,6 +28,7 @@ impl Calls<'_> {
             unanswered: false,
             known: None,
             strays: Vec::new(),
+            evicted: Vec::new(),
         }))))
     }
 
@@ -93,6 +94,10 @@ pub(super) fn on_answer(
     let unanswered = opening.unanswered;
     let (binding, keeper) = match answer {
         Answer::Bound { binding, keeper } => (binding, keeper),
+        Answer::Released => {
+            let now = calls.cx.now;
+            return advance(calls, call, Stage::Due(now));
+        }
         Answer::Unbound => {
             calls.shared.resolved.remove(&text);
             return calls.complete(call, Err(CallError::NoSuchName(text)));
@@ -111,6 +116,11 @@ pub(super) fn on_answer(
         }
     };
     let stray = opening.strays.contains(&(binding, keeper));
+    let calls_a_listener =
+        matches!((&request, binding), (Request::Connect { .. }, Binding::Listener { .. }));
+    if !calls_a_listener && evicts(calls, call, keeper) {
+        return;
+    }
     let name = Name { text, binding };
     let ours = proposed.is_some_and(|proposed| proposed == name);
     match (request, binding, Listener::named(&name)) {
@@ -138,7 +148,13 @@ pub(super) fn on_answer(
         (Request::BindDatagram { .. } | Request::Listen { .. }, ..) => {
             // A name is released in the background, so one that was just closed may seem in use.
             // What kept an answer from this call may have held up the name's release too.
-            let patience = if unanswered { OPENING_PATIENCE } else { RETRY };
+            // A keeper that has crashed is found lost soon after it is first watched.
+            calls.cx.watch(keeper);
+            let patience = match (unanswered, calls.cx.suspects(keeper)) {
+                (true, _) => OPENING_PATIENCE,
+                (false, true) => SWEEP,
+                (false, false) => RETRY,
+            };
             retry(calls, call, patience, CallError::NameInUse(name.text));
         }
         (Request::JoinListener { .. }, _, Some(listener)) => join_listener(calls, call, listener),
@@ -182,6 +198,20 @@ pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
         (opening.stage, opening.started) = (Stage::Due(now), now);
         calls.endpoints.listeners.withdraw_connect(listener, caller);
     }
+}
+
+/// Has the arbiter free the names of a keeper that this node has lost, and then starts again. Returns
+/// false if it is not lost, or if that has been tried.
+fn evicts(calls: &mut Calls, call: CallId, keeper: NodeId) -> bool {
+    let is_lost = calls.shared.lost.contains_key(&keeper) && !calls.cx.peers.is_answering(keeper);
+    let Some(opening) = opening(calls, call).filter(|it| is_lost && !it.evicted.contains(&keeper))
+    else {
+        return false;
+    };
+    opening.evicted.push(keeper);
+    let query = calls.cx.ask(Asker::Opening(calls.caller(call), None), Query::Evict(keeper));
+    advance(calls, call, Stage::Asking(query));
+    true
 }
 
 fn discard(calls: &mut Calls, descriptor: Descriptor) {

@@ -19,6 +19,8 @@ pub(crate) enum ToTarget {
         bytes: u64,
         references: u64,
         peers: Vec<NodeId>,
+        /// Where other ends of its streams are just now moving from the same source.
+        companions: Vec<NodeId>,
     },
     State(Bytes),
     Seal(Box<Seal>),

@@ -167,9 +167,10 @@ fn is_parted(case: &Case, caller: &Process, sharer: &Process, during: Span) -> b
     } else {
         maybe_apart(case, caller, sharer, earlier)
     };
-    // A cut that is in force may be older than the caller.
+    // A cut or a pause that is in force may be older than the caller.
     let is_in_old_cut = |node| {
         let cut_off = maybe_cut_from(&case.faults, sharer, node, earlier);
+        let cut_off = cut_off.or(&super::hindrances::pauses(case, sharer, earlier));
         cut_off.meeting(during).any(|cut| lasts(&Spans::of(cut)))
     };
     apart.meets(during.widened(PROMISED, 0))

@@ -12,8 +12,9 @@ use driftline_core::Marks;
 use fastrand::Rng;
 
 use self::maintenance::{Next, Operator};
+use self::nemesis::Hazard;
 use self::profile::Profile;
-pub use self::profile::{FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather};
+pub use self::profile::{FIRST_LONG, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather};
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
 use crate::finale;
@@ -24,6 +25,7 @@ use crate::world::{Fault, FaultId, Machine, Notice, Tally, Trace, World};
 const AFTERMATH: u32 = 25;
 /// Two brief faults that are closer than this might count as one long one.
 const RESPITE: Micros = 3 * SECOND;
+const LONG_FAULT: std::ops::Range<Micros> = 610 * SECOND..780 * SECOND;
 
 pub struct Outcome {
     pub weather: Weather,
@@ -83,6 +85,7 @@ struct Left {
     faults: u32,
     /// No fault strikes before this.
     respite: Micros,
+    had_long_fault: bool,
 }
 
 enum Action {
@@ -91,6 +94,8 @@ enum Action {
     /// At the first of these machines, in its dealings with the second.
     Strike([Machine; 2]),
     Heal(FaultId),
+    /// A fault that is over at once.
+    Befall(Fault),
     /// The operator looks after the drain of this machine.
     Tend(Machine),
     Ambush,
@@ -108,7 +113,7 @@ impl Run<'_> {
 
     /// Goes on until the actions are spent and every fault has run its course.
     fn stretch(&mut self, actions: u32, faults: u32) -> Checked {
-        self.left = Left { actions, sequels: actions, faults, respite: 0 };
+        self.left = Left { actions, sequels: actions, faults, ..Left::default() };
         self.plan(0, Action::Improvise);
         while let Some(next) = self.agenda.next_at() {
             if !self.world.step(next)?
@@ -141,6 +146,7 @@ impl Run<'_> {
             Action::Perform(deed) => _ = self.program().perform(deed)?,
             Action::Strike(machines) => self.strike(machines)?,
             Action::Heal(fault) => self.world.heal(fault),
+            Action::Befall(fault) => _ = self.world.strike(fault)?,
             Action::Tend(machine) => match self.operator.tend(self.world, machine)? {
                 Next::Again(delay) => self.plan(delay, Action::Tend(machine)),
                 Next::Restart(delay, crash) => self.plan(delay, Action::Heal(crash)),
@@ -211,7 +217,18 @@ impl Run<'_> {
         self.left.faults -= 1;
         let Profile { hazards, weather, setup, .. } = self.profile;
         let hazard = hazards[self.rng.usize(..hazards.len())];
-        let length = hazard.length(&mut self.rng, *weather);
+        let mut length = hazard.length(&mut self.rng, *weather);
+        if self.profile.long && !self.left.had_long_fault && self.rng.bool() {
+            self.left.had_long_fault = true;
+            length = self.rng.u64(LONG_FAULT);
+            // By then the verdicts from its beginning are dropped, which the history is to show.
+            if !matches!(hazard, Hazard::ArbiterDown | Hazard::ArbiterRestarts) {
+                self.plan(100 * SECOND, Action::Befall(Fault::ErasPass(1)));
+            }
+        }
+        if hazard == Hazard::ArbiterRestarts {
+            self.plan(length, Action::Befall(Fault::ArbiterForgets));
+        }
         if self.profile.vigil {
             self.keep_vigil()?;
         }

@@ -27,6 +27,8 @@ pub(super) enum Hazard {
     ArbiterDown,
     ArbiterMute,
     ArbiterForgets,
+    /// It is down, and comes back as a new generation.
+    ArbiterRestarts,
     ErasPass,
     SlowLink,
     Starvation,
@@ -64,6 +66,17 @@ impl Hazard {
         Self::Pause,
         Self::Isolation,
         Self::PowerLoss,
+    ];
+
+    pub const LONG: &[Self] = &[
+        Self::PowerLoss,
+        Self::Pause,
+        Self::Isolation,
+        Self::Partition,
+        Self::ArbiterCut,
+        Self::ArbiterDown,
+        Self::ArbiterRestarts,
+        Self::ArbiterRestarts,
     ];
 
     /// The commonest come more than once.
@@ -159,7 +172,7 @@ impl Hazard {
                 return rng.choice(here.collect::<Vec<_>>()).map(Fault::Kill).into_iter().collect();
             }
             Self::ArbiterCut => Fault::ArbiterCut(victim),
-            Self::ArbiterDown => Fault::ArbiterDown,
+            Self::ArbiterDown | Self::ArbiterRestarts => Fault::ArbiterDown,
             Self::ArbiterMute => Fault::ArbiterMute,
             Self::ArbiterForgets => Fault::ArbiterForgets,
             Self::ErasPass => Fault::ErasPass(rng.u64(1..=4)),

@@ -19,6 +19,8 @@ pub const FIRST_STRAINED: u64 = 2_000_000_000;
 /// The seeds from here on are *sieges*. Shared streams have bytes unread and ends in messages, and
 /// one or two faults strike the nodes with their copies, mostly in ways that leave those half alive.
 pub const FIRST_SIEGE: u64 = 3_000_000_000;
+/// The seeds from here on have a fault of more than ten minutes, or an arbiter that restarts.
+pub const FIRST_LONG: u64 = 4_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -37,6 +39,7 @@ pub(super) struct Profile {
     pub weather: Weather,
     pub vigil: bool,
     pub siege: bool,
+    pub long: bool,
     /// Each as many times as its weight.
     pub ops: Vec<Op>,
     pub hazards: Vec<Hazard>,
@@ -58,7 +61,7 @@ pub(super) struct Profile {
 impl Profile {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
         let profile = Self::draw_any(seed, rng);
-        if seed >= FIRST_SIEGE { profile.besieged(rng) } else { profile }
+        if (FIRST_SIEGE..FIRST_LONG).contains(&seed) { profile.besieged(rng) } else { profile }
     }
 
     fn besieged(mut self, rng: &mut Rng) -> Self {
@@ -74,10 +77,13 @@ impl Profile {
     }
 
     fn draw_any(seed: u64, rng: &mut Rng) -> Self {
-        let (vigil, strained) =
-            ((FIRST_VIGIL..FIRST_STRAINED).contains(&seed), seed >= FIRST_STRAINED);
+        let (vigil, strained) = (
+            (FIRST_VIGIL..FIRST_STRAINED).contains(&seed),
+            (FIRST_STRAINED..FIRST_LONG).contains(&seed),
+        );
+        let long = seed >= FIRST_LONG;
         let weather = match rng.u8(..100) {
-            _ if vigil => Weather::Harsh,
+            _ if vigil || long => Weather::Harsh,
             0..60 if strained => Weather::Slow,
             0..12 => Weather::Calm,
             12..32 => Weather::Brief,
@@ -101,8 +107,9 @@ impl Profile {
             weather,
             vigil,
             siege: false,
+            long,
             ops,
-            hazards: draw_hazards(rng, weather, strained),
+            hazards: draw_hazards(rng, weather, strained, long),
             actions: rng.u32(40..=260),
             faults: if weather == Weather::Calm { 0 } else { spread(rng, 1..=8) as u32 },
             lull: spread(rng, 20 * MS..=SECOND),
@@ -150,8 +157,9 @@ fn draw_ops(rng: &mut Rng) -> Vec<Op> {
     ops
 }
 
-fn draw_hazards(rng: &mut Rng, weather: Weather, strained: bool) -> Vec<Hazard> {
+fn draw_hazards(rng: &mut Rng, weather: Weather, strained: bool, long: bool) -> Vec<Hazard> {
     let all = match weather {
+        _ if long => Hazard::LONG,
         Weather::Calm | Weather::Brief => Hazard::BRIEF,
         Weather::Slow => Hazard::SLOW,
         Weather::Harsh if strained => {

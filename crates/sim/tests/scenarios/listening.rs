@@ -84,3 +84,32 @@ fn a_connection_keeps_trying_after_every_desk_has_failed_it() {
     s.within(SECOND, connect).unwrap();
     s.finish();
 }
+
+/// A node that is none of the listener's 32 desks is the usual case in a large cluster.
+#[test]
+fn a_worker_that_polls_seldom_gets_a_waiting_connection() {
+    for (machine, pause) in (1..9).zip([SECOND, 3 * SECOND].into_iter().cycle()) {
+        let mut s = Scenario::new(64);
+        let worker = s.listen(machine, 8);
+        let (_, connect) = s.start_connect(0);
+        for _ in 0..2 {
+            s.run(pause);
+            let accept = s.start_timed(worker.process, Request::Accept(worker.descriptor), Some(0));
+            _ = s.result(accept);
+        }
+        s.within(PROMPT, connect).unwrap();
+    }
+}
+
+/// Overload may delay a refusal, but not for ever.
+#[test]
+fn a_connection_is_refused_after_a_desk_was_starved_for_a_minute() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let (_, connect) = s.start_connect(1);
+    s.run(SECOND);
+    s.endure(Fault::Starve(3, 600 * SECOND), 70 * SECOND);
+    s.run(PROMISED);
+    s.close(worker).unwrap();
+    assert_eq!(s.within(PROMISED, connect), Err(CallError::ConnectionRefused));
+}

@@ -185,3 +185,35 @@ fn a_caller_that_remembers_a_closed_listener_is_not_told_that_nobody_listens() {
     assert_eq!(s.within(PROMISED, connect), Err(CallError::ArbiterUnavailable));
     s.finish();
 }
+
+#[test]
+fn the_name_of_a_crashed_keeper_can_be_taken_after_five_seconds() {
+    let listen = Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
+    for request in [listen, Request::BindDatagram { name: "web".into() }, fifo(Direction::Read)] {
+        let mut s = Scenario::new(4);
+        s.open(0, request.clone());
+        s.run(SECOND);
+        let standbys = if s.node(0).inboxes().is_empty() { vec![] } else { s.mirrors() };
+        let keepers = [vec![0], standbys].concat();
+        keepers.iter().for_each(|&machine| _ = s.strike(Fault::PowerLoss(machine)));
+        s.run(PROMISED);
+        let process = s.spawn(s.other_than(&keepers));
+        let open = s.start(process, request);
+        s.within(SECOND, open).unwrap();
+        s.finish();
+    }
+}
+
+#[test]
+fn a_keeper_that_the_arbiter_still_hears_keeps_its_name_from_a_node_that_has_lost_it() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.strike(isolation(0, 4));
+    s.run(LONG);
+    let rival = s.spawn(1);
+    let listen = Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
+    assert_eq!(s.call(rival, listen), Err(CallError::NameInUse("web".into())));
+    s.assert_waits(PROMISED, accept);
+    s.finish();
+}

@@ -140,3 +140,22 @@ fn ends_that_leave_one_node_at_once_meet_though_it_dies() {
         assert_eq!(s.read(reader, 64), Ok(24));
     }
 }
+
+#[test]
+fn ends_that_leave_one_node_at_once_meet_though_no_other_node_is_in_reach() {
+    for (reader_to, reader_first) in (2..6).flat_map(|to| [(to, false), (to, true)]) {
+        let mut s = lossless(48);
+        let (writer, reader) = s.pipe(0, 0);
+        s.hold(frames("prepared"));
+        let mut moves = [(writer.process, 1), (reader.process, reader_to)];
+        moves.rotate_left(reader_first.into());
+        moves.into_iter().for_each(|(process, to)| _ = s.start_move(process, to));
+        s.stop_at(MoveStep::Prepared);
+        s.stop_at(MoveStep::Prepared);
+        s.strike(Fault::PowerLoss(0));
+        s.strike(division(&[1, reader_to], 48));
+        s.release_all();
+        s.write(writer, 24).unwrap();
+        assert_eq!(s.read(reader, 64), Ok(24));
+    }
+}
