@@ -116,6 +116,11 @@ impl Listeners {
         self.stations.values().any(|station| station.has_claim_at(reference.0.birth, serial))
     }
 
+    /// Whether a grant may yet have this node make the inbox.
+    pub fn has_claim(&self, inbox: InboxId) -> bool {
+        self.stations.values().any(|station| station.has_claim(inbox))
+    }
+
     pub fn has_claim_for(&self, process: ProcessId) -> bool {
         self.stations.values().any(|station| station.has_claim_for(process))
     }

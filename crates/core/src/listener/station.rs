@@ -106,6 +106,10 @@ impl Station {
         self.claims.iter().any(|(id, claim)| claim.connector == connector && id.0.serial < before)
     }
 
+    pub fn has_claim(&self, inbox: InboxId) -> bool {
+        self.claims.get(inbox).is_some()
+    }
+
     pub fn has_claim_for(&self, process: ProcessId) -> bool {
         self.claims.values().any(|claim| claim.caller.process == process)
     }

@@ -292,3 +292,29 @@ fn a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain() {
     s.start_move(writer.process, 2);
     assert!(s.drains_within(4 * DRAINED_WITHIN, &[0]), "the drain ends");
 }
+
+/// A standby in the holder's own zone is no replacement for it.
+#[test]
+fn a_draining_standby_in_another_zone_stays_until_its_successor_there_is_seeded() {
+    let mut s = Scenario::with(Setup { zones: vec![0, 0, 1, 1, 1], ..Setup::plain(0) });
+    let (writer, reader) = s.pipe(0, 0);
+    let second = s.share(reader, 0);
+    s.write(writer, 24).unwrap();
+    let [far] = s.mirrors()[..] else { panic!("not one standby") };
+    assert_eq!(s.move_to(second.process, 1), MoveOutcome::Completed);
+    s.share(second, 1);
+    (2..5).filter(|&other| other != far).for_each(|other| s.lose(frames("offer").to(other)));
+    s.set_duty(far, Duty::Draining);
+    s.run(SECOND);
+    // So the inbox swaps within its zone.
+    s.close(reader).unwrap();
+    let limit = s.now() + 250 * MS;
+    while s.step(limit) {
+        assert!(s.usage(far).mirrors > 0, "no copy is left outside the holder's zone");
+    }
+    assert_eq!(s.holder().0, 1);
+    assert!(s.mirrors().contains(&far));
+    s.release_and_reset();
+    assert!(s.drains_within(2 * DRAINED_WITHIN, &[far]));
+    s.finish();
+}

@@ -113,3 +113,20 @@ fn a_connection_is_refused_after_a_desk_was_starved_for_a_minute() {
     s.close(worker).unwrap();
     assert_eq!(s.within(PROMISED, connect), Err(CallError::ConnectionRefused));
 }
+
+#[test]
+fn a_connection_is_not_lost_when_its_first_frames_overtake_its_grant() {
+    let mut s = lossless(3);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.lose(frames("connection-answer"));
+    let (client, connect) = s.start_connect(1);
+    let near = s.opened(client, connect);
+    let write = s.start_write(near, 24);
+    s.run(PROMPT);
+    s.release_and_reset();
+    s.within(SECOND, write).unwrap();
+    let far = s.opened(worker.process, accept);
+    assert_eq!(s.read(far, 64), Ok(24));
+    s.finish();
+}
