@@ -11,5 +11,5 @@ file cannot be flushed is lost. All open files are flushed before a state is han
 
 **Tests.** `python/tests/test_endings.py` and `python::what_steps_wrote_to_a_file_outlives_a_move`.
 
-**Cost.** The files are found by a walk over the collector's objects, at each exit and in each freeze: a few milliseconds for a small program. Objects that
-`gc.freeze` has hidden are missed.
+**Cost.** The files are found by a walk over the collector's objects, at each exit and in each freeze: a few milliseconds for a small program. That undoes
+a `gc.freeze`.

@@ -140,6 +140,7 @@ def find_on_exit():
 
 
 def instances(base):
+    gc.unfreeze()  # Frozen objects are not listed.
     everything = gc.get_objects()
     kinds = {kind for kind in set(map(type, everything)) if issubclass(kind, base)}
     return [it for it in everything if type(it) in kinds]

@@ -103,8 +103,7 @@ class Endpoint:
 
     def dup(self):
         """Another sharer of the same stream or listener."""
-        _, (descriptor,), _ = self._session.call(Kind.DUPLICATE, (self._number(),))
-        return type(self)(self._session, descriptor)
+        return self._session.open(type(self), Kind.DUPLICATE, (self._number(),))[0]
 
     def close(self):
         """Returns once all that was written, and the close, are saved."""
@@ -133,8 +132,14 @@ class Endpoint:
             self.close()
 
     def __del__(self):
-        if self._is_given[0]:
+        if not self._is_given[0]:
+            return
+        try:
             self._drop()
+        except BaseException:
+            # A signal's exception goes no further than a finalizer, and must not leave the endpoint open.
+            self._drop()
+            raise
 
     def __reduce_ex__(self, _protocol):
         kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_born_in")}

@@ -18,7 +18,7 @@ from ._endpoints import Endpoint
 from ._errors import Cause, failure
 from ._link import Link
 from ._node import Node
-from ._session import Session
+from ._session import Session, as_it_is
 from ._wire import DONE, Kind, Reply
 
 _READ_BYTES_MAX = 64 << 20
@@ -250,7 +250,7 @@ class _MovableSession(Session):
             finally:
                 _vanish(1)
 
-    def attempt(self, action, *arguments):
+    def attempt(self, action, *arguments, shape=as_it_is):
         if threading.get_ident() != self._thread:
             rule = "a movable program may call only from the thread of its steps, and not in `save`"
             raise failure(Cause.INVALID, rule)
@@ -268,9 +268,13 @@ class _MovableSession(Session):
             self._arrive()
         elif is_posted and isinstance(job, Job):
             self.refuse(_DIVERGED)
-        entry[1] = reply = job if isinstance(job, Reply) else self._await(job, is_posted)
-        self._journal_bytes += 256 + len(reply.data)
-        return reply
+
+        def record(reply):
+            entry[1] = reply
+            self._journal_bytes += 256 + len(reply.data)
+            return shape(reply)
+
+        return record(job) if isinstance(job, Reply) else self._await(job, record, is_posted)
 
     def _arrive(self):
         self._hold("answer", Kind.RESTORED, (), b"")

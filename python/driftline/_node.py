@@ -156,8 +156,7 @@ class Node:
             self.close()
 
     def _open(self, wrap, kind, numbers=(), name=""):
-        _, descriptors, _ = self._session.call(kind, numbers, name.encode())
-        return tuple([wrap(self._session, descriptor) for descriptor in descriptors])
+        return self._session.open(wrap, kind, numbers, name.encode())
 
     def _leave(self, exit):
         try:

@@ -17,6 +17,10 @@ from ._wire import Kind
 _FORKED = "this process is a fork of the one that joined the node"
 
 
+def as_it_is(reply):
+    return reply
+
+
 class Session:
     movable = False
     _link_class = Link
@@ -53,12 +57,21 @@ class Session:
         _wire.check_size(numbers, data)
         return self.run("call", kind, tuple(numbers), data)
 
+    def open(self, wrap, kind, numbers=(), data=b""):
+        """Makes a call that brings descriptors, and has each in the hands of `wrap` or else closed."""
+        _wire.check_size(numbers, data)
+
+        def shape(reply):
+            return tuple([wrap(self, descriptor) for descriptor in _checked(reply).numbers])
+
+        return self.attempt("call", kind, tuple(numbers), data, shape=shape)
+
     def run(self, action, *arguments):
         return _checked(self.attempt(action, *arguments))
 
-    def attempt(self, action, *arguments):
+    def attempt(self, action, *arguments, shape=as_it_is):
         """Has the link do a job, and returns its reply even if that is a failure."""
-        return self._await(Job(action, arguments))
+        return self._await(Job(action, arguments), shape)
 
     def drop(self, endpoint, born_in):
         """Never waits, since it is for finalizers."""
@@ -81,10 +94,11 @@ class Session:
         """As `run`, for what is no call of the program's."""
         return _checked(self._await(Job(action, arguments)))
 
-    def _await(self, job, is_posted=False):
+    def _await(self, job, shape=as_it_is, is_posted=False):
         # The pump's thread does not outlive a fork, or the start of the interpreter's end.
         if self._pump.is_absent or sys.is_finalizing():
-            return _wire.failed(Cause.DISCONNECTED, self.gone or "this process is exiting")
+            job.finish(_wire.failed(Cause.DISCONNECTED, self.gone or "this process is exiting"))
+            return shape(job.reply)
         try:
             if not is_posted:
                 self._pump.post(self._link.begin, job, self._caller())
@@ -92,10 +106,10 @@ class Session:
                 if not self._pump.is_here():
                     self._wait(job)
                 elif self._pump.is_working:
-                    return _wire.failed(Cause.UNKNOWN, "a finalizer cannot wait here; its call goes on")
+                    job.finish(_wire.failed(Cause.UNKNOWN, "a finalizer cannot wait here; its call goes on"))
                 else:
                     self._pump.turn(0.01)
-            return job.reply
+            return shape(job.reply)
         except BaseException:
             self._pump.post(self._link.withdraw, job)
             raise

@@ -48,6 +48,7 @@ CLEAN = {
     "unflushed text": "f = out().makefile('w'); f.write('all')",
     "unflushed text and sys.exit(0)": "f = out().makefile('w'); f.write('all'); sys.exit(0)",
     "unflushed text and Node.close": "f = out().makefile('w'); f.write('all'); node.close(); linger()",
+    "unflushed text that is frozen": "f = out().makefile('w'); f.write('all'); gc.freeze()",
     "unflushed wrappers": "f = io.TextIOWrapper(io.BufferedWriter(out())); f.write('all')",
     "an unflushed file on fileno": "s = out(); f = open(s.fileno(), 'w', closefd=False); f.write('all')",
     "an earlier function of atexit": "s = out(); late.append(lambda: s.write(b'all'))",

@@ -57,6 +57,8 @@ def at_every_line(handler, work):
 class Interruptions(unittest.TestCase):
     def setUp(self):
         faulthandler.dump_traceback_later(60, exit=True)
+        # Python reports an interruption that strikes in a finalizer.
+        sys.unraisablehook = lambda it: it.exc_type is Interrupted or sys.__unraisablehook__(it)
         self.node, self.pool = driftline.connect(), ThreadPoolExecutor()
         self.addCleanup(self.pool.shutdown)
         self.addCleanup(self.node.abort)
@@ -133,6 +135,18 @@ class Interruptions(unittest.TestCase):
                 with (got or [listener.accept()])[0][0] as accepted, connecting.result() as connected:
                     accepted.write(b"%3d" % line)
                     self.assertEqual(int(connected.read(3)), line)
+                if not was_cut:
+                    break
+
+    def test_an_exception_at_any_line_of_an_opening_leaves_nothing_open(self):
+        for way in "dup", "open":
+            for line in itertools.count():
+                name = f"{self.id()} {way} {line}"
+                with self.node.open(name) as source:
+                    with self.node.open(name, "w") as sink:
+                        was_cut = cutting_in(line, interrupt, sink.dup if way == "dup" else lambda: self.node.open(name, "w"))
+                    source.settimeout(10)
+                    self.assertEqual(source.read(), b"")
                 if not was_cut:
                     break
 
