@@ -10,13 +10,14 @@ writes in inboxes, declined writes that waited in outboxes, and mirrors of anoth
 **Fix.** In `crates/core/src/budget.rs`:
 
 - The larger a write is, the further short of the quota it is stopped, in outboxes and in inboxes. So smaller ones still find room.
-- A declined write that would use up the room for the largest write is refused whole, and its library tries again.
+- An account whose outboxes are nearly empty may make any write that fits.
+- A waiting write that would use up the room for the largest write is refused whole, and its library tries again.
 - Mirrors still make an account tight, but no longer stop it.
 
-**Tests.** The last five in `crates/sim/tests/scenarios/quotas.rs`.
+**Tests.** Those from `pipelines_go_on_though_large_writes_fill_the_quota_of_their_middle_stages` on, in `crates/sim/tests/scenarios/quotas.rs`.
 
-**Still open.** If each `b` has read part of a write near 4 MiB and must write as much before it reads on, they can still fill the quota between them. Bytes
+**Still open.** If each `b` has read part of a write near 4 MiB and must write as much before it reads on, and the writers' copies are on the same node, they can still fill the quota between them. Bytes
 that are saved cannot be refused, so no rule with a hard limit lets every such pipeline through. It should fail with `EDQUOT`, but a node cannot tell it from a
-reader that is merely slow, for which no error is allowed. `pipelines_go_on_though_their_middle_stages_write_more_than_they_read` is expected to fail.
+reader that is merely slow, for which no error is allowed. `pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read` is expected to fail.
 
 **Cost.** Near the quota, a large write that waits is refused and repeated, and so loses its turn among the writers of its stream.

@@ -145,22 +145,25 @@ impl Budget {
     }
 
     /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes, and
-    /// for writes that leave room for four more of their size.
+    /// for writes that leave room for four more of their size. Inboxes alone do not forbid it while
+    /// it fits, since their readers may have to write before they read on.
     pub fn may_queue(&self, account: Account, bytes: u64) -> bool {
         let fits = |held: Held| {
             let allowed = self.bytes_allowed(held);
-            let spare = bytes.saturating_mul(4).min(allowed / 4);
+            let is_first = held.own_bytes() - held.queued_bytes <= allowed / 16;
+            let spare = if is_first { 0 } else { bytes.saturating_mul(4).min(allowed / 4) };
             held.own_bytes().saturating_add(bytes) <= allowed - spare
         };
         bytes <= SMALL_WRITE_BYTES || self.held(account).is_none_or(fits)
     }
 
-    /// Whether a write that its inbox has declined may stay in its outbox. Such writes leave room
-    /// for the largest one, which their readers may have to make before they read again.
-    pub fn may_wait(&self, account: Account, bytes: u64) -> bool {
+    /// Whether a write that its inbox cannot take yet may wait in its outbox. Such writes leave room
+    /// for the largest one, which their readers may have to make before they read again. `more` is
+    /// what it would add to what is held.
+    pub fn may_wait(&self, account: Account, bytes: u64, more: u64) -> bool {
         let fits = |held: Held| {
             let allowed = self.bytes_allowed(held);
-            held.own_bytes() <= allowed - allowed / 4 - allowed / 16
+            held.own_bytes().saturating_add(more) <= allowed - allowed / 4 - allowed / 16
         };
         bytes <= SMALL_WRITE_BYTES || self.held(account).is_none_or(fits)
     }

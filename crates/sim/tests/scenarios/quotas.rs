@@ -223,7 +223,29 @@ fn pipelines_go_on_though_each_node_mirrors_those_of_the_other() {
 
 /// Each middle stage has taken part of a large write, and must make one as large to go on.
 #[test]
-#[should_panic(expected = "the pipelines stand still")]
 fn pipelines_go_on_though_their_middle_stages_write_more_than_they_read() {
     run_pipelines(4, &[(&[0, 2], 0, LARGE), (&[1], LARGE / 8, LARGE), (&[3], LARGE, 0)]);
+}
+
+/// The same, but the writers' copies of those large writes are in the same quota.
+#[test]
+#[should_panic(expected = "the pipelines stand still")]
+fn pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read() {
+    run_pipelines(3, &[(&[0], 0, LARGE), (&[0], LARGE / 8, LARGE), (&[0], LARGE, 0)]);
+}
+
+/// Each of these waits behind an earlier write that is not read yet, and so is never declined.
+#[test]
+fn writes_that_wait_for_credit_leave_room_too() {
+    let mut s = Scenario::new(3);
+    s.set_quota(0, SCALED);
+    let pipes: Vec<_> = (0..24).map(|_| pipe_of(&mut s, GREEDY, 0, 1)).collect();
+    pipes.iter().for_each(|&(writer, _)| s.write(writer, 8).unwrap());
+    for &(writer, _) in &pipes {
+        s.start_write(writer, LARGE);
+        s.run(PROMPT);
+    }
+    let (writer, reader) = pipe_of(&mut s, GREEDY, 0, 2);
+    s.start_read(reader, LARGE as u32);
+    assert_eq!(s.write(writer, LARGE), Ok(()));
 }
