@@ -83,7 +83,11 @@ impl Args {
                     let hired = service.hire(&mut crew, &title, &plan, 1);
                     hired.context("cannot replace the worker")?
                 }
-                News::Signal(_) => return Ok(crew.node().exit()?),
+                News::Signal(_) => {
+                    // The line to a worker that has just been lost cannot close in good order.
+                    crew.node().exit().ok();
+                    return Ok(());
+                }
                 News::Wants { .. } | News::Loss | News::TaskDone => {}
             }
         }

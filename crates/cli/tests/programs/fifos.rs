@@ -3,7 +3,7 @@
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{MODES, Rig, numbers};
-use crate::sandbox::Process;
+use crate::sandbox::{Process, eventually};
 
 #[test]
 fn each_record_goes_to_exactly_one_of_the_moving_readers() {
@@ -133,6 +133,9 @@ os.write(1, room.raw[:max(count, 0)])
     let holder_pid = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
     let is_program =
         |it: &Process| it.command.ends_with(" sip.py ") && !it.command.contains(" run ");
+    eventually("the copy that was left is gone", || {
+        rig.processes().iter().filter(|it| is_program(it)).count() == 1
+    });
     let program = rig.processes().into_iter().find(is_program).unwrap();
 
     kill_process(holder_pid, Signal::STOP).unwrap();
