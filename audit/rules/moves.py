@@ -85,6 +85,9 @@ def _may_be_refused(played, harm, move):
     stale = stale and move.why in ("NoSuchNode", "TargetSilent")
     if stale or move.why in RACES or any(_is_leaving(it, move) for it in played.drains):
         return True
+    # The audit kills a process wherever it finds it, and so also the copy that a move is restoring.
+    if any(move.actor in it.killed and it.began < move.ended for it in played.faults):
+        return True
     # A node that has long been cut from the arbiter drops out of the roster.
     if move.why == "NoSuchNode":
         return played.timeline.keeps_from_arbiter(move.target, move.began - DEADLINE, move.ended)
