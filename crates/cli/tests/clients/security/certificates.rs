@@ -124,7 +124,8 @@ fn revocation(rig: Rig) {
     let began = Instant::now();
     assert!(matches!(cause(near.read(&mut [0])), Cause::Lost | Cause::WriterLost));
     // Five seconds are promised. A stream that heartbeats kept waiting would never end.
-    eprintln!("the revoked node's stream failed after {:?}", began.elapsed());
+    let waited = began.elapsed();
+    assert!(waited.as_secs() < 5, "the revoked node's stream failed only after {waited:?}");
     assert!(matches!(cause(far.send(b"late")), Cause::Lost | Cause::Unknown));
     tunnel.info(PATIENCE).unwrap_err();
     let mut again = Client::connect_through(&rig.0.node(2).socket, "n1").unwrap();
