@@ -132,6 +132,13 @@ def _streamer_dies(it):
     it.hold(LONG, **it.harm(it.dice.choice(["kill", "power"]), it.node_of(it.cast.streamers)))
 
 
+def _serves_node(*ways):
+    def plot(it):
+        it.hold(LONG, **it.harm(it.dice.choice(ways), it.cast.service.homes[0]))
+
+    return plot
+
+
 def _arbiter_restart(it):
     """Most members are back at once, having forgotten all, while a node's fault needs their verdict."""
     with it.fault(**it.harm(it.dice.choice(["kill", "power", "pause", "isolate"]), it.dice.choice(NODES))):
@@ -314,6 +321,8 @@ PLOTS = {
     "lone-reader-out": _lone_reader_out,
     "streamer-dies": _streamer_dies,
     "arbiter-restart": _arbiter_restart,
+    "serve-home-dies": _serves_node("kill", "power"),
+    "serve-home-out": _serves_node("pause", "isolate"),
     "one-relay": _one_relay,
     "overlap": _overlap,
     "without-arbiter": _without_arbiter,

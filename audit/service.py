@@ -21,7 +21,7 @@ _PATIENCE = 20
 
 class Service:
     def __init__(self, machines, record, homes):
-        self._record, self._homes = record, homes
+        self._record, self.homes = record, homes
         command = [machines.binary, "serve", "--churn", "2", "--verbose", f"--workers={WORKERS}"]
         command += [f"--listen={ip(node)}:0" for node in homes]
         command += ["--dir", machines.view_of(homes), "--", "sh", "-c", _WORKER]
@@ -34,7 +34,7 @@ class Service:
         self._customers = []
 
     def open(self):
-        for node in self._homes:
+        for node in self.homes:
             port = int(self._process.stdout.readline().split(":")[1])
             self._customers.append(Customer(self._record, node, port))
             self._customers[-1].start()
