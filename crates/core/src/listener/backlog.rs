@@ -14,7 +14,7 @@ use crate::marks::Mark;
 use crate::stream::Listener;
 use crate::time::Time;
 use crate::timing::{
-    CACHE_LIFE, FAST_TICK, OFFER_PATIENCE, OPENING_PATIENCE, REMEMBERED_PATIENCE, RETRY,
+    CACHE_LIFE, FAST_TICK, LAST_TRY, OFFER_PATIENCE, OPENING_PATIENCE, REMEMBERED_PATIENCE, RETRY,
 };
 use crate::vec_map::VecMap;
 use crate::wire::{Matching, Message, Report, Sharers, ToDesk};
@@ -241,11 +241,16 @@ impl Backlog {
         let names_lost = |word: Word| matches!(word.sharers, Sharers::On(node) if is_lost(node));
         // A sharer's loss is to be reported on time, even if a desk has failed since.
         let is_due = self.desks.iter().any(|desk| desk.named.is_some_and(is_lost));
+        // Nor may desks that die in turn each have their whole deadline. A sharer that was signed in
+        // at the first has long had another.
+        let has_waited = self.waiting.front().is_some_and(|it| cx.now.since(it.since) >= LAST_TRY)
+            && self.lost.values().any(|&lost| lost > serial);
         let mut span = (0, u64::MAX);
         for desk in self.desks.iter().filter(|desk| !is_lost(desk.node)) {
             let is_late = desk.unanswered.is_some_and(|(_, at)| cx.now.since(at) >= OFFER_PATIENCE);
             let denies =
                 |word: &Word| names_lost(*word) || matches!(word.sharers, Sharers::Nobody(_));
+            let is_due = is_due || has_waited && cx.suspects(desk.node);
             if !(is_due && is_late && desk.word.as_ref().is_none_or(denies)) {
                 let word = desk.word.filter(denies)?;
                 span = (span.0.max(word.from), span.1.min(word.to));

@@ -318,3 +318,25 @@ fn a_draining_standby_in_another_zone_stays_until_its_successor_there_is_seeded(
     assert!(s.drains_within(2 * DRAINED_WITHIN, &[far]));
     s.finish();
 }
+
+/// An open defect, asserted to fail: the other nodes hear of a drain only through the roster.
+#[test]
+#[should_panic(expected = "the drain waits for the arbiter")]
+fn a_node_without_names_is_drained_while_the_arbiter_is_down() {
+    let mut s = lossless(3);
+    s.pipe(0, 1);
+    s.strike(Fault::ArbiterDown);
+    assert!(s.drains_within(2 * DRAINED_WITHIN, &[0]), "the drain waits for the arbiter");
+}
+
+/// An open defect, asserted to fail: nothing but a restart tells a dead node from a paused one.
+#[test]
+#[should_panic(expected = "the drain waits for a dead node")]
+fn a_source_is_drained_though_its_target_died_in_the_move_and_stays_off() {
+    let mut s = Scenario::new(4);
+    let process = s.spawn(1);
+    s.start_move(process, 2);
+    s.stop_at(MoveStep::Committed);
+    s.strike(Fault::PowerLoss(2));
+    assert!(s.drains_within(60 * SECOND, &[1]), "the drain waits for a dead node");
+}

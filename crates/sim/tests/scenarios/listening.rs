@@ -130,3 +130,23 @@ fn a_connection_is_not_lost_when_its_first_frames_overtake_its_grant() {
     assert_eq!(s.read(far, 64), Ok(24));
     s.finish();
 }
+
+/// A restarted node is a new desk, and is asked too.
+#[test]
+fn a_refusal_does_not_wait_for_each_dead_desk_in_turn() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let (_, connect) = s.start_connect(1);
+    s.run(PROMPT);
+    let crash = s.strike(Fault::PowerLoss(3));
+    let due = s.now() + PROMISED;
+    s.close(worker).unwrap();
+    s.run(3 * SECOND);
+    s.hold(frames("seek").to(3));
+    s.heal(crash);
+    s.run(PROMPT);
+    s.strike(Fault::PowerLoss(3));
+    s.release_all();
+    assert_eq!(s.within(due - s.now(), connect), Err(CallError::ConnectionRefused));
+    s.finish();
+}
