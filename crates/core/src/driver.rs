@@ -113,6 +113,9 @@ pub enum PeerEvent {
     /// The path to the node has a full queue, so its frames may take many seconds.
     Congested,
     Uncongested,
+    /// The node says that its frames for this one are stuck, so it may be about to give this one up.
+    Blocked,
+    Unblocked,
     /// Frames may have been lost in either direction. The node is told the same.
     Reset,
     /// The session is over, and with it the watch. If the node lives, it is told the same before

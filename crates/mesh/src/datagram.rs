@@ -43,8 +43,9 @@ pub(crate) enum Body {
     Evidence { stamp: Time, echo: Time, ages: Ages },
     /// Between witnesses: what the sender has heard at first hand. `wanted` asks for the same back.
     Gossip { stamp: Time, echo: Option<Echo>, wanted: bool, ages: Ages },
-    /// Asks the target for an answer, and tells it the origin's epoch.
-    Probe { path: Path, stamp: Time, epoch: Epoch, tag: Tag },
+    /// Asks the target for an answer, and tells it the origin's epoch. `stuck` says that the origin's
+    /// frames for it are, though the path is not congested.
+    Probe { path: Path, stamp: Time, epoch: Epoch, stuck: bool, tag: Tag },
     /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop.
     Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool, tag: Tag },
     /// The ages of nodes that have just died, for a node that has just started and may yet inherit

@@ -26,6 +26,8 @@ pub(crate) struct Probes {
     /// When the ration last put a probe off, and whether that one is still waiting.
     denied: Time,
     pub is_waiting: bool,
+    /// What probes are to say of the frames for the peer.
+    pub frames_are_stuck: bool,
 }
 
 /// Probes that have not been answered.
@@ -51,6 +53,7 @@ impl Probes {
             rounds: 0,
             denied: Time::LONG_AGO,
             is_waiting: false,
+            frames_are_stuck: false,
         }
     }
 
@@ -115,7 +118,7 @@ impl Probes {
     fn send(&mut self, now: Time, to: NodeId, epoch: Epoch, out: &mut Output) {
         self.inquiry.get_or_insert(Inquiry { since: now, last_round: now, sent: 0 }).sent += 1;
         self.last_direct = now;
-        out.send(to, Body::Probe { path: self.path, stamp: now, epoch, tag: UNTAGGED });
+        out.send(to, self.probe(now, epoch));
     }
 
     /// As `ask`, for a peer that gets no rounds. It may be in reach only of a relay, so every
@@ -143,7 +146,7 @@ impl Probes {
         for _ in 1..relays.clone().count().min(LAST_CALL_RELAYS) {
             self.rounds += 1;
             let relay = in_turn(relays.clone(), self.rounds).expect("there are relays");
-            out.send(relay, Body::Probe { path: self.path, stamp: now, epoch, tag: UNTAGGED });
+            out.send(relay, self.probe(now, epoch));
         }
     }
 
@@ -166,7 +169,7 @@ impl Probes {
         let witness = in_turn(witnesses.filter(|&node| node != peer), self.rounds);
         let relay = in_turn(relays, self.rounds);
         let relay = self.helper.filter(|_| is_first).or(relay).filter(|&it| Some(it) != witness);
-        let probe = Body::Probe { path: self.path, stamp: now, epoch, tag: UNTAGGED };
+        let probe = self.probe(now, epoch);
         for to in [Some(peer), witness, relay].into_iter().flatten() {
             out.send(to, probe.clone());
         }
@@ -177,8 +180,12 @@ impl Probes {
 
     /// Probes over the open link.
     pub fn carry(&self, now: Time, epoch: Epoch, out: &mut Output) {
-        let datagram = Datagram(Body::Probe { path: self.path, stamp: now, epoch, tag: UNTAGGED });
+        let datagram = Datagram(self.probe(now, epoch));
         out.order(Order::Carry { peer: self.path.target, datagram });
+    }
+
+    fn probe(&self, stamp: Time, epoch: Epoch) -> Body {
+        Body::Probe { path: self.path, stamp, epoch, stuck: self.frames_are_stuck, tag: UNTAGGED }
     }
 
     pub fn on_answer(&mut self, now: Time, echo: Time, hops: Hops, lagging: bool) {

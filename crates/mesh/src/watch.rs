@@ -3,7 +3,7 @@
 use std::mem::replace;
 
 use crate::driver::{NodeId, Order, PeerEvent};
-use crate::limits::{DEADLINE, LAST_CALL, WAKING};
+use crate::limits::{DEADLINE, LAST_CALL, PROBE, SUSPICION, WAKING};
 use crate::output::Output;
 use crate::time::Time;
 
@@ -13,6 +13,8 @@ pub(crate) struct Watch {
     suspected: bool,
     out_of_step: bool,
     congested: bool,
+    /// When the peer last said that its frames for this node are stuck, unless that has lapsed.
+    blocked: Option<Time>,
     /// When it began, until a link has been open and frames may have crossed.
     unused_since: Option<Time>,
     /// The core has asked for an answer to a probe that is sent at this time or later.
@@ -30,6 +32,7 @@ impl Watch {
             suspected: false,
             out_of_step: false,
             congested: false,
+            blocked: None,
             unused_since: is_unused.then_some(now),
             questioned: Time::LONG_AGO,
             reprieve: now + LAST_CALL,
@@ -93,6 +96,18 @@ impl Watch {
     pub fn set_suspected(&mut self, suspected: bool, out: &mut Output) {
         if replace(&mut self.suspected, suspected) != suspected {
             let event = if suspected { PeerEvent::Suspected } else { PeerEvent::Cleared };
+            out.order(Order::Report { peer: self.peer, event });
+        }
+    }
+
+    /// When its word that it is blocked lapses. It repeats that with every probe.
+    pub fn blocked_until(&self) -> Option<Time> {
+        self.blocked.map(|said| said + PROBE + SUSPICION)
+    }
+
+    pub fn set_blocked(&mut self, said: Option<Time>, out: &mut Output) {
+        if replace(&mut self.blocked, said).is_some() != said.is_some() {
+            let event = if said.is_some() { PeerEvent::Blocked } else { PeerEvent::Unblocked };
             out.order(Order::Report { peer: self.peer, event });
         }
     }

@@ -195,7 +195,9 @@ impl Meshes {
                     PeerEvent::OutOfStep
                     | PeerEvent::InStep
                     | PeerEvent::Congested
-                    | PeerEvent::Uncongested,
+                    | PeerEvent::Uncongested
+                    | PeerEvent::Blocked
+                    | PeerEvent::Unblocked,
                 ) => {}
                 Delivery::Event(event) => {
                     self.note(format_args!("{machine} is told of {peer}: {event:?}"));

@@ -201,3 +201,19 @@ fn a_new_holder_on_a_restarted_node_does_not_count_a_silence_anew() {
     assert_eq!(s.outcome(moving), MoveOutcome::Completed);
     s.finish();
 }
+
+#[test]
+fn a_move_of_the_reader_does_not_put_off_the_error_of_a_write_that_cannot_cross() {
+    for moment in (100..4_400).step_by(200).map(|millis| millis * MS) {
+        let mut s = Scenario::new(4);
+        let (writer, reader) = s.pipe(0, 1);
+        s.write(writer, 8).unwrap();
+        let traffic = Traffic::Large;
+        s.strike(Fault::Cut { from: vec![0], to: vec![1, 2, 3], one_way: true, traffic });
+        let (write, limit) = (s.start_write(writer, 4_000), s.now() + PROMISED);
+        s.run(moment);
+        s.start_move(reader.process, 2);
+        s.within(limit - s.now(), write).unwrap_err();
+        s.finish();
+    }
+}
