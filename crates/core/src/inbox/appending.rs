@@ -175,7 +175,8 @@ impl Holder {
         // A failover could still bring the last reader back, and others could then join by the name.
         let revocable = self.ledger.was_named()
             && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left));
-        let vanished = self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Vanished));
+        let vanished =
+            self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Vanished { .. }));
         // With no second node to be had, a write that may have been read can be neither saved nor refused.
         let overdue = self.ledger.ending().is_some()
             && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= ISOLATION_PATIENCE

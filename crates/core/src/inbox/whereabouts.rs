@@ -43,7 +43,9 @@ impl Holder {
             is_news |= self.unseat(cx, id, true);
         }
         if is_news {
-            self.replication.defer(Sequel::Vanished);
+            // An ending would be told to the writers, and a standby that is back could not undo that.
+            let has_crashed = cx.peers.has_crashed(node) && self.ledger.ending().is_none();
+            self.replication.defer(Sequel::Vanished { has_crashed });
         }
     }
 

@@ -217,3 +217,21 @@ fn a_move_of_the_reader_does_not_put_off_the_error_of_a_write_that_cannot_cross(
         s.finish();
     }
 }
+
+/// Both have hung up, so the standby has not taken over and the writer has not closed elsewhere.
+#[test]
+fn a_writers_crash_is_reported_though_the_standby_has_crashed_and_the_arbiter_is_down() {
+    for moment in (1_000..4_400).step_by(100).map(|millis| millis * MS) {
+        let mut s = Scenario::new(6);
+        let pipe = s.shared_pipe();
+        s.share(pipe.writer, 0);
+        let loss = s.watch_for_loss(pipe.at_holder);
+        s.run(SECOND);
+        s.strike(Fault::Crash(1));
+        s.run(moment);
+        s.strike(Fault::ArbiterDown);
+        s.strike(Fault::Crash(pipe.standby));
+        s.within(PROMISED - moment, loss).unwrap();
+        s.finish();
+    }
+}
