@@ -84,6 +84,30 @@ impl Cluster {
         cluster
     }
 
+    /// Three nodes, of which the first and the last have never heard of each other. The first has
+    /// lost its arbiter, and the last has joined that arbiter's successor.
+    ///
+    /// Returns a pipe too, from the first node to the second.
+    pub fn with_strangers() -> (Self, (End, End)) {
+        let mut cluster = Self::start(1);
+        let credentials = cluster.authority.issue(CERTIFICATE_NAME, &[]).unwrap();
+        let [old, new] = [cluster.arbiter.address(), cluster.config(200).listen];
+        let new: std::net::SocketAddr = (new.ip(), old.port()).into();
+        cluster.nodes.push(Node::start(Config { arbiter: vec![old, new], ..cluster.config(1) }));
+        cluster.await_roster();
+        let pipe = cluster.pipe((Role::Puppet, 0), (Role::Puppet, 1));
+        cluster.arbiter = Embedded::start(new, &credentials).unwrap();
+        cluster.nodes.push(Node::start(cluster.config(2)));
+        for (index, other) in [(1, 2), (2, 1)] {
+            let other = cluster.nodes[other].identity.clone();
+            eventually("the roster", || match cluster.ask(index, Request::Roster) {
+                Response::Roster(known) => known.contains(&other).then_some(()),
+                other => panic!("{other:?}"),
+            });
+        }
+        (cluster, pipe)
+    }
+
     pub fn config(&self, index: usize) -> Config {
         let name = format!("n{index}");
         Config {

@@ -202,3 +202,11 @@ fn a_node_relays_only_for_members_only_to_members_and_only_so_many() {
     drop(relayed);
     eventually("their places", || (cluster.usage(0).links.relayed == 0).then_some(()));
 }
+
+#[test]
+fn two_nodes_that_are_not_in_each_others_rosters_find_each_other() {
+    let (mut cluster, (writer, reader)) = Cluster::with_strangers();
+    cluster.move_on(reader.0);
+    cluster.write(writer, b"found").unwrap();
+    assert_eq!(cluster.read(reader, 64).unwrap(), b"found");
+}
