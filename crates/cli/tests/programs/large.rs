@@ -1,7 +1,7 @@
 //! Moves of a program whose memory takes a while to cross, and the loss of either node meanwhile.
 
 use std::fs;
-use std::process::Child;
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -20,8 +20,12 @@ print(hashlib.md5(heap).digest() == sum)
 ";
 
 pub fn start(rig: &Rig) -> Job {
+    start_by(rig, rig.command("run --verbose"))
+}
+
+pub fn start_by(rig: &Rig, mut run: Command) -> Job {
     rig.write("large.py", LARGE);
-    let mut job = rig.start("", COMMAND);
+    let mut job = Job::start(run.arg(COMMAND));
     assert_eq!(job.read_line(), "ready");
     job
 }
@@ -42,6 +46,7 @@ pub fn figure(pid: impl std::fmt::Display, file: &str, name: &str) -> i64 {
 pub struct Halfway {
     pub mover: Child,
     pub dumper: Pid,
+    pub program: Pid,
     source: Value,
     target: Value,
 }
@@ -63,7 +68,7 @@ impl Halfway {
         }
         let dumper = Pid::from_raw(figure(program.pid, "status", "TracerPid:") as i32).unwrap();
         kill_process(dumper, Signal::STOP).unwrap();
-        Self { mover, dumper, source, target }
+        Self { mover, dumper, program: program.pid, source, target }
     }
 }
 
@@ -82,7 +87,7 @@ fn a_large_program_moves_and_no_node_holds_its_memory() {
 fn a_program_goes_on_unharmed_if_the_target_dies_halfway() {
     let rig = Rig::new();
     let job = start(&rig);
-    let Halfway { mut mover, dumper, source, target } = Halfway::reach(&rig);
+    let Halfway { mut mover, dumper, source, target, .. } = Halfway::reach(&rig);
     rig.signal_node(target.as_str().unwrap(), Signal::KILL);
     kill_process(dumper, Signal::CONT).unwrap();
     assert!(!mover.wait().unwrap().success());

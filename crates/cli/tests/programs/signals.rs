@@ -175,6 +175,19 @@ fn sigcont_makes_neither_copy_run_during_a_move() {
     assert!(log == super::numbers(log.lines().count()));
 }
 
+/// CRIU gives up if that signal comes while its code runs in the program, and leaves that code there.
+#[test]
+fn sigcont_in_the_middle_of_a_dump_costs_only_that_move() {
+    let rig = super::shell::open_to_all();
+    let job = super::large::start_by(&rig, super::as_nobody(&rig, "run"));
+    let mut halfway = super::large::Halfway::reach(&rig);
+    kill_process(halfway.program, Signal::CONT).unwrap();
+    kill_process(halfway.dumper, Signal::CONT).unwrap();
+    halfway.mover.wait().unwrap();
+    rig.ok(&rig.move_command("/usr/bin/python3"));
+    super::large::is_whole(job);
+}
+
 #[test]
 fn a_handler_that_writes_in_the_middle_of_a_moved_write_loses_nothing() {
     const WRITER: &str = r#"

@@ -4,6 +4,7 @@
 //! move as restored only after that. From then on the program needs nothing of the source.
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::event::PollFlags;
@@ -15,10 +16,12 @@ use super::criu::Criu;
 use super::holdings::field;
 use super::inodes::Inodes;
 use super::scratch::Scratch;
+use super::trace::Thread;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
 use super::{Root, Warden, copies, file_table, locks};
 use crate::leash::Tree;
 
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 const INODES: &str = "inodes";
 
 impl Warden {
@@ -61,7 +64,7 @@ impl Warden {
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
         file_table::mend(&criu.images, tree, nameless.as_deref())?;
         let restorer = self.spawn_in_cgroup(criu.restore(tree, &given)?)?;
-        let is_restored = self.await_tool(restorer)?;
+        let is_restored = self.await_restorer(restorer)?;
         self.learn_from(&criu)?;
         if !is_restored {
             return Err(criu.complaint());
@@ -137,6 +140,29 @@ impl Warden {
         fcntl_setpipe_size(&writer, PIPE_BYTES).ok();
         tar.stdin(reader);
         Ok((self.spawn_in_cgroup(tar)?, writer))
+    }
+
+    /// Says whether it succeeded. A `SIGCONT` stops a thread that CRIU traces, and near the end of a
+    /// restore CRIU does not look for that, but sleeps until the thread has done its part.
+    fn await_restorer(&mut self, restorer: Pid) -> io::Result<bool> {
+        let criu = Thread(restorer.as_raw_pid());
+        let sleep = || {
+            let is_asleep = criu.text("syscall").starts_with(&format!("{} ", libc::SYS_futex));
+            field(&criu.text("status"), "voluntary_ctxt_switches:")
+                .filter(|_| is_asleep)
+                .map(String::from)
+        };
+        loop {
+            let before = sleep();
+            self.watch(&[], Some(LOOK_EVERY))?;
+            if let Some(verdict) = self.has_succeeded(restorer) {
+                return Ok(verdict);
+            }
+            let is_stopped = |(_, thread)| Thread(thread).state() == Some('t');
+            if before.is_some() && self.cell.threads()?.any(is_stopped) && sleep() == before {
+                return Err(io::Error::other("it got a SIGCONT while CRIU restored it; try again"));
+            }
+        }
     }
 
     /// Says whether it succeeded.

@@ -141,27 +141,33 @@ impl Criu {
     }
 }
 
-/// What CRIU changes in a process for a while, and would leave changed if it died at the wrong moment.
-#[derive(PartialEq, Eq)]
+/// What CRIU changes in a thread for a while, and leaves changed if it ends at the wrong moment. It
+/// may also leave a descriptor or a mapping of its own behind, which does no harm.
 pub(super) struct Tracks {
-    descriptors: usize,
+    thread: Thread,
     /// It makes its first system calls from the start of the process's code.
     code: Option<Vec<u8>>,
-    /// Its own code in the process gets this signal if it writes to CRIU after that has died.
-    has_sigpipe: bool,
+    pending: u64,
 }
 
 impl Tracks {
-    pub fn of(pid: i32) -> Self {
-        let (process, maps) = (Thread(pid), Thread(pid).text("maps"));
-        let start = maps
-            .lines()
-            .find(|line| line.contains("xp "))
-            .and_then(|line| u64::from_str_radix(line.split('-').next()?, 16).ok());
-        Self {
-            descriptors: std::fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count),
-            code: start.and_then(|start| process.read(start, 64)),
-            has_sigpipe: process.signals("SigPnd:") >> (libc::SIGPIPE - 1) & 1 == 1,
-        }
+    pub fn of((pid, thread): (i32, i32)) -> Self {
+        let code = if pid == thread { first_code(Thread(pid)) } else { None };
+        Self { thread: Thread(thread), code, pending: Thread(thread).signals("SigPnd:") }
     }
+
+    /// Says whether the thread can go on. It must be held where it was parked.
+    pub fn clean_up(&self) -> bool {
+        // CRIU's code ends each call with a trap, and may have written to a CRIU that had gone.
+        let new = self.thread.signals("SigPnd:") & !self.pending;
+        let mut drawn = [libc::SIGTRAP, libc::SIGPIPE].into_iter();
+        (self.code.is_none() || self.code == first_code(self.thread))
+            && drawn.all(|signal| new >> (signal - 1) & 1 == 0 || self.thread.discard(signal))
+    }
+}
+
+fn first_code(process: Thread) -> Option<Vec<u8>> {
+    let maps = process.text("maps");
+    let start = maps.lines().find(|line| line.contains("xp "))?.split('-').next()?;
+    process.read(u64::from_str_radix(start, 16).ok()?, 64)
 }

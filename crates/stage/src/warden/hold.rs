@@ -39,7 +39,7 @@ impl Warden {
         Ok(self.threads.close_lot())
     }
 
-    /// For a dump that did not end by itself. CRIU's code in the program leaves when CRIU has gone.
+    /// For a dump that has failed. CRIU's code in the program leaves when CRIU has gone.
     pub(super) fn await_parked(&mut self) -> io::Result<bool> {
         self.wait_until(PARKED_PATIENCE / 6, |warden| Ok(warden.threads.are_in_place()))
     }

@@ -69,7 +69,10 @@ impl Parked {
     /// The same for a thread that is not traced, whose call in `/proc` ends with where it is.
     pub fn sleeps_in_place(&self, thread: Thread) -> bool {
         let call = thread.text("syscall");
-        call.is_empty() || call.ends_with(&format!(" {:#x}\n", self.place.wrapping_add(2)))
+        let is_at = |address: u64| call.ends_with(&format!(" {address:#x}\n"));
+        // One that spins is nowhere in particular, and only holding it can tell.
+        let spins = || thread.read(self.place, 2) == Some(JUMP_TO_ITSELF.into());
+        call.is_empty() || is_at(self.place) || is_at(self.place.wrapping_add(2)) || spins()
     }
 
     pub fn is_in_place(&self, registers: &Registers) -> bool {

@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, WaitOptions, waitpid};
 use serde::{Deserialize, Serialize};
 
 use super::holdings::field;
@@ -136,6 +138,29 @@ impl Thread {
             (count == 1).then_some(info)
         };
         (0..).map_while(peek).collect()
+    }
+
+    /// Takes a pending signal from a thread that is held where it was parked, and holds it again.
+    /// Fails if the thread has died.
+    pub fn discard(self, signal: i32) -> bool {
+        self.set_mask(!(1 << (signal - 1)));
+        self.go_on(0);
+        let (pid, mut is_taken) = (Pid::from_raw(self.0), false);
+        while let Ok(Some((_, status))) = retry_on_intr(|| waitpid(pid, WaitOptions::empty()))
+            && let Some(stopper) = status.stopping_signal()
+        {
+            let is_event = status.as_raw() >> 16 != 0;
+            if is_event && is_taken {
+                return true;
+            }
+            is_taken |= !is_event && stopper == signal;
+            if is_taken {
+                self.set_mask(u64::MAX);
+                self.interrupt();
+            }
+            self.go_on(if is_event || stopper == signal { 0 } else { stopper });
+        }
+        false
     }
 
     /// The address of its `struct rseq`.
