@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Each such end reported its depth every second, and the holder looks over all its seats for nearly every message. Likewise every lost writer was announced to every reader.
 
-**Fix.** An end reports only what has changed. The losses of one node, or of one killed process, are announced once. And since many other paths also look over all seats, the class is bounded in one place: messages from other nodes to an account's inboxes of over 256 seats wait in `inbox/throttle.rs` once they have had about a third of a core.
+**Fix.** An end reports only what has changed. The losses of one node, or of one killed process, are announced once, and an inbox of over 32 seats announces at most every 50 ms. And since many other paths also look over all seats, the class is bounded in one place: messages from other nodes to an account's inboxes of over 256 seats wait in `inbox/throttle.rs` once they have had about a third of a core.
 
 A limit on seats was not built: one low enough would refuse honest crowds. Delaying a node's own messages too was tried, with every inbox throttled in the simulator. Writes were then saved on one node only, so those never wait. With that, 4,000 such seeds show only delays.
 

@@ -73,3 +73,24 @@ fn a_crowded_inbox_takes_only_its_share_of_each_tick() {
     s.run(SECOND);
     assert_eq!(writers_lost(&mut s, reader), ENDS);
 }
+
+/// These losses are on the holder's own node, whose messages never wait.
+#[test]
+fn losses_in_quick_succession_are_announced_together() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn_of(USER, 0);
+    let (writer, reader) = pipe_in(&mut s, process);
+    let far = s.share(reader, 1);
+    duplicates(&mut s, far, 50);
+    let writers: Vec<_> = (0..20).map(|_| s.share(writer, 0)).collect();
+    s.run(2 * SECOND);
+    let before = s.delivered(frames("notice"));
+    for writer in &writers {
+        s.strike(Fault::Kill(writer.process));
+        s.run(2 * MS);
+    }
+    s.run(200 * MS);
+    assert_eq!(writers_lost(&mut s, far), writers.len());
+    let told = s.delivered(frames("notice")) - before;
+    assert!(told <= 3 * 51, "{told}");
+}
