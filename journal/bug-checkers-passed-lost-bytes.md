@@ -14,7 +14,7 @@ The workloads did not ask either. No FIFO had one reader that left bytes unread,
 - A living reader is owed every saved byte before any ending (`check/owed.rs`, and `_witness` in the audit). [history.md](../docs/history.md#when-saved-bytes-are-owed) has the exceptions.
 - Each of those excuses is bounded. Each descriptor's lateness is judged by itself, which uncovered a late error that a matcher had hidden.
 - Limits D and E are known failures, and so count as broken promises.
-- The simulator has *sieges*, the seeds from 3,000,000,000 on. The tests run 300; of those beyond, about 1 in 1,000 meets an open defect. Its finale waits for queued datagrams.
+- The simulator has *sieges*, the seeds from 3,000,000,000 on. The tests run 300; of those beyond, about 1 in 400 meets an open defect, mostly around ends in messages. Its finale waits for queued datagrams.
 - The audit has lone, polling and interrupted readers and a slow TCP server, and plots for wrong MTUs, long pauses and restarts of the arbiter.
   On `ea31892` it now finds the lost FIFO, the door that drops bytes, and the killed worker's clean close, each in one round.
 

@@ -20,7 +20,10 @@ def check(played, harm):
             yield Finding("accepted-twice", played.over, f"serve: {count} workers had connection {name}")
     for visit in service.visits:
         yield from _visit(played, harm, visit)
-    workers = [{it[1] for _, line in service.said if (it := kind.search(line))} for kind in (_STARTED, _ENDED)]
+    # When its own node dies it starts again, with new workers.
+    since = max((t for t, line in service.said if "starting again" in line), default=0)
+    said = [line for t, line in service.said if t > since]
+    workers = [{it[1] for line in said if (it := kind.search(line))} for kind in (_STARTED, _ENDED)]
     is_whole = service.status is None and len(workers[0] - workers[1]) == WORKERS
     if not is_whole and not _has_no_home(played, played.over):
         text = f"serve had the status {service.status} and the workers {workers[0] - workers[1]} at the end"
