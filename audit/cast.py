@@ -81,7 +81,9 @@ class Cast:
     def _lone_readers(self, name):
         """Streams that count as shared, though only one process reads each."""
         for mode, role in (("r", "stalled reader"), ("w", "idle writer")):
-            actor = self._spawn(f"lone-fifo/{role}", "fifo", [], None, {"name": name, "mode": mode, "role": role})
+            actor = self._spawn(
+                f"lone-fifo/{role}", "fifo", [], None, {"name": name, "mode": mode, "role": role}
+            )
             self.lone_readers += [actor] if mode == "r" else []
         reader, writer = self._node.pipe()
         self._start("duplicated", "writer", [writer], stream="duplicated", sizes="large")

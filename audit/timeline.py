@@ -62,7 +62,11 @@ class Timeline:
     def has_arbiter_again(self, node, since, until):
         """The end of the last fault that kept a living node from the arbiter in that time."""
         faults = (it for it in self._faults if it.began < until and since < it.ended and node not in it.dead)
-        ends = (it.ended for it in faults if self.keeps_from_arbiter(node, max(since, it.began), min(until, it.ended)))
+        ends = (
+            it.ended
+            for it in faults
+            if self.keeps_from_arbiter(node, max(since, it.began), min(until, it.ended))
+        )
         return max(ends, default=-math.inf)
 
     def disturbs(self, nodes, since, until):

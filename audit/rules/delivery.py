@@ -143,7 +143,9 @@ class Stream:
         if total := sum(cells for _, cells in missing):
             text = f"{total} cells of {len(missing)} writes never arrived, the first being"
             found = self._found("lost", self.writes[missing[0][0]].call, text)
-            yield found._replace(known=self._has_just_moved(witness) and "a last reader moves away from both copies")
+            yield found._replace(
+                known=self._has_just_moved(witness) and "a last reader moves away from both copies"
+            )
 
     def _beyond_allowances(self, missing, witness):
         """A sharer that dies takes along what its last read could have held, and nothing that was read past before.
@@ -152,7 +154,9 @@ class Stream:
         """
         taking = (None,) if witness else (None, "LOST")
         lasts = (next((it for it in reads if it.outcome != "OK"), None) for reads in self.reads.values())
-        lasts = sorted((it for it in lasts if self.shared and it and it.outcome in taking), key=lambda it: -it.began)
+        lasts = sorted(
+            (it for it in lasts if self.shared and it and it.outcome in taking), key=lambda it: -it.began
+        )
         left, beyond = [it.cells for it in lasts], []
         reads = [call for calls in self.reads.values() for call in calls] if missing else []
         for (lane, number), cells in reversed(missing):

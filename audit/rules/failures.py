@@ -40,7 +40,7 @@ def error_delays(played, harm):
 
 
 def loss(played, harm, hold):
-    """From when all of the other side was dead or cut off, for five seconds; and whether that is only from the first stuck byte."""
+    """From when all of the other side was dead or cut off, for five seconds; and whether only data was."""
     starts = [(max(it.struck, hold.t), None) for it in played.faults]
     for fault in (it for it in played.faults if it.only in _STOPPED_BYTES):
         writers = (it for it in played.streams[hold.stream] if it.writes and (it is hold or not hold.writes))
@@ -144,7 +144,9 @@ def _unnoticed(played, hold, since, told):
     due = max(struck, hold.t) + DEADLINE
     if any(it.began < due - PROMPTLY and due < min(it.ended, told) for it in hold.calls):
         text = f"{hold.stream}: {hold.actor} was not told within five seconds of the fault"
-        yield Finding("late-error", due, text, known="an idle path that passes only heartbeats goes unnoticed")
+        yield Finding(
+            "late-error", due, text, known="an idle path that passes only heartbeats goes unnoticed"
+        )
 
 
 def _late(played, harm, hold, call, text, since, due, ended):

@@ -156,7 +156,10 @@ class Harm:
             for roles in self.copies(stream, outage.began, outage.struck):
                 pair = roles["Holder"] | roles["Standby"]
                 if roles["Standby"] and outage.nodes <= pair and outage.began < until:
-                    ends = (self._timeline.has_arbiter_again(it, outage.began, outage.struck + DEADLINE) for it in pair)
+                    ends = (
+                        self._timeline.has_arbiter_again(it, outage.began, outage.struck + DEADLINE)
+                        for it in pair
+                    )
                     due = max(due, *(end + DEADLINE for end in ends))
         return due if since < due else -math.inf
 

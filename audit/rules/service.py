@@ -58,7 +58,9 @@ def _outages(played, visit):
 
 def _may_fail(played, visit):
     # A door does not come back with its node.
-    if any(visit.door in it.dead and it.began < visit.t for it in played.faults) or _has_no_home(played, visit.t):
+    if any(visit.door in it.dead and it.began < visit.t for it in played.faults) or _has_no_home(
+        played, visit.t
+    ):
         return True
     return not visit.last and any(visit.began < it.ended + DEADLINE for it in _outages(played, visit))
 
