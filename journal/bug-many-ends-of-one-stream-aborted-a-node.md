@@ -13,3 +13,5 @@ A limit on seats was not built: one low enough would refuse honest crowds. Delay
 **Test.** `crates/sim/tests/scenarios/crowded.rs`.
 
 **Cost.** A user's streams of 1,000 ends carry at most 20,000 messages a second on one node, and those of 10,000 ends 2,000. Administrators' are throttled from 4,096 ends. Under a flood, news of a loss on such a stream waits its turn too.
+
+A seat, of about 100 bytes, is still charged only where its reference is, and not at the holder. The messages that wait in the throttle are not charged either.
