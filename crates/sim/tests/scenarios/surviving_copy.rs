@@ -442,3 +442,24 @@ fn a_fifos_name_is_free_once_the_node_of_all_its_readers_is_lost() {
     s.within(2 * SECOND, opening).unwrap();
     s.finish();
 }
+
+/// Guarantee 1. The inbox has had no time to follow its reader, so the target needs a copy beforehand.
+#[test]
+fn a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off() {
+    let faults: [fn(Machine) -> Fault; 3] =
+        [Fault::Pause, |it| isolation(it, 5), |it| Fault::Partition(vec![it])];
+    for fault in faults {
+        holds_for_every_seed(|seed| {
+            let mut s = with_seed(seed, 5);
+            let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+            s.write(writer, 24).unwrap();
+            let target = s.other_than(&[0, standby, s.machine_of(writer.process)]);
+            s.start_move(reader.process, target);
+            s.stop_after(frames("commit"));
+            (0..seed).for_each(|_| _ = s.step(Micros::MAX));
+            s.endure(fault(target), LONG);
+            s.run(PROMISED);
+            reads(&mut s, reader, 24)
+        });
+    }
+}
