@@ -19,6 +19,7 @@
  *     -DHEIR_SKIPS       an heir goes on to its question whoever won the first (with -DQUESTIONS=5)
  *     -DOUTBID_GOES      the holder drops its copy when it hears that it lost
  *     -DONE_ROUND        a standby that has won answers without a second verdict
+ *     -DLEAVE_TO_ANY     a holder that gives up leaves the inbox to one of several standbys
  *     -DGONE_YIELDS      the holder takes "gone" for a yield
  */
 
@@ -50,6 +51,7 @@ bool  outbid[NODES];            /* it is that old holder */
 /* What a holder knows of the others, a bit for each. */
 byte members[NODES], fed[NODES], bound[NODES];
 byte yielded[NODES];            /* that word is on its way to it */
+bool left_to[NODES];            /* its holder has given up, and said so */
 
 byte minted = 1, pins;
 byte verdict[QUESTIONS + 1] = NONE;
@@ -72,7 +74,7 @@ bool thinned;
 inline changed() { fed[me] = 0 }
 inline no_heir() { mine.next = 0; mine.leader = 0; mine.heir = 0 }
 inline become(r) {
-    role[me] = r; holder[me] = NONE; bid[me] = 0; provisional[me] = false; outbid[me] = false;
+    role[me] = r; left_to[me] = false; holder[me] = NONE; bid[me] = 0; provisional[me] = false; outbid[me] = false;
     members[me] = 0; fed[me] = 0; bound[me] = 0; yielded[me] = 0; won_by[me] = 0;
     mine.pinned = false; no_heir()
 }
@@ -114,6 +116,11 @@ inline forget(n) {
 #else
 #define is_final (!provisional[me])
 #endif
+#ifdef LEAVE_TO_ANY
+#define may_leave_to(n) (members[me] & BIT(n))
+#else
+#define may_leave_to(n) (members[me] == BIT(n))
+#endif
 #ifdef GONE_YIELDS
 #define has_yielded(n) (holder[n] != me)
 #else
@@ -152,6 +159,9 @@ inline with(n) {
                 printf("%d drops %d, which is pinned\n", me, n); forget(n); thinned = true }
     :: d_step { holds && (members[me] & BIT(n)) && has_yielded(n) ->
                 printf("%d hears that %d yields\n", me, n); forget(n) }
+    :: d_step { holds && !provisional[me] && may_leave_to(n) && holder[n] == me ->
+                printf("%d gives up, and leaves the inbox to %d\n", me, n); thinned = true;
+                left_to[n] = true; drop() }
     :: d_step { holds && provisional[me] && outbid[n] && box[n].question == won_by[me] ->
                 printf("%d has the old holder %d yield\n", me, n); thinned = true;
                 provisional[me] = false; won_by[me] = 0;
@@ -201,6 +211,8 @@ end:
                 :: is_passed -> bid[me] = mine.next; printf("heir %d bids again\n", me)
                 :: else -> printf("standby %d has lost\n", me); give_way(); drop()
                 fi }
+
+    :: d_step { left_to[me] -> printf("standby %d inherits\n", me); become(HOLDER) }
 
     /* A standby that has no reader gives up. */
     :: d_step { role[me] == STANDBY && !outbid[me] -> thinned = true; give_way(); drop() }

@@ -45,7 +45,7 @@ fn the_failover_holds_and_needs_each_of_its_rules() {
 
 #[test]
 fn the_succession_holds_and_needs_each_of_its_rules() {
-    let expected: [(&[&str], u32); 8] = [
+    let expected: [(&[&str], u32); 9] = [
         (&[], 0),
         (&["-DPINNED_BIDS"], 1),
         (&["-DPIN_AFTER_BID"], 1),
@@ -53,6 +53,7 @@ fn the_succession_holds_and_needs_each_of_its_rules() {
         (&["-DHEIR_SKIPS", "-DQUESTIONS=5", "-DPINS=0"], 1),
         (&["-DOUTBID_GOES"], 1),
         (&["-DONE_ROUND"], 1),
+        (&["-DLEAVE_TO_ANY"], 1),
         (&["-DGONE_YIELDS"], 1),
     ];
     expected.into_par_iter().for_each(|(flags, count)| {

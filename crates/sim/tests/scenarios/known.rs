@@ -56,9 +56,12 @@ fn a_last_reader_moves_away_from_both_copies() -> Scenario {
     s.write(writer, 24).unwrap();
     s.run(2 * SECOND);
     let target = s.other_than(&[0, 1, s.mirrors()[0]]);
+    // The move waits only a second for its target to take a copy.
+    s.lose(frames("offer"));
     s.start_move(reader.process, target);
     s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
     s.endure(isolation(target, 4), LONG);
+    s.release_and_reset();
     _ = s.read(reader, 64);
     s
 }

@@ -160,3 +160,33 @@ fn an_opening_of_a_fifo_that_waits_for_a_verdict_is_refused_whole() {
     assert_eq!(s.read(reader, 64), Ok(24));
     s.finish();
 }
+
+/// The holder has no reader and gives up while it is cut off. No verdict will ever come.
+#[test]
+fn a_holder_that_has_given_up_leaves_the_inbox_to_its_standby_when_it_is_back() {
+    let mut s = Scenario::new(5);
+    let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+    s.write(writer, 24).unwrap();
+    s.start_move(reader.process, standby);
+    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+    s.strike(Fault::ArbiterForgets);
+    s.endure(Fault::Partition(vec![0]), LONG);
+    s.run(PROMISED);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+/// The other copy may have gone on and granted the bytes, so they cannot be read. But they are not
+/// offered to `recover` either.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn saved_bytes_can_be_recovered_when_the_verdict_is_forgotten_and_the_other_copy_is_dead() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.strike(Fault::ArbiterForgets);
+    s.endure(Fault::PowerLoss(pipe.standby), LONG);
+    s.run(LONG);
+    let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
+    assert!(matches!(recovered, Ok(Reply::SetAside { .. })), "the saved bytes are gone");
+}
