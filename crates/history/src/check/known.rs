@@ -30,8 +30,8 @@ pub struct KnownFailure {
 pub const KNOWN_FAILURES: &[KnownFailure] = &[
     KnownFailure {
         name: "a_last_reader_moves_away_from_both_copies",
-        defect: "A shared stream's queue follows its last reader only after the move. If the reader's new node \
-             is paused or cut off before that is done, the reader is given up, and its saved bytes with it.",
+        defect: "A move waits only a second for its target to take a copy of a shared stream. If the last reader's \
+             new node is paused or cut off before it has one, the reader is given up, and its saved bytes with it.",
         breaks: &[ErrorBeforeSaved],
         fits: |it| it.was_struck_on_arrival(),
     },
