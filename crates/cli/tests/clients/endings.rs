@@ -23,6 +23,7 @@ crate::tests! {
     a_stream_that_was_dropped_in_a_panic_is_lost_though_the_program_then_exits,
     a_panic_that_was_caught_does_not_spoil_later_drops,
     returning_from_main_closes_cleanly_after_all_that_was_written,
+    the_end_of_main_does_not_wait_for_a_reader_that_it_cuts_short,
     an_abort_after_a_dropped_send_loses_only_that_stream,
     a_connection_that_was_never_taken_is_reset_at_the_exit,
     an_error_is_a_loss_once_closes_are_required,
@@ -141,6 +142,30 @@ fn returning_from_main_closes_cleanly_after_all_that_was_written() {
             }
         }));
     });
+}
+
+/// One thread drops the tasks, so it must not wait for one connection before it has seen to the other.
+fn the_end_of_main_does_not_wait_for_a_reader_that_it_cuts_short() {
+    let rig = Rig::start();
+    for round in 0..8 {
+        Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let mut nodes = Vec::new();
+            for node in 0..2 {
+                nodes.push(Node::connect_at(rig.socket(node)).await.unwrap());
+            }
+            nodes.rotate_left(round % 2);
+            let name = format!("stalled {round}");
+            let from = nodes[0].open_fifo(&name, Direction::Read).await.unwrap();
+            let to = nodes[1].open_fifo(&name, Direction::Write).await.unwrap();
+            tokio::spawn(async move {
+                pending::<()>().await;
+                drop(from);
+            });
+            for _ in 0..2 {
+                to.write_ahead(vec![0; 4 << 20]).await.unwrap();
+            }
+        });
+    }
 }
 
 fn an_abort_after_a_dropped_send_loses_only_that_stream() {

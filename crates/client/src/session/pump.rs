@@ -3,14 +3,15 @@
 use std::future::poll_fn;
 use std::io;
 use std::net::Shutdown;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 use std::thread;
 
 use driftline_local::Cause;
+use rustix::event::{PollFd, PollFlags, poll};
 use tokio::io::Interest;
 use tokio::net::UnixStream;
-use tokio::runtime::Handle;
+use tokio::runtime::{self, Handle};
 
 use super::books::Fate;
 use super::failing::Main;
@@ -20,9 +21,19 @@ use crate::{Error, Result};
 /// After this many reads, the tasks that they woke get their turn.
 const READS_PER_POLL: usize = 16;
 
+/// One for each pump of the program.
+static SERVED: Mutex<Vec<Served>> = Mutex::new(Vec::new());
+
 struct Pump {
     link: Arc<Link>,
     socket: UnixStream,
+    runtime: runtime::Id,
+}
+
+#[derive(Clone)]
+struct Served {
+    runtime: runtime::Id,
+    link: Arc<Link>,
     main: Arc<Main>,
 }
 
@@ -31,7 +42,8 @@ pub(super) fn start(runtime: &Handle, link: Arc<Link>, main: Arc<Main>) -> Resul
     let socket = socket.and_then(UnixStream::from_std).map_err(|error| {
         Error::new(Cause::Disconnected, format!("cannot watch the node's socket: {error}"))
     })?;
-    let pump = Pump { link, socket, main };
+    served().push(Served { runtime: runtime.id(), link: link.clone(), main });
+    let pump = Pump { link, socket, runtime: runtime.id() };
     runtime.spawn(poll_fn(move |cx| pump.poll(cx)));
     Ok(())
 }
@@ -66,23 +78,59 @@ impl Pump {
 }
 
 impl Drop for Pump {
-    /// The runtime ends as soon as `main` has returned, when what that dropped may still be in flight.
     fn drop(&mut self) {
-        let mut state = self.link.lock();
-        if !thread::panicking() && !self.main.is_failing() && state.books.gone.is_none() {
-            // What is still held belongs to tasks that are cut short, and may be the reader that a close waits for.
-            for descriptor in state.books.held.clone() {
-                state.books.part_with(descriptor, Fate::Lost);
-            }
-            self.link.send(&mut state);
-            while state.books.gone.is_none()
-                && (state.books.is_closing() || state.books.is_exit_due() || state.has_unsent())
-            {
-                state.decline_freeze("it is exiting");
-                self.link.turn_alone(&mut state);
-            }
+        if !thread::panicking() && self.link.lock().books.gone.is_none() {
+            let mut siblings = served().clone();
+            siblings.retain(|it| it.runtime == self.runtime);
+            wind_up(siblings);
         }
-        state.books.on_gone("the runtime that served this connection has shut down");
-        self.link.socket.shutdown(Shutdown::Both).ok();
+        hang_up(&self.link);
+        served().retain(|it| !Arc::ptr_eq(&it.link, &self.link));
     }
+}
+
+/// A runtime ends as soon as `main` has returned, when what that dropped may still be in flight. All its
+/// connections are seen to at once, since the reader for which one waits may be on another.
+fn wind_up(mut served: Vec<Served>) {
+    loop {
+        served.retain(|it| {
+            let goes_on = !it.main.is_failing() && wind_up_a_little(&it.link);
+            if !goes_on {
+                hang_up(&it.link);
+            }
+            goes_on
+        });
+        if served.is_empty() {
+            return;
+        }
+        let mut sockets = Vec::from_iter(served.iter().map(|it| {
+            let mut flags = PollFlags::IN;
+            flags.set(PollFlags::OUT, it.link.lock().has_unsent());
+            PollFd::new(&it.link.socket, flags)
+        }));
+        poll(&mut sockets, None).ok();
+    }
+}
+
+/// Says whether there is more to wait for.
+fn wind_up_a_little(link: &Link) -> bool {
+    let mut state = link.lock();
+    // What is still held belongs to tasks that are being cut short.
+    for descriptor in state.books.held.clone() {
+        state.books.part_with(descriptor, Fate::Lost);
+    }
+    link.receive(&mut state);
+    state.decline_freeze("it is exiting");
+    link.send(&mut state);
+    state.books.gone.is_none()
+        && (state.books.is_closing() || state.books.is_exit_due() || state.has_unsent())
+}
+
+fn hang_up(link: &Link) {
+    link.lock().books.on_gone("the runtime that served this connection has shut down");
+    link.socket.shutdown(Shutdown::Both).ok();
+}
+
+fn served() -> MutexGuard<'static, Vec<Served>> {
+    SERVED.lock().unwrap_or_else(PoisonError::into_inner)
 }
