@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** `state::a_posix_lock_on_a_mapped_file_is_not_dropped`.
 
-**Cost.** A program does not move while it has an SQLite database open in WAL mode. A stage's state has a line for each open and mapped file.
+**Cost.** A program does not move while it has an SQLite database open in WAL mode. A stage's state has a line for each open and mapped file. With all the new checks, the median freeze of `sleep` went from 47 to 73 ms, in one run each of a debug build on a very busy machine. No job of `scripts/real-programs` is refused for any of them.
