@@ -1,7 +1,9 @@
 //! The mesh without a core: resets, stuck frames and detours.
 
 use driftline_mesh::PeerEvent::{Lost, Reset, Suspected};
-use driftline_sim::{Fault, Impairment, MS, Meshes, SECOND, Setup, Trace, Traffic};
+use driftline_sim::{
+    Fault, Impairment, MS, Machine, Meshes, Micros, SECOND, Setup, Trace, Traffic,
+};
 
 use crate::mesh::{cluster, confine, has_lost, link, run, told};
 
@@ -380,4 +382,32 @@ fn a_filter_on_a_congested_path_is_reported_in_time() {
     m.send(0, 1, 8).unwrap();
     congest(&mut m, 5);
     assert!(has_lost(&m, 0, 1), "the loss came late");
+}
+
+#[test]
+fn a_node_that_only_a_new_link_reaches_is_not_lost_just_as_that_opens() {
+    let lose = |watcher: Machine, heal_at: Micros, delay: Micros| {
+        // The seed decides when a dial is repeated.
+        let mut m = Meshes::new(&Setup { seed: heal_at, ..Setup::plain(2) }, Trace::default());
+        let peer = 1 - watcher;
+        run(&mut m, 3 * SECOND);
+        m.strike(Fault::Slow(0, Impairment { delay, ..Impairment::default() }));
+        m.watch(watcher, peer).unwrap();
+        // No datagram passes afterwards, so that only the link can save the peer.
+        m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+        let cut = m.strike(confine(&m, 0, &[], Traffic::Links));
+        run(&mut m, heal_at);
+        m.heal(cut);
+        m.send(0, 1, 8).unwrap();
+        while m.waited(0, 1).is_some() && !has_lost(&m, watcher, peer) {
+            run(&mut m, MS);
+        }
+        let has_flowed = !has_lost(&m, watcher, peer);
+        run(&mut m, SECOND);
+        has_flowed && has_lost(&m, watcher, peer)
+    };
+    for (watcher, delay) in [(1, 0), (1, 20 * MS), (0, 0), (0, 20 * MS)] {
+        let is_lost = (3_000..4_400).step_by(10).any(|millis| lose(watcher, millis * MS, delay));
+        assert!(!is_lost, "watcher {watcher}, delay {delay}");
+    }
 }
