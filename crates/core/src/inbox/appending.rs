@@ -172,8 +172,10 @@ impl Holder {
 
     pub(super) fn send_receipts(&mut self, cx: &mut Context) {
         let mut receipts = take(&mut self.receipts);
-        // A failover could still bring the last reader back, and others could then join by the name.
-        let revocable = self.ledger.was_named()
+        // The last reader has closed, but a failover could still bring back one that was lost, or let
+        // others join by the name.
+        let revocable = (self.ledger.was_named()
+            || self.replication.agreed() < self.replication.evicted_at)
             && self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Left));
         let vanished =
             self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Vanished { .. }));

@@ -361,3 +361,24 @@ fn a_standby_that_missed_a_swap_is_not_the_only_one_left() {
         assert_eq!(s.read(survivor, 64), Ok(24), "{targets:?}");
     }
 }
+
+/// The holder is cut off and loses one reader, and then the other closes. Its successor has both the
+/// first reader and the write, so the writer must not be told that the write was refused.
+#[test]
+fn a_cut_off_holder_refuses_no_write_that_its_standby_may_deliver() {
+    // The second reader is in the holder's zone, so that the standby is on a third node.
+    let mut s = Scenario::with(Setup { zones: vec![0, 1, 0, 1], ..Setup::plain(4) });
+    let (writer, reader) = s.pipe(0, 0);
+    s.share(reader, 2);
+    s.run(2 * SECOND);
+    let paused = s.strike(Fault::Pause(2));
+    s.run(2_500 * MS);
+    let write = s.start_write(writer, 8);
+    s.stop_after(frames("feed"));
+    s.strike(isolation(0, 4));
+    s.heal(paused);
+    s.run(2 * SECOND);
+    s.start_close(reader);
+    assert_eq!(s.result(write), Err(CallError::Unknown));
+    s.finish();
+}
