@@ -54,7 +54,10 @@ impl Args {
         let mut crew = Crew::join(dir, &homes, "worker", options)?;
         crew.catch(&[SIGHUP, SIGINT, SIGTERM])?;
         let plan = crew.plan(program.into(), command, Input::Listener)?;
-        let mut service = Service::open(&crew, dir, &homes, &mut listen)?;
+        let mut service = Service::new(&crew, dir)?;
+        for (address, home) in listen.iter_mut().zip(homes.iter().cycle()) {
+            *address = service.open_door(dir, home, *address)?;
+        }
         service.hire(&mut crew, &title, &plan, workers.get())?;
 
         let mut started = 0;
@@ -66,23 +69,18 @@ impl Args {
                         listen.iter().try_for_each(output::line)?;
                     }
                 }
-                News::Ended(..) if crew.node().nodes().is_err() => {
-                    let dead = crew.node().name().to_owned();
-                    let lost = || format!("cannot go on without node {dead}");
-                    crew.rejoin(service.home).with_context(lost)?;
-                    output::warning(format_args!(
-                        "starting again through node {}",
-                        crew.node().name()
-                    ));
-                    service.close();
-                    homes.retain(|home| dir.client(home).is_ok());
-                    service = Service::open(&crew, dir, &homes, &mut listen).with_context(lost)?;
-                    service.hire(&mut crew, &title, &plan, workers.get()).with_context(lost)?;
-                }
-                News::Ended(..) => {
-                    let hired = service.hire(&mut crew, &title, &plan, 1);
-                    hired.context("cannot replace the worker")?
-                }
+                News::Ended(..) => match service.hire(&mut crew, &title, &plan, 1) {
+                    Ok(()) => {}
+                    Err(error) if crew.node().nodes().is_ok() => {
+                        return Err(error.context("cannot replace the worker"));
+                    }
+                    Err(_) => {
+                        let dead = crew.node().name().to_owned();
+                        let lost = || format!("cannot go on without node {dead}");
+                        service = service.reopen(&mut crew, dir, &listen).with_context(lost)?;
+                        service.hire(&mut crew, &title, &plan, workers.get()).with_context(lost)?;
+                    }
+                },
                 News::Signal(_) => {
                     // The line to a worker that has just been lost cannot close in good order.
                     crew.node().exit().ok();
@@ -97,6 +95,7 @@ impl Args {
 /// What the workers share, all of which is lost with this command's own node.
 struct Service {
     home: NodeId,
+    name: String,
     listener: Listener,
     errors: Stream,
     /// Each stays open as long as its client does.
@@ -104,21 +103,32 @@ struct Service {
 }
 
 impl Service {
-    /// Replaces each address by the one that its door has got.
-    fn open(
-        crew: &Crew,
-        dir: &ClusterDir,
-        homes: &[String],
-        listen: &mut [SocketAddr],
-    ) -> Result<Self> {
+    fn new(crew: &Crew, dir: &ClusterDir) -> Result<Self> {
         let name = format!("serve {}", crew.node().process());
         let listener = crew.node().listen(&name, Framing::Bytes, BACKLOG)?;
-        let open = |(address, home): (_, &String)| open_door(dir, home, address, &name);
-        let doors = listen.iter_mut().zip(homes.iter().cycle()).map(open).collect::<Result<_>>()?;
         let (complaints, errors) = crew.pipe_from_members()?;
         crew.task(|| stdio::drain(complaints, io::stderr()));
         let home = dir.client(crew.node().name())?.info(survey::TIMEOUT)?.identity.id;
-        Ok(Self { home, listener, errors, doors })
+        Ok(Self { home, name, listener, errors, doors: Vec::new() })
+    }
+
+    /// Returns the address that the door has got.
+    fn open_door(
+        &mut self,
+        dir: &ClusterDir,
+        home: &str,
+        listen: SocketAddr,
+    ) -> Result<SocketAddr> {
+        let mut client = dir.client(home)?;
+        let request = Request::OpenInboundDoor { listen, name: self.name.clone() };
+        match client.call(request, survey::TIMEOUT)? {
+            Response::Door { process, address } => {
+                client.call(Request::Tie(process), survey::TIMEOUT)?;
+                self.doors.push((client, process));
+                Ok(address)
+            }
+            other => bail!("{home} sent {other:?} for a door; do versions match?"),
+        }
     }
 
     fn hire(&self, crew: &mut Crew, title: &str, plan: &Plan, count: usize) -> Result<()> {
@@ -128,29 +138,30 @@ impl Service {
         })
     }
 
-    /// Returns once the ports are free. That of a dead node is so already.
-    fn close(self) {
+    /// For when this command's own node has died. An address that only that node could open does
+    /// not take the others with it.
+    fn reopen(self, crew: &mut Crew, dir: &ClusterDir, listen: &[SocketAddr]) -> Result<Self> {
+        crew.rejoin(self.home)?;
+        output::warning(format_args!("starting again through node {}", crew.node().name()));
+        // Each port is free once this returns. That of a dead node is so already.
         for (mut client, door) in self.doors {
             client.call(Request::Kill(door), survey::TIMEOUT).ok();
         }
-    }
-}
-
-fn open_door(
-    dir: &ClusterDir,
-    home: &str,
-    listen: &mut SocketAddr,
-    name: &str,
-) -> Result<(Client, ProcessId)> {
-    let mut client = dir.client(home)?;
-    let request = Request::OpenInboundDoor { listen: *listen, name: name.into() };
-    match client.call(request, survey::TIMEOUT)? {
-        Response::Door { process, address } => {
-            client.call(Request::Tie(process), survey::TIMEOUT)?;
-            *listen = address;
-            Ok((client, process))
+        let (mut service, homes) = (Self::new(crew, dir)?, dir.live_here(survey::TIMEOUT)?);
+        for (index, &address) in listen.iter().enumerate() {
+            let mut homes = homes.iter().cycle().skip(index).take(homes.len());
+            let mut problem = None;
+            let opens = |home: &String| {
+                service.open_door(dir, home, address).map_err(|it| problem = Some(it)).is_ok()
+            };
+            if let (false, Some(problem)) = (homes.any(opens), problem) {
+                output::error(&problem.context(format!("{address} stays closed")));
+            }
         }
-        other => bail!("{home} sent {other:?} for a door; do versions match?"),
+        if service.doors.is_empty() {
+            bail!("no other node can open any of its addresses");
+        }
+        Ok(service)
     }
 }
 

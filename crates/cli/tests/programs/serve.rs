@@ -143,8 +143,9 @@ fn a_worker_that_is_killed_in_mid_answer_resets_its_connection() {
 }
 
 /// Returns the server, its two doors, and a connection through the second, once the first's node is killed.
-fn lose_the_first_node(rig: &Rig) -> (Job, [String; 2], TcpStream) {
-    let (mut server, first) = serve(rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
+fn lose_the_first_node(rig: &Rig, flags: &str) -> (Job, [String; 2], TcpStream) {
+    let (mut server, first) =
+        serve(rig, &format!("{flags} --listen 127.0.0.2:0 --workers 1"), &["cat"]);
     let doors = [first, server.read_line()];
     let mut socket = TcpStream::connect(&doors[1]).unwrap();
     socket.write_all(b"x").unwrap();
@@ -157,7 +158,22 @@ fn lose_the_first_node(rig: &Rig) -> (Job, [String; 2], TcpStream) {
 #[test]
 fn serve_goes_on_through_another_node_when_its_own_dies() {
     let rig = Rig::new();
-    let (server, doors, _) = lose_the_first_node(&rig);
+    let (server, doors, _) = lose_the_first_node(&rig, "");
+    doors.iter().for_each(|door| assert_eq!(exchange(door, "again"), "again"));
+    stop(server);
+}
+
+/// Without a supervisor, a command reaches for a node that does not answer through the others.
+#[test]
+fn it_does_so_on_a_machine_whose_nodes_have_no_supervisor() {
+    let rig = Rig::new();
+    let machine = rig.path().join("machine");
+    std::fs::create_dir_all(machine.join("sockets")).unwrap();
+    for name in ["n0", "n0.clients", "n1", "n1.clients"] {
+        let socket = rig.path().join("cluster/sockets").join(name);
+        std::os::unix::fs::symlink(socket, machine.join("sockets").join(name)).unwrap();
+    }
+    let (server, doors, _) = lose_the_first_node(&rig, &format!("--dir {}", machine.display()));
     doors.iter().for_each(|door| assert_eq!(exchange(door, "again"), "again"));
     stop(server);
 }
@@ -166,7 +182,7 @@ fn serve_goes_on_through_another_node_when_its_own_dies() {
 #[should_panic(expected = "the connection goes on")]
 fn a_connection_that_does_not_use_the_node_of_serve_outlives_that() {
     let rig = Rig::new();
-    let (server, _, mut socket) = lose_the_first_node(&rig);
+    let (server, _, mut socket) = lose_the_first_node(&rig, "");
     socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     let ending = socket.read(&mut [0]).map_err(|error| error.kind());
     stop(server);
