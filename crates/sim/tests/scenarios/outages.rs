@@ -187,3 +187,21 @@ fn a_zone_that_is_cut_off_from_many_others_mirrors_its_local_pipes_itself() {
     assert_eq!(s.read(reader, 64), Ok(24));
     s.finish();
 }
+
+/// An open defect, asserted to fail. Without the starvation the stream goes on.
+#[test]
+#[should_panic(expected = "a node that is only slow was given up")]
+fn a_starved_node_whose_udp_is_blocked_keeps_its_streams() {
+    for seed in 0..12 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(4) });
+        let (writer, reader) = s.pipe(0, 1);
+        let (from, to) = (vec![1], vec![0, 2, 3]);
+        s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Datagrams });
+        s.strike(Fault::Starve(1, 6 * SECOND));
+        for _ in 0..8 {
+            let flows = s.write(writer, 128 << 10).is_ok() && s.read(reader, 1 << 20).is_ok();
+            assert!(flows, "a node that is only slow was given up");
+            s.run(2 * SECOND);
+        }
+    }
+}
