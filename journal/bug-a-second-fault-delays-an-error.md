@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fixed so far.** [Two crashes in a row](bug-two-crashes-delayed-an-error.md), and every case in which an end or a queue [came to a node that counted anew](bug-an-end-inherited-a-silence.md).
 
-**What was tried for the rest.** Each cure was built once, and each pays for a timely error with something worse.
+**What was tried for the rest.** Each cure was built in the tree with datagrams, before the present failover, and each pays for a timely error with something worse.
 
 | cure | what it costs |
 | --- | --- |

@@ -1,6 +1,6 @@
 # The mesh lost living peers in rare sequences of faults
 
-Status: fixed
+Status: partly fixed
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -13,5 +13,8 @@ Status: fixed
 A witness that took up gossiping also mistook its overdue first round for a pause of its own, and put its verdicts off by 250 ms. Only heartbeats and sweeps show a pause now (seed 8073 of the simulator showed it).
 
 Never to inherit the wait for a dial was considered. A dial that is stuck for 3 s and then meets a wrong MTU would be reported after 7.4 s.
+
+**Still open,** for lack of time: relays are tried one every 200 ms, so if heartbeats pass everywhere and only one node in more than about twenty can relay, it may not be found.
+`the_one_relay_among_thirty_is_found` is expected to fail.
 
 **Cost.** One packet of padding on a link that opens after trouble, and a few more probes. Obituaries may now name listed nodes, which changes the protocol.

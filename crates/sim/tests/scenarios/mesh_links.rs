@@ -411,3 +411,16 @@ fn a_node_that_only_a_new_link_reaches_is_not_lost_just_as_that_opens() {
         assert!(!is_lost, "watcher {watcher}, delay {delay}");
     }
 }
+
+/// An open defect, asserted to fail: only about twenty relays can be tried before the deadline.
+#[test]
+#[should_panic(expected = "a pair with a way round was lost")]
+fn the_one_relay_among_thirty_is_found() {
+    for relay in 2..32 {
+        let mut m = cluster(32);
+        m.strike(confine(&m, 0, &[relay], Traffic::Links));
+        m.send(0, 1, 8).unwrap();
+        run(&mut m, 5 * SECOND);
+        assert!(!has_lost(&m, 0, 1), "a pair with a way round was lost");
+    }
+}
