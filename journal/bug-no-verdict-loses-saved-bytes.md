@@ -7,7 +7,8 @@ Status: partly fixed
 **Cause.** To deliver without a verdict might repeat a byte, so the copy ended the stream to keep the five seconds.
 
 **Fix.** Saved bytes outrank time. The copy stays, goes on asking, and tells its references, which refuse every call that can be taken back with `ArbiterUnavailable`. Doors and stages try again by themselves.
-The wait ends by a verdict, when the two copies meet again, or when the rival yields. A stream whose readers are all with the holder needs no verdict at all.
+The wait ends by a verdict, when the two copies meet again, or when the rival yields. A standby that waits with a reader refuses the seed of a holder that has lost every reader: at first that emptied it.
+A stream whose readers are all with the holder needs no verdict at all.
 
 **Left.** If the arbiter has forgotten the question and a later run of the other copy's node has joined, nobody can ever know what that copy granted. The stream then ends with `Lost`.
 Its bytes should be offered to `recover` as maybe delivered. That was not tried, for lack of time: a reference would have to recover after it has ended.

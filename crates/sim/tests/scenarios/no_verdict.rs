@@ -3,7 +3,7 @@
 //! It keeps its saved bytes, says that it waits, and goes on as soon as it may.
 
 use crate::support::*;
-use crate::surviving_copy::{fifo, fifo_with_one_reader};
+use crate::surviving_copy::{fifo, fifo_with_one_reader, with_seed};
 
 const MINUTE: Micros = 60 * SECOND;
 
@@ -189,4 +189,22 @@ fn saved_bytes_can_be_recovered_when_the_verdict_is_forgotten_and_the_other_copy
     s.run(LONG);
     let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
     assert!(matches!(recovered, Ok(Reply::SetAside { .. })), "the saved bytes are gone");
+}
+
+/// The holder wakes to find its last reader's node lost, and so has dropped its own copy.
+#[test]
+fn a_standby_that_waits_with_a_reader_takes_no_empty_ledger_from_a_holder_that_is_back() {
+    for seed in 0..10 {
+        let mut s = with_seed(seed, 5);
+        let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+        s.write(writer, 24).unwrap();
+        s.start_move(reader.process, standby);
+        s.stop_after(frames("commit"));
+        s.stop_after(frames("attach"));
+        s.strike(Fault::ArbiterDown);
+        s.endure(Fault::Pause(0), LONG);
+        s.run(PROMISED);
+        assert_eq!(s.read(reader, 64), Ok(24), "seed {seed}");
+        s.finish();
+    }
 }
