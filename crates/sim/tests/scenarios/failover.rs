@@ -131,8 +131,12 @@ fn a_holder_with_an_open_question_does_not_hand_the_inbox_over() {
     let mute = s.strike(Fault::ArbiterMute);
     s.hold(all_frames(pipe.standby, 0));
     s.stop_when_asked_by(0);
+    s.start_close(pipe.at_holder);
+    s.run(PROMPT);
+    let renewals = s.marks().count(Mark::QuestionRenewed);
     s.release_all();
-    s.close(pipe.at_holder).unwrap();
+    s.stop_on(Mark::Swapped);
+    assert!(s.marks().count(Mark::QuestionRenewed) > renewals, "its bid still counted");
     s.run(PROMPT);
     s.heal(mute);
     s.run(PROMISED);
