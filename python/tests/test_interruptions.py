@@ -1,5 +1,6 @@
 """Exceptions, signal handlers and finalizers that cut into the library. It needs what test_streams.py does."""
 
+import _thread
 import faulthandler
 import gc
 import itertools
@@ -68,6 +69,31 @@ class Interruptions(unittest.TestCase):
     def tearDown(self):
         self.feed.write(b" and more")
         self.assertEqual(self.bystander.read(14), b"saved and more")
+
+    @unittest.expectedFailure
+    def test_a_signal_that_comes_just_as_a_read_has_taken_its_bytes_loses_none(self):
+        def in_library(_, frame):
+            if frame.f_code.co_filename.startswith(LIBRARY):
+                raise Interrupted
+
+        def profile(frame, event, _):
+            if (event, frame.f_code.co_name) == ("return", "_take"):
+                # Unlike a call, unpacking does not look for signals afterwards, so this one stays pending.
+                [*map(_thread.interrupt_main, [signal.SIGUSR1])]
+
+        reader, writer = self.node.pipe()
+        with reader, writer:
+            writer.write(b"ab")
+            self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, in_library))
+            sys.setprofile(profile)
+            try:
+                got = reader.receive(1)
+            except Interrupted:
+                sys.setprofile(None)
+                got = reader.receive(1)
+            finally:
+                sys.setprofile(None)
+        self.assertEqual(got[0], b"a")
 
     def test_an_exception_at_any_line_of_a_read_loses_no_byte(self):
         def into(stream):
