@@ -3,12 +3,14 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::Shutdown;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::ptr::null_mut;
 use std::sync::mpsc;
 
 use driftline_cluster::ClusterDir;
+use driftline_core::MoveOutcome;
+use driftline_node::control::Incoming;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -48,13 +50,13 @@ fn a_child_that_has_its_parent_trace_it_is_not_taken_for_ended() {
     assert!(witness.ends_whole() < STALL_MAX);
 }
 
-/// Returns once a thread sleeps in `splice`, which goes on until `from` or `to` fails.
-fn begin_splice<'a>(scope: &'a thread::Scope<'a, '_>, from: RawFd, to: RawFd) {
+/// Returns once a thread sleeps in `splice`, which may outlast the test if the pipe is abandoned.
+fn begin_splice(from: OwnedFd, to: OwnedFd) {
     let (tell, told) = mpsc::channel();
-    scope.spawn(move || {
+    thread::spawn(move || {
         tell.send(rustix::thread::gettid().as_raw_pid().unsigned_abs()).unwrap();
-        // SAFETY: the call takes only numbers, and the caller keeps both descriptors open.
-        unsafe { libc::splice(from, null_mut(), to, null_mut(), 1, 0) }
+        // SAFETY: the call takes only numbers, and both descriptors are open.
+        unsafe { libc::splice(from.as_raw_fd(), null_mut(), to.as_raw_fd(), null_mut(), 1, 0) }
     });
     let thread = told.recv().unwrap();
     let call = || fs::read_to_string(format!("/proc/self/task/{thread}/syscall")).unwrap();
@@ -76,7 +78,8 @@ fn a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else() {
     let rig = Rig::with(USERS);
     let witness = Witness::start(&rig);
     ROOT.runs(&rig, &["cordon", "n2"]).unwrap();
-    let script = format!("import sys; sys.stdout.buffer.write(bytes({BYTES}))");
+    // The stop cuts a write short, so the program goes on with the rest.
+    let script = format!("import os\nleft = {BYTES}\nwhile left: left -= os.write(1, bytes(left))");
     let line = format!("/usr/bin/python3 -c '{script}'");
     let mut run = BOB.command(&rig, &["run", "--buffered-writes", &line]);
     let mut run = rig.run(0, run.stdin(Stdio::null()));
@@ -102,25 +105,19 @@ fn a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else() {
     socket.set_nonblocking(true).unwrap();
     while socket.write(&[0; 4096]).is_ok() {}
     socket.set_nonblocking(false).unwrap();
-    thread::scope(|scope| {
-        let hang_up = HangUp(&socket);
-        begin_splice(scope, reader.as_raw_fd(), socket.as_raw_fd());
-        begin_splice(scope, socket.as_raw_fd(), writer.as_raw_fd());
-        let (process, target) = (stage.id, id_of(&rig, 1 - node));
-        let mut mover = BOB.control(&rig, node);
-        mover.send(Request::Move { process, target });
-        mover.flush().unwrap();
-        let status = || fs::read_to_string(format!("/proc/{family}/status")).unwrap();
-        eventually("the hold", || (!status().contains("TracerPid:\t0")).then_some(()));
-        witness.goes_on();
-        drop(hang_up);
-        eventually("the old copy to end", || state_of(family).is_none().then_some(()));
-        // The old pipe is nobody's now, and a splice may still wait for room in it, or for a byte.
-        let unread = rustix::io::ioctl_fionread(&reader).unwrap();
-        (&reader).read_exact(&mut vec![0; unread as usize]).unwrap();
-        (&writer).write_all(&[0]).unwrap();
-    });
-    drop((reader, writer));
+    let hang_up = HangUp(&socket);
+    begin_splice(reader.into(), socket.try_clone().unwrap().into());
+    begin_splice(socket.try_clone().unwrap().into(), writer.into());
+    let mut mover = BOB.control(&rig, node);
+    mover.send(Request::Move { process: stage.id, target: id_of(&rig, 1 - node) });
+    mover.flush().unwrap();
+    // The lock is held until the move has ended, or for longer than anyone else may be held up.
+    let outcome = mover.wait(STALL_MAX + Duration::from_secs(1)).unwrap();
+    drop(hang_up);
+    let Some(Incoming::Reply(_, reply)) = outcome.or_else(|| mover.wait(PATIENCE).unwrap()) else {
+        panic!("the move never ends")
+    };
+    assert_eq!(reply, Ok(Response::Moved(MoveOutcome::Completed)));
     // A move leaves a stopped program stopped.
     kill_process(Pid::from_child(&run.0), Signal::CONT).unwrap();
     assert!(witness.ends_whole() < STALL_MAX);
@@ -169,6 +166,9 @@ fn a_reload_that_waits_for_a_file_holds_up_nothing() {
 
 /// Older kernels hold a reader of `/proc/PID/stat` up for as long as that process is in `exec`.
 fn a_process_that_the_kernel_is_slow_to_describe_holds_up_nothing() {
+    // A mount over a file in `/proc` keeps stages from mounting their own, so no other test may see it.
+    // SAFETY: this gives only the thread, and what it starts, mounts of their own.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }.unwrap();
     let rig = Rig::with(USERS);
     let (witness, bob) = (Witness::start(&rig), BOB.node(&rig, 0));
     let relay = Relay::start_on(&bob, &relay(&rig), None);
