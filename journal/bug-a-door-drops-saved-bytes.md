@@ -12,8 +12,9 @@ that was to end cleanly let go when its last byte was written to the socket.
 so that a peer which reads only after it has sent gets there.
 
 One case has to give way, or a peer that only ever writes would never be told. It is reset once it has sent 4 MiB that nobody reads, more than sockets buffer,
-and has taken nothing for 4.5 s. That is counted from the last byte that it took, so the reset still comes within 5 s of a fault.
+and is still sending after it has taken nothing for 4.5 s. Both are counted from the last byte that it took, so the reset still comes within 5 s of a fault.
+The first attempt also reset a peer that had sent as much and then stopped, and so cut short the answer to a large request if that was read slowly.
 
-**Tests.** `an_outside_that_stalls_still_gets_the_saved_bytes_of_a_lost_process` and the two after it, in `crates/node/tests/daemons/doors.rs`.
+**Tests.** `an_outside_that_stalls_still_gets_the_saved_bytes_of_a_lost_process` and the three after it, in `crates/node/tests/daemons/doors.rs`.
 
 **Cost.** A peer that never reads holds its place at the door, and holds up a drain, until it goes or is killed. A peer that only writes is told after 4.5 s, and not 0.3 s.

@@ -24,8 +24,8 @@ use crate::sys;
 use crate::tcp::{set_reset_on_close, unless_blocked};
 
 /// An outside that only ever writes would never hear of the end. So one that has sent more than a
-/// socket's buffers hold, to an inside that reads no more, is reset if it takes nothing for
-/// `STALL_MAX`. That runs from the last byte that it took, and so ends within five seconds of a fault.
+/// socket's buffers hold since it last took a byte, to an inside that reads no more, is reset if it
+/// is still sending `STALL_MAX` after that byte. That is within five seconds of a fault.
 const DISCARDED_BYTES_MAX: usize = 4 << 20;
 const STALL_MAX: Duration = Duration::from_millis(4_500);
 /// The kernel does not announce acknowledgements. A stalled outside is looked at this often.
@@ -67,9 +67,15 @@ enum Inward {
     Ended,
     /// Nobody reads any more. What comes is discarded, since the outside may read only once it has
     /// sent everything.
-    Refused {
-        discarded: usize,
-    },
+    Refused(Discarded),
+}
+
+/// What the outside has sent in vain since it last took a byte.
+#[derive(Default)]
+struct Discarded {
+    bytes: usize,
+    /// How long it had taken nothing, at the last look.
+    stalled_for: Duration,
 }
 
 /// From Driftline to TCP.
@@ -145,10 +151,10 @@ impl Bridge {
                 Err(CallError::Overloaded | CallError::ArbiterUnavailable) => {
                     Inward::Waiting(data.clone(), retry_at)
                 }
-                Err(CallError::BrokenPipe) => Inward::Refused { discarded: 0 },
+                Err(CallError::BrokenPipe) => Inward::Refused(Discarded::default()),
                 Err(_) => {
                     self.doom(cx);
-                    Inward::Refused { discarded: 0 }
+                    Inward::Refused(Discarded::default())
                 }
             };
         } else if let Ok(Reply::Ready(_)) = result {
@@ -189,11 +195,11 @@ impl Bridge {
             return cx.abort();
         }
         let outward_done = self.outward == Outward::Ended;
-        let is_refusing = matches!(self.inward, Inward::Refused { .. });
+        let is_refusing = matches!(self.inward, Inward::Refused(_));
         self.is_doomed |= outward_done && is_refusing;
         let is_over = outward_done && (self.is_doomed || matches!(self.inward, Inward::Ended));
         let is_finished = is_over && self.has_delivered_all();
-        if (is_finished && self.is_doomed) || self.only_sends() {
+        if is_finished && self.is_doomed {
             return cx.abort();
         } else if is_finished {
             self.exiting = true;
@@ -205,7 +211,7 @@ impl Bridge {
         {
             cx.set_timer(0, Instant::now() + RETRY);
         } else if is_over || is_refusing {
-            cx.set_timer(0, Instant::now() + self.stalled_for().clamp(RETRY, STALLED_GAP));
+            cx.set_timer(0, Instant::now() + stalled_for(&self.socket).clamp(RETRY, STALLED_GAP));
         }
     }
 
@@ -235,19 +241,19 @@ impl Bridge {
         Ok(())
     }
 
-    /// Fails once the outside has failed, and all that it sent has gone in.
+    /// Fails once the outside has failed, and all that it sent has gone in, or if it only sends.
     fn pump_inward(&mut self, cx: &mut Context) -> io::Result<()> {
         let failed = || Err(io::ErrorKind::ConnectionReset.into());
         match &self.inward {
             Inward::Writing(..) => {}
             Inward::Waiting(_, at) if Instant::now() < *at => {}
             Inward::Waiting(data, _) => self.write_inward(cx, data.clone()),
-            Inward::Ended | Inward::Refused { .. } => {
+            Inward::Ended | Inward::Refused(_) => {
                 if self.outside_failed || self.socket.take_error()?.is_some() {
                     return failed();
                 }
-                if let Inward::Refused { discarded } = &mut self.inward {
-                    *discarded += unless_blocked(sys::discard_received(&self.socket))?.unwrap_or(0);
+                if self.discard()? && !self.has_delivered_all() {
+                    return failed();
                 }
             }
             Inward::Idle => {
@@ -292,15 +298,20 @@ impl Bridge {
         self.unsent.is_empty() && sys::unacknowledged_bytes(&self.socket).unwrap_or(0) == 0
     }
 
-    /// Whether the outside goes on sending what nobody reads, and takes none of what it is owed.
-    fn only_sends(&self) -> bool {
-        matches!(self.inward, Inward::Refused { discarded } if discarded > DISCARDED_BYTES_MAX)
-            && !self.has_delivered_all()
-            && self.stalled_for() > STALL_MAX
+    /// Drops what nobody reads, and says whether the outside goes on sending that and takes nothing.
+    fn discard(&mut self) -> io::Result<bool> {
+        let Inward::Refused(discarded) = &mut self.inward else { return Ok(false) };
+        let stalled_for = stalled_for(&self.socket);
+        if stalled_for < std::mem::replace(&mut discarded.stalled_for, stalled_for) {
+            discarded.bytes = 0;
+        }
+        let count = unless_blocked(sys::discard_received(&self.socket))?.unwrap_or(0);
+        discarded.bytes += count;
+        Ok(count > 0 && discarded.bytes > DISCARDED_BYTES_MAX && stalled_for > STALL_MAX)
     }
+}
 
-    /// How long ago the outside last had room for a byte.
-    fn stalled_for(&self) -> Duration {
-        Duration::from_millis(sys::tcp_info(&self.socket).tcpi_last_data_sent.into())
-    }
+/// How long ago the outside last had room for a byte.
+fn stalled_for(socket: &TcpStream) -> Duration {
+    Duration::from_millis(sys::tcp_info(socket).tcpi_last_data_sent.into())
 }

@@ -245,6 +245,20 @@ fn an_outside_that_sends_on_after_a_close_still_gets_the_saved_bytes() {
     });
 }
 
+/// It has sent more than the door discards for an outside that only writes, but it has stopped.
+#[test]
+fn so_does_an_outside_that_reads_only_long_after_a_large_request() {
+    through_both_doors(|cluster, mut outside, inside| {
+        cluster.call(inside.0, Call::Shutdown(inside.1, Direction::Read)).unwrap();
+        outside.write_all(&vec![0; 16 << 20]).unwrap();
+        cluster.write(inside, &pattern(0, ANSWER_BYTES)).unwrap();
+        cluster.call(inside.0, Call::Close(inside.1)).unwrap();
+        thread::sleep(STALL);
+        assert_eq!(read_all(&mut outside).0.len(), ANSWER_BYTES);
+        assert_only_the_door_is_left(cluster);
+    });
+}
+
 /// The connection's process is what a drain waits for.
 #[test]
 fn a_connection_lasts_until_the_outside_has_acknowledged_every_byte() {
