@@ -6,9 +6,13 @@ Status: fixed
 
 **Cause.** The stage failed the program's read with `EINTR` first, and cancelled its own call afterwards. If the bytes won that race, they waited for a read that never came.
 
-**Fix.** The read is answered once the cancelled call has completed, with the bytes if there are any. During a move it cannot wait for that. The call is then cancelled
-on arrival, and if bytes came all the same and the program exits without them, `run` says so and exits with 125.
+**Fix.** The read is answered once the cancelled call has completed, with the bytes if there are any. During a move it cannot wait for that, so
+the thread is put back into its read before any handler runs, and bytes that came during the move are its answer. The first attempt only reported those bytes, which
+under `--churn 100` were lost in one run of four.
 
-**Test.** `fifos::an_interrupted_read_takes_nothing_from_the_other_sharers`, in `crates/cli/tests/programs`.
+If the read is never made again, because the program is killed or the move is refused before the thread is held, its bytes may have been taken all the same. `run` then
+says so and exits with 125, and the other sharers are told.
+
+**Tests.** `fifos::an_interrupted_read_takes_nothing_from_the_other_sharers` and the one after it, in `crates/cli/tests/programs`.
 
 **Cost.** A signal takes a round trip to the FIFO's holder to interrupt a read.

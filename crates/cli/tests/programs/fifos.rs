@@ -1,8 +1,9 @@
 //! Unmodified programs on one named FIFO.
 
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
-use super::{MODES, Rig, numbers};
+use super::{Job, MODES, Rig, numbers};
 use crate::sandbox::{Process, eventually};
 
 #[test]
@@ -105,11 +106,8 @@ fn a_reader_fails_if_a_writer_of_its_fifo_is_lost() {
     }
 }
 
-/// The holder's node is stopped while the read is interrupted, so that the bytes win the race with
-/// the cancellation. They must then be the result of that read.
-#[test]
-fn an_interrupted_read_takes_nothing_from_the_other_sharers() {
-    const SIP: &str = "
+/// Makes one read once it is told to, and passes on what it gets.
+const SIP: &str = "
 import ctypes, os, signal, time
 signal.signal(signal.SIGUSR1, lambda *_: None)
 print('ready', flush=True)
@@ -118,6 +116,11 @@ room = ctypes.create_string_buffer(4)
 count = ctypes.CDLL(None).read(0, room, 4)
 os.write(1, room.raw[:max(count, 0)])
 ";
+
+/// The holder's node is stopped while the read is interrupted, so that the bytes win the race with
+/// the cancellation. They must then be the result of that read.
+#[test]
+fn an_interrupted_read_takes_nothing_from_the_other_sharers() {
     let rig = Rig::new();
     rig.write("sip.py", SIP);
     let mut rest =
@@ -148,4 +151,44 @@ os.write(1, room.raw[:max(count, 0)])
     let sipped = sipper.finish().expect(0, &[]);
     rig.write("rest", "");
     assert_eq!(sipped + &rest.finish().expect(0, &[]), "abcdefgh");
+}
+
+/// The warden is stopped, so that the bytes and the signal both come while the stage is frozen.
+#[test]
+fn nor_does_a_read_that_a_signal_interrupts_during_a_move() {
+    let rig = Rig::new();
+    rig.write("sip.py", SIP);
+    rig.write("go", "");
+    for name in 0..3 {
+        let (input, rest) = (format!("--stdin-fifo {name}"), format!("rest{name}"));
+        let waits = format!("echo ready; until [ -e {rest} ]; do sleep 0.1; done; cat");
+        let mut other = rig.start(&input, &waits);
+        assert_eq!(other.read_line(), "ready");
+        let mut sipper = rig.start(&input, "exec python3 sip.py");
+        assert_eq!(sipper.read_line(), "ready");
+        let is_program =
+            |it: &Process| it.command.ends_with(" sip.py ") && !it.command.contains(" run ");
+        let program = rig.processes().into_iter().find(is_program).unwrap();
+        rig.await_blocked(program.command.trim(), libc::SYS_read);
+        let status = std::fs::read_to_string(format!("/proc/{}/status", program.pid)).unwrap();
+        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
+        let warden = Pid::from_raw(parent.trim().parse().unwrap()).unwrap();
+        let mut writer = rig.start(&format!("--stdout-fifo {name}"), "cat");
+        writer.await_said(&["started on"], 1);
+
+        let command = rig.move_command("exec python3");
+        kill_process(warden, Signal::STOP).unwrap();
+        let mover = Job::start(&mut rig.command(&command));
+        let is_frozen = |it: &Value| it["state"] != "running";
+        eventually("it is frozen", || rig.list("ps").iter().any(is_frozen));
+        writer.feed(b"abcdefgh");
+        writer.finish().expect(0, &[]);
+        kill_process(program.pid, Signal::USR1).ok();
+        kill_process(warden, Signal::CONT).unwrap();
+        mover.finish();
+
+        let sipped = sipper.finish().expect(0, &[]);
+        rig.write(&rest, "");
+        assert_eq!(sipped + &other.finish().expect(0, &[]), "abcdefgh");
+    }
 }

@@ -221,7 +221,9 @@ impl Threads {
         let Failure { stream, is_read, thread, cause, .. } = failure;
         let result = registers.result();
         if result == EINTR {
-            registers.set_result(if cause == Cause::Move { ERESTARTNOINTR } else { ERESTARTSYS });
+            // Bytes may come for a read during the move, so it must be made again before a handler runs.
+            let is_again = cause == Cause::Move || (is_read && self.is_holding);
+            registers.set_result(if is_again { ERESTARTNOINTR } else { ERESTARTSYS });
         }
         let is_ours = self.is_holding || cause == Cause::Move;
         if result <= 0 || is_read || !is_ours || COPIES.contains(&registers.call()) {
