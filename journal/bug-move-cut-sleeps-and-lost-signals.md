@@ -1,6 +1,6 @@
 # A move cut sleeps short, lost signals, and let a shell run ahead
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** `sleep(6)` and `poll` returned at once. A Python read with an alarm blocked for ever. A timer's signal was lost, also by a refused move. Under `set -m`, bash took its command for stopped and ran the next. A long write to a pipe inside a stage came out short.
 
@@ -10,8 +10,12 @@ Status: fixed
 
 The kernel does not say how much of a `poll` is left, so that is taken from when the scheduler last ran the thread (`sleep.rs`). Where it cannot be known, the wait starts anew at its first move, and ends late but not early. So does a socket's own timeout, at every move.
 
-One effect of tracing is left. The kernel does not drop an ignored signal for a thread that is stopped by a tracer, and may wake another thread for it, whose `epoll_wait` then says `EINTR`. A program that forks a thousand times a second met that once in 200 moves. It meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
+That fix had two faults of its own. The warden read the program's clock before it worked out how long the thread had slept, so waits ended early by as long as that took, up to 4 ms under load. And it set the mask again before it passed on a signal, so that a signal which only `epoll_pwait` let in ended the call without running its handler.
 
-**Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move` and the others of `programs/signals.rs`.
+**Open.** By reading, a thread that wakes and is just entering its next wait, in the microseconds in which it is interrupted, has the old wait's length counted against the new one. That was never seen, and no test can choose the moment.
+
+One effect of tracing is left too, for which no fix was tried. The kernel does not drop an ignored signal for a thread that is stopped by a tracer, and may wake another thread for it, whose `epoll_wait` then says `EINTR`. A program that forks a thousand times a second met that once in 200 moves. It meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
+
+**Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move` and the others of `programs/signals.rs`, where `an_ignored_signal_interrupts_no_other_thread_after_a_move` is expected to fail.
 
 **Cost.** The warden traces a thread until the wait that was moved ends, so no debugger can attach to it meanwhile. A process that was stopped twice in one timed wait moves only once it has been continued.

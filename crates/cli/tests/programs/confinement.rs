@@ -12,7 +12,7 @@ use super::signals::around_criu;
 use super::{Job, Rig, as_nobody};
 use crate::sandbox::eventually;
 
-fn pid_of(rig: &Rig, command: &str) -> Pid {
+pub fn pid_of(rig: &Rig, command: &str) -> Pid {
     let process = rig.processes().into_iter().find(|it| it.command.trim() == command).unwrap();
     Pid::from_raw(process.pid.to_string().parse().unwrap()).unwrap()
 }

@@ -263,3 +263,154 @@ int main(void) {
     job.feed(&[0; 1000]);
     assert_eq!(job.finish().expect(0, &[]), "1000\n");
 }
+
+#[test]
+fn a_thread_that_begins_another_program_as_a_move_begins_does_not_hang_its_stage() {
+    const EXECER: &str = r#"
+static void *idles(void *_) { for (;;) sleep(600); }
+static void *execs(void *_) {
+    char status[4096] = "";
+    int first = open("/proc/self/status", O_RDONLY);
+    write(1, "ready\n", 6);
+    do pread(first, status, sizeof status - 1, 0); while (strstr(status, "TracerPid:\t0"));
+    execl("/bin/cat", "cat", (char *)0);
+}
+int main(void) {
+    pthread_t thread;
+    pthread_attr_t small;
+    pthread_attr_init(&small), pthread_attr_setstacksize(&small, 1 << 16);
+    for (int i = 0; i < 1000; i++) pthread_create(&thread, &small, idles, 0);
+    pthread_create(&thread, 0, execs, 0);
+    idles(0);
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "execer", EXECER);
+    let mut job = rig.start("", "exec ./execer");
+    assert_eq!(job.read_line(), "ready");
+    let mut mover = rig.0.start(&rig.move_command("exec"));
+    eventually("the move to end", || mover.try_wait().unwrap().is_some());
+    assert!(mover.wait().unwrap().success());
+    job.feed(b"alive");
+    assert_eq!(job.finish().expect(0, &[]), "alive");
+}
+
+/// The thread takes over the first thread's id, which may be held already.
+#[test]
+fn a_program_whose_last_thread_keeps_beginning_it_anew_moves_unharmed() {
+    const EXECER: &str = r#"
+static void *idles(void *_) { for (;;) sleep(600); }
+static void *execs(void *_) {
+    if (poll(&(struct pollfd){0, POLLIN}, 1, 0) > 0) exit(0);
+    execl("./execer", "./execer", (char *)0);
+}
+int main(void) {
+    pthread_t thread;
+    for (int i = 0; i < 8; i++) pthread_create(&thread, 0, i < 7 ? idles : execs, 0);
+    idles(0);
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "execer", EXECER);
+    let job = rig.start("--churn 20", "./execer");
+    job.await_moves(30);
+    job.finish().expect(0, &[]);
+}
+
+/// Each of many threads is a chance for the warden to be slow between two readings of a clock.
+#[test]
+fn the_time_that_a_warden_takes_is_not_counted_as_slept() {
+    const SLEEPERS: &str = r#"
+static long now(void) {
+    struct timespec it;
+    clock_gettime(CLOCK_MONOTONIC, &it);
+    return it.tv_sec * 1000000000 + it.tv_nsec;
+}
+static void *sleeps(void *_) {
+    for (;;) {
+        long began = now();
+        if (usleep(200000) || now() - began < 200000000) write(1, "early\n", 6);
+    }
+}
+static void *spins(void *_) { for (;;); }
+int main(void) {
+    pthread_t thread;
+    for (int i = 0; i < 50; i++) pthread_create(&thread, 0, i < 48 ? sleeps : spins, 0), usleep(4000);
+    read(0, &thread, 1);
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "sleepers", SLEEPERS);
+    let job = rig.start("--churn 20", "./sleepers");
+    job.await_moves(10);
+    assert_eq!(job.finish().expect(0, &[]), "");
+}
+
+/// Starts the program, moves it once its first thread sleeps in this call, and returns its new pid
+/// once it is back in the call.
+fn move_in_call(rig: &Rig, source: &str, call: i64) -> (Job, Pid) {
+    compile(rig, "waiter", source);
+    let job = rig.start("", "exec ./waiter");
+    rig.await_blocked("./waiter", call);
+    rig.ok(&rig.move_command("exec"));
+    rig.await_blocked("./waiter", call);
+    (job, super::confinement::pid_of(rig, "./waiter"))
+}
+
+#[test]
+fn a_signal_that_only_a_moved_wait_lets_in_runs_its_handler() {
+    const WAITER: &str = r#"
+static volatile int rings;
+static void ring(int _) { rings++; }
+int main(void) {
+    sigset_t none = {0}, one = {0}, after;
+    sigaddset(&one, SIGUSR1), sigprocmask(SIG_BLOCK, &one, 0), signal(SIGUSR1, ring);
+    int result = epoll_pwait(epoll_create1(0), &(struct epoll_event){0}, 1, 600000, &none);
+    sigprocmask(SIG_BLOCK, 0, &after);
+    printf("%d %d %d", result, rings, sigismember(&after, SIGUSR1));
+}
+"#;
+    let rig = Rig::new();
+    let (job, pid) = move_in_call(&rig, WAITER, libc::SYS_epoll_pwait);
+    kill_process(pid, Signal::USR1).unwrap();
+    assert_eq!(job.finish().expect(0, &[]), "-1 1 1");
+}
+
+/// The warden is stopped, so that the thread that it traces is still stopped when the second comes.
+#[test]
+#[should_panic(expected = "an ignored signal ended a wait")]
+fn an_ignored_signal_interrupts_no_other_thread_after_a_move() {
+    const WAITER: &str = r#"
+static void *waits(void *_) {
+    int poller = epoll_create1(0);
+    while (access("go", F_OK)) usleep(1000);
+    printf("%d", epoll_wait(poller, &(struct epoll_event){0}, 1, 30000));
+    exit(0);
+}
+int main(void) {
+    pthread_create(&(pthread_t){0}, 0, waits, 0);
+    sleep(600);
+}
+"#;
+    let rig = Rig::new();
+    let (job, pid) = move_in_call(&rig, WAITER, libc::SYS_clock_nanosleep);
+    let any_thread = |file: &str, phrase: &str| {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+        threads.any(|it| {
+            fs::read_to_string(it.unwrap().path().join(file)).is_ok_and(|it| it.contains(phrase))
+        })
+    };
+    rig.write("go", "");
+    eventually("the other thread to wait", || any_thread("wchan", "poll"));
+    let warden = Pid::from_raw(super::large::figure(pid, "status", "PPid:") as i32).unwrap();
+    let is_in = |pid: Pid, state: &str| {
+        fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(state)
+    };
+    kill_process(warden, Signal::STOP).unwrap();
+    eventually("the warden to stop", || is_in(warden, ") T "));
+    kill_process(pid, Signal::WINCH).unwrap();
+    eventually("the first thread to stop", || is_in(pid, ") t "));
+    kill_process(pid, Signal::URG).unwrap();
+    kill_process(warden, Signal::CONT).unwrap();
+    assert_eq!(job.finish().expect(0, &[]), "0", "an ignored signal ended a wait");
+}

@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
+use super::clocks::Clocks;
 use super::holdings::field;
 use super::sleep::Sleep;
 use super::trace::{Registers, Thread};
@@ -66,9 +67,9 @@ enum Timeout {
 }
 
 impl Rest {
-    /// The thread has just been stopped, when the program's clock showed `now`. This may change its
-    /// registers to those of a call that starts again.
-    pub fn of(thread: Thread, registers: &mut Registers, sleep: &Sleep, now: Duration) -> Self {
+    /// The thread has just been stopped. This may change its registers to those of a call that starts
+    /// again.
+    pub fn of(thread: Thread, registers: &mut Registers, sleep: &Sleep, clocks: &Clocks) -> Self {
         let result = registers.result();
         if registers.call() == libc::SYS_restart_syscall && is_interruption(result) {
             match resumed_call(&sleep.place, registers.arguments()) {
@@ -86,6 +87,8 @@ impl Rest {
                 };
                 registers.set_result(ERESTARTNOHAND);
                 let left = time_left(thread, registers, &timeout, sleep);
+                // Read any earlier, the clock would leave out time that has been counted as slept.
+                let now = clocks.read()[0];
                 left.and_then(|left| now.checked_add(left)).map_or(Self::Nothing, Self::Until)
             }
             1.. => {
@@ -271,8 +274,7 @@ fn waits_for_all(thread: Thread, number: i64, arguments: [u64; 6]) -> bool {
 
 /// A short datagram is whole, whatever the flags of the call that received it.
 fn is_a_stream(thread: Thread, descriptor: i32) -> bool {
-    let process = field(&thread.text("status"), "Tgid:").and_then(|it| it.parse().ok());
-    let socket = process.and_then(|pid| super::holdings::duplicate(pid, descriptor).ok());
+    let socket = thread.first().and_then(|it| super::holdings::duplicate(it.0, descriptor).ok());
     socket.is_some_and(|it| {
         rustix::net::sockopt::socket_type(it) == Ok(rustix::net::SocketType::STREAM)
     })

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::calls::{EINTR, ERESTARTNOINTR, ERESTARTSYS, Rest};
 use super::clocks::Clocks;
 use super::parking::{self, Context, Parked};
+use super::reaper::Reaper;
 use super::sleep::Sleep;
 use super::trace::{CALL_STOP, Registers, Thread};
 use crate::leash::{Cause, Failure, Mend};
@@ -90,6 +91,12 @@ impl Threads {
     /// Sets about holding these threads, and says whether all of them are held by now.
     pub fn hold(&mut self, all: &[Thread]) -> bool {
         self.is_holding = true;
+        // The id of one that was held may be a running thread's by now, which has begun another program.
+        for (thread, traced) in &mut self.traced {
+            if matches!(traced, Traced::Held(_)) && thread.mask().is_none() {
+                *traced = Traced::Stopping(Sleep::default(), None);
+            }
+        }
         let is_free = |it: &Thread| !matches!(self.traced.get(it), Some(Traced::Held(_)));
         self.interrupt(&all.iter().copied().filter(is_free).collect::<Vec<_>>(), Sleep::of);
         let is_held = |it| matches!(it, Some(&Traced::Held(Held { awaits_mend: false, .. })));
@@ -212,7 +219,7 @@ impl Threads {
         }
         let (mut registers, mask) = found?;
         let mend = failure.and_then(|it| self.undo_failure(it, &mut registers));
-        let rest = Rest::of(thread, &mut registers, sleep, self.clocks.read()[0]);
+        let rest = Rest::of(thread, &mut registers, sleep, &self.clocks);
         Some((Context { registers, mask, rest }, mend))
     }
 
@@ -245,7 +252,10 @@ impl Threads {
             if thread.signals("SigCgt:") >> (signal - 1) & 1 == 1 {
                 let result = if is_again { context.registers.result() } else { EINTR };
                 end(&mut context, result);
-                thread.set_mask(context.mask);
+                // `epoll_pwait` may have let this signal in, which setting the mask would undo.
+                if thread.mask() != Some(context.mask) {
+                    thread.set_mask(context.mask);
+                }
                 return self.leave(thread, signal);
             }
         } else if !is_in_call {
@@ -298,12 +308,12 @@ impl Threads {
         let Some(Traced::Held(Held { context: Some(context), is_paused, .. })) =
             self.traced.remove(&thread)
         else {
-            return thread.detach(0);
+            return self.detach(thread, 0);
         };
         if !self.set_next_call(thread, &context) {
             thread.set_registers(context.registers);
             thread.set_mask(context.mask);
-            return thread.detach(0);
+            return self.detach(thread, 0);
         }
         // No handler may run until the thread is back in its call. One that wrote to the same stream
         // would be taken for the call that starts again, and one that only set a flag would go unseen.
@@ -325,11 +335,18 @@ impl Threads {
     /// The thread needs nothing more, unless it is to be held.
     fn leave(&mut self, thread: Thread, signal: i32) {
         if !self.is_holding {
-            return thread.detach(signal);
+            return self.detach(thread, signal);
         }
         thread.interrupt();
         thread.go_on(signal);
         self.traced.insert(thread, Traced::Stopping(Sleep::default(), None));
+    }
+
+    /// One that has just been killed stays traced, and the `Reaper` must know of it.
+    fn detach(&mut self, thread: Thread, signal: i32) {
+        if !thread.detach(signal) {
+            self.traced.insert(thread, Traced::Stopping(Sleep::default(), None));
+        }
     }
 
     /// All are traced before any stops. An ignored signal for a thread that a tracer has stopped is not
@@ -339,10 +356,21 @@ impl Threads {
         let is_new = |it: &&Thread| !(self.traced.contains_key(it) && it.interrupt());
         let mut new: Vec<_> = threads.iter().filter(is_new).map(|&it| (it, look(it))).collect();
         new.iter().for_each(|(thread, _)| drop(self.traced.remove(thread)));
+        if new.is_empty() {
+            return;
+        }
+        let processes: BTreeMap<_, _> = new.iter().map(|&(it, _)| (it, it.first())).collect();
+        let Ok(reaper) = Reaper::start(self.traced.keys().chain(processes.keys())) else { return };
         new.retain(|(thread, _)| thread.seize());
-        for (thread, sleep) in new {
-            thread.interrupt();
-            self.traced.insert(thread, Traced::Stopping(sleep, None));
+        let dead = reaper.finish();
+        self.traced.retain(|thread, _| !dead.contains(thread));
+        for (thread, sleep) in new.into_iter().filter(|(thread, _)| !dead.contains(thread)) {
+            if thread.interrupt() {
+                self.traced.insert(thread, Traced::Stopping(sleep, None));
+            } else if let Some(first) = processes[&thread].filter(|first| first.interrupt()) {
+                // It has begun another program, which must not get the first thread's registers.
+                self.traced.insert(first, Traced::Stopping(Sleep::default(), None));
+            }
         }
     }
 

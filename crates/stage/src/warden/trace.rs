@@ -98,8 +98,8 @@ impl Thread {
         self.ask(libc::PTRACE_LISTEN, 0);
     }
 
-    pub fn detach(self, signal: i32) {
-        self.ask(libc::PTRACE_DETACH, signal);
+    pub fn detach(self, signal: i32) -> bool {
+        self.ask(libc::PTRACE_DETACH, signal)
     }
 
     /// `None` for a 32-bit thread too, whose calls have other numbers.
@@ -204,10 +204,19 @@ impl Thread {
         Some(std::array::from_fn(|at| u64::from_ne_bytes(bytes.as_chunks().0[at])))
     }
 
+    /// Not through `/proc`, where the id may be a set-user-ID program's by now, after an `execve` in
+    /// another thread.
     pub fn write(self, address: u64, words: &[u64]) -> Option<()> {
-        let bytes: Vec<_> = words.iter().flat_map(|it| it.to_ne_bytes()).collect();
-        let memory = File::options().write(true).open(format!("/proc/{}/mem", self.0)).ok()?;
-        memory.write_all_at(&bytes, address).ok()
+        words.iter().zip(0..).try_for_each(|(&word, index)| {
+            let place = address.wrapping_add(8 * index);
+            // SAFETY: the request takes only numbers.
+            (unsafe { libc::ptrace(libc::PTRACE_POKEDATA, self.0, place, word) } == 0).then_some(())
+        })
+    }
+
+    /// The first thread of its process.
+    pub fn first(self) -> Option<Self> {
+        field(&self.text("status"), "Tgid:")?.parse().ok().map(Self)
     }
 
     /// A value that the kernel gave its program at the start, such as `AT_BASE`.
