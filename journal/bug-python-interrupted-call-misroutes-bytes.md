@@ -1,6 +1,6 @@
 # An exception in the Python library gave a reader another stream's bytes
 
-Status: fixed
+Status: fixed from Python 3.11 on; partly fixed on 3.10
 
 **How it showed.** A signal handler raised while the library ran, and the program read again. Readers got another stream's bytes, skipped some, hung, or lost
 their connection.
@@ -11,7 +11,11 @@ their connection.
 job and waits, and holds no lock. Replies to reads and accepts are counted and kept until the next is asked for, and a caller takes bytes in the one line that
 returns them. To hang up at every exception was not tried, as it would lose the program's other streams.
 
-On Python 3.10 a handler can also run between the library's own nested returns, where it takes that read's result with it. Only 3.11 was tested.
+A storm of real signals showed that `receive` still lost messages. It returned through a call with `*arguments`, after which Python runs handlers.
+
+**Still open.** Python 3.10 runs a handler after every return, also the last one into the program, and its exception takes that read's result with it. No library
+can reach that moment, and the kernel's sockets lose bytes there too. Later versions do the same if the read is called from C or with `*arguments`.
+`test_an_exception_just_as_a_read_returns_loses_no_byte` is expected to fail. The other tests were run on 3.10 to 3.13.
 
 **Test.** `python/tests/test_interruptions.py`, which raises at every line of each call in turn.
 

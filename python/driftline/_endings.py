@@ -5,6 +5,7 @@ or ends on its way must be lost instead.
 """
 
 import collections
+import contextlib
 import dis
 import gc
 import io
@@ -12,12 +13,17 @@ import os
 import sys
 import threading
 import time
+import traceback
 import typing
 
-_WITH_EXCEPT_START = dis.opmap["WITH_EXCEPT_START"]
+from . import _pump
+
+_WITH_EXCEPT_START, _RERAISE = dis.opmap["WITH_EXCEPT_START"], dis.opmap["RERAISE"]
 #: The attributes by which the standard library's files lead to the file that they wrap.
 _INNER = ("buffer", "raw", "fileobj", "_fp")
 _WRAPPING_MAX = 8
+_CONTEXTS_MAX = 100
+_CHILD_MAIN = "multiprocessing.process", "_bootstrap"
 
 #: The collector's latest phase is last. Its callback is no Python function, in which a signal's
 #: exception could be raised and then swallowed.
@@ -25,31 +31,58 @@ _phases = collections.OrderedDict(start=None, stop=None)
 gc.callbacks.append(_phases.move_to_end)
 
 
-class _Thread(threading.local):
-    #: An exception has ended it, and it is letting go of that.
+class _Fate:
+    #: An exception has ended the thread.
     has_failed = False
+
+
+class _Thread(threading.local):
     #: A file that wraps a stream is being finalized, and is about to flush and close it.
     is_finalizing = False
+
+    def __init__(self):
+        self.fate = _Fate()
 
 
 this_thread = _Thread()
 #: The outermost frame of the main thread, and in which process that was.
 _main_frame = _main_pid = None
+#: The process, if it is a child of `multiprocessing` whose work has failed.
+_failed_pid = None
 
 
 class Drop(typing.NamedTuple):
     """How the program came to let go of an endpoint that was open."""
 
     thread: int
+    #: That thread's own, whereas the next one to start often gets the same number.
+    fate: _Fate
     is_main: bool
     time: float
+    #: The code of each frame on the stack, and its line, unless an exception from any line was passing.
+    sites: frozenset
+    #: The exception that was being handled.
+    during: tuple | None
     #: The exception that was being handled when the endpoint was made, which is no failure of its own.
-    born_in: int
+    born_in: tuple | None
     is_lost: bool
 
     def is_outlived_by(self, caller):
         """Whether a later call shows that no exception has caused this."""
-        return caller in ((self.thread, id(None)), (self.thread, self.born_in))
+        return caller in ((self.thread, None), (self.thread, self.born_in))
+
+    def may_be_due_to(self, error):
+        """Not every exception is to blame: an idle worker of a thread pool waits in a handler."""
+        sites = set()
+        for _ in range(_CONTEXTS_MAX):
+            if error is None or _identify(error) == self.born_in:
+                break
+            if _identify(error) == self.during:
+                return True
+            for frame, line in traceback.walk_tb(error.__traceback__):
+                sites |= {(frame.f_code, line), (frame.f_code, None)}
+            error = error.__context__
+        return not self.sites.isdisjoint(sites)
 
 
 def watch_main():
@@ -60,13 +93,46 @@ def watch_main():
 
 def handled():
     """Identifies the exception that this thread is handling."""
-    return id(sys.exc_info()[1])
+    return _identify(sys.exc_info()[1])
 
 
 def drop(born_in):
     thread = threading.get_ident()
     is_main = thread == threading.main_thread().ident
-    return Drop(thread, is_main, time.monotonic(), born_in, this_thread.has_failed)
+    sites = frozenset((it.f_code, None if _instruction(it) == _RERAISE else it.f_lineno) for it in _frames())
+    fate = this_thread.fate
+    return Drop(thread, fate, is_main, time.monotonic(), sites, handled(), born_in, fate.has_failed)
+
+
+def watch_threads():
+    """Chains `threading.excepthook`, unless that has been done since the program last set it."""
+    earlier_hook = threading.excepthook
+
+    def hook(arguments):
+        if is_failure(arguments.exc_value):
+            this_thread.fate.has_failed = True
+            _pump.on_thread_failed()
+        earlier_hook(arguments)
+
+    if getattr(earlier_hook, "__code__", None) is not hook.__code__:
+        threading.excepthook = hook
+
+
+def watch_children(on_success):
+    """A forked child of `multiprocessing` ends by `os._exit`, and keeps its status in a local variable."""
+
+    def on_main_ended():
+        global _failed_pid
+        for frame in _frames():
+            if (frame.f_globals.get("__name__"), frame.f_code.co_name) == _CHILD_MAIN:
+                if frame.f_locals.get("exitcode") == 0:
+                    return on_success()
+                _failed_pid = os.getpid()
+                return
+
+    # Nothing can be registered once the main thread has ended.
+    with contextlib.suppress(RuntimeError, AttributeError):
+        threading._register_atexit(on_main_ended)
 
 
 def is_failure(error):
@@ -77,7 +143,7 @@ def is_failure(error):
 def is_leaving_a_with(born_in):
     """Whether the caller is cleaning up for a `with` block that has failed, such as a wrapper's."""
     error = sys.exc_info()[1]
-    if not is_failure(error) or id(error) == born_in:
+    if not is_failure(error) or _identify(error) == born_in:
         return False
     return any(_instruction(frame) == _WITH_EXCEPT_START for frame in _frames())
 
@@ -96,12 +162,13 @@ def caller():
 
 def has_gone_on(drop):
     """Whether the thread of a drop seems to have outlived it, as far as another thread can see."""
-    error = sys._current_exceptions().get(drop.thread)
-    error = error[1] if isinstance(error, tuple) else error
+    # The thread runs on meanwhile, so the signs of a failure are looked for in the order in which they show.
     # It may have lost the processor in the finalizer itself, where no exception shows.
     frame = sys._current_frames().get(drop.thread)
     is_dropping = frame and frame.f_globals.get("__package__") == __package__ and frame.f_code.co_name != "_wait"
-    is_calm = not is_dropping and (error is None or id(error) == drop.born_in)
+    error = sys._current_exceptions().get(drop.thread)
+    error = error[1] if isinstance(error, tuple) else error
+    is_calm = not is_dropping and not drop.may_be_due_to(error) and not drop.fate.has_failed
     return is_calm and not _is_collecting() and not (drop.is_main and has_main_raised())
 
 
@@ -113,6 +180,8 @@ def has_main_raised():
 
 
 def has_crashed():
+    if _failed_pid == os.getpid():
+        return True
     return hasattr(sys, "last_value") and not hasattr(sys, "ps1") and (_main_frame is None or has_main_raised())
 
 
@@ -163,6 +232,16 @@ def _chain(file):
         return chain
     except Exception:
         return []  # It is detached, or was never finished.
+
+
+def _identify(error):
+    """To keep the exception would keep its frames' streams open, and its address alone is soon used again."""
+    if error is None:
+        return None
+    origin = error.__traceback__
+    while origin and origin.tb_next:
+        origin = origin.tb_next
+    return id(error), origin and (origin.tb_frame.f_code, origin.tb_lasti)
 
 
 def _is_collecting():

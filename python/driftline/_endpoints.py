@@ -3,13 +3,15 @@
 An exception from a signal handler may come between any two lines here, and the handler may use the same
 endpoint. So all that a call takes stays where the next call will find it, until one line both takes it
 and returns it. Such a line calls no function and loops nowhere, which are the only places at which Python
-runs a handler or another thread.
+runs a handler or another thread. Python also runs one after a call with `*arguments`, so nothing that was
+taken is returned through such a call.
 """
 
 import io
 import itertools
 import math
 import socket
+import sys
 from typing import NamedTuple
 
 from . import _endings, _wire
@@ -81,6 +83,7 @@ class Endpoint:
         self._taken = dict.fromkeys((_READ, _RECOVER, _ACCEPT), 0)
         self._asked = dict(self._taken)
         self._born_in = _endings.handled()
+        _endings.watch_threads()
         self._is_given = is_given
 
     @property
@@ -197,7 +200,7 @@ class Endpoint:
             raise error
         if taken[kind] == count: taken[kind] = count + 1; raise error  # fmt: skip
 
-    def _take(self, kind, shape, *numbers):
+    def _take(self, kind, shape, numbers=()):
         """If this is interrupted, say by Ctrl-C, the next one gets what it would have."""
         taken = self._taken
         while True:
@@ -229,7 +232,7 @@ class Listener(Endpoint, SocketLike):
 
     def accept(self):
         """As a socket's: a stream, and an address, which is always empty."""
-        return self._take(_ACCEPT, lambda _, streams: (streams[0], ""), _wire.timeout(self._timeout))
+        return self._take(_ACCEPT, lambda _, streams: (streams[0], ""), (_wire.timeout(self._timeout),))
 
 
 class Stream(Endpoint, StreamLike, io.BufferedIOBase):
@@ -298,7 +301,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if self._unread.size:
             return self._read(self._unread.size), []
         self._is_bridged()
-        return self._take(_READ, _message, *self._read_numbers(size, True))
+        return self._take(_READ, _message, self._read_numbers(size, True))
 
     def send(self, data, flags=0, *, passing=()):
         """Sends all of `data` as one write. The reader gets duplicates of `passing` with it."""
@@ -367,7 +370,9 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def flush(self):
         """Waits until every write in flight is saved."""
-        if not self.closed:
+        # The interpreter flushes its standard output after the exit has settled every stream, and would
+        # make a failure here its own status.
+        if not self.closed and not sys.is_finalizing():
             self._session.run("flush", self._number())
 
     def close(self):

@@ -54,9 +54,9 @@ class Link:
         self.dropped[endpoint[:2]] = endpoint, drop
         self._pump.soon(self._close_dropped)
 
-    def on_thread_failed(self, thread):
+    def on_thread_failed(self):
         for key, (endpoint, drop) in list(self.dropped.items()):
-            if drop.thread == thread:
+            if drop.fate.has_failed:
                 self.dropped[key] = endpoint, drop._replace(is_lost=True)
         self._close_dropped()
 
@@ -163,6 +163,9 @@ class Link:
         for descriptor, *left in (*endpoints, *(it for it, _ in self.dropped.values())):
             self.books.lane(descriptor).forsake(*left)
         job.finish(Reply(Kind.DONE, tuple(self.books.lanes)))
+
+    def do_list_ending(self, job):
+        job.finish(Reply(Kind.DONE, tuple(it for it, lane in self.books.lanes.items() if lane.is_ending)))
 
     def do_settle(self, job, descriptor):
         lane = self.books.lane(descriptor)

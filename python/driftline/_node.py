@@ -6,7 +6,6 @@ import enum
 import io
 import os
 import socket
-import threading
 
 from . import _endings, _wire
 from ._endpoints import Endpoint, Listener, Stream
@@ -229,14 +228,11 @@ class _Leaver:
                 leaving.callback(node._leave_with_the_program)
 
 
-def _on_thread_failed(arguments, earlier_hook=threading.excepthook):
-    if _endings.is_failure(arguments.exc_value):
-        _endings.this_thread.has_failed = True
-        for node in list(_connected):
-            node._session.on_thread_failed()
-    earlier_hook(arguments)
+def _close_dropped():
+    for node in list(_connected):
+        node._session.close_dropped()
 
 
 atexit.register(setattr, _Leaver(), "is_due", True)
 os.register_at_fork(after_in_child=_connected.clear)
-threading.excepthook = _on_thread_failed
+_endings.watch_children(_close_dropped)

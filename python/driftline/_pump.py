@@ -17,6 +17,9 @@ import time
 import traceback
 import weakref
 
+#: The collector's threshold while a task runs. It is out of reach, and no program would choose it.
+_PAUSED = 10_000_019
+
 _current = None
 #: Held while tasks run, so that a child is never forked from the middle of one.
 _working = threading.RLock()
@@ -24,9 +27,15 @@ _working = threading.RLock()
 
 def current():
     global _current
-    if _current is None:
-        _current = Pump()
-    return _current
+    with _working:
+        if _current is None:
+            _current = Pump()
+        return _current
+
+
+def on_thread_failed():
+    if pump := _current:
+        pump.post(lambda: [link.on_thread_failed() for link in list(pump.links)])
 
 
 class Pump:
@@ -41,6 +50,8 @@ class Pump:
         self._bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
         self._epoll.register(self._bell, select.EPOLLIN | select.EPOLLET)
         self._thread = None
+        #: The collector's threshold, as the program last set it.
+        self._threshold = gc.get_threshold()[0]
         self.is_working = False
         #: Whether this is a forked child's copy, which has no thread.
         self.is_absent = False
@@ -87,8 +98,10 @@ class Pump:
         # wait for a lock of the program's, whose holder waits for this thread.
         events = self._epoll.poll(patience, 256)
         _working.acquire()
-        threshold = gc.get_threshold()[0]
-        gc.set_threshold(0)
+        # A program that saves the threshold during a turn puts ours back later, and means its own.
+        if (threshold := gc.get_threshold()[0]) != _PAUSED:
+            self._threshold = threshold
+        gc.set_threshold(_PAUSED)
         self.is_working = True
         try:
             return self._work(events)
@@ -100,8 +113,8 @@ class Pump:
         finally:
             self.is_working = False
             # The program may have chosen another meanwhile.
-            if not gc.get_threshold()[0]:
-                gc.set_threshold(threshold)
+            if gc.get_threshold()[0] == _PAUSED:
+                gc.set_threshold(self._threshold)
             _working.release()
 
     def _run(self):

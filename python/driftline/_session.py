@@ -6,7 +6,6 @@ Any number of threads may wait, and so may a signal handler or a finalizer that 
 import os
 import socket
 import sys
-import threading
 
 from . import _endings, _pump, _wire
 from ._books import Job
@@ -79,8 +78,10 @@ class Session:
             self._pump.post(self._link.drop, endpoint, _endings.drop(born_in))
             self._has_dropped = True
 
-    def on_thread_failed(self):
-        self._pump.post(self._link.on_thread_failed, threading.get_ident())
+    def close_dropped(self):
+        """As any call does, but this one waits until the closes are saved."""
+        for descriptor in self.run("list_ending").numbers:
+            self.attempt("flush", descriptor)
 
     def check(self):
         if self.gone:

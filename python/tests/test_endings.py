@@ -19,7 +19,7 @@ PROLOGUE = """
 import atexit, sys
 late = []
 atexit.register(lambda: [work() for work in late])
-import asyncio, contextlib, csv, driftline, gc, gzip, io, os, select, signal, socket, subprocess, threading, time
+import asyncio, contextlib, csv, driftline, gc, gzip, io, os, queue, select, signal, socket, subprocess, threading, time
 node, name = driftline.connect(), sys.argv[1]
 def out():
     return node.open(name, "w")
@@ -34,6 +34,15 @@ def in_a_thread(work):
     thread = threading.Thread(target=work)
     thread.start()
     thread.join()
+def in_a_child(work):
+    import multiprocessing
+    def main():
+        global node
+        node = driftline.connect()
+        work()
+    child = multiprocessing.get_context("fork").Process(target=main)
+    child.start()
+    child.join()
 def linger():
     os.read(0, 1)
     os._exit(0)
@@ -60,6 +69,18 @@ CLEAN = {
         cycle[0].write('all'); cycle.append(cycle); del cycle
         gc.collect(); node.sleep(0); linger()""",
     "a drop in a thread": "in_a_thread(lambda: out().write(b'all')); linger()",
+    "a drop in a thread that then waits in a handler": """
+        def work():
+            out().write(b'all')
+            try: queue.SimpleQueue().get_nowait()
+            except queue.Empty: linger()
+        in_a_thread(work)""",
+    "a drop in a thread whose successor fails": """
+        in_a_thread(lambda: out().write(b'all'))
+        for _ in range(20): in_a_thread(lambda: 1 / 0)
+        linger()""",
+    "a drop in a child of multiprocessing": "in_a_child(lambda: out().write_ahead(b'all')); linger()",
+    "a wrapper as the standard output": "sys.stdout = io.TextIOWrapper(out()); print(end='all'); sys.exit(0)",
     "a close in a handler": """
         s = out()
         try: 1 / 0
@@ -100,6 +121,20 @@ LOST = {
     "closing": "with contextlib.suppress(Exception), contextlib.closing(half()): 1 / 0\nlinger()",
     "a thread's exception": "def work(): s = half(); 1 / 0\nin_a_thread(work); linger()",
     "a thread's temporary": "in_a_thread(lambda: out().writelines(failing(b'half')))",
+    "a thread's temporary, and a slow handler": """
+        def work():
+            try: out().writelines(failing(b'half'))
+            finally: time.sleep(0.5)
+        in_a_thread(work); linger()""",
+    "a thread's exception, with the program's own hook": """
+        threading.excepthook = lambda _: None
+        def work(): s = half(); 1 / 0
+        in_a_thread(work); linger()""",
+    "a wrapper's with, for a stream that was made in a handler": """
+        try: 1 / 0
+        except ZeroDivisionError: s = half()
+        with io.TextIOWrapper(s): 1 / 0""",
+    "a child of multiprocessing": "in_a_child(lambda: out().writelines(failing(b'half'))); linger()",
     "an asyncio task": """
         async def produce(): s = half(); await asyncio.sleep(60)
         async def main(): asyncio.create_task(produce()); await asyncio.sleep(0); 1 / 0
@@ -146,6 +181,16 @@ class Endings(unittest.TestCase):
 
     def test_every_other_end_is_a_loss(self):
         self.assert_all(LOST, (b"half", driftline.WriterLost))
+
+    @unittest.expectedFailure
+    def test_a_stream_that_a_caught_exception_has_dropped_is_lost(self):
+        program = "with contextlib.suppress(Exception): out().writelines(failing(b'half'))\nnode.sleep(0); linger()"
+        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
+
+    @unittest.expectedFailure
+    def test_a_child_that_fails_loses_the_stream_whose_fileno_it_has(self):
+        program = "with out() as s: subprocess.run('printf half; exit 1', shell=True, stdout=s)"
+        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
 
     def test_a_compressor_is_finished_at_the_exit(self):
         data, error = self.outcome("compressed", "f = gzip.open(out(), 'wt'); f.write('all')")
@@ -202,6 +247,15 @@ class Endings(unittest.TestCase):
                 sink.write(b"one\ntwo\n")
             select.select([selecting], [], [])
             self.assertEqual(self.drain(reading), (b"one\ntwo\n", None))
+
+    @unittest.expectedFailure
+    def test_a_shutdown_does_not_hide_what_a_sharer_never_used(self):
+        staying, sink = self.node.pipe()
+        with sink, staying.dup() as leaving:
+            sink.write(b"one\ntwo\n")
+            leaving.readline()
+            leaving.shutdown(socket.SHUT_RD)
+        self.assertEqual(self.drain(staying), (b"", driftline.WriterLost))
 
     def test_a_write_ahead_stays_whole_after_fileno(self):
         near, far = self.node.socketpair(messages=True)

@@ -15,6 +15,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import driftline
+from driftline import _pump
 
 LIBRARY = os.path.dirname(driftline.__file__)
 
@@ -116,6 +117,52 @@ class Interruptions(unittest.TestCase):
                     sink.write(data)
                 at_every_line(interrupt, lambda: got.append(read(source)))
                 self.assertTrue(b"".join(got) + source.read() == data)
+
+    @unittest.skipIf(sys.version_info < (3, 11), "it runs a handler after every return; see the next test")
+    def test_a_storm_of_signals_loses_no_message(self):
+        signals = itertools.count()
+
+        def on_alarm(_, frame):
+            if next(signals) >= 10_000:
+                signal.setitimer(signal.ITIMER_REAL, 0)
+            elif frame.f_code.co_filename.startswith(LIBRARY):
+                raise Interrupted
+
+        (source, sink), data, got = self.node.pipe(), os.urandom(3000), b""
+        with sink:
+            sink.write(data)
+        signal.signal(signal.SIGALRM, on_alarm)
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        signal.setitimer(signal.ITIMER_REAL, 0.0003, 0.0003)
+        message = b"", []
+        while message:
+            try:
+                message = source.receive(1)
+                got += message[0] if message else b""
+            except Interrupted:
+                pass
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        self.assertTrue(got == data)
+
+    @unittest.expectedFailure
+    def test_an_exception_just_as_a_read_returns_loses_no_byte(self):
+        """Python 3.10 runs a handler there."""
+
+        def profile(frame, event, _):
+            if event == "return" and frame.f_code.co_name == "recv":
+                raise Interrupted
+
+        source, sink = self.node.pipe()
+        with sink:
+            sink.write(b"all")
+        sys.setprofile(profile)
+        try:
+            source.recv(1)
+        except Interrupted:
+            pass
+        finally:
+            sys.setprofile(None)
+        self.assertEqual(source.read(), b"all")
 
     def test_an_exception_at_any_line_of_fileno_loses_nothing_that_was_read_ahead(self):
         for line in itertools.count():
@@ -233,6 +280,20 @@ class Interruptions(unittest.TestCase):
         gc.collect()
         sink.close()
         self.assertEqual(sorted(lines.result().split()), [b"collected"] * 149 + [b"made"] * 149)
+
+    def test_a_threshold_that_is_saved_and_put_back_does_not_stop_the_collector(self):
+        def between_turns(work):
+            with _pump._working:
+                return work()
+
+        ours, seen = between_turns(gc.get_threshold), []
+        self.addCleanup(gc.set_threshold, *ours)
+        # Any thread that runs while the library's does sees the same.
+        _pump.current().post(lambda: seen.extend(gc.get_threshold()))
+        self.node.sleep(0)
+        between_turns(lambda: gc.set_threshold(*seen))
+        self.node.sleep(0)
+        self.assertEqual(between_turns(gc.get_threshold), ours)
 
     def test_an_abort_loses_only_its_own_endpoint(self):
         for way in "fileno", "read", "write":

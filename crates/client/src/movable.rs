@@ -64,6 +64,8 @@ pub fn run<P: Movable>() -> io::Result<()> {
     if let Err(error) = &ended {
         session.refuse(&error.to_string());
     }
+    // What the state still holds is for the exit to close.
+    session.with(|books| books.requires_close = false);
     let mut over = program.borrow_mut();
     drop(over.take());
     let exited = ended.and_then(|()| Ok(node.exit()?));

@@ -27,6 +27,7 @@ crate::tests! {
     a_source_that_dies_in_the_restore_loses_it_and_its_copy,
     an_original_that_cannot_say_why_it_stops_runs_no_handler,
     a_large_state_moves,
+    closes_stay_required_after_a_move_and_the_end_closes_the_state,
     on_tokio_no_byte_is_lost_or_repeated_while_bytes_flow,
     on_tokio_it_moves_while_blocked_in_a_read_or_a_write,
     on_tokio_a_move_is_refused_if_declined_or_a_stream_would_stay_behind,
@@ -271,6 +272,21 @@ pub fn orphaned(relay: &Command) {
         exits()?.lines().find(|&status| status != "0").map(String::from)
     });
     assert_eq!(status, "1", "it has unwound through the program's own code");
+}
+
+fn closes_stay_required_after_a_move_and_the_end_closes_the_state() {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    for moves in [0, 1] {
+        let (mut kept, first) = node.socket_pair(Framing::Bytes).unwrap();
+        let (dropped, second) = node.pipe().unwrap();
+        let id = node.spawn(&role("strict"), vec![first.into(), second.into()], None).unwrap();
+        kept.read_exact(&mut [0]).unwrap();
+        rig.move_around(id, moves);
+        kept.send(b"!").unwrap();
+        assert_eq!(cause(dropped.receive(1)), Cause::WriterLost);
+        assert_eq!(io::read_to_string(kept).unwrap(), "");
+    }
 }
 
 fn a_large_state_moves() {

@@ -14,6 +14,7 @@ pub fn run(role: &str) -> io::Result<()> {
         }),
         "server" => driftline_client::run::<Server>(),
         "large writer" => driftline_client::run::<LargeWriter>(),
+        "strict" => driftline_client::run::<Strict>(),
         "forgetful" => forgetful(),
         "preoccupied" => preoccupied(),
         "by name" => {
@@ -153,6 +154,33 @@ impl Movable for LargeWriter {
     }
 
     fn apply(&mut self, (): ()) -> ControlFlow<()> {
+        ControlFlow::Break(())
+    }
+}
+
+/// Requires closes. Once it has read a byte it drops one stream, and ends with the other in its state.
+#[derive(Serialize, Deserialize)]
+struct Strict {
+    kept: Stream,
+    dropped: Option<Stream>,
+}
+
+impl Movable for Strict {
+    type Outcome = ();
+
+    fn start(node: &Node) -> io::Result<Self> {
+        node.require_close();
+        let [kept, dropped] = node.inherited().try_into().unwrap();
+        Ok(Self { kept: kept.into(), dropped: Some(dropped.into()) })
+    }
+
+    fn step(&self, _: &Node) -> io::Result<()> {
+        self.kept.send(b">")?;
+        (&self.kept).read_exact(&mut [0])
+    }
+
+    fn apply(&mut self, (): ()) -> ControlFlow<()> {
+        self.dropped = None;
         ControlFlow::Break(())
     }
 }

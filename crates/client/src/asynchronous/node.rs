@@ -59,7 +59,7 @@ impl Node {
     /// A drop cannot tell a function that has finished from one that returns an error, or from a task
     /// that was aborted. Call this first, and half an output never passes for the whole.
     pub fn require_close(&self) {
-        self.0.requires_close.store(true, Ordering::Relaxed);
+        self.0.with(|books| books.requires_close = true);
     }
 
     /// The reading end and the writing end.

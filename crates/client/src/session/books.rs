@@ -29,6 +29,8 @@ pub(crate) struct Books {
     replies: BTreeMap<u64, Result<Reply>>,
     lanes: BTreeMap<u64, Lane>,
     exit: Exit,
+    /// The program has said that only `close` and `exit` end anything in good order.
+    pub requires_close: bool,
     /// Under tokio, the descriptors that the program has been given and that are not closed yet.
     #[serde(skip)]
     pub held: BTreeSet<u64>,

@@ -15,7 +15,7 @@ use std::future::poll_fn;
 use std::hash::{Hash, Hasher};
 use std::net::Shutdown;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::thread;
 
@@ -40,8 +40,6 @@ pub(crate) struct Session {
     pub node: String,
     /// How many descriptors the program has yet to take from its parent.
     pub inherited: AtomicU64,
-    /// The program has said that only `close` and `exit` end anything in good order.
-    pub requires_close: AtomicBool,
     main: Option<Arc<Main>>,
 }
 
@@ -60,14 +58,13 @@ impl Session {
         if let Mode::Tokio(runtime) = &mode {
             pump::start(runtime, link.clone(), main.insert(Arc::new(Main::watch())).clone())?;
         }
-        let (inherited, requires_close) = (inherited.into(), false.into());
-        Ok(Arc::new(Self { link, mode, process, node, inherited, requires_close, main }))
+        Ok(Arc::new(Self { link, mode, process, node, inherited: inherited.into(), main }))
     }
 
     /// Whether a drop at this moment says nothing of the work being finished.
     pub fn is_drop_a_loss(&self) -> bool {
         thread::panicking()
-            || self.requires_close.load(Ordering::Relaxed)
+            || self.link.lock().books.requires_close
             || self.is_main_failing()
             || matches!(&self.mode, Mode::Tokio(runtime) if failing::is_shutting_down(runtime))
     }
