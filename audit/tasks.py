@@ -147,9 +147,6 @@ class Interrupted(Read):
 
     def receive(self, size):
         def interrupt(_, frame):
-            # It is a known issue that an exception in this one frame loses the read's bytes.
-            if frame.f_code.co_name == "receive":
-                return
             if frame.f_code.co_filename.startswith(os.path.dirname(driftline.__file__)) and self.reading:
                 self.reading = False
                 raise _Interruption

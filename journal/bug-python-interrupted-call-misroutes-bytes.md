@@ -11,7 +11,7 @@ their connection.
 job and waits, and holds no lock. Replies to reads and accepts are counted and kept until the next is asked for, and a caller takes bytes in the one line that
 returns them. To hang up at every exception was not tried, as it would lose the program's other streams.
 
-A storm of real signals showed that `receive` still lost messages. It returned through a call with `*arguments`, after which Python runs handlers.
+At first `receive` [still lost messages](bug-signal-as-a-read-returns-loses-its-bytes.md).
 
 **Still open.** Python 3.10 runs a handler after every return, also the last one into the program, and its exception takes that read's result with it. No library
 can reach that moment, and the kernel's sockets lose bytes there too. Later versions do the same if the read is called from C or with `*arguments`.

@@ -71,7 +71,7 @@ class Interruptions(unittest.TestCase):
         self.feed.write(b" and more")
         self.assertEqual(self.bystander.read(14), b"saved and more")
 
-    @unittest.expectedFailure
+    @unittest.skipIf(sys.version_info < (3, 11), "it runs a handler after every return, which is a known issue")
     def test_a_signal_that_comes_just_as_a_read_has_taken_its_bytes_loses_none(self):
         def in_library(_, frame):
             if frame.f_code.co_filename.startswith(LIBRARY):
@@ -96,6 +96,68 @@ class Interruptions(unittest.TestCase):
                 sys.setprofile(None)
         self.assertEqual(got[0], b"a")
 
+    @unittest.skipIf(sys.version_info < (3, 11), "it runs a handler after every return, which is a known issue")
+    def test_a_signal_at_any_return_within_a_call_loses_nothing_that_it_took(self):
+        def in_library(_, frame):
+            if frame.f_code.co_filename.startswith(LIBRARY):
+                raise Interrupted
+
+        def taken(last, take):
+            """What `take` gives if a signal is pending at the `last`th return, and whether there was one."""
+            returns = itertools.count()
+
+            def profile(frame, event, _):
+                if event == "return" and frame.f_code.co_filename.startswith(LIBRARY) and next(returns) == last:
+                    sys.setprofile(None)
+                    [*map(_thread.interrupt_main, [signal.SIGUSR1])]
+
+            sys.setprofile(profile)
+            try:
+                result = take()
+            except Interrupted:
+                result = take()
+            finally:
+                sys.setprofile(None)
+            return result, next(returns) > last
+
+        def into(read):
+            buffer = bytearray(1)
+            read(buffer)
+            return bytes(buffer)
+
+        ways = {
+            "recv": lambda it: it.recv(1),
+            "recvfrom": lambda it: it.recvfrom(1)[0],
+            "recv_into": lambda it: into(it.recv_into),
+            "recvfrom_into": lambda it: into(it.recvfrom_into),
+            "receive": lambda it: it.receive(1)[0],
+            "read": lambda it: it.read(1),
+            "read1": lambda it: it.read1(1),
+            "readinto": lambda it: into(it.readinto),
+            "readline": lambda it: it.readline(1),
+            "makefile": lambda it: it.makefile("rb").read(1),
+        }
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, in_library))
+        source, sink = self.node.pipe()
+        source.settimeout(20)
+        for way, read in ways.items():
+            for last in itertools.count():
+                sink.write(b"ab")
+                first, was_cut = taken(last, lambda: read(source))
+                self.assertEqual(first, b"a", way)
+                self.assertEqual(source.read(1), b"b")
+                if not was_cut:
+                    break
+        with self.node.listen(self.id()) as listener:
+            listener.settimeout(20)
+            for last in itertools.count():
+                connecting = self.pool.submit(self.node.connect, self.id())
+                (accepted, _), was_cut = taken(last, listener.accept)
+                accepted.close()
+                connecting.result().close()
+                if not was_cut:
+                    break
+
     def test_an_exception_at_any_line_of_a_read_loses_no_byte(self):
         def into(stream):
             buffer = bytearray(5)
@@ -117,32 +179,6 @@ class Interruptions(unittest.TestCase):
                     sink.write(data)
                 at_every_line(interrupt, lambda: got.append(read(source)))
                 self.assertTrue(b"".join(got) + source.read() == data)
-
-    @unittest.skipIf(sys.version_info < (3, 11), "it runs a handler after every return; see the next test")
-    def test_a_storm_of_signals_loses_no_message(self):
-        signals = itertools.count()
-
-        def on_alarm(_, frame):
-            if next(signals) >= 10_000:
-                signal.setitimer(signal.ITIMER_REAL, 0)
-            elif frame.f_code.co_filename.startswith(LIBRARY):
-                raise Interrupted
-
-        (source, sink), data, got = self.node.pipe(), os.urandom(3000), b""
-        with sink:
-            sink.write(data)
-        signal.signal(signal.SIGALRM, on_alarm)
-        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
-        signal.setitimer(signal.ITIMER_REAL, 0.0003, 0.0003)
-        message = b"", []
-        while message:
-            try:
-                message = source.receive(1)
-                got += message[0] if message else b""
-            except Interrupted:
-                pass
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        self.assertTrue(got == data)
 
     @unittest.expectedFailure
     def test_an_exception_just_as_a_read_returns_loses_no_byte(self):
