@@ -16,3 +16,5 @@ says so and exits with 125, and the other sharers are told.
 **Tests.** `fifos::an_interrupted_read_takes_nothing_from_the_other_sharers` and the one after it, in `crates/cli/tests/programs`.
 
 **Cost.** A signal takes a round trip to the FIFO's holder to interrupt a read.
+
+**The test failed under load at first.** It looked for the blocked read by listing all processes three times, but the standby takes over from the stopped holder after about a second, and the read then ends. It now looks at that one process.

@@ -143,8 +143,12 @@ fn an_interrupted_read_takes_nothing_from_the_other_sharers() {
 
     kill_process(holder_pid, Signal::STOP).unwrap();
     rig.write("go", "");
-    rig.await_blocked(program.command.trim(), libc::SYS_read);
-    kill_process(program.pid, Signal::USR1).unwrap();
+    // The standby soon takes over and ends the read, so there is no time to list all processes.
+    eventually("the program to read", || {
+        let call = std::fs::read_to_string(format!("/proc/{}/syscall", program.pid));
+        call.ok().is_none_or(|it| it.starts_with(&format!("{} 0x0 ", libc::SYS_read)))
+    });
+    kill_process(program.pid, Signal::USR1).ok();
     std::thread::sleep(std::time::Duration::from_millis(100));
     kill_process(holder_pid, Signal::CONT).unwrap();
 

@@ -50,6 +50,20 @@ assert os.writev(1, [data[:1000], data[1000:5_000_000], data[5_000_000:]]) == le
 }
 
 #[test]
+fn a_program_that_has_closed_its_standard_streams_moves() {
+    let rig = Rig::new();
+    rig.write("job", "exec <&- >&- 2>&-; touch closed; until [ -e go ]; do sleep 0.1; done");
+    for flags in MODES {
+        let job = rig.start(flags, "exec bash job");
+        eventually("them to be closed", || fs::remove_file(rig.path().join("closed")).is_ok());
+        (0..2).for_each(|_| drop(rig.ok(&rig.move_command("exec"))));
+        rig.write("go", "");
+        job.finish().expect(0, &[]);
+        fs::remove_file(rig.path().join("go")).unwrap();
+    }
+}
+
+#[test]
 fn a_stage_that_has_moved_outlives_its_old_node() {
     let rig = Rig::new();
     let mut job = rig.start("", "cat -u");
