@@ -18,6 +18,9 @@ The workloads did not ask either. No FIFO had one reader that left bytes unread,
 - The audit has lone, polling and interrupted readers and a slow TCP server, and plots for wrong MTUs, long pauses and restarts of the arbiter.
   On `ea31892` it now finds the lost FIFO, the door that drops bytes, and the killed worker's clean close, each in one round.
 
+The new rule for writes whose records were lost with a machine first accused a sound run, in `machines::a_machine_loses_its_power_and_its_records…`. A relay had read such a write and passed it on,
+so its only write on record was to the next stream, and it counted as misrouted. Now only a write that began before the read shows that the bytes belong elsewhere.
+
 **Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
 
 **What the checkers still let through.** An end that lies in a message may be lost to any crash near it. A run with a small budget counts as overloaded throughout, so it checks no wait.

@@ -22,11 +22,12 @@ impl<'a> Unrecorded<'a> {
         Self { model, stream, taken: FxHashMap::default() }
     }
 
-    /// Whether the record may have been written to the stream by `at`, off the record.
+    /// Whether the record may have been written to the stream by `at`, off the record. A write on
+    /// record that began only later does not speak against that: the reader has passed the record on.
     pub fn may_include(&self, record: RecordId, at: Nanos) -> bool {
         self.model.may_lack_write(self.stream, at)
             && (self.taken.contains_key(&record)
-                || self.model.stream_written_with(record).is_none()
+                || self.model.first_write_of(record).is_none_or(|(began, _)| began >= at)
                 || self.may_be_relayed(record))
     }
 

@@ -53,7 +53,7 @@ pub struct Model {
     /// Some connection was accepted and never read, so that nothing tells whose it was.
     pub has_unread_connection: bool,
     /// Made only if some read has to be traced to another stream.
-    written: OnceLock<FxHashMap<RecordId, StreamId>>,
+    written: OnceLock<FxHashMap<RecordId, (Nanos, StreamId)>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -240,13 +240,22 @@ impl Model {
         during.within(span(0, process.dying.min(self.end)))
     }
 
-    pub fn stream_written_with(&self, record: RecordId) -> Option<StreamId> {
-        let of_stream =
-            |s: &Stream| s.writes.iter().map(|write| (write.record.id, s.id)).collect::<Vec<_>>();
-        self.written
-            .get_or_init(|| self.streams.iter().flat_map(of_stream).collect())
-            .get(&record)
-            .copied()
+    /// When and where the record was first written. Relays write it again.
+    pub fn first_write_of(&self, record: RecordId) -> Option<(Nanos, StreamId)> {
+        let index = || {
+            let mut first = FxHashMap::default();
+            for stream in &self.streams {
+                for write in &stream.writes {
+                    let this = (write.during.from, stream.id);
+                    let earliest = first.entry(write.record.id).or_insert(this);
+                    if this.0 < earliest.0 {
+                        *earliest = this;
+                    }
+                }
+            }
+            first
+        };
+        self.written.get_or_init(index).get(&record).copied()
     }
 
     pub fn name(&self, hold: &Hold) -> String {
