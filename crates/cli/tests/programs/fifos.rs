@@ -3,7 +3,7 @@
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use super::{Job, MODES, Rig, numbers};
+use super::{Ended, Job, MODES, Rig, numbers};
 use crate::sandbox::{Process, eventually};
 
 #[test]
@@ -134,12 +134,7 @@ fn an_interrupted_read_takes_nothing_from_the_other_sharers() {
     assert_ne!(rig.stage("python3")["node"], holder.as_str());
     let node = rig.list("nodes").into_iter().find(|node| node["name"] == holder).unwrap();
     let holder_pid = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
-    let is_program =
-        |it: &Process| it.command.ends_with(" sip.py ") && !it.command.contains(" run ");
-    eventually("the copy that was left is gone", || {
-        rig.processes().iter().filter(|it| is_program(it)).count() == 1
-    });
-    let program = rig.processes().into_iter().find(is_program).unwrap();
+    let program = only_sipper(&rig);
 
     kill_process(holder_pid, Signal::STOP).unwrap();
     rig.write("go", "");
@@ -157,42 +152,64 @@ fn an_interrupted_read_takes_nothing_from_the_other_sharers() {
     assert_eq!(sipped + &rest.finish().expect(0, &[]), "abcdefgh");
 }
 
-/// The warden is stopped, so that the bytes and the signal both come while the stage is frozen.
-#[test]
-fn nor_does_a_read_that_a_signal_interrupts_during_a_move() {
+/// Two sharers of a FIFO with eight bytes, of which the first got the signal while it was frozen for a
+/// move. Its warden is stopped meanwhile, so that the move waits.
+fn signal_a_sharer_in_its_move(signal: Signal) -> [Ended; 2] {
     let rig = Rig::new();
     rig.write("sip.py", SIP);
     rig.write("go", "");
-    for name in 0..3 {
-        let (input, rest) = (format!("--stdin-fifo {name}"), format!("rest{name}"));
-        let waits = format!("echo ready; until [ -e {rest} ]; do sleep 0.1; done; cat");
-        let mut other = rig.start(&input, &waits);
-        assert_eq!(other.read_line(), "ready");
-        let mut sipper = rig.start(&input, "exec python3 sip.py");
-        assert_eq!(sipper.read_line(), "ready");
-        let is_program =
-            |it: &Process| it.command.ends_with(" sip.py ") && !it.command.contains(" run ");
-        let program = rig.processes().into_iter().find(is_program).unwrap();
-        rig.await_blocked(program.command.trim(), libc::SYS_read);
-        let status = std::fs::read_to_string(format!("/proc/{}/status", program.pid)).unwrap();
-        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
-        let warden = Pid::from_raw(parent.trim().parse().unwrap()).unwrap();
-        let mut writer = rig.start(&format!("--stdout-fifo {name}"), "cat");
-        writer.await_said(&["started on"], 1);
+    let mut rest =
+        rig.start("--stdin-fifo jobs", "echo ready; until [ -e rest ]; do sleep 0.1; done; cat");
+    assert_eq!(rest.read_line(), "ready");
+    let mut sipper = rig.start("--stdin-fifo jobs", "exec python3 sip.py");
+    assert_eq!(sipper.read_line(), "ready");
+    let program = only_sipper(&rig);
+    rig.await_blocked(program.command.trim(), libc::SYS_read);
+    let status = std::fs::read_to_string(format!("/proc/{}/status", program.pid)).unwrap();
+    let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
+    let warden = Pid::from_raw(parent.trim().parse().unwrap()).unwrap();
+    let mut writer = rig.start("--stdout-fifo jobs", "cat");
+    writer.await_said(&["started on"], 1);
 
-        let command = rig.move_command("exec python3");
-        kill_process(warden, Signal::STOP).unwrap();
-        let mover = Job::start(&mut rig.command(&command));
-        let is_frozen = |it: &Value| it["state"] != "running";
-        eventually("it is frozen", || rig.list("ps").iter().any(is_frozen));
-        writer.feed(b"abcdefgh");
-        writer.finish().expect(0, &[]);
-        kill_process(program.pid, Signal::USR1).ok();
-        kill_process(warden, Signal::CONT).unwrap();
-        mover.finish();
+    let command = rig.move_command("exec python3");
+    kill_process(warden, Signal::STOP).unwrap();
+    let mover = Job::start(&mut rig.command(&command));
+    let is_frozen = |it: &Value| {
+        it["command"].as_str().unwrap().starts_with("exec python3") && it["state"] != "running"
+    };
+    eventually("it is frozen", || rig.list("ps").iter().any(is_frozen));
+    writer.feed(b"abcdefgh");
+    writer.finish().expect(0, &[]);
+    kill_process(program.pid, signal).ok();
+    kill_process(warden, Signal::CONT).unwrap();
+    mover.finish();
 
-        let sipped = sipper.finish().expect(0, &[]);
-        rig.write(&rest, "");
-        assert_eq!(sipped + &other.finish().expect(0, &[]), "abcdefgh");
-    }
+    let sipped = sipper.finish();
+    rig.write("rest", "");
+    [sipped, rest.finish()]
+}
+
+/// Once no copy that a move has left behind is there any more.
+fn only_sipper(rig: &Rig) -> Process {
+    let is_program =
+        |it: &Process| it.command.ends_with(" sip.py ") && !it.command.contains(" run ");
+    let mut found = Vec::new();
+    eventually("one program is left", || {
+        found = rig.processes().into_iter().filter(is_program).collect();
+        found.len() == 1
+    });
+    found.remove(0)
+}
+
+#[test]
+fn nor_does_a_read_that_a_signal_interrupts_during_a_move() {
+    let outputs = signal_a_sharer_in_its_move(Signal::USR1).map(|it| it.expect(0, &[]));
+    assert_eq!(outputs.concat(), "abcdefgh");
+}
+
+#[test]
+fn bytes_that_were_taken_for_a_program_that_is_killed_in_its_move_are_reported() {
+    let [sipped, rest] = signal_a_sharer_in_its_move(Signal::KILL);
+    let is_whole = [sipped.stdout, rest.stdout].concat() == b"abcdefgh";
+    assert!(is_whole || (sipped.status, rest.status) == (125, 125), "{}", sipped.stderr);
 }
