@@ -1,6 +1,6 @@
 # A recipe saw a false end of its input
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** When `driftline sh` or the recipe's node was killed, a recipe that was reading often went on as at the end of its input, for the moment before it was killed.
 
@@ -12,4 +12,8 @@ inputs open until it has stopped the program.
 
 **Test.** `loss::nor_does_a_recipe_when_its_caller_or_its_node_is_killed`, in `crates/cli/tests/programs`.
 
-**Cost.** None. A node that may mount FUSE but not make namespaces has no init, and there the second cause remains.
+**Still open.** A node that may mount FUSE but not make namespaces has no init, and there the second cause remains. The warden cannot hold the devices in its place, since
+it may itself be waiting on one when the node dies, and could then never be killed. It would take a further process for each stage, which was not tried.
+`loss::nor_does_it_on_a_node_that_may_not_make_namespaces` is expected to fail.
+
+**Cost.** None.

@@ -13,7 +13,7 @@ under `--churn 100` were lost in one run of four.
 If the read is never made again, because the program is killed or the move is refused before the thread is held, its bytes may have been taken all the same. `run` then
 says so and exits with 125, and the other sharers are told.
 
-**Tests.** `fifos::an_interrupted_read_takes_nothing_from_the_other_sharers` and the one after it, in `crates/cli/tests/programs`.
+**Tests.** `fifos::an_interrupted_read_takes_nothing_from_the_other_sharers` and the two after it, in `crates/cli/tests/programs`.
 
 **Cost.** A signal takes a round trip to the FIFO's holder to interrupt a read.
 

@@ -7,9 +7,11 @@
 //! The child asks for itself, because to ask for it we would have to fork, and a fork costs as much
 //! as we are large: with thousands of nodes, or in the middle of a benchmark, that is too much.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command, Stdio};
@@ -17,9 +19,10 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use driftline_local::{SOCKET_VARIABLE, STARTED_VARIABLE};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal,
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, getpid, pidfd_open, pidfd_send_signal,
 };
 
 use crate::error::{ClusterError, Doing};
@@ -169,6 +172,26 @@ pub(crate) fn kill_and_await(pidfds: &[OwnedFd]) {
             poll(&mut [PollFd::new(process, PollFlags::IN)], left.as_ref())
         });
     }
+}
+
+/// A pidfd for each program that a node in this directory has started. One whose node has crashed is
+/// nobody's descendant any more, and is known only by the environment that the node gave it.
+pub(crate) fn started_in(dir: &Path) -> Vec<OwnedFd> {
+    let is_ours = |pid: Pid| {
+        let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
+        let value = |name: &str| {
+            let mut entries = environment.rsplit(|&byte| byte == 0);
+            entries.find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="))
+        };
+        let is_inside =
+            |socket| Path::new(OsStr::from_bytes(socket)).ancestors().nth(2) == Some(dir);
+        value(STARTED_VARIABLE).is_some() && value(SOCKET_VARIABLE).is_some_and(is_inside)
+    };
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
+    // The second look shows that the number has not passed to a stranger meanwhile.
+    let open = |pid| pidfd_open(pid, PidfdFlags::empty()).ok().filter(|_| is_ours(pid));
+    pids.filter(|&pid| pid != getpid() && is_ours(pid)).filter_map(open).collect()
 }
 
 fn children_of(process: Pid) -> Vec<Pid> {

@@ -89,9 +89,18 @@ fn the_directory_of_a_killed_cluster_is_used_again() {
 
 #[test]
 fn down_ends_the_programs_that_the_nodes_have_started() {
+    spawn_a_sleeper_and_go_down(|_| {});
+}
+
+#[test]
+fn down_ends_those_of_a_node_that_has_crashed_too() {
+    spawn_a_sleeper_and_go_down(|sandbox| sandbox.signal_node("n1", Signal::KILL));
+}
+
+fn spawn_a_sleeper_and_go_down(meanwhile: impl FnOnce(&Sandbox)) {
     const SPAWNER: &str = "
 import driftline, sys
-sleeper = 'import driftline, time; node = driftline.connect(); time.sleep(600)'
+sleeper = 'import driftline, time; node = driftline.connect(); open(\"up\", \"w\"); time.sleep(600)'
 driftline.connect(name='n0').spawn([sys.executable, '-Bc', sleeper], on='n1')
 ";
     let sandbox = Sandbox::new();
@@ -101,7 +110,9 @@ driftline.connect(name='n0').spawn([sys.executable, '-Bc', sleeper], on='n1')
     python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../python"));
     assert!(python.args(["-Bc", SPAWNER]).current_dir(sandbox.path()).status().unwrap().success());
     let is_running = || sandbox.processes().iter().any(|it| it.command.contains("time.sleep"));
-    eventually("it runs", is_running);
+    eventually("it runs", || sandbox.path().join("up").exists());
+    meanwhile(&sandbox);
+    assert!(is_running());
     sandbox.ok("down");
     assert!(!is_running());
 }

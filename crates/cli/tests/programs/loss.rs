@@ -1,9 +1,10 @@
 //! A node, or `run` itself, is killed in the middle of a pipeline.
 
 use std::fs;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Job, MODES, Rig, numbers};
 use crate::sandbox::eventually;
@@ -106,6 +107,35 @@ fn nor_does_a_recipe_when_its_caller_or_its_node_is_killed() {
         job.signal(Signal::KILL);
         job.finish();
     }
+}
+
+/// The warden is stopped, so that the recipe has all the time that it needs.
+#[test]
+#[should_panic(expected = "the recipe has not acted")]
+fn nor_does_it_on_a_node_that_may_not_make_namespaces() {
+    let rig = Rig::with(|sandbox| {
+        let up = sandbox.command("up --detach --nodes 3");
+        let script = "echo 0 >/proc/sys/user/max_pid_namespaces && exec \"$@\"";
+        let mut confined = Command::new("unshare");
+        confined.args(["-Urm", "sh", "-c", script, "sh"]).arg(up.get_program()).args(up.get_args());
+        confined.envs(up.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        confined.current_dir(sandbox.path());
+        confined
+    });
+    rig.write("recipe", "read -r line; : >acted");
+    let job = Job::start(rig.command("sh --verbose -c").arg("exec bash recipe"));
+    rig.await_blocked("bash recipe", libc::SYS_read);
+    let stage = rig.stage("exec bash");
+    let warden = Pid::from_raw(stage["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(warden, Signal::STOP).unwrap();
+    let is_stopped = || rig.processes().iter().any(|it| it.pid == warden && it.stopped);
+    eventually("the warden stops", is_stopped);
+    rig.signal_node(stage["node"].as_str().unwrap(), Signal::KILL);
+    eventually("the recipe is gone", || rig.calls("bash recipe").is_empty());
+    kill_process(warden, Signal::CONT).ok();
+    job.signal(Signal::KILL);
+    job.finish();
+    assert!(!rig.path().join("acted").exists(), "the recipe has not acted");
 }
 
 #[test]
