@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Each walked every reference, inbox and mirror.
 
-**Fix.** `by_node.rs` indexes those three tables at the first reset or loss, and drops the index at the next sweep. The order of the work is as it was.
+**Fix.** `by_node.rs` indexes those three tables at the first reset or loss, and drops the index at the next sweep. A mirror is indexed by its holder and by the readers that seek it. The order of the work is as it was.
 
 **Test.** `the_table_is_walked_once_for_all_nodes_and_changes_are_found`.
 

@@ -14,4 +14,6 @@ A limit on seats was not built: one low enough would refuse honest crowds. Delay
 
 **Cost.** A user's streams of 1,000 ends carry at most 20,000 messages a second on one node, and those of 10,000 ends 2,000. Administrators' are throttled from 4,096 ends. Under a flood, news of a loss on such a stream waits its turn too.
 
-A seat, of about 100 bytes, is still charged only where its reference is, and not at the holder. The messages that wait in the throttle are not charged either.
+**Two bugs of the first throttle.** A node's own messages never wait, yet they were charged. So busy sharers on the holder's node ran up a debt without end, and all other sharers stood still until it was paid. They are no longer charged. And writes that waited were neither counted nor bounded: a user could kill each writer, which freed its quota, and start another. They now count against the account, and past an inbox's worth they lose their bytes and are declined in their turn, so those are sent twice. Tests: `busy_sharers_on_the_holders_node_do_not_shut_the_others_out`, `writes_that_wait_for_a_crowded_inbox_are_counted_and_bounded_and_none_is_lost`.
+
+What is still not counted is in [bug-far-ends-are-not-counted-at-the-holder.md](bug-far-ends-are-not-counted-at-the-holder.md).

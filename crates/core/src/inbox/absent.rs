@@ -49,6 +49,8 @@ pub(super) struct Parked {
     pub body: ToInbox,
     /// Its sender has been told that the inbox waits for a verdict.
     pub is_told: bool,
+    /// The throttle had no room for this much of a write. Unless that is 0, the write must be declined.
+    pub shed_bytes: u64,
 }
 
 impl Absent {

@@ -24,6 +24,7 @@ impl Holder {
         number: u64,
         item: Item,
         tight: bool,
+        shed_bytes: u64,
     ) {
         let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else { return };
         if number <= writing.appended {
@@ -37,12 +38,12 @@ impl Holder {
         }
         let is_close = matches!(item, Item::Close);
         let called = self.declined.has_come(writer);
-        let size = item.cost() + if tight { BEYOND_ANY_BUDGET } else { 0 };
+        let size = item.cost() + shed_bytes + if tight { BEYOND_ANY_BUDGET } else { 0 };
         // An invitation keeps a writer's turn, but no memory: other inboxes may have used that up,
         // and this write may be larger than the one that was declined.
         let invited = called && self.can_hold(cx, size, self.ledger.queued_bytes());
         let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
-        if !(is_close || invited || fits()) {
+        if shed_bytes > 0 || !(is_close || invited || fits()) {
             cx.mark(Mark::WriteDeclined);
             if called {
                 self.declined.wait_first(writer, size);

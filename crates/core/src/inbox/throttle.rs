@@ -5,15 +5,21 @@
 //! square of that. Messages for crowded inboxes therefore wait, in order, once their account has had
 //! its share of a tick. To the protocol that is a slow link. Those of this node's own references never
 //! wait: the protocol counts on that, and one node's quota bounds them.
+//!
+//! Writes that wait count against the account. Past an inbox's worth they lose their bytes, and are
+//! declined in their turn, so that their writers send them again when there is room.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::replace;
 
 use super::absent::Parked;
-use crate::budget::Account;
+use crate::budget::{Account, Held};
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
+use crate::stream::Item;
 use crate::time::Time;
 use crate::timing::FAST_TICK;
+use crate::wire::ToInbox;
 
 /// With more seats than this, an inbox is crowded.
 const SEATS_OF_A_USER: usize = 256;
@@ -35,6 +41,8 @@ struct Share {
     /// When the work that has been done will have been paid for.
     paid_at: Time,
     waiting: VecDeque<(InboxId, Parked)>,
+    /// The cost of the writes that wait with their bytes.
+    bytes: u64,
 }
 
 impl Throttle {
@@ -61,6 +69,7 @@ impl Throttle {
         else {
             return Some(message);
         };
+        let message = share.take_in(cx, account, message);
         share.waiting.push_back((inbox, message));
         self.delayed.entry(inbox).or_insert((account, 0)).1 += 1;
         cx.tick_soon();
@@ -84,6 +93,8 @@ impl Throttle {
         let (account, count) = self.delayed.entry(inbox).or_insert((payer, 0));
         *count += messages.len();
         let share = self.accounts.entry(*account).or_insert_with(|| Share::new(cx.now));
+        let messages: Vec<_> =
+            messages.into_iter().map(|it| share.take_in(cx, *account, it)).collect();
         messages.into_iter().rev().for_each(|it| share.waiting.push_front((inbox, it)));
         cx.tick_soon();
         own
@@ -98,8 +109,13 @@ impl Throttle {
     /// The next message whose turn has come.
     pub fn release(&mut self, cx: &mut Context) -> Option<(InboxId, Parked)> {
         self.accounts.retain(|_, share| share.paid_at > cx.now || !share.waiting.is_empty());
-        let mut in_credit = self.accounts.values_mut().filter(|share| !share.is_spent(cx.now));
-        let next = in_credit.find_map(|share| share.waiting.pop_front());
+        let now = cx.now;
+        let mut in_credit = self.accounts.iter_mut().filter(|(_, share)| !share.is_spent(now));
+        let next = in_credit.find_map(|(&account, share)| {
+            let (inbox, message) = share.waiting.pop_front()?;
+            share.set_bytes(cx, account, share.bytes - cost(&message));
+            Some((inbox, message))
+        });
         match &next {
             Some((inbox, _)) => forget_one(&mut self.delayed, *inbox),
             None if self.delayed.is_empty() => {}
@@ -109,25 +125,52 @@ impl Throttle {
     }
 
     /// Its references will attach again, or are lost.
-    pub fn drop_messages_of(&mut self, node: NodeId) {
-        for share in self.accounts.values_mut() {
+    pub fn drop_messages_of(&mut self, cx: &mut Context, node: NodeId) {
+        for (&account, share) in &mut self.accounts {
+            let mut left = share.bytes;
             share.waiting.retain(|(inbox, message)| {
                 if message.node == node {
                     forget_one(&mut self.delayed, *inbox);
+                    left -= cost(message);
                 }
                 message.node != node
             });
+            share.set_bytes(cx, account, left);
         }
     }
 }
 
 impl Share {
     fn new(now: Time) -> Self {
-        Self { paid_at: now, waiting: VecDeque::new() }
+        Self { paid_at: now, waiting: VecDeque::new(), bytes: 0 }
+    }
+
+    /// Counts a message that is about to wait, or sheds its bytes.
+    fn take_in(&mut self, cx: &mut Context, account: Account, mut message: Parked) -> Parked {
+        if self.bytes >= cx.limits.inbox_bytes
+            && let ToInbox::Write { item: item @ Item::Data { .. }, .. } = &mut message.body
+        {
+            let whole =
+                replace(item, Item::Data { bytes: Default::default(), parcels: Vec::new() });
+            message.shed_bytes += whole.cost() - item.cost();
+        }
+        self.set_bytes(cx, account, self.bytes + cost(&message));
+        message
+    }
+
+    fn set_bytes(&mut self, cx: &mut Context, account: Account, bytes: u64) {
+        cx.budget.record(account, Held::bytes(replace(&mut self.bytes, bytes)), Held::bytes(bytes));
     }
 
     fn is_spent(&self, now: Time) -> bool {
         self.paid_at > now + FAST_TICK
+    }
+}
+
+fn cost(message: &Parked) -> u64 {
+    match &message.body {
+        ToInbox::Write { item, .. } if message.shed_bytes == 0 => item.cost(),
+        _ => 0,
     }
 }
 

@@ -23,6 +23,7 @@ use super::fault::Fault;
 use super::handshake::{Errand, Handshake, Introduction, Progress};
 use super::session::{Received, Scratch, TURN_BYTES};
 use crate::control::{Departing, Refusal};
+use crate::liveness::Interrupter;
 use crate::rota::Rota;
 use crate::sys;
 use crate::tcp::unless_blocked;
@@ -148,6 +149,7 @@ struct Digger {
     tokens_used: usize,
     ready: Rota<Token>,
     scratch: Scratch,
+    interrupter: Option<Interrupter>,
 }
 
 impl Digger {
@@ -155,8 +157,15 @@ impl Digger {
         let (poll, (sender, orders)) = (Poll::new()?, mpsc::channel());
         let waker = Waker::new(poll.registry(), WAKE)?;
         let (tunnels, scratch) = Default::default();
-        let digger =
-            Self { poll, orders, tunnels, tokens_used: 0, ready: Rota::default(), scratch };
+        let digger = Self {
+            poll,
+            orders,
+            tunnels,
+            tokens_used: 0,
+            ready: Rota::default(),
+            scratch,
+            interrupter: None,
+        };
         thread::Builder::new().name("tunnels".into()).spawn(move || {
             digger.run().unwrap_or_else(|error| error!("lost every tunnel: {error}"));
         })?;
@@ -164,6 +173,7 @@ impl Digger {
     }
 
     fn run(mut self) -> io::Result<()> {
+        self.interrupter = Interrupter::start()?;
         let mut events = Events::with_capacity(256);
         let mut sweep_at = Instant::now();
         loop {
@@ -192,6 +202,7 @@ impl Digger {
     }
 
     fn admit(&mut self, mut tunnel: Tunnel) {
+        self.beware_of(tunnel.user);
         if !self.has_place_for(tunnel.user) {
             return tunnel.refuse("this node has too many tunnels open");
         }
@@ -218,7 +229,15 @@ impl Digger {
         self.tunnels.len() < TUNNELS_MAX && user.is_none_or(is_within_bounds)
     }
 
+    /// Any read or close of a user's socket may close one that they have passed.
+    fn beware_of(&self, user: Option<u32>) {
+        if let (Some(_), Some(interrupter)) = (user, &self.interrupter) {
+            interrupter.raise();
+        }
+    }
+
     fn advance(&mut self, token: Token) {
+        self.beware_of(self.tunnels.get(&token).and_then(|tunnel| tunnel.user));
         if let Some(Tunnel { user, state }) = self.tunnels.remove(&token)
             && let Some(state) = state.advance(&mut self.scratch)
         {

@@ -1,8 +1,9 @@
-//! Cuts short the main loop's wait for a socket that lingers, on kernels before Linux 6.16.
+//! Cuts short a thread's wait for a socket that lingers, on kernels before Linux 6.16.
 //!
 //! Those cannot refuse passed descriptors. A user can pass a socket whose close waits as long as they
 //! like, and the loop closes it in any read or close of that user's connection. A signal ends that wait.
-//! So once the loop has been seen asleep in a turn, it gets a stream of signals for a while.
+//! So once the loop has been seen asleep in a turn, it gets a stream of signals for a while. Nothing
+//! watches the thread for tunnels, which therefore gets them whenever it serves a user.
 
 use std::io;
 use std::os::unix::net::UnixStream;
@@ -19,22 +20,22 @@ const SIGNAL_GAP: Duration = Duration::from_millis(1);
 const SIGNALS: u32 = 60_000;
 
 /// Its thread ends with it.
-pub(super) struct Interrupter(SyncSender<()>);
+pub(crate) struct Interrupter(SyncSender<()>);
 
 impl Interrupter {
-    /// Call it on the main loop's thread. `None` if this kernel needs none.
+    /// Call it on the thread that is to be interrupted. `None` if this kernel needs none.
     pub fn start() -> io::Result<Option<Self>> {
         if sys::refuse_passed_descriptors(&UnixStream::pair()?.0).is_ok() {
             return Ok(None);
         }
         // A signal without a handler would interrupt nothing.
         signal_hook::flag::register(libc::SIGURG, Default::default())?;
-        let (main_loop, (alarms, raised)): (Pid, _) =
+        let (sleeper, (alarms, raised)): (Pid, _) =
             (rustix::thread::gettid(), mpsc::sync_channel(1));
         thread::Builder::new().name("interrupter".into()).spawn(move || {
             while raised.recv().is_ok() {
                 for _ in 0..SIGNALS {
-                    sys::signal_thread(main_loop, libc::SIGURG);
+                    sys::signal_thread(sleeper, libc::SIGURG);
                     if raised.recv_timeout(SIGNAL_GAP) == Err(RecvTimeoutError::Disconnected) {
                         return;
                     }

@@ -25,6 +25,7 @@ use rustix::event::{EventfdFlags, eventfd};
 
 pub(crate) use self::datagrams::bind;
 use self::heartbeat::Heartbeat;
+pub(crate) use self::interrupter::Interrupter;
 pub(crate) use self::keys::Keys;
 pub use self::keys::datagram;
 pub(crate) use self::watchdog::MainLoop;

@@ -94,3 +94,63 @@ fn losses_in_quick_succession_are_announced_together() {
     let told = s.delivered(frames("notice")) - before;
     assert!(told <= 3 * 51, "{told}");
 }
+
+/// No time passes in the simulator while a node serves its own references, as little does on a fast core.
+#[test]
+fn busy_sharers_on_the_holders_node_do_not_shut_the_others_out() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn_of(USER, 0);
+    let (writer, reader) = pipe_in(&mut s, process);
+    let far = s.share(writer, 1);
+    duplicates(&mut s, far, 2000);
+    s.run(2 * SECOND);
+    for _ in 0..100 {
+        let writes: Vec<_> = (0..100).map(|_| s.start_write(writer, 1)).collect();
+        writes.into_iter().for_each(|write| drop(s.result(write).unwrap()));
+        assert_eq!(s.read(reader, 100), Ok(100));
+    }
+    let write = s.start_write(far, 1);
+    s.within(PROMPT, write).unwrap();
+}
+
+/// A killed writer frees its own node's quota, so that quota does not bound what it has sent.
+#[test]
+fn writes_that_wait_for_a_crowded_inbox_are_counted_and_bounded_and_none_is_lost() {
+    const BYTES: usize = 200 << 10;
+    let mut s = Scenario::new(3);
+    let process = s.spawn_of(USER, 0);
+    let (writer, reader) = pipe_in(&mut s, process);
+    let crowd = s.hand_over(writer, 2);
+    let writers: Vec<_> = (0..20).map(|_| s.share(crowd, 1)).collect();
+    duplicates(&mut s, crowd, 600);
+    s.run(2 * SECOND);
+    s.strike(Fault::Kill(crowd.process));
+    s.run(20 * MS);
+    let writes: Vec<_> = writers.iter().map(|&writer| s.start_write(writer, BYTES)).collect();
+    s.run(100 * MS);
+    assert!(writers_lost(&mut s, reader) < 300, "the holder is not behind");
+    let held = s.usage(0).buffered_bytes;
+    assert!((1 << 20..2 << 20).contains(&held), "{held}");
+
+    let mut left = writers.len() * BYTES;
+    while left > 0 {
+        left -= s.read(reader, BYTES as u32).unwrap();
+    }
+    writes.into_iter().for_each(|write| drop(s.result(write).unwrap()));
+    s.finish();
+}
+
+#[test]
+#[should_panic(expected = "the holder's node counts nothing")]
+fn ends_on_other_nodes_count_where_their_stream_is_held() {
+    let mut s = Scenario::new(2);
+    let process = s.spawn_of(USER, 0);
+    let (writer, _reader) = pipe_in(&mut s, process);
+    let far = s.hand_over(writer, 1);
+    s.run(SECOND);
+    let counted = |s: &Scenario| (s.usage(0).buffered_bytes, s.usage(0).references);
+    let before = counted(&s);
+    duplicates(&mut s, far, ENDS);
+    s.run(SECOND);
+    assert!(counted(&s) > before, "the holder's node counts nothing for {ENDS} seats");
+}

@@ -1,16 +1,18 @@
 //! Nothing that a user holds, and nothing outside the node, makes the node's loop wait.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::Shutdown;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::io::{IoSlice, Read, Write};
+use std::mem::MaybeUninit;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::ptr::null_mut;
 use std::sync::mpsc;
 
 use driftline_cluster::ClusterDir;
 use driftline_core::MoveOutcome;
-use driftline_node::control::Incoming;
+use driftline_node::control::{Client, Incoming};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg, sockopt};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -22,6 +24,7 @@ crate::tests! {
     a_reload_that_waits_for_a_file_holds_up_nothing,
     a_process_that_the_kernel_is_slow_to_describe_holds_up_nothing,
     sockets_that_linger_hold_up_nothing_where_the_kernel_cannot_refuse_them,
+    sockets_that_linger_hold_up_no_tunnel,
 }
 
 /// The longest that another user's stream may stand still.
@@ -232,4 +235,33 @@ for path in sys.argv[1:]:
     python.args(["-c", &script]).arg(rig.socket(0)).arg(rig.0.node(0).socket);
     rig.run(0, &mut python).finish();
     assert!(witness.ends_whole() < STALL_MAX);
+}
+
+fn sockets_that_linger_hold_up_no_tunnel() {
+    lose_the_option_to_refuse_descriptors();
+    let rig = Rig::with(USERS);
+    let node = rig.0.node(0);
+    let [mut ann, bob] = [ANN, BOB].map(|user| {
+        let mut client = user.does(|| Client::connect_through(&node.socket, "n1").unwrap());
+        client.info(PATIENCE).unwrap();
+        client
+    });
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut lingerer = TcpStream::connect(server.local_addr().unwrap()).unwrap();
+    sockopt::set_socket_linger(&lingerer, Some(Duration::from_secs(60))).unwrap();
+    lingerer.set_nonblocking(true).unwrap();
+    while lingerer.write(&[0; 1 << 16]).is_ok() {}
+
+    // The node must be the last to hold it, so it is stopped while that is passed.
+    let pid = node.pid.unwrap();
+    let signal = |signal| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    signal(Signal::STOP);
+    eventually("its stop", || (state_of(pid) == Some('T')).then_some(()));
+    let (passed, mut space) = ([lingerer.as_fd()], [MaybeUninit::uninit(); 64]);
+    let mut ancillary = SendAncillaryBuffer::new(&mut space);
+    assert!(ancillary.push(SendAncillaryMessage::ScmRights(&passed)));
+    sendmsg(&bob, &[IoSlice::new(b"x")], &mut ancillary, SendFlags::empty()).unwrap();
+    drop(lingerer);
+    signal(Signal::CONT);
+    (0..3).for_each(|_| drop(ann.info(STALL_MAX).unwrap()));
 }
