@@ -10,6 +10,8 @@ inherited from the test's caller that SIGINT is ignored.
 
 **Fix.** The test of leaks now requires that the lowest of four late samples is not above the highest of four early ones, by more than a quarter and 20.
 A leak lifts every sample and noise does not. It notices a steady leak of 0.7% a second, where the old one needed 5%; for tombstones and mirrors both need about one a second.
+That form then failed once on memory, from 29 to 41 MB. The samples counted each node's share of its own program, 13 MB in all, which grew as the other tests' nodes ended.
+They now leave mapped files out, so the same leak is a larger part of what is counted.
 The tests' sandbox starts every command with all signals at their default actions.
 
 **Tests.** The four pass with SIGINT ignored. Each of the six things that `nothing_piles_up` counts was made to leak in the daemon, and the test named it.

@@ -211,8 +211,21 @@ pub(crate) fn family(child: u32) -> Vec<u32> {
 
 /// Zero for a process that is gone.
 pub fn pss_bytes(pid: u32) -> u64 {
-    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap_or_default();
-    let kib = rollup.lines().find_map(|line| line.strip_prefix("Pss:")?.split_whitespace().next());
+    bytes_in(&rollup(pid), "Pss:")
+}
+
+/// Leaves out mapped files. A process's share of its own program grows whenever another copy of that ends.
+pub fn data_bytes(pid: u32) -> u64 {
+    let rollup = rollup(pid);
+    bytes_in(&rollup, "Pss:").saturating_sub(bytes_in(&rollup, "Pss_File:"))
+}
+
+fn rollup(pid: u32) -> String {
+    fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap_or_default()
+}
+
+fn bytes_in(rollup: &str, field: &str) -> u64 {
+    let kib = rollup.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
     kib.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10
 }
 

@@ -16,7 +16,7 @@ mod reception;
 mod starvation;
 mod zone;
 
-pub use child::{cpu_time, die_with_supervisor, pss_bytes};
+pub use child::{cpu_time, data_bytes, die_with_supervisor, pss_bytes};
 pub use cluster::{Cluster, NodeInfo, allow_many_files};
 pub use dir::ClusterDir;
 pub use error::ClusterError;

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, NodeInfo, pss_bytes};
+use driftline_cluster::{Cluster, NodeInfo, data_bytes};
 use driftline_core::Usage;
 use driftline_node::control::{Client, Request, Response};
 use serde::Serialize;
@@ -60,12 +60,12 @@ impl Sample {
                 sample.add(pid, usage);
             }
         }
-        sample.arbiter_memory_bytes = cluster.arbiter_pids().into_iter().map(pss_bytes).sum();
+        sample.arbiter_memory_bytes = cluster.arbiter_pids().into_iter().map(data_bytes).sum();
         Some(Self { verdicts: cluster.verdicts(), ..sample })
     }
 
     fn add(&mut self, pid: u32, usage: Usage) {
-        let memory_bytes = pss_bytes(pid);
+        let memory_bytes = data_bytes(pid);
         self.nodes += 1;
         self.memory_bytes += memory_bytes;
         self.memory_bytes_max = self.memory_bytes_max.max(memory_bytes);
