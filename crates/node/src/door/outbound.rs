@@ -93,6 +93,11 @@ impl Program for OutboundDoor {
                 self.on_accepted(cx, socket);
                 self.accept(cx);
             }
+            // No caller will ever come again. The connections that it has made go on without it.
+            (Err(CallError::Lost), Some(_)) if self.accepting == Some(call) => {
+                complain!("the door `{}` closes, as its name has gone to another", self.name);
+                cx.abort();
+            }
             (Err(_), Some(_)) if self.accepting == Some(call) => {
                 cx.set_timer(0, Instant::now() + RETRY);
             }

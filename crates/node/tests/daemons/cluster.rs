@@ -108,6 +108,26 @@ impl Cluster {
         (cluster, pipe)
     }
 
+    /// Adds a node, and lets `before` act on it. Then a successor of the arbiter gets a node of its
+    /// own, on which `beside` acts. Only after that does the first node go over to the successor.
+    pub fn outlive_the_arbiter<T>(
+        &mut self,
+        before: impl FnOnce(&mut Self, usize) -> T,
+        beside: impl FnOnce(&mut Self, usize),
+    ) -> T {
+        let credentials = self.authority.issue(CERTIFICATE_NAME, &[]).unwrap();
+        let (old, first) = (self.arbiter.address(), self.nodes.len());
+        let new: SocketAddr = (self.config(200).listen.ip(), old.port()).into();
+        self.nodes.push(Node::start(Config { arbiter: vec![old, new], ..self.config(first) }));
+        self.await_roster();
+        let made = before(self, first);
+        let successor = Embedded::start(new, &credentials).unwrap();
+        let _predecessor = std::mem::replace(&mut self.arbiter, successor);
+        self.nodes.push(Node::start(self.config(first + 1)));
+        beside(self, first + 1);
+        made
+    }
+
     pub fn config(&self, index: usize) -> Config {
         let name = format!("n{index}");
         Config {

@@ -347,6 +347,21 @@ fn a_door_needs_a_free_port_or_name_and_stays_where_it_is() {
 }
 
 #[test]
+fn a_door_whose_name_has_gone_to_another_closes() {
+    let mut cluster = Cluster::start(0);
+    let open = |cluster: &mut Cluster, index| {
+        let request = Request::OpenOutboundDoor { name: "out".to_owned(), allow: loopback() };
+        let Response::Launched(door) = cluster.ask(index, request) else { panic!() };
+        (index, door)
+    };
+    let (index, door) =
+        cluster.outlive_the_arbiter(open, |cluster, index| _ = open(cluster, index));
+    eventually("the door to close", || {
+        cluster.processes(index).iter().all(|it| it.id != door).then_some(())
+    });
+}
+
+#[test]
 fn an_unreachable_server_gives_the_error_that_connect_would() {
     let mut cluster = Cluster::start(2);
     cluster.ask(DOOR, Request::OpenOutboundDoor { name: "out".to_owned(), allow: loopback() });
