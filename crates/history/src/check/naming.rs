@@ -5,7 +5,7 @@ use super::dependencies::Dependencies;
 use super::hindrances::{self, calm};
 use super::reach::lasts;
 use super::{PROMISED, Verdict, breach};
-use crate::call::Request;
+use crate::call::{Failure, Request};
 use crate::id::Nanos;
 use crate::model::{Call, Hold, Kind, Model, Stream, Tenure};
 use crate::report::Broken;
@@ -51,6 +51,7 @@ pub fn may_be_displaced(model: &Model, stream: &Stream, at: Nanos) -> bool {
     let is_rival = |call: &Call| {
         let mut holds = model.holds_of(&call.holds);
         makes_a_name(call)
+            && !found_it_taken(model, call)
             && !holds.any(|hold| std::ptr::eq(&model.streams[hold.stream], stream))
             && may_be_unkept(model, name, span(lived.from, call.during.to.min(at)))
     };
@@ -95,6 +96,15 @@ pub fn check_call(model: &Model, call: &Call) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether the call was told that the name is in use, and no earlier try of its own can have taken it.
+fn found_it_taken(model: &Model, call: &Call) -> bool {
+    let (caller, faults) = (&model.processes.all[call.process], &model.faults);
+    let is_shaken = |node| faults.arbiter_shaken(node).meets(call.during.widened(PROMISED, 0));
+    matches!(call.failure, Some(Failure::NameInUse | Failure::WrongKind))
+        && !caller.nodes_in(call.during).any(is_shaken)
+        && hindrances::pauses(model, caller, call.during).is_empty()
 }
 
 fn makes_a_name(call: &Call) -> bool {

@@ -320,6 +320,21 @@ fn a_listener_is_lost_only_to_a_namesake() {
 }
 
 #[test]
+fn a_rival_that_found_the_name_in_use_explains_no_refusal() {
+    planted(RefusalWithoutCause, |s, bug| {
+        listener(s, "api");
+        s.suffer(Fault::ArbiterOut(only(&[1, 2])), 20_000);
+        let (rival, caller) = (s.process(3), s.process(0));
+        s.wait(6_000);
+        let listen = Request::Listen { name: "api".into(), messages: false };
+        s.call(rival, listen, Err(Failure::NameInUse));
+        if bug {
+            s.call(caller, connect(), Err(Failure::ConnectionRefused));
+        }
+    });
+}
+
+#[test]
 fn a_connection_is_refused_beside_a_namesake_only_if_a_listener_closes() {
     planted(RefusalWithoutCause, |s, bug| {
         let (namesake, caller) = (displace_a_listener(s), s.process(0));
