@@ -39,6 +39,13 @@ impl Questions {
         question: Question,
     ) {
         let Question { inbox, party, address, serial } = question;
+        // It has gone to a standby that may never have won. If it ends there, the asker must hear so.
+        let is_astray = endpoints.references.get(party.reference).is_some_and(|it| {
+            it.tether.can_send() && !it.tether.is_attached() && it.tether.hint().term > address.term
+        });
+        if is_astray {
+            return self.0.push(question);
+        }
         if endpoints.references.on_question(cx, inbox, party, address) {
             return;
         }

@@ -295,3 +295,28 @@ fn starved_nodes_lose_no_stream() {
         s.finish();
     }
 }
+
+/// The writer loses the node that the inbox has left, and tries a standby that was dismissed long
+/// ago. The true holder's question reaches it just then.
+#[test]
+fn a_question_is_answered_though_its_reference_has_gone_to_a_former_standby() {
+    let mut s = Scenario::new(5);
+    let (writer, reader) = s.pipe(1, 0);
+    let second = s.share(reader, 2);
+    s.run(SECOND);
+    let target = s.other_than(&[0, 1, s.mirrors()[0]]);
+    ["standby", "moved", "found"].into_iter().for_each(|kind| s.lose(frames(kind).to(1)));
+    ["ask", "evicted"].into_iter().for_each(|kind| s.hold(frames(kind).to(1)));
+    s.close(second).unwrap();
+    s.run(2 * SECOND);
+    s.start_move(reader.process, target);
+    s.run(SECOND);
+    let read = s.start_read(reader, 64);
+    s.strike(Fault::PowerLoss(0));
+    s.stop_after(frames("attach").from(1));
+    s.release(frames("ask").to(1));
+    s.run(PROMPT);
+    s.release_all();
+    assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
+    assert!(s.write(writer, 24).is_err());
+}
