@@ -153,3 +153,28 @@ fn only_one_saved_state_at_a_time_may_pass_the_budget() {
     let outcomes = tags.map(|tag| s.outcome(tag));
     assert_eq!(outcomes.iter().filter(|it| **it == MoveOutcome::Completed).count(), 1);
 }
+
+/// The writer's old node has the second copy until the reader's node has a mirror. Before that the
+/// reader is sealed for a target that then has no room for it.
+#[test]
+fn a_move_keeps_its_second_copy_while_the_inbox_is_sealed_for_a_target_that_may_refuse() {
+    let mut s = limited(4, Limits { budget_bytes: 64 << 10, ..Limits::default() });
+    let (writer, reader) = s.pipe(1, 0);
+    let (filler, _) = s.pipe(3, 2);
+    let second = s.start_move(reader.process, 2);
+    s.stop_before(frames("ticket").from(2));
+    s.write(writer, 24 << 10).unwrap();
+    s.lose(frames("offer").from(0));
+    let first = s.start_move(writer.process, 0);
+    s.run(PROMPT);
+    s.release(frames("ticket").from(2));
+    s.stop_before(frames("seal"));
+    s.write(filler, 48 << 10).unwrap();
+    s.run(3 * PROMPT);
+    s.release(frames("seal"));
+    assert!(matches!(s.outcome(second), MoveOutcome::Refused(MoveRefusal::TargetFull { .. })));
+    assert!(s.usage(1).buffered_bytes >= 24 << 10, "the second copy is gone");
+    s.release_and_reset();
+    assert_eq!(s.outcome(first), MoveOutcome::Completed);
+    assert_eq!(s.read(reader, 1 << 20), Ok(24 << 10));
+}
