@@ -5,7 +5,7 @@ Status: open
 **How it shows.** The node's processes move, but `drain` does not end and lists what is left.
 
 **Causes.** Other nodes hear of a drain only through the roster, so with the arbiter down they keep their mirrors and desks on the node. And a node that fell
-silent in the middle of a move may be only paused, and may then need the draining node's word to keep the process. Only its restart proves it dead.
+silent in the middle of a move may be only paused, and may then need the draining node's word to keep the process. Only its restart at the same address proves it dead: a name alone may have been given to two nodes.
 
 **What was tried.** Nothing for the first, for lack of time: the node would have to tell its peers itself, and could still not hand its names on. The second wait
 used to end with the lease or after ten minutes, which [lost processes](bug-a-target-that-gave-way-never-ran.md). A cure needs an operator's word that the node is dead.

@@ -7,7 +7,7 @@
 //! A name can still lapse, with its keepers' leases or the arbiter's memory. If it has been given to
 //! another endpoint when they are back, theirs is *displaced*: it loses the name for good, and says so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 
 use crate::arbiter::{Answer, Binding, Name, Query};
@@ -25,6 +25,8 @@ pub(crate) struct Names {
     changed: Vec<Name>,
     /// Where the inboxes went whose names are still kept here, for those who are sent here to join.
     leads: BTreeMap<InboxId, Address>,
+    /// What openings have asked to keep, until that is answered or this node asks to release it.
+    proposals: BTreeSet<Name>,
 }
 
 #[derive(Default)]
@@ -110,15 +112,26 @@ impl Names {
         }
     }
 
-    /// Notes a `Query::Keep` that an opening made. Unless the name is then kept, it is released.
+    /// Notes a `Query::Keep` that an opening makes.
+    pub fn propose(&mut self, name: Name) {
+        self.proposals.insert(name);
+    }
+
+    /// Notes the answer to it. Unless the name is then kept, it is released.
     pub fn proposed(&mut self, now: Time, name: Name, answer: &Answer) {
+        // A process here may have joined the listener and closed it before this answer came.
+        let is_current = self.proposals.remove(&name);
         match answer {
             Answer::Bound { binding, .. } if *binding == name.binding => {
-                self.entry(name).counted = Some(true);
+                self.entry(name).counted = is_current.then_some(true);
             }
             Answer::Unavailable => self.entry(name).doubt(now),
             _ => {}
         }
+    }
+
+    pub fn is_counted(&self, name: &Name) -> bool {
+        self.names.get(name).is_some_and(|keeping| keeping.counted == Some(true))
     }
 
     /// For a name that this node may have released after it was last counted.
@@ -215,6 +228,9 @@ impl Names {
             }
             if keeping.counted != Some(wanted) {
                 keeping.asking = Some(wanted);
+                if !wanted {
+                    self.proposals.remove(&name);
+                }
                 let Name { text, binding } = name.clone();
                 let query = match wanted {
                     true => Query::Keep { name: text, binding },

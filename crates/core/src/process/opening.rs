@@ -135,8 +135,10 @@ pub(super) fn on_answer(
         (Request::BindDatagram { .. }, Binding::Datagram(inbox), _) if ours => {
             create(calls, call, inbox, Framing::Messages, name, Direction::Read);
         }
-        // The release of what an unanswered try may have bound could still undo this one.
-        (Request::Listen { .. }, _, Some(listener)) if ours && unanswered => {
+        // The release of what an unanswered try may have bound could still undo this one. So may a joiner's.
+        (Request::Listen { .. }, _, Some(listener))
+            if ours && (unanswered || !calls.endpoints.names.is_counted(&name)) =>
+        {
             calls.endpoints.names.keep_anew(name);
             join_listener(calls, call, listener)
         }
@@ -251,6 +253,7 @@ fn ask(calls: &mut Calls, call: CallId, request: &Request) {
 
 fn query(calls: &mut Calls, call: CallId, text: String, binding: Option<Binding>) {
     let proposed = binding.map(|binding| Name { text: text.clone(), binding });
+    proposed.iter().for_each(|name| calls.endpoints.names.propose(name.clone()));
     let query = match binding {
         Some(binding) => Query::Keep { name: text, binding },
         None => Query::Resolve { name: text },
@@ -344,7 +347,8 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     let has_answered = description
         .into_iter()
         .flat_map(|it| calls.endpoints.halves(it))
-        .all(|half| calls.cx.peers.is_answering(half.tether.hint().node));
+        .map(|half| half.tether.hint().node)
+        .all(|node| node == calls.cx.id || calls.cx.peers.is_answering(node));
     let was_only_slow = has_answered && !calls.cx.peers.has_just_lost_any(now);
     if let Some(opening) = opening(calls, call).filter(|_| was_only_slow) {
         let waited = now.since(opening.asked.unwrap_or(now));
@@ -354,8 +358,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     let half = description.and_then(|it| calls.endpoints.halves(it).next());
     let is_stalled = half.is_some_and(|half| half.tether.is_stalled);
     // A dead keeper would hold the name until its lease ran out.
-    let silent = half.map(|half| half.tether.hint().node).filter(|_| !has_answered);
-    if let Some(keeper) = silent.filter(|&node| node != calls.cx.id) {
+    if let Some(keeper) = half.map(|half| half.tether.hint().node).filter(|_| !has_answered) {
         calls.cx.ask(Asker::Eviction, Query::Evict(keeper));
     }
     discard(calls, descriptor);

@@ -170,6 +170,31 @@ fn a_name_does_not_lapse_when_its_handing_on_overtakes_the_commit() {
     s.finish();
 }
 
+/// The arbiter's answer to the maker of a listener is late. Meanwhile a neighbour joins it and closes.
+#[test]
+fn a_listener_has_its_name_though_a_release_overtook_the_answer_to_its_maker() {
+    let mut overtaken = 0;
+    for seed in 0..100 {
+        let conditions =
+            Conditions { hiccups: 0.1, hiccup: 90 * MS..=90 * MS, ..Conditions::default() };
+        let mut s = Scenario::with(Setup { seed, conditions, lossless: true, ..Setup::plain(3) });
+        let (maker, joiner, name) = (s.spawn(0), s.spawn(0), String::from("web"));
+        let request = Request::Listen { name: name.clone(), framing: Framing::Bytes, backlog: 8 };
+        let listen = s.start(maker, request);
+        s.run(10 * MS);
+        let Ok(Reply::Opened(joined)) = s.call(joiner, Request::JoinListener { name }) else {
+            continue;
+        };
+        s.call(joiner, Request::Close(joined.descriptor)).unwrap();
+        overtaken += usize::from(s.poll(listen).is_none());
+        let listener = s.opened(maker, listen);
+        s.start_accept(listener);
+        let (_, connect) = s.start_connect(1);
+        assert_eq!(s.result(connect).map(drop), Ok(()), "seed {seed}");
+    }
+    assert!(overtaken > 0);
+}
+
 #[test]
 fn a_caller_that_remembers_a_closed_listener_is_not_told_that_nobody_listens() {
     let mut s = Scenario::new(4);
@@ -216,4 +241,56 @@ fn a_keeper_that_the_arbiter_still_hears_keeps_its_name_from_a_node_that_has_los
     assert_eq!(s.call(rival, listen), Err(CallError::NameInUse("web".into())));
     s.assert_waits(PROMISED, accept);
     s.finish();
+}
+
+/// The arbiter still names the former standby, which sends the opening back to its own node.
+#[test]
+fn a_fifo_is_opened_anew_though_its_last_keeper_is_slow_to_answer() {
+    let mut s = lossless(3);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.run(SECOND);
+    let cut = s.strike(Fault::ArbiterCut(s.mirrors()[0]));
+    s.lose(frames("dismiss"));
+    s.hold(frames("redirect"));
+    s.close(reader).unwrap();
+    s.run(PROMPT);
+    let open = s.start(reader.process, fifo(Direction::Read));
+    s.run(PROMPT);
+    s.heal(cut);
+    s.assert_waits(3800 * MS, open);
+    s.release_all();
+    s.within(SECOND, open).unwrap();
+}
+
+/// An open defect, asserted to fail: the opening gives up before the keeper's lease ends.
+#[test]
+#[should_panic(expected = "nothing was lost")]
+fn a_closed_fifo_is_not_reported_lost_while_its_last_keeper_misses_the_arbiter() {
+    let mut s = Scenario::new(3);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.run(SECOND);
+    let process = s.spawn(s.other_than(&[0, s.mirrors()[0]]));
+    s.strike(Fault::ArbiterCut(0));
+    s.close(reader).unwrap();
+    s.run(SECOND);
+    assert!(s.call(process, fifo(Direction::Read)) != Err(CallError::Lost), "nothing was lost");
+}
+
+/// An open defect, asserted to fail. Neither node of the move fails, but each of two openings in
+/// a row waits for a node that has just died.
+#[test]
+#[should_panic(expected = "the move was refused")]
+fn a_move_does_not_wait_for_the_openings_of_its_process() {
+    let mut s = Scenario::new(8);
+    let process = s.spawn(0);
+    let mut tag = None;
+    for (machine, name) in [(2, "first"), (3, "second")] {
+        s.open(machine, Request::BindDatagram { name: name.into() });
+        s.strike(Fault::PowerLoss(machine));
+        s.start(process, Request::Connect { name: name.into() });
+        tag.get_or_insert_with(|| s.start_move(process, 1));
+        s.run(3 * SECOND);
+    }
+    let outcome = s.outcome(tag.unwrap());
+    assert!(outcome != MoveOutcome::Refused(MoveRefusal::NotQuiet), "the move was refused");
 }
