@@ -93,7 +93,7 @@ impl Holder {
                     self.remove(cx, id, lost);
                 }
             }
-        } else if depth != before && depth.steps <= PROMPT_STEPS_MAX {
+        } else if depth.steps != before.steps && depth.steps <= PROMPT_STEPS_MAX {
             self.report_stored(cx);
         }
     }
