@@ -164,6 +164,10 @@ class Output:
         #: It may be in flight beside others.
         self.chains = is_ahead
 
+    @property
+    def is_awaited_write(self):
+        return self.kind == Kind.WRITE and not self.is_ahead
+
 
 class Lane:
     """All that one descriptor has in progress."""
@@ -282,6 +286,11 @@ class Lane:
         self.is_ending = True
         for call in self._calls_before_end():
             self.books.cancel(call)
+        # The exit does not wait here for other threads' writes, whose reader may be this very process.
+        outputs = *self._waiting, *self._queue, *self._flying.values()
+        if output.kind == Kind.EXIT and all(it.is_awaited_write for it in outputs):
+            self._queue.appendleft(output)
+            return self._advance()
         self.append(output)
 
     def _calls_before_end(self):
@@ -358,6 +367,8 @@ class Lane:
             return False
         if output.kind in (Kind.CLOSE, Kind.EXIT) and self._calls_before_end():
             return False
+        if output.kind == Kind.EXIT:
+            return all(it.is_awaited_write for it in self._flying.values())
         return not self._flying or (output.chains and self._is_chaining and not self.failure)
 
     def _begin(self, output):

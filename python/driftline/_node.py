@@ -119,7 +119,7 @@ class Node:
         interests = list(interests)
         if any(isinstance(it, Stream) and it._is_bridged() for it, _ in interests):
             raise failure(Cause.INVALID, "a stream that has a `fileno()` is waited for with `select`")
-        pairs = {(it._number(self._session), interest): it for it, interest in interests}
+        pairs = {(it._number(self._session), Interest(interest)): it for it, interest in interests}
         ready = [key for key, it in pairs.items() if not key[1] and it._holds_something()]
         if not ready:
             with contextlib.suppress(TimeoutError, BlockingIOError):
@@ -183,6 +183,9 @@ class Node:
             stream = bridged.get(bottom.fileno()) if is_plain and not bottom.closed else bottom
             if isinstance(stream, Stream) and stream._session is session and file is not bottom:
                 try:
+                    # To close a reader would wait for any thread that is reading it.
+                    if file.readable() and not file.writable():
+                        continue
                     # A compressor writes its last bytes only when it is closed.
                     file.flush() if is_plain or isinstance(file, _BUFFERS) else file.close()
                 except Exception as error:

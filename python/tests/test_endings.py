@@ -81,6 +81,17 @@ CLEAN = {
         linger()""",
     "a drop in a child of multiprocessing": "in_a_child(lambda: out().write_ahead(b'all')); linger()",
     "a wrapper as the standard output": "sys.stdout = io.TextIOWrapper(out()); print(end='all'); sys.exit(0)",
+    "a daemon thread that reads through a decompressor": """
+        source, sink = node.pipe()
+        threading.Thread(target=gzip.open(source).read, args=(1,), daemon=True).start()
+        while not source._holds_something(): node.sleep(0.01)
+        s = out(); s.write(b'all')""",
+    "a daemon thread that writes to the program itself": """
+        source, sink = node.pipe()
+        sink.write(bytes(4 << 20))
+        threading.Thread(target=sink.write, args=(bytes(4 << 20),), daemon=True).start()
+        while not node._session._link.books.lanes[sink._descriptor].has_output(): node.sleep(0.01)
+        s = out(); s.write(b'all')""",
     "a close in a handler": """
         s = out()
         try: 1 / 0
@@ -169,8 +180,11 @@ class Endings(unittest.TestCase):
         return data, None
 
     def outcome(self, name, program):
-        with self.node.open(name) as source, self.start(program, name):
-            return self.drain(source)
+        with self.node.open(name) as source, self.start(program, name) as child:
+            outcome = self.drain(source)
+            if outcome[1] is TimeoutError:
+                child.kill()
+            return outcome
 
     def assert_all(self, programs, expected):
         outcomes = zip(programs, self.pool.map(self.outcome, programs, programs.values()))

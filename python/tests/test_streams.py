@@ -115,6 +115,7 @@ class Streams(unittest.TestCase):
         source.close()
         self.assertRaises(BrokenPipeError, sink.write, b"x")
         self.assertTrue(sink.status().broken)
+        self.assertRaises(ValueError, self.near.wait, [(sink, 7)])
         self.assertRaises(FileNotFoundError, self.near.connect, "nobody")
         with self.assertRaises(OSError) as raised:
             sink.send(bytes(5 << 20))
