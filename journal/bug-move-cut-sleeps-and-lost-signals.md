@@ -12,7 +12,7 @@ The kernel does not say how much of a `poll` is left, so that is taken from when
 
 That fix had two faults of its own. The warden read the program's clock before it worked out how long the thread had slept, so waits ended early by as long as that took, up to 4 ms under load. And it set the mask again before it passed on a signal, so that a signal which only `epoll_pwait` let in ended the call without running its handler.
 
-**Open.** By reading, a thread that wakes and is just entering its next wait, in the microseconds in which it is interrupted, has the old wait's length counted against the new one. That was never seen, and no test can choose the moment.
+**Open.** A thread that wakes and is just entering its next wait as it is interrupted has the old wait's length counted against the new one. That seems to have happened once in about 700 moves of a program that sleeps thousands of times a second. The warden now looks again just before it interrupts each thread, which leaves a gap of microseconds. No test can choose that moment.
 
 One effect of tracing is left too, for which no fix was tried. The kernel does not drop an ignored signal for a thread that is stopped by a tracer, and may wake another thread for it, whose `epoll_wait` then says `EINTR`. A program that forks a thousand times a second met that once in 200 moves. It meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
 

@@ -8,6 +8,8 @@ Status: partly fixed
 
 **Fix.** Paths are encoded as bytes, and a failure to encode only refuses the move. Such a process is restored as the warden's child. Messages that do not fit wait in order. When CRIU dies, its code leaves the program by itself; the program goes on if every thread is back where it was parked, and its code is as before. A `SIGPIPE` or `SIGTRAP` that this code drew is discarded. The same follows any failed dump, since CRIU also leaves at once if the program gets a `SIGCONT`; at first that cost the stage (`signals::sigcont_in_the_middle_of_a_dump_costs_only_that_move`). Near the end of a restore the same signal makes CRIU wait for ever, which the warden now sees, and refuses the move. Both were found by sending `SIGCONT` at random to a stage that moved without pause; the second has no test, as its moment cannot be chosen.
 
+Random pairs of `SIGSTOP` and `SIGCONT` showed one more way, within thirty moves. CRIU, finding a process stopped that had just been continued, stopped it again with `SIGTRAP`. Both wardens now discard a `SIGTRAP` that CRIU has sent (`signals::a_trap_that_criu_takes_for_a_stop_kills_neither_copy`).
+
 For the instants in which CRIU makes single calls inside a thread, its death still kills that process, by a trap that only a tracer can catch. No fix is possible from outside CRIU, as a thread has one tracer. The stage then fails loudly.
 
 **Test.** `state::files_in_tmpdir_keep_their_device_and_inode_numbers_and_odd_names`, `signals::a_parent_death_signal_is_not_set_off`, `signals::a_thousand_threads_that_wait_to_read_move_and_can_be_stopped`, `state::a_program_outlives_a_criu_that_is_killed_while_it_reads_memory`. `state::a_program_outlives_a_criu_that_is_killed_at_any_moment` is expected to fail.

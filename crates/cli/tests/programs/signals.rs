@@ -188,6 +188,21 @@ fn sigcont_in_the_middle_of_a_dump_costs_only_that_move() {
     super::large::is_whole(job);
 }
 
+/// The wrapper sends what CRIU does if a `SIGCONT` comes just as it finds the process stopped.
+#[test]
+fn a_trap_that_criu_takes_for_a_stop_kills_neither_copy() {
+    let rig = around_criu(
+        "criu \"$@\" || exit; kill -TRAP $(cat pid); [ $1 = dump ] || ! rm refuse 2>/dev/null",
+    );
+    rig.write("refuse", "");
+    let mut job = rig.start("", "{ echo $$ >pid; echo ready; exec cat; }");
+    assert_eq!(job.read_line(), "ready");
+    rig.fails(&rig.move_command("{ echo"), 1, &["CRIU failed"]);
+    rig.ok(&rig.move_command("{ echo"));
+    job.feed(b"alive");
+    assert_eq!(job.finish().expect(0, &[]), "alive");
+}
+
 #[test]
 fn a_handler_that_writes_in_the_middle_of_a_moved_write_loses_nothing() {
     const WRITER: &str = r#"
@@ -326,23 +341,21 @@ static long now(void) {
     clock_gettime(CLOCK_MONOTONIC, &it);
     return it.tv_sec * 1000000000 + it.tv_nsec;
 }
-static void *sleeps(void *_) {
-    for (;;) {
-        long began = now();
-        if (usleep(200000) || now() - began < 200000000) write(1, "early\n", 6);
-    }
+static void *sleeps(void *index) {
+    long length = 20000 + 4000 * (long)index, began = now();
+    if (usleep(length) || now() - began < 1000 * length) write(1, "early\n", 6);
 }
 static void *spins(void *_) { for (;;); }
 int main(void) {
-    pthread_t thread;
-    for (int i = 0; i < 50; i++) pthread_create(&thread, 0, i < 48 ? sleeps : spins, 0), usleep(4000);
-    read(0, &thread, 1);
+    pthread_t threads[50];
+    for (long i = 0; i < 50; i++) pthread_create(&threads[i], 0, i < 48 ? sleeps : spins, (void *)i);
+    for (int i = 0; i < 48; i++) pthread_join(threads[i], 0);
 }
 "#;
     let rig = Rig::new();
     compile(&rig, "sleepers", SLEEPERS);
-    let job = rig.start("--churn 20", "./sleepers");
-    job.await_moves(10);
+    let job = rig.start("--churn 20", "{ until read -t 0; do ./sleepers; done; }");
+    job.await_moves(20);
     assert_eq!(job.finish().expect(0, &[]), "");
 }
 

@@ -73,6 +73,7 @@ impl Warden {
         if !self.hold_parked()? {
             return Err(io::Error::other("one of its processes died while it was restored"));
         }
+        self.discard_traps_from(restorer)?;
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });

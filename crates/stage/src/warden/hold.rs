@@ -3,9 +3,11 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use super::Warden;
+use rustix::process::Pid;
+
 use super::holdings::field;
 use super::trace::Thread;
+use super::{Warden, signals};
 
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// The parent of a `vfork` cannot stop while its child is held, so after this long everything is
@@ -37,6 +39,17 @@ impl Warden {
         }
         self.threads.check_none_strayed()?;
         Ok(self.threads.close_lot())
+    }
+
+    /// CRIU stops a stopped process again by the signal that it finds it stopped with. If a `SIGCONT`
+    /// has come just then, that is the `SIGTRAP` of its own tracing, which would kill the process.
+    pub(super) fn discard_traps_from(&mut self, criu: Pid) -> io::Result<()> {
+        for process in self.cell.processes()?.map(Thread) {
+            if signals::has_trap_from(process, criu) {
+                process.discard(libc::SIGTRAP);
+            }
+        }
+        Ok(())
     }
 
     /// For a dump that has failed. CRIU's code in the program leaves when CRIU has gone.

@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use prost::Message;
 use rustix::fs::OFlags;
+use rustix::process::Pid;
 
 use super::images::Images;
 use super::trace::Thread;
@@ -43,6 +44,12 @@ pub(super) fn add_missed(images: &Images, threads: &[(i32, i32)]) -> io::Result<
             .write_all_at(&[&length[..], &entry].concat(), LENGTH_AT as u64)?;
     }
     Ok(())
+}
+
+/// Whether a `SIGTRAP` that `sender` has sent waits for this process, which must be held.
+pub(super) fn has_trap_from(process: Thread, sender: Pid) -> bool {
+    let trap = [libc::SIGTRAP, libc::SI_USER, sender.as_raw_pid()];
+    process.pending(true).into_iter().any(|info| Signal { info }.origin() == trap)
 }
 
 /// Whether the dumped process is to get a signal when its parent dies.

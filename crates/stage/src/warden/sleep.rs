@@ -45,6 +45,13 @@ impl Sleep {
         Self { place: thread.text("wchan"), began: began() }
     }
 
+    /// For the last moment before the interruption. A thread that is awake may be entering its next
+    /// wait, and would stop without the switch by which `length` tells one sleep from another.
+    pub fn confirm(mut self, thread: Thread) -> Self {
+        self.began.take_if(|_| thread.state() != Some('S'));
+        self
+    }
+
     /// The thread must have stopped since. The answer is zero if it cannot be known.
     pub fn length(&self, thread: Thread) -> Duration {
         let length = || {

@@ -365,6 +365,7 @@ impl Threads {
         let dead = reaper.finish();
         self.traced.retain(|thread, _| !dead.contains(thread));
         for (thread, sleep) in new.into_iter().filter(|(thread, _)| !dead.contains(thread)) {
+            let sleep = sleep.confirm(thread);
             if thread.interrupt() {
                 self.traced.insert(thread, Traced::Stopping(sleep, None));
             } else if let Some(first) = processes[&thread].filter(|first| first.interrupt()) {
