@@ -10,7 +10,7 @@ Status: partly fixed
 
 The kernel does not say how much of a `poll` is left, so that is taken from when the scheduler last ran the thread (`sleep.rs`). Where it cannot be known, the wait starts anew at its first move, and ends late but not early. So does a socket's own timeout, at every move.
 
-That fix had two faults of its own. The warden read the program's clock before it worked out how long the thread had slept, so waits ended early by as long as that took, up to 4 ms under load. And it set the mask again before it passed on a signal, so that a signal which only `epoll_pwait` let in ended the call without running its handler.
+That fix had two faults of its own. The warden read the program's clock before it worked out how long the thread had slept, so waits ended early by as long as that took, up to 4 ms under load (`signals::the_time_that_a_warden_takes_is_not_counted_as_slept`, which without the fix fails in most runs). And it set the mask again before it passed on a signal, so that a signal which only `epoll_pwait` let in ended the call without running its handler.
 
 **Open.** A thread that wakes and is just entering its next wait as it is interrupted has the old wait's length counted against the new one. That seems to have happened once in about 700 moves of a program that sleeps thousands of times a second. The warden now looks again just before it interrupts each thread, which leaves a gap of microseconds. No test can choose that moment.
 

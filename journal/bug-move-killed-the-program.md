@@ -6,7 +6,7 @@ Status: partly fixed
 
 **Cause.** The image could not be encoded, which ended the warden. The restored process was CRIU's child. The socket to the warden filled, and `EAGAIN` failed the stage. Any death of CRIU was taken for harm.
 
-**Fix.** Paths are encoded as bytes, and a failure to encode only refuses the move. Such a process is restored as the warden's child. Messages that do not fit wait in order. When CRIU dies, its code leaves the program by itself; the program goes on if every thread is back where it was parked, and its code is as before. A `SIGPIPE` or `SIGTRAP` that this code drew is discarded. The same follows any failed dump, since CRIU also leaves at once if the program gets a `SIGCONT`; at first that cost the stage (`signals::sigcont_in_the_middle_of_a_dump_costs_only_that_move`). Near the end of a restore the same signal makes CRIU wait for ever, which the warden now sees, and refuses the move. Both were found by sending `SIGCONT` at random to a stage that moved without pause; the second has no test, as its moment cannot be chosen.
+**Fix.** Paths are encoded as bytes, and a failure to encode only refuses the move. Such a process is restored as the warden's child. Messages that do not fit wait in order. When CRIU dies, its code leaves the program by itself; the program goes on if every thread is back where it was parked, and its code is as before. A `SIGPIPE` or `SIGTRAP` that this code drew is discarded. The same follows any failed dump, since CRIU also leaves at once if the program gets a `SIGCONT`; at first that cost the stage (`signals::sigcont_in_the_middle_of_a_dump_costs_only_that_move`). Near the end of a restore the same signal makes CRIU wait for ever, which the warden now sees, and refuses the move. Both were found by sending `SIGCONT` at random to a stage that moved without pause; the moment of the second cannot be chosen, so `signals::a_restore_that_waits_for_ever_costs_only_that_move` has a stand-in for CRIU.
 
 Random pairs of `SIGSTOP` and `SIGCONT` showed one more way, within thirty moves. CRIU, finding a process stopped that had just been continued, stopped it again with `SIGTRAP`. Both wardens now discard a `SIGTRAP` that CRIU has sent (`signals::a_trap_that_criu_takes_for_a_stop_kills_neither_copy`).
 

@@ -188,6 +188,24 @@ fn sigcont_in_the_middle_of_a_dump_costs_only_that_move() {
     super::large::is_whole(job);
 }
 
+/// In the restorer's place is what a `SIGCONT` makes of it: a tracer that waits for a stopped thread.
+#[test]
+fn a_restore_that_waits_for_ever_costs_only_that_move() {
+    const STUCK: &str = r#"
+#include <sys/ptrace.h>
+int main(void) {
+    if (!fork()) ptrace(PTRACE_TRACEME, 0, 0, 0), raise(SIGSTOP);
+    for (;;) syscall(SYS_futex, &(int){0}, FUTEX_WAIT, 0, 0);
+}
+"#;
+    let rig = around_criu("[ $1 = dump ] || exec ./stuck; exec criu \"$@\"");
+    compile(&rig, "stuck", STUCK);
+    let mut job = rig.start("", "cat");
+    rig.fails(&rig.move_command("cat"), 1, &["SIGCONT while CRIU restored it"]);
+    job.feed(b"alive");
+    assert_eq!(job.finish().expect(0, &[]), "alive");
+}
+
 /// The wrapper sends what CRIU does if a `SIGCONT` comes just as it finds the process stopped.
 #[test]
 fn a_trap_that_criu_takes_for_a_stop_kills_neither_copy() {
@@ -342,20 +360,25 @@ static long now(void) {
     return it.tv_sec * 1000000000 + it.tv_nsec;
 }
 static void *sleeps(void *index) {
-    long length = 20000 + 4000 * (long)index, began = now();
+    long length = 300000 + 1000 * (long)index, began = now();
     if (usleep(length) || now() - began < 1000 * length) write(1, "early\n", 6);
 }
-static void *spins(void *_) { for (;;); }
 int main(void) {
-    pthread_t threads[50];
-    for (long i = 0; i < 50; i++) pthread_create(&threads[i], 0, i < 48 ? sleeps : spins, (void *)i);
-    for (int i = 0; i < 48; i++) pthread_join(threads[i], 0);
+    pthread_t threads[200];
+    for (long i = 0; i < 200; i++) pthread_create(&threads[i], 0, sleeps, (void *)i);
+    write(1, "ready\n", 6);
+    for (int i = 0; i < 200; i++) pthread_join(threads[i], 0);
 }
 "#;
     let rig = Rig::new();
     compile(&rig, "sleepers", SLEEPERS);
-    let job = rig.start("--churn 20", "{ until read -t 0; do ./sleepers; done; }");
-    job.await_moves(20);
+    let mut job = rig.start("", "{ while read; do ./sleepers; done; }");
+    let command = rig.move_command("{ while");
+    for _ in 0..5 {
+        job.feed(b"\n");
+        assert_eq!(job.read_line(), "ready");
+        rig.ok(&command);
+    }
     assert_eq!(job.finish().expect(0, &[]), "");
 }
 
