@@ -243,8 +243,8 @@ pub struct ErrorFact {
     pub process: ProcessId,
     pub label: u32,
     pub at: Nanos,
-    /// From the fault, less any time for which the process itself stood paused. For a call that was
-    /// made over 5 s after the fault, its own wait.
+    /// From the fault, less the waits of limits A and C: the process itself stood still, or the stream
+    /// waited for a verdict. For a call that was made over 5 s after the fault, its own wait.
     pub delay: Nanos,
 }
 

@@ -2,11 +2,12 @@
 
 use super::PROMISED;
 use super::dependencies::Dependencies;
-use super::hindrances::pauses;
-use super::watch::Watch;
+use super::hindrances::{pauses, stopped};
+use super::stalls::awaiting_verdict;
+use super::watch::{Watch, after_waking};
 use crate::call::{Direction, Request};
 use crate::id::Nanos;
-use crate::model::{Call, Hold, Model, SHORT_FAULT, Saw};
+use crate::model::{Call, Hold, Model, SHORT_FAULT, Saw, Stream};
 use crate::report::ErrorFact;
 use crate::span::{NEVER, Span, span};
 
@@ -23,14 +24,13 @@ pub fn of_call(model: &Model, call: &Call, peerless: impl Fn(usize) -> Nanos) ->
     let since = sure.max().unwrap_or(if is_known && !closes { call.during.from } else { NEVER });
     // A TCP client is told by its door, which may have stood paused.
     let door = model.holds_of(&call.holds).find(|hold| hold.outside).map(|hold| hold.process);
-    let needs = || {
-        let streams = model.holds_of(&call.holds).map(|hold| &model.streams[hold.stream]);
-        streams.fold(Dependencies::new(model, call.during).call(call), Dependencies::ends)
-    };
+    let streams = || model.holds_of(&call.holds).map(|hold| &model.streams[hold.stream]);
+    let needs =
+        || streams().fold(Dependencies::new(model, call.during).call(call), Dependencies::ends);
     let label = model.processes.all[call.process].label;
     Some(ErrorFact {
         label,
-        ..fact(model, door.unwrap_or(call.process), call.during, since, needs)
+        ..fact(model, door.unwrap_or(call.process), call.during, since, streams(), needs)
     })
 }
 
@@ -47,18 +47,20 @@ pub fn of_looks<'a>(model: &'a Model, watch: &Watch) -> impl Iterator<Item = Err
     told.map(move |(_, look)| {
         let stream = &model.streams[hold.stream];
         let needs = || Dependencies::new(model, look.during).stream(stream).ends(stream);
-        fact(model, look.process, look.during, since, needs)
+        fact(model, look.process, look.during, since, [stream], needs)
     })
 }
 
 /// The time runs from the loss of the last peer, or if that is not sure, from the likeliest fault. A
-/// call that was made only after the deadline counts its own wait.
+/// call that was made only after the deadline counts its own wait. Limit C's wait is left out, but only
+/// that of the call's own `streams`.
 fn fact<'a>(
     model: &Model,
     caller: usize,
     call: Span,
     peerless: Nanos,
-    needs: impl Fn() -> Dependencies<'a>,
+    streams: impl IntoIterator<Item = &'a Stream>,
+    needs: impl FnOnce() -> Dependencies<'a>,
 ) -> ErrorFact {
     let likeliest = || {
         let troubles = needs().troubles().into_iter().filter(|it| it.strike.is_severe());
@@ -70,7 +72,14 @@ fn fact<'a>(
     let process = &model.processes.all[caller];
     let mut halted = pauses(model, process, waited);
     if waited.length() > PROMISED {
-        halted = halted.or(&needs().stalls());
+        // Limit A covers a process that its move has frozen, if it is told as soon as it runs again.
+        let stopped = stopped(model, process, span(waited.from, NEVER));
+        if waited.to <= after_waking(&stopped, waited.from + PROMISED) {
+            halted = halted.or(&stopped);
+        }
+        for stream in streams {
+            halted = halted.or(&awaiting_verdict(model, stream, waited));
+        }
     }
     let paused = halted.within(waited).total();
     ErrorFact {

@@ -110,7 +110,8 @@ impl Finding<'_> {
             let moves = &self.model.processes;
             faults_while_away(self.model, reader, window, &[Duty::Holder]).any(|fault| {
                 let lately = Span::at(fault.from).widened(FOLLOWING, 0);
-                moves.attempts_in(self.model.owner(reader), lately).any(|it| it.running != NEVER)
+                let mut moves = moves.attempts_in(self.model.owner(reader), lately);
+                moves.any(|it| it.running != NEVER && span(it.begun, it.running).meets(lately))
             })
         })
     }

@@ -57,6 +57,91 @@ fn a_crash_in_a_move_is_timed_to_the_peers_error() {
 }
 
 #[test]
+fn an_error_is_timed_without_the_wait_of_limit_c_and_with_any_other() {
+    let delay = |standby_dies: bool, arbiter_is_out: bool, reader_is_away: bool| {
+        let (report, _) = run(|s| {
+            let (_, reader) = s.pipe(0, if reader_is_away { 1 } else { 2 });
+            s.copies(reader, 2, 3);
+            s.share(reader, 2);
+            s.wait(10_000);
+            let read = s.begin_read(reader);
+            s.crash(0);
+            s.wait(4_000);
+            if standby_dies {
+                s.crash(3);
+            }
+            match arbiter_is_out {
+                true => s.suffer(Fault::ArbiterOut(Nodes::All), 3_000),
+                false => s.wait(3_000),
+            }
+            s.wait(100);
+            s.end(read, Err(Failure::WriterLost));
+        });
+        report.errors[0].delay / MS
+    };
+    assert_eq!(delay(true, true, true), 4_100);
+    assert_eq!(delay(false, true, true), 7_100);
+    assert_eq!(delay(true, false, true), 7_100);
+    assert_eq!(delay(true, true, false), 7_100);
+}
+
+#[test]
+fn a_move_in_doubt_shortens_an_errors_time_only_as_limit_a_allows() {
+    let delay = |has_arbiter: bool, told_after| {
+        let (report, _) = run(|s| {
+            let (_, reader) = s.pipe(0, 1);
+            let read = s.begin_read(reader);
+            let moving = s.seal(reader.process, 2);
+            moving.on_target(s, MoveStep::Prepared);
+            moving.on_source(s, MoveStep::Committed);
+            s.crash(0);
+            let cut = s.strike(isolate(2));
+            match has_arbiter {
+                true => s.wait(6_000),
+                false => s.suffer(Fault::ArbiterOut(only(&[2])), 6_000),
+            }
+            s.heal(cut);
+            moving.run(s, STATE);
+            s.wait(told_after);
+            s.end(read, Err(Failure::WriterLost));
+        });
+        report.errors[0].delay / MS
+    };
+    assert_eq!(delay(false, 400), 400);
+    assert_eq!(delay(false, 600), 6_600);
+    assert_eq!(delay(true, 400), 6_400);
+}
+
+#[test]
+fn the_wait_of_another_stream_does_not_shorten_an_errors_time() {
+    let (report, _) = run(|s| {
+        let (sender, _) = s.socket_pair(true, 1, 5);
+        let [shared, passed] = [(); 2].map(|()| {
+            let stream = Some(StreamId(s.number()));
+            let reader =
+                s.new_end(sender.process, Endpoint::Stream { reads: stream, writes: None });
+            let writer =
+                s.new_end(sender.process, Endpoint::Stream { reads: None, writes: stream });
+            s.call(
+                sender.process,
+                Request::Pipe,
+                Ok(Reply::Pair(reader.opened(), writer.opened())),
+            );
+            reader
+        });
+        s.copies(shared, 2, 3);
+        s.share(shared, 2);
+        let record = s.record();
+        s.crash(5);
+        let write = s.begin_write(sender, record, &[passed]);
+        s.crash(3);
+        s.suffer(Fault::ArbiterOut(Nodes::All), 7_000);
+        s.end(write, Err(Failure::Unknown));
+    });
+    assert_eq!(report.errors[0].delay / MS, 7_000);
+}
+
+#[test]
 fn every_call_that_a_loss_ends_is_timed() {
     let (report, _) = run(|s| {
         let [_, reader, _] = crate::sharing::shared(s);
