@@ -31,6 +31,9 @@ pub(crate) struct Peers {
     /// The unlisted nodes that have only dialled. News of the roster can be late, so such a node
     /// may be a later run than any that the roster brings for its address.
     never_listed: FxHashSet<NodeId>,
+    /// The unlisted nodes whose entries are only a third node's word. They can be dialled, but get no
+    /// key for heartbeats: the third node may have put in one of its own, to outlast its revocation.
+    hearsay: FxHashSet<NodeId>,
     /// What the heartbeat thread has yet to be told: the nodes that are new, and those forgotten.
     pub changes: Vec<(NodeId, Option<Arc<Entry>>)>,
     pub names: Names,
@@ -88,6 +91,7 @@ impl Peers {
             };
             self.unlisted.remove(&entry.id);
             self.never_listed.remove(&entry.id);
+            self.hearsay.remove(&entry.id);
             let entry = Arc::new(entry);
             self.publish(&entry);
             self.listed.insert(entry.id, entry);
@@ -104,16 +108,38 @@ impl Peers {
         });
         self.changes.extend(forgotten.map(|(node, _)| (node, None)));
         self.never_listed.retain(|node| self.unlisted.contains_key(node));
+        self.hearsay.retain(|node| self.unlisted.contains_key(node));
     }
 
     /// Notes a node that has introduced itself over a link.
     pub fn meet(&mut self, entry: Entry) {
-        if self.find(entry.id).is_none() {
-            let entry = Arc::new(entry);
-            self.publish(&entry);
-            self.never_listed.insert(entry.id);
-            self.unlisted.insert(entry.id, (entry, Cell::new(Instant::now())));
+        match self.find(entry.id).cloned() {
+            None => self.add_unlisted(entry),
+            // The link has proven the name and the certificate, and the node's word is good for the rest.
+            Some(Entry { name, certificate, .. }) if self.hearsay.remove(&entry.id) => {
+                self.add_unlisted(Entry { name, certificate, ..entry });
+            }
+            Some(_) => {}
         }
+    }
+
+    /// Notes what a third node has said of one that is unknown.
+    pub fn hear_of(&mut self, entry: Entry) {
+        if self.find(entry.id).is_none() {
+            self.hearsay.insert(entry.id);
+            self.add_unlisted(Entry { certificate: Certificate::default(), ..entry });
+        }
+    }
+
+    pub fn is_hearsay(&self, node: NodeId) -> bool {
+        self.hearsay.contains(&node)
+    }
+
+    fn add_unlisted(&mut self, entry: Entry) {
+        let entry = Arc::new(entry);
+        self.publish(&entry);
+        self.never_listed.insert(entry.id);
+        self.unlisted.insert(entry.id, (entry, Cell::new(Instant::now())));
     }
 
     /// The node has shown this certificate over a link.
@@ -152,7 +178,8 @@ impl Peers {
         if holds {
             self.watch_expiry(&entry.certificate);
         }
-        self.changes.push((entry.id, holds.then(|| entry.clone())));
+        let has_key = holds && !self.is_hearsay(entry.id);
+        self.changes.push((entry.id, has_key.then(|| entry.clone())));
     }
 
     pub fn find(&self, node: NodeId) -> Option<&Entry> {
@@ -261,6 +288,30 @@ mod tests {
         assert_eq!(peers.update(vec![run(2, Duty::Open)], &[NodeId(1)]), [NodeId(1)]);
         assert!(peers.update(vec![run(3, Duty::Open)], &[NodeId(2)]).contains(&NodeId(2)));
         assert!(peers.update(vec![run(4, Duty::Open)], &[NodeId(3)]).contains(&NodeId(3)));
+    }
+
+    #[test]
+    fn a_third_node_cannot_give_another_a_key_for_heartbeats() {
+        let certificate = Authority::generate().unwrap().issue("n1", &[]).unwrap().certificate();
+        let genuine = Entry {
+            id: NodeId(1),
+            name: "n1".into(),
+            zone: String::new(),
+            address: ([127, 0, 0, 1], 7400).into(),
+            sign_key: [1; 32],
+            certificate: certificate.unwrap(),
+            duty: Duty::Open,
+        };
+        let keys = |peers: &Peers| -> Vec<_> {
+            peers.changes.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.sign_key)).collect()
+        };
+        let mut peers = Peers::default();
+        peers.hear_of(Entry { sign_key: [2; 32], ..genuine.clone() });
+        peers.on_certificate(genuine.id, genuine.certificate.clone());
+        assert!(peers.find(genuine.id).is_some() && keys(&peers).is_empty());
+
+        peers.meet(genuine.clone());
+        assert_eq!(keys(&peers), [genuine.sign_key]);
     }
 
     #[test]

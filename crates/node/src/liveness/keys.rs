@@ -58,6 +58,10 @@ impl Keys {
     /// Learns of a node, or forgets it.
     pub fn update(&mut self, node: NodeId, entry: Option<Arc<Entry>>) {
         if let Some(entry) = entry {
+            // A caller may have claimed this id, with a key of its own, before the roster named it.
+            if self.pairs.get(&node).is_some_and(|pair| pair.entry.sign_key != entry.sign_key) {
+                self.pairs.remove(&node);
+            }
             self.nodes.insert(node, entry);
         } else {
             self.nodes.remove(&node);
@@ -215,6 +219,19 @@ mod tests {
         }
         assert_eq!(b.open(&genuine), Some((NodeId(1), &b"alive"[..])));
         assert_eq!(b.open(&genuine), None, "it was replayed");
+    }
+
+    #[test]
+    fn the_key_of_an_impostor_gives_way_to_that_of_the_node() {
+        let [mut a, mut b, _] = nodes();
+        let mut impostor = Keys::new(a.me, [99; 32]);
+        impostor.update(b.me, Some(sample_entry(&b)));
+        b.update(a.me, Some(sample_entry(&impostor)));
+        assert!(b.open(&datagram(&mut impostor, 2)).is_some());
+
+        b.update(a.me, Some(sample_entry(&a)));
+        assert_eq!(b.open(&datagram(&mut impostor, 2)), None);
+        assert!(b.open(&datagram(&mut a, 2)).is_some());
     }
 
     /// The probe with which node 1 tells node 2 that their link has ended.
