@@ -7,4 +7,8 @@ Status: open
 **Cause.** It is the price of [not losing healthy nodes to a full queue](bug-flooded-links-lost-healthy-nodes.md). Such a queue also lets small packets by and drops large ones, on some links for well over 5 s. In that time the two look the same from both ends,
 so any rule that reports one in time loses streams to the other. The streams were put first.
 
-**Test.** `a_filter_on_a_congested_path_is_reported_in_time` is expected to fail. `a_filter_on_a_congested_path_is_found_out_in_the_end` holds the bound.
+A path with no queue counts as congested too if its round trip is over 220 ms and varies by 20 ms. To ask for more variation was considered and not done: probes begin only once frames are stuck,
+so the quickest of them may itself have stood in the queue, and the streams would be lost again. A bare TCP connect could tell a filter on TCP from a queue, though not a wrong MTU. There was no time to build it.
+
+**Tests.** `a_filter_on_a_congested_path_is_reported_in_time` and `a_filter_on_a_long_and_jittery_path_is_reported_in_time` are expected to fail.
+`congestion_does_not_put_off_the_error_of_a_crash_or_a_cut` shows that no other fault is reported later. `a_filter_on_a_congested_path_is_found_out_in_the_end` holds the bound.

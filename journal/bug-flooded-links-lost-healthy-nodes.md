@@ -17,3 +17,4 @@ The clock also stands still for a second after either main loop has lagged, sinc
 `a_move_across_a_full_queue_is_only_delayed` and `a_broken_pipe_does_not_make_a_move_impatient`, in the simulator.
 
 **Cost.** [A filter on a congested path is found late](bug-congestion-hides-a-filter.md). A dead node on a path of 200 ms is suspected after 850 ms, and not 450.
+With round trips of 440 ms, a write waits up to 6.8 s for a shared stream's failover, where it waited 5.8 s.

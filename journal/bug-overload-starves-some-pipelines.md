@@ -9,4 +9,4 @@ Status: open
 **What is left to do.** There was no time to fix it here. In the tree with datagrams, these together ended the stalls: new work is taken once for each round of the links, connections have queues apart from programs',
 and a door accepts what would overflow the kernel's backlog but connects only a few at a time.
 
-**Test.** None that is deterministic. It needs real daemons that are short of CPU, and the simulator has no doors.
+**Test.** `new_work_waits_until_what_came_before_the_last_has_been_served` is expected to fail, and shows the cause. The stall itself needs real daemons that are short of CPU, and comes by chance.

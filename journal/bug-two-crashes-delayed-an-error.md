@@ -12,4 +12,5 @@ and took the arbiter's majority along. A holder reports no loss that its standby
 **Test.** `a_writers_crash_is_reported_though_the_standby_has_crashed_and_the_arbiter_is_down`.
 
 **Cost.** Two resets and then a partition look like two crashes. A reader beside a deposed holder may then be told of a lost writer that it has only been cut off from.
+No read ends early for that: `two_resets_and_a_partition_end_no_read_before_its_saved_bytes`.
 After a loss of power there is no reset, and [the error is still late](bug-a-second-fault-delays-an-error.md).

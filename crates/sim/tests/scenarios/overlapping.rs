@@ -235,3 +235,79 @@ fn a_writers_crash_is_reported_though_the_standby_has_crashed_and_the_arbiter_is
         s.finish();
     }
 }
+
+/// Round trips are long and vary, so the mesh takes every path for congested once it has probed it.
+fn jittery(seed: u64) -> Scenario {
+    let mut setup = Setup { seed, ..Setup::plain(6) };
+    setup.conditions.latency = 200 * MS..=240 * MS;
+    Scenario::with(setup)
+}
+
+fn all_but(machine: Machine, machines: usize, one_way: bool, traffic: Traffic) -> Fault {
+    let to = (0..machines).filter(|&other| other != machine).collect();
+    Fault::Cut { from: vec![machine], to, one_way, traffic }
+}
+
+#[test]
+fn congestion_does_not_put_off_the_error_of_a_crash_or_a_cut() {
+    let deaf = all_but(1, 6, true, Traffic::All);
+    for fault in [Fault::Crash(1), Fault::PowerLoss(1), Fault::Pause(1), isolation(1, 6), deaf] {
+        for (seed, is_shared) in (0..6).flat_map(|seed| [(seed, false), (seed, true)]) {
+            let mut s = jittery(seed);
+            let (writer, reader) = s.pipe(1, 0);
+            let reader = if is_shared { s.share(reader, 2) } else { reader };
+            s.run(4 * SECOND);
+            let write = s.start_write(writer, 8);
+            s.endure(all_but(0, 6, false, Traffic::Links), 1_400 * MS);
+            s.result(write).unwrap();
+            s.read(reader, 8).unwrap();
+            s.strike(fault.clone());
+            let read = s.start_read(reader, 8);
+            assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost), "{fault:?}");
+        }
+    }
+}
+
+/// An open defect, asserted to fail: a long path whose delay varies cannot be told from a full queue.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_filter_on_a_long_and_jittery_path_is_reported_in_time() {
+    let mut s = jittery(0);
+    let (writer, _) = s.pipe(1, 0);
+    s.run(4 * SECOND);
+    s.strike(all_but(1, 6, false, Traffic::Links));
+    let write = s.start_write(writer, 8);
+    s.run(PROMISED);
+    assert!(s.poll(write).is_some(), "the loss came late");
+}
+
+/// The holder takes both nodes for crashed, while they go on without it.
+#[test]
+fn two_resets_and_a_partition_end_no_read_before_its_saved_bytes() {
+    for gap in [0, MS, 3 * MS, 50 * MS] {
+        let mut s = Scenario::new(6);
+        let pipe = s.shared_pipe();
+        s.share(pipe.writer, 0);
+        let loss = s.watch_for_loss(pipe.at_holder);
+        s.strike(Fault::BreakLink(0, 1));
+        s.strike(Fault::BreakLink(0, pipe.standby));
+        s.run(gap);
+        s.strike(Fault::Partition(vec![0]));
+        s.write(pipe.writer, 24).unwrap();
+        s.close(pipe.writer).unwrap();
+        s.within(PROMISED, loss).unwrap();
+        assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+        s.finish();
+    }
+}
+
+/// An open defect, asserted to fail: the standby is too slow to take over before the deadline.
+#[test]
+#[should_panic(expected = "an end lost a stream that had a healthy copy")]
+fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.strike(Fault::Starve(pipe.standby, 2 * SECOND));
+    s.strike(all_but(0, 5, false, Traffic::Large));
+    assert_eq!(s.write(pipe.writer, 4_000), Ok(()), "an end lost a stream that had a healthy copy");
+}
