@@ -167,9 +167,12 @@ impl Share {
     }
 }
 
+/// A close cannot be shed. If closes counted, enough of them would have the writes before them shed for ever.
 fn cost(message: &Parked) -> u64 {
     match &message.body {
-        ToInbox::Write { item, .. } if message.shed_bytes == 0 => item.cost(),
+        ToInbox::Write { item: item @ Item::Data { .. }, .. } if message.shed_bytes == 0 => {
+            item.cost()
+        }
         _ => 0,
     }
 }
