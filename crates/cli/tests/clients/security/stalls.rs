@@ -1,9 +1,8 @@
 //! Nothing that a user holds, and nothing outside the node, makes the node's loop wait.
 
 use std::fs::{self, File};
-use std::io::{IoSlice, Read, Write};
-use std::mem::MaybeUninit;
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::io::{Read, Write};
+use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::ptr::null_mut;
@@ -12,7 +11,6 @@ use std::sync::mpsc;
 use driftline_cluster::ClusterDir;
 use driftline_core::MoveOutcome;
 use driftline_node::control::{Client, Incoming};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg, sockopt};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -246,22 +244,22 @@ fn sockets_that_linger_hold_up_no_tunnel() {
         client.info(PATIENCE).unwrap();
         client
     });
-    let server = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut lingerer = TcpStream::connect(server.local_addr().unwrap()).unwrap();
-    sockopt::set_socket_linger(&lingerer, Some(Duration::from_secs(60))).unwrap();
-    lingerer.set_nonblocking(true).unwrap();
-    while lingerer.write(&[0; 1 << 16]).is_ok() {}
-
-    // The node must be the last to hold it, so it is stopped while that is passed.
-    let pid = node.pid.unwrap();
-    let signal = |signal| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
-    signal(Signal::STOP);
-    eventually("its stop", || (state_of(pid) == Some('T')).then_some(()));
-    let (passed, mut space) = ([lingerer.as_fd()], [MaybeUninit::uninit(); 64]);
-    let mut ancillary = SendAncillaryBuffer::new(&mut space);
-    assert!(ancillary.push(SendAncillaryMessage::ScmRights(&passed)));
-    sendmsg(&bob, &[IoSlice::new(b"x")], &mut ancillary, SendFlags::empty()).unwrap();
-    drop(lingerer);
-    signal(Signal::CONT);
+    // Not made here, where a child of another test could inherit it and be the one to wait.
+    let pass = "server = socket.create_server(('127.0.0.1', 0))
+server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+with socket.create_connection(server.getsockname()) as lingerer:
+    lingerer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 60))
+    lingerer.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+    os.kill(pid, signal.SIGSTOP)
+    while open(f'/proc/{pid}/stat').read().split()[2] != 'T': pass
+    socket.send_fds(socket.socket(fileno=2), [b'x'], [lingerer.fileno()])
+os.kill(pid, signal.SIGCONT)
+print(flush=True)
+signal.pause()";
+    let script = format!("import os, signal, socket, struct\npid = {}\n{pass}", node.pid.unwrap());
+    let mut python = Command::new("python3");
+    python.args(["-c", &script]).stderr(bob.as_fd().try_clone_to_owned().unwrap());
+    let mut python = rig.run(0, &mut python);
+    python.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     (0..3).for_each(|_| drop(ann.info(STALL_MAX).unwrap()));
 }
