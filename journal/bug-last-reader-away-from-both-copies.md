@@ -14,6 +14,7 @@ the move waits one second at most.
 **Left.** A target that takes longer than that, in about 1 of 10,000 seeds, and a reading end that is passed in a message. To refuse such a move would keep the readers of a large queue from ever leaving over a slow link.
 
 **Tests.** `surviving_copy::a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off`. `a_last_reader_moves_away_from_both_copies` in
-`crates/sim/tests/scenarios/known.rs` shows what is left, and is asserted to fail.
+`crates/sim/tests/scenarios/known.rs` shows what is left, and is asserted to fail. So is
+`surviving_copy::a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off`. A cure for that would hold the message back until its reader's node has a copy, and was not tried.
 
 **Cost.** Such a move starts two round trips later, and one that is refused has sent a copy in vain.

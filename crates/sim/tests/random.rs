@@ -21,7 +21,23 @@ fn vigils_pass() {
 
 #[test]
 fn sieges_pass() {
-    let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 300, |_| ());
+    let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 1_000, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+/// A holder that has been deposed in a pause takes an attach that was meant for a standby on its node,
+/// two terms later. It must send the reference on when it hears its verdict.
+#[test]
+fn a_deposed_holder_sends_on_a_reference_that_knows_a_later_term() {
+    let summary = sweep(3_200_003_150..3_200_003_151, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+/// A reference in a message turns to a standby that never takes over. Whoever reads the message
+/// must not be sent there.
+#[test]
+fn a_message_is_not_readdressed_to_a_standby() {
+    let summary = sweep(3_200_007_286..3_200_007_287, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

@@ -208,3 +208,20 @@ fn a_standby_that_waits_with_a_reader_takes_no_empty_ledger_from_a_holder_that_i
         s.finish();
     }
 }
+
+/// The wait is only for the sake of saved bytes.
+#[test]
+fn a_stream_with_no_saved_bytes_does_not_wait_for_a_verdict() {
+    for holder_dies in [false, true] {
+        let mut s = Scenario::new(5);
+        let pipe = s.shared_pipe();
+        let read = s.start_read(pipe.elsewhere, 64);
+        s.run(PROMPT);
+        s.strike(Fault::ArbiterDown);
+        s.strike(Fault::PowerLoss(if holder_dies { 0 } else { pipe.standby }));
+        s.run(PROMISED);
+        assert!(matches!(s.poll(read), Some(Err(_))));
+        assert!(s.status(pipe.elsewhere).reading_lost);
+        s.finish();
+    }
+}

@@ -463,3 +463,108 @@ fn a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut
         });
     }
 }
+
+/// The standby notices the fault seconds after the writer. The holder evicts the writer, in a feed
+/// that is stuck until the fault is over.
+#[test]
+fn a_standby_bids_at_once_for_a_writer_that_has_given_the_holder_up() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        let (from, to) = (vec![0], others(&s, 0));
+        s.hold(frames("overdue"));
+        let cut = s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
+        let write = s.start_write(pipe.writer, LARGE);
+        s.run(2_800 * MS);
+        s.release_all();
+        s.hold(frames("feed").from(0));
+        s.run(2 * SECOND);
+        s.heal(cut);
+        s.release_all();
+        s.result(write).map(drop).map_err(|error| format!("the writer got {error:?}"))
+    });
+}
+
+/// The holder passes no large packets. The news of its next standby is stuck on the way, so the
+/// writer turns to the wrong one.
+#[test]
+#[should_panic(expected = "the writer got Unknown")]
+fn a_writer_finds_a_standby_that_was_changed_during_the_holders_fault() {
+    for step in 0..80 {
+        let mut s = with_seed(step % 20, 6);
+        let pipe = s.shared_pipe();
+        s.close(pipe.at_standby).unwrap();
+        s.run(SECOND);
+        let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+        let (from, to) = (vec![0], others(&s, 0));
+        s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
+        let write = s.start_write(pipe.writer, LARGE);
+        s.run(2 * SECOND + step * 15 * MS);
+        s.set_duty(standby, Duty::Draining);
+        s.result(write).unwrap_or_else(|error| panic!("the writer got {error:?}"));
+    }
+}
+
+/// Guarantee 1. The reader arrives only after the pause, and asks the node that has given the inbox up.
+#[test]
+fn a_reader_that_wakes_beside_the_only_copy_gets_its_bytes() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+        s.write(writer, 24).unwrap();
+        s.start_move(reader.process, standby);
+        s.stop_before(frames("commit"));
+        let pause = s.strike(Fault::Pause(standby));
+        s.release_all();
+        s.run((4_800 + 100 * seed) * MS);
+        s.heal(pause);
+        s.run(PROMISED);
+        reads(&mut s, reader, 24)
+    });
+}
+
+/// Only the old holder takes part in a second round, so a standby that loses must drop its copy.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn a_second_standby_outlives_the_holder_and_the_standby_that_has_won() {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    // The holder's reader leaves, so the holder seeds a second standby on another reader's node.
+    let second = s.machine_of(pipe.elsewhere.process);
+    s.start_close(pipe.at_holder);
+    s.stop_after(frames("seed").to(second));
+    s.strike(Fault::PowerLoss(0));
+    let cut = s.strike(Fault::ArbiterCut(second));
+    s.stop_on(Mark::StandbyWon);
+    s.strike(Fault::PowerLoss(pipe.standby));
+    s.heal(cut);
+    s.run(LONG);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
+}
+
+/// The inbox has had no time to follow its only reader, and only a move gives its target a copy first.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off() {
+    let mut s = Scenario::new(5);
+    let (sender, receiver) = s.socket_pair(Framing::Messages, 0, 4);
+    let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+        panic!("no pipe")
+    };
+    let writer = s.hand_over(End { descriptor: writer.descriptor, ..sender }, 1);
+    s.write(writer, 24).unwrap();
+    let receiving = s.start_read(receiver, 8);
+    s.hold(frames("offer").to(4));
+    let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
+    let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
+    s.result(sending).unwrap();
+    s.close(End { descriptor: reader.descriptor, ..sender }).unwrap();
+    let cut = s.strike(isolation(4, 5));
+    s.release_all();
+    s.run(LONG);
+    s.heal(cut);
+    let read = s.read(End { descriptor: passed[0].descriptor, ..receiver }, 64);
+    assert_eq!(read, Ok(24), "the saved bytes are gone");
+}

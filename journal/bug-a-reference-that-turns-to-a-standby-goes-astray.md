@@ -1,0 +1,22 @@
+# A reference that turned to a standby in vain went astray
+
+Status: partly fixed
+
+A reference that loses its holder turns to the standby, at the address that the inbox would have there. That is a guess, and it outranks every true address.
+
+**How it showed.** In about one siege in 3,000, mostly after one pause of 4.5 s: a read or a move that never ended, or an inbox that was never freed.
+
+**Causes and fixes.**
+
+- It ignored the true holder's question, which has [a file of its own](bug-a-holders-question-went-unanswered.md).
+- A deposed holder on the standby's node took its attach, and then sent it on to an address of lower rank, which it ignored. Now the word of the node that it names counts.
+- The guess was written into the message in which the reference lay, and whoever read that got a lost end. Now a message gets only the last address before the guess.
+- A holder with a wrong MTU evicted it before a standby that had noticed late would bid. Now a standby that misses the holder bids at once when a reference from a third node turns to it.
+
+**Left.** A holder with a wrong MTU can change its standby during the fault, or have one that is overloaded. A user can then turn to the wrong node or be too early, and gets an error, though
+no saved byte is lost. With an overloaded standby that error can take 9 s. Errors with no cause come in about one siege in 2,000, and not all were traced. No fix was tried.
+
+**Tests.** `surviving_copy::a_standby_bids_at_once_for_a_writer_that_has_given_the_holder_up`. The second and third cause are pinned only by seeds, in `crates/sim/tests/random.rs`.
+`a_writer_finds_a_standby_that_was_changed_during_the_holders_fault` shows what is left, and is expected to fail.
+
+**Cost.** A reference is 8 bytes larger.
