@@ -18,4 +18,6 @@ Status: partly fixed
 
 Saved bytes and true answers were put first, so none was kept.
 
+`crashes_during_handoffs_on_a_slow_network` met it in one run of 18: a writer, the holder and the standby crashed within 5 s, as did most of the arbiter. The error took 5.6 s besides the wait for a verdict.
+
 **Tests,** expected to fail, in `known.rs`: `a_loss_waits_for_a_holder_that_fails`, `a_holder_awaits_a_verdict_before_it_reports_a_loss`, `an_ending_awaits_the_loss_of_a_sharer` and `a_sharer_that_is_cut_off_waits_anew`.

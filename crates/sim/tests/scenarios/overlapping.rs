@@ -311,3 +311,17 @@ fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu() {
     s.strike(all_but(0, 5, false, Traffic::Large));
     assert_eq!(s.write(pipe.writer, 4_000), Ok(()), "an end lost a stream that had a healthy copy");
 }
+
+/// An open defect, asserted to fail: only the main loop can end a call.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_starved_node_reports_a_loss_in_time() {
+    let mut s = Scenario::new(3);
+    let (_, reader) = s.pipe(1, 0);
+    let read = s.start_read(reader, 8);
+    s.run(2 * SECOND);
+    s.strike(Fault::PowerLoss(1));
+    s.strike(Fault::Starve(0, 9 * SECOND));
+    s.run(PROMISED);
+    assert!(s.poll(read).is_some(), "the loss came late");
+}
