@@ -316,12 +316,14 @@ fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu() {
 #[test]
 #[should_panic(expected = "the loss came late")]
 fn a_starved_node_reports_a_loss_in_time() {
-    let mut s = Scenario::new(3);
-    let (_, reader) = s.pipe(1, 0);
-    let read = s.start_read(reader, 8);
-    s.run(2 * SECOND);
-    s.strike(Fault::PowerLoss(1));
-    s.strike(Fault::Starve(0, 9 * SECOND));
-    s.run(PROMISED);
-    assert!(s.poll(read).is_some(), "the loss came late");
+    for seed in 0..20 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
+        let (_, reader) = s.pipe(1, 0);
+        let read = s.start_read(reader, 8);
+        s.run(2 * SECOND);
+        s.strike(Fault::PowerLoss(1));
+        s.strike(Fault::Starve(0, 9 * SECOND));
+        s.run(PROMISED);
+        assert!(s.poll(read).is_some(), "the loss came late");
+    }
 }
