@@ -76,6 +76,17 @@ fn an_inbox_that_has_failed_over_asks_its_writers() {
     s.finish();
 }
 
+/// The writer would turn to the standby by itself, but only after over four seconds.
+#[test]
+fn a_writer_is_asked_over_before_it_has_lost_the_old_holder() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.strike(Fault::PowerLoss(0));
+    let write = s.start_write(pipe.writer, 8);
+    s.within(3 * SECOND, write).unwrap();
+    s.finish();
+}
+
 /// The writer's old node answers "left for machine 2" only after the writer has moved on from there.
 #[test]
 fn a_late_answer_does_not_lead_a_seat_back() {
