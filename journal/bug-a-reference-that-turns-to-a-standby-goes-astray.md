@@ -16,7 +16,7 @@ A reference that loses its holder turns to the standby, at the address that the 
 **Left.** A holder with a wrong MTU can change its standby during the fault, or have one that is overloaded. A user can then turn to the wrong node or be too early, and gets an error, though
 no saved byte is lost. With an overloaded standby that error can take 9 s. Errors with no cause come in about one siege in 2,000, and not all were traced. No fix was tried.
 
-**Tests.** `surviving_copy::a_standby_bids_at_once_for_a_writer_that_has_given_the_holder_up`. The second and third cause are pinned only by seeds, in `crates/sim/tests/random.rs`.
+**Tests.** `surviving_copy::a_standby_bids_at_once_for_a_writer_that_has_given_the_holder_up` and `a_message_is_not_readdressed_to_a_standby`. The second cause is pinned only by a seed, in `crates/sim/tests/random.rs`.
 `a_writer_finds_a_standby_that_was_changed_during_the_holders_fault` shows what is left, and is expected to fail.
 
 **Cost.** A reference is 8 bytes larger.

@@ -33,14 +33,6 @@ fn a_deposed_holder_sends_on_a_reference_that_knows_a_later_term() {
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
-/// A reference in a message turns to a standby that never takes over. Whoever reads the message
-/// must not be sent there.
-#[test]
-fn a_message_is_not_readdressed_to_a_standby() {
-    let summary = sweep(3_200_007_286..3_200_007_287, |_| ());
-    assert!(summary.failures.is_empty(), "{summary}");
-}
-
 #[test]
 fn long_faults_and_restarts_of_the_arbiter_pass() {
     let summary = sweep(FIRST_LONG..FIRST_LONG + 300, |_| ());

@@ -568,3 +568,33 @@ fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cu
     let read = s.read(End { descriptor: passed[0].descriptor, ..receiver }, 64);
     assert_eq!(read, Ok(24), "the saved bytes are gone");
 }
+
+/// A writer in a message misses a swap, loses the old holder, and guesses at an election that never
+/// was. Whoever reads the message later must not be given that guess.
+#[test]
+fn a_message_is_not_readdressed_to_a_standby() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let away = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+    let Ok(Reply::Pair(taker, carrier)) = s.call(pipe.writer.process, Request::Pipe) else {
+        panic!("no pipe")
+    };
+    let taker = s.hand_over(End { descriptor: taker.descriptor, ..pipe.writer }, away);
+    let carrier = End { descriptor: carrier.descriptor, ..pipe.writer };
+    let passing = s.start_pass(carrier, 8, vec![pipe.writer.descriptor]);
+    s.result(passing).unwrap();
+    s.run(SECOND);
+    ["moved", "ask", "found", "redirect"].into_iter().for_each(|it| s.lose(frames(it).to(away)));
+    s.close(pipe.at_holder).unwrap();
+    s.run(PROMPT);
+    s.strike(Fault::PowerLoss(0));
+    s.stop_before(frames("attach").from(away).to(pipe.standby));
+    s.run(1_200 * MS);
+    s.release_all();
+    s.run(PROMPT);
+    s.close(pipe.at_standby).unwrap();
+    s.run(PROMISED);
+    let receiving = s.start_read(taker, 8);
+    let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
+    assert_eq!(s.write(End { descriptor: passed[0].descriptor, ..taker }, 8), Ok(()));
+}
