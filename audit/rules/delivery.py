@@ -143,9 +143,10 @@ class Stream:
         if total := sum(cells for _, cells in missing):
             text = f"{total} cells of {len(missing)} writes never arrived, the first being"
             found = self._found("lost", self.writes[missing[0][0]].call, text)
-            yield found._replace(
-                known=self._has_just_moved(witness) and "a last reader moves away from both copies"
-            )
+            # The known issue puts an error in place of the last bytes. It leaves no gap.
+            has_gap = any(number < last_of_lane.get(lane, -1) for (lane, number), _ in missing)
+            is_known = not has_gap and self._has_just_moved(witness)
+            yield found._replace(known="a last reader moves away from both copies") if is_known else found
 
     def _beyond_allowances(self, missing, witness):
         """A sharer that dies takes along what its last read could have held, and nothing that was read past before.

@@ -71,7 +71,7 @@ def _needless_errors(played, harm, hold):
         ):
             continue
         if call.outcome == "ARBITER_UNAVAILABLE":
-            if call.ended > harm.verdict_due(hold.stream, call.began, call.ended):
+            if call.ended > harm.verdict_due(hold.stream, hold.actor, call.began, call.ended):
                 yield Finding("needless-refusal", call.ended, f"{hold.stream}: {call}")
                 return
             continue
@@ -153,7 +153,7 @@ def _late(played, harm, hold, call, text, since, due, ended):
     finding = Finding("late-error", due, text, None, ended - due, [call.node])
     if ended <= harm.runs_again(hold.actor, due):
         return finding._replace(limit="A")
-    if ended <= harm.runs_again(hold.actor, harm.verdict_due(hold.stream, since, due)):
+    if ended <= harm.runs_again(hold.actor, harm.verdict_due(hold.stream, hold.actor, since, due)):
         return finding._replace(limit="C")
     for outage in played.timeline.outages if harm.is_shared(hold.stream) else ():
         copies = harm.copies(hold.stream, outage.began, outage.struck)

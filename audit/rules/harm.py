@@ -5,12 +5,15 @@ An excuse names an outage of a node on which the stream depended at that time, a
 
 import collections
 import functools
+import itertools
 import math
 
 from ..model import DEADLINE, PROMPTLY
 
 #: Why a process or a hold may have lost its peers. `limit` is as in a `Finding`.
 Blow = collections.namedtuple("Blow", "began struck ended limit", defaults=[None])
+#: A standby learns within this that every reader has come to rest with the holder.
+_PINNING = 2.0
 
 
 class Harm:
@@ -146,21 +149,23 @@ class Harm:
             due = max(due, end + DEADLINE) if start < due else due
         return due
 
-    def verdict_due(self, stream, since, until):
-        """Limit C: until when a shared stream may have waited for a verdict, if it did so in that time.
+    def verdict_due(self, stream, actor, since, until):
+        """Limit C: until when an actor may have waited for a verdict on a shared stream, if it did so in that time.
 
-        That takes an outage of a node with a copy, and a node with a copy that could get no verdict.
+        That takes an outage of a node with a copy, a reader away from the holder, and a copy on the actor's own side
+        of the outage that could get no verdict.
         """
         due = -math.inf
         for outage in self._timeline.outages if self.is_shared(stream) else ():
+            span = outage.began, outage.struck + DEADLINE
+            here, at = self.places([actor], *span), outage.struck
+            is_beyond = lambda node: self._timeline.surely_parts(here, {node}, at, at, data_only=True)
             for roles in self.copies(stream, outage.began, outage.struck):
                 pair = roles["Holder"] | roles["Standby"]
-                if roles["Standby"] and outage.nodes <= pair and outage.began < until:
-                    ends = (
-                        self._timeline.has_arbiter_again(it, outage.began, outage.struck + DEADLINE)
-                        for it in pair
-                    )
-                    due = max(due, *(end + DEADLINE for end in ends))
+                struck = roles["Standby"] and outage.nodes <= pair and outage.began < until
+                if struck and self._has_reader_away(stream, roles["Holder"], *span):
+                    for node in itertools.filterfalse(is_beyond, pair):
+                        due = max(due, self._timeline.has_arbiter_again(node, *span) + DEADLINE)
         return due if since < due else -math.inf
 
     def runs_again(self, name, due):
@@ -178,6 +183,17 @@ class Harm:
 
     def _readers(self, stream):
         return {it.actor for it in self._played.streams[stream] if not it.writes}
+
+    def _has_reader_away(self, stream, holders, since, until):
+        """Whether some reader may have been elsewhere than at rest on the holder's node."""
+        since -= _PINNING
+        holds = [it for it in self._played.streams[stream] if not it.writes]
+        moves = (move for it in holds for move in self._played.actors[it.actor].moves)
+        return (
+            any(it.message or it.t > since for it in holds)
+            or any(it.began < until and since < it.ended for it in moves)
+            or len(self.places(self._readers(stream), since, until) | holders) > 1
+        )
 
     def _blows_to_hold(self, hold):
         holds, shared = self._played.streams[hold.stream], self.is_shared(hold.stream)

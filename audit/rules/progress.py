@@ -75,7 +75,8 @@ def _stall(played, harm, stream, call, began):
     due = harm.due(nodes, began, local | paused)
     if ended > due:
         found = _late(played, harm, "stall", f"{stream}: {call}", call, nodes, due)
-        yield found._replace(limit="C") if ended <= harm.verdict_due(stream, began, due) else found
+        awaits_verdict = ended <= harm.verdict_due(stream, call.actor, began, due)
+        yield found._replace(limit="C") if awaits_verdict else found
 
 
 def _slow_opening(played, harm, call):

@@ -97,7 +97,7 @@ fn has_lost_verdict(model: &Model, stream: &Stream, window: Span) -> bool {
 }
 
 /// Whether the saved bytes may be gone by the end of `window`. That takes the death of every node
-/// with a copy, or of one of them with the arbiter's memory.
+/// with a copy, or of one of them together with the loss of a verdict that the other needed.
 pub fn may_have_died(model: &Model, stream: &Stream, user: &Process, window: Span) -> bool {
     let faults = &model.faults;
     let copies = stream.tenures.iter().filter(|it| matches!(it.duty, Duty::Holder | Duty::Standby));
@@ -111,7 +111,7 @@ pub fn may_have_died(model: &Model, stream: &Stream, user: &Process, window: Spa
         copy.during.covers(span(last.saturating_sub(COPY_SETTLES), last))
             && faults.crash(copy.node, last - 1).is_none_or(|it| it.maybe.from > window.to)
     };
-    let is_forgotten = faults.arbiter_forgot(span(last, window.to).widened(PROMISED, 0));
+    let is_forgotten = has_lost_verdict(model, stream, span(last, window.to));
     (is_forgotten || !copies.clone().any(outlives)) && may_have_failed(model, stream, user, window)
 }
 

@@ -101,14 +101,14 @@ impl Finding<'_> {
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
     }
 
-    /// The reader that was told of the loss had only just moved, and its queue had yet to follow, when a fault struck.
+    /// The reader that was told of the loss had only just moved, to a node with no copy, when a fault struck.
     fn was_struck_on_arrival(&self) -> bool {
         let Subject::Stream(stream) = self.subject else { return false };
         let told = stream.reads.iter().find(|read| read.during.to == self.breach.at);
         told.map(|read| &self.model.holds[read.hold]).is_some_and(|reader| {
             let window = may_harm(self.model, reader, self.breach.at);
             let moves = &self.model.processes;
-            faults_while_away(self.model, reader, window, &[Duty::Holder]).any(|fault| {
+            faults_while_away(self.model, reader, window).any(|fault| {
                 let lately = Span::at(fault.from).widened(FOLLOWING, 0);
                 let mut moves = moves.attempts_in(self.model.owner(reader), lately);
                 moves.any(|it| it.running != NEVER && span(it.begun, it.running).meets(lately))

@@ -74,7 +74,7 @@ fn may_be_withheld(case: &Case, reader: &Hold, write: &Write, at: Nanos) -> bool
     let mut readers = case.holds_of(&stream.readers);
     readers.clone().any(|other| is_rival(case, reader, other, window))
         || line.skip(1).any(|it| exposure(it).meets(window) && case.owner(it).dying <= at)
-        || faults_while_away(case, reader, window, &[Duty::Holder, Duty::Standby]).next().is_some()
+        || faults_while_away(case, reader, window).next().is_some()
             && readers.clone().any(was_sharer)
         || readers.any(|hold| hit_adrift(case, hold, lately))
         || lasts(&in_doubt(case, owner, lately))
@@ -99,19 +99,18 @@ fn attracting(model: &Model, reader: &Hold) -> Span {
     span(reader.lineage, died.min(reader.closed + FOLLOWING))
 }
 
-/// The lasting faults that struck the reader while it was on a node that had none of these duties.
+/// The lasting faults that struck the reader while it was on a node that had no copy.
 pub fn faults_while_away(
     model: &Model,
     reader: &Hold,
     window: Span,
-    duties: &[Duty],
 ) -> impl Iterator<Item = Span> {
     let (stream, owner) = (&model.streams[reader.stream], model.owner(reader));
     let faults = copies::maybe_off_holder(model, stream, owner, window);
     let faults =
         faults.or(&pauses(model, owner, window).within(window)).or(&alone(model, owner, window));
     let has_copy = |node, at| {
-        let mut copies = stream.tenures.iter().filter(|it| duties.contains(&it.duty));
+        let mut copies = stream.tenures_as(Duty::Holder).chain(stream.tenures_as(Duty::Standby));
         copies.any(|it| it.node == node && it.during.meets(Span::at(at)))
     };
     let is_away = |fault: &Span| owner.nodes_in(*fault).any(|it| !has_copy(it, fault.from));
