@@ -1,0 +1,151 @@
+# An audit of the promises
+
+[docs/checklist.md](../docs/checklist.md) lists what was promised at `ea31892`. This file says which promises hold, and lists every run that was made to find out.
+Two recorders note what clients send and get back while real nodes, each a process of its own on one machine, fail under load. One is the project's, `scripts/audit`.
+The other is an independent recorder, which is not in this repository and shares no code with it. The list was not written by an author of the fixes.
+
+## The promises
+
+*Broken* means that a recent run or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+*Not checked* means that no recorder does; the checklist names the tests of those.
+
+| | promise | verdict | how |
+| --: | --- | --- | --- |
+| 1 | A saved write is delivered. | **broken** | An error in place of saved bytes: a reading end that is passed or moved to a node just as that is cut off, a forgotten verdict. |
+| 2 | No write is saved on one node. | held | |
+| 3 | Saved bytes, one error, then the end. | held | |
+| 4 | Saved bytes outlive one crash in a move. | held | |
+| 5 | What is read is a prefix. | held | A signal in a Python read left a gap at `55c3c08`. What is left of that is under 33. |
+| 6 | A clean end only after every close. | held | But see 62. |
+| 7 | Order among writers. | held | |
+| 8 | Each byte to exactly one sharer. | **broken** | Never to two. Bytes that `fileno()` or a buffered stage has read ahead miss the others. |
+| 9 | Each connection to exactly one sharer. | held | |
+| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder gave healthy writers errors. A dead caller holds up an accept. |
+| 11 | Streams go on across moves. | held | |
+| 12 | The old node's death harms nothing. | held | |
+| 13 | An error within 5 s. | **broken** | After a second fault, on a starved node, and on a path that passes only heartbeats. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. |
+| 15 | No error without a relevant fault. | **broken** | Blocked UDP with overload; one relay among very many nodes; the death of the node of `serve`. |
+| 16 | No byte reaches the wrong stream. | held | |
+| 17 | An error is final. | held | |
+| 18 | A write is whole or nothing. | held | |
+| 19 | A move is whole or nothing, and never runs twice. | held | For unmodified programs see 43. |
+| 20 | Delays and refusals only under faults or overload. | **broken** | A dead caller holds up an accept. A few fresh seeds of the simulator wait for over 5 s. |
+| 21 | A fault never costs a right answer. | **broken** | As 1. No run had a byte twice, changed or out of order. |
+| 22 | An old or empty disk does no harm. | held | By its effects only. |
+| 23 | Saved data is never lost. | **broken** | As 1 and 8, and the paused sharers below. |
+| 24 | What is no fault loses no stream. | **broken** | As 15. No run met it. |
+| 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10, and an idle or congested path is noticed late. |
+| 26 | The outcome of `move` is true. | held | |
+| 27 | Verdicts are write-once. | held | By its effects only. |
+| 28 | Streams go on without the arbiter. | held | |
+| 29 | Members need no repair. | held | |
+| 30 | A name leads to one endpoint, and is free after the last. | **broken** | Never to two. A closed FIFO whose last node misses the arbiter is reported as lost for up to 10 s. |
+| 31 | A dead node comes back. | held | |
+| 32 | No daemon ends by itself. | held | |
+| 33 | A call that fails has had no effect. | **broken** | On Python 3.10, a read that a signal's handler ends just as it returns. |
+| 34 | `close` is saved, and a kill is a loss. | held | |
+| 35 | Messages are whole, and passed descriptors work. | **broken** | The passed reading end of 1. |
+| 36 | A crashed sharer's bytes can be recovered. | held | |
+| 37 | A move replays a step. | held | |
+| 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | |
+| 39 | Descriptors and replies. | not checked | |
+| 40 | `run` gives a shell's bytes and status. | held | |
+| 41 | A lost stage gives status 125. | held | |
+| 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
+| 43 | A moved program keeps its state. | **broken** | Its CPU clocks, one kind of `flock`, a local file that it has closed, a CRIU that is killed. |
+| 44 | The jobserver's tokens. | not checked | |
+| 45 | `serve` serves each connection once. | **broken** | Never twice. The death of its node resets connections that did not use that node. |
+| 46 | A drained node can be switched off. | held | |
+| 47 | What `drain` and `cordon` do. | not checked | Some drains wait for the arbiter, a dead node or an exiting process. |
+| 48 | A rolling restart causes no error. | held | Other versions are not checked. |
+| 49 | Moves with `from`, batches and events. | not checked | |
+| 50 | Configuration and reloads. | not checked | |
+| 51 | Everything is bounded. | **broken** | A stream's ends on other nodes are not counted at its holder. |
+| 52 | The network can read and forge nothing. | not checked | |
+| 53 | Users are kept apart. | not checked | For quotas see 51. |
+| 54 | Programs run as their caller. | not checked | A move lifts one kind of Landlock sandbox of root's. |
+| 55 | What a node's key gives. | not checked | |
+| 56 | Outbound doors, administrators and floors. | not checked | |
+| 57 | `shutdown`, and what a child inherits. | held | |
+| 58 | A FIFO's start and end. | held | |
+| 59 | `connect` returns once accepted. | held | The backlog is not checked. |
+| 60 | Only cycles are closed as cycles. | held | Chains and cycles are not checked. |
+| 61 | Calls that do not block. | held | |
+| 62 | A program that fails is lost to its peers. | **broken** | Kills held. In Python, a stream that a caught exception has dropped ends cleanly. |
+| 63 | Links, detours and partitions. | **broken** | One relay among very many nodes may not be found. No run met it. |
+| 64 | Signals, and a line means what it does to bash. | **broken** | A stage cannot call `setsid`. |
+| 65 | A stage takes only what it reads. | not checked | |
+| 66 | A program dies before it sees its input end. | **broken** | Only on a node that may mount FUSE but not make namespaces. |
+| 67 | Listings end during any fault. | held | |
+| 68 | `bench`, `check` and `down`. | not checked | |
+| 69 | All that a program started is killed. | not checked | |
+| 70 | A relay can read and change nothing. | not checked | |
+
+## Every run
+
+All used a debug build, on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
+
+### The independent recorder
+
+It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, and some pairs of them. It knows only the old limit C, so it takes a wait for a verdict for a late error.
+
+| commit | seconds, kinds | writes | moves | faults | result |
+| --- | --- | --: | --: | --: | --- |
+| `ea31892` | 300, mixed | 111,764 | 3,166 | 26 | **failed:** saved bytes unread 4 times (23); 2 long waits (14) |
+| `ea31892` | 90, wrong MTUs | 31,835 | 883 | 5 | **failed:** 8 errors beside a healthy copy (10); 1 long wait; saved bytes unread twice |
+| `ea31892` | 90, pauses | 33,309 | 927 | 6 | passed |
+| `ea31892` | 90, isolations | 40,661 | 904 | 6 | **failed:** saved bytes unread 11 times |
+| `ea31892` | 90, restarts of the arbiter | 33,488 | 1,060 | 10 | passed |
+| `ea31892` | 120, pairs | 42,060 | 1,144 | 14 | **failed:** saved bytes unread twice |
+| `b9c7024` | 300, mixed | 92,063 | 2,987 | 41 | **failed:** saved bytes unread 7 times, once by a reader in reach (1); 6 errors beside a healthy copy; 3 long waits |
+| a draft of `09589c4` | 120, wrong MTUs | 23,649 | 1,104 | 7 | **failed:** 2 long waits; saved bytes unread once |
+| `09589c4` | 300, mixed | 54,787 | 2,951 | 23 | **failed:** 2 long waits; 2 late errors (13); a passed end's bytes unread |
+| `c6631b3` | 90, wrong MTUs | 26,492 | 860 | 5 | **failed:** 2 errors beside a healthy copy; 1 long wait |
+| `c6631b3` | 90, pauses | 17,798 | 902 | 6 | passed |
+| `c6631b3` | 90, isolations | 22,180 | 895 | 6 | passed |
+| `c6631b3` | 90, restarts of the arbiter | 19,273 | 982 | 10 | passed |
+| `c6631b3` | 90, pairs | 15,413 | 755 | 10 | passed |
+| `45155d0` | 300, mixed | 61,960 | 3,022 | 25 | **failed:** 1 late error; two passed ends' bytes unread |
+| `55c3c08` | 270, mixed | 69,285 | 2,710 | 35 | **failed:** 1 late error; 256 bytes unread, after a copy failed with all of the arbiter out |
+| `73c6590` | 150, storms and isolations, some with a wrong MTU | 15,634 | 832 | 44 | **failed,** with three other clusters and the simulator on its cores: 152 long waits, 69 slow moves, 4 late errors, 4 refused openings, 1 error beside a healthy copy. No saved byte was unread |
+| `1751dd6` | 170, the same, and crashes with the arbiter out | 58,830 | 1,506 | 47 | **failed:** 1 late error, which was a wait for a verdict; 296,192 bytes unread by two sharers that had been paused |
+
+### The project's recorder
+
+It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are those of `scripts/test`: `mid-move-crash`, `partition` and `drain-bystander`.
+
+| commit | plots | writes | moves | faults | result |
+| --- | --- | --: | --: | --: | --- |
+| `ea31892` | six, as below | | | 0 | **did not start:** the nodes agreed on no roster |
+| `ea31892` | `lone-reader-out`, `streamer-dies`, `process-kill`, `partition`, `wrong-mtu`, `arbiter-restart` | 44,187 | 640 | 6 | **failed:** saved bytes lost 3 times (1); a false end (6) |
+| a draft of `09589c4` | `lone-reader-out`, `partition`, `wrong-mtu` | 21,103 | 296 | 3 | **failed:** a write waited 7.4 s in a partition, before the rules knew the wait for a verdict |
+| a later draft | the usual three | 24,248 | 313 | 3 | passed |
+| that draft | `partition`, four times | 21,816 | 292 | 4 | passed |
+| `80f0633` | the usual three | | | 3 | **failed:** reads on the far side of a cut waited for all of its 6.5 s; its counts were not kept |
+| `c6631b3` | the six, `mid-move-crash` and `drain-bystander` | 35,502 | 782 | 8 | **failed:** 21 slow calls and moves around a wrong MTU, on two starved cores; a refused move of a process that it had killed; `serve` refused clients after its node died (45) |
+| `45155d0` | `serve-home-dies` and `serve-home-out`, twice each | 26,000 | 360 | 4 | **failed:** `serve` ended with its node, twice |
+| `55c3c08` | the usual three | 15,381 | 332 | 3 | **failed:** a Python read that a signal interrupted skipped 4,800 bytes (5) |
+| `e2f022a` | `serve-home-dies` twice, `drain-bystander` | 14,330 | 263 | 3 | passed |
+| `73c6590` | the usual three | 24,121 | 291 | 3 | passed |
+| `73c6590` | the usual three | 24,163 | 300 | 3 | passed |
+| `73c6590` | the usual three | 25,896 | 305 | 3 | passed |
+| `73c6590` | the usual three | 25,296 | 302 | 3 | passed |
+| `1751dd6` | the usual three | 24,496 | 300 | 3 | passed |
+| `1751dd6` | the usual three | 25,714 | 291 | 3 | passed |
+
+## What the failures were
+
+**The skipped bytes** were [the signal that comes as a read returns](bug-signal-as-a-read-returns-loses-its-bytes.md). A reader like the audit's, with its timer aimed at the moment of the return,
+lost 298 reads to 53,310 interruptions with the library of `da73d69`, and none to 52,716 with that of `73c6590`.
+
+**The errors after 6.5 s or more** came to a reader on an isolated node that had a copy of a shared stream. In the three that were traced the node had logged that it waited for a verdict,
+and the read ended once the cut had healed. That is the wait of limit C. The records of the earlier ones were not kept.
+
+**The bytes of a passed end** are a [known issue](bug-last-reader-away-from-both-copies.md). The 256 bytes look like a [forgotten verdict](bug-no-verdict-loses-saved-bytes.md), but were not traced.
+
+**The paused sharers** were on a node that stood still for 4.2 s. The queue went on with a third sharer, gave the two up, and half a second later died with that sharer's node.
+The project's checker allows this, since the two were parted from the queue by a fault of their own node. The independent one counts every saved byte that a living reader did not get.
+
+**The run on crowded cores** took up to 20 s for a move, and clients of `serve` queued for over 30 s for its five workers. Its error beside a healthy copy came while the holder
+could get no verdict. The rest was not traced. The next run had the same kinds of fault on cores that were not crowded, and none of these.
