@@ -100,11 +100,7 @@ fn attracting(model: &Model, reader: &Hold) -> Span {
 }
 
 /// The lasting faults that struck the reader while it was on a node that had no copy.
-pub fn faults_while_away(
-    model: &Model,
-    reader: &Hold,
-    window: Span,
-) -> impl Iterator<Item = Span> {
+pub fn faults_while_away(model: &Model, reader: &Hold, window: Span) -> impl Iterator<Item = Span> {
     let (stream, owner) = (&model.streams[reader.stream], model.owner(reader));
     let faults = copies::maybe_off_holder(model, stream, owner, window);
     let faults =
