@@ -1,6 +1,6 @@
 # Both checkers passed lost bytes
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Forty histories that break a promise were written by hand, and all passed: 31 in `crates/history` and 9 in `audit/`. In one a FIFO's only reader lost
 1,000 saved records to one pause. The product did just that on real nodes, and no test noticed.
@@ -14,7 +14,7 @@ The workloads did not ask either. No FIFO had one reader that left bytes unread,
 - A living reader is owed every saved byte before any ending (`check/owed.rs`, and `_witness` in the audit). [history.md](../docs/history.md#when-saved-bytes-are-owed) has the exceptions.
 - Each of those excuses is bounded. Each descriptor's lateness is judged by itself, which uncovered a late error that a matcher had hidden.
 - Limits D and E are known failures, and so count as broken promises.
-- The simulator has *sieges*, the seeds from 3,000,000,000 on. The tests run 300; of those beyond, about 1 in 400 meets an open defect, mostly around ends in messages. Its finale waits for queued datagrams.
+- The simulator has *sieges*, the seeds from 3,000,000,000 on. The tests run 1,000; [a few of those beyond](seed-sweep.md) meet an open defect. Its finale waits for queued datagrams.
 - The audit has lone, polling and interrupted readers and a slow TCP server, and plots for wrong MTUs, long pauses and restarts of the arbiter.
   On `ea31892` it now finds the lost FIFO, the door that drops bytes, and the killed worker's clean close, each in one round.
 
@@ -28,5 +28,9 @@ of a stream that needed none. The known loss after a move had covered a gap, and
 
 **What the checkers still let through.** An end that lies in a message may be lost to any crash near it. A run with a small budget counts as overloaded throughout, so it checks no wait.
 A crashed keeper's name may be stale for 11 s. Neither checker asks that a stream which waits for a verdict refuses new calls; only the scenarios in `no_verdict.rs` do. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
+
+`check/stalls.rs` excuses more than limit C does. The limit lets a stream wait only to keep saved bytes, and only while a reader is away from the holder. The rule does not ask whether
+any saved byte is unread, and takes a stream with no reader for one whose reader is away. So a needless wait of that kind, or a refusal that comes after 5 s, would pass every random run.
+The rule was not narrowed, for lack of time to try that on real nodes, and no test shows the gap. `no_verdict::a_stream_with_no_saved_bytes_does_not_wait_for_a_verdict` checks the product for the first case.
 
 **Cost.** None in the product.

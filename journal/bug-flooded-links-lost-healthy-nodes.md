@@ -1,6 +1,6 @@
 # Flooded slow links lost healthy nodes, and refused moves
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Twelve nodes at 1 Mbit/s, all writing to all, lost streams within 4 to 9 s. On such links, kept full by other programs, moves were refused as `TargetSilent`.
 
@@ -11,7 +11,7 @@ A probe had at most 500 ms to be answered, which is less than two full queues ta
 A move does not doubt such a node unless it is suspected, suspicion allows three round trips, and a broken pipe is no reason for haste. The kernel no longer gives a link up by itself after 13 s of losses.
 The clock also stands still for a second after either main loop has lagged, since the moments in which a starved loop had caught up used to add up to a loss.
 
-**Not fixed.** A queue that overflows with a round trip of under 220 ms is not recognised.
+**Not fixed.** A queue that overflows with a round trip of under 220 ms is not recognised. That has no test.
 
 **Tests.** `frames_that_wait_behind_a_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
 `a_move_across_a_full_queue_is_only_delayed` and `a_broken_pipe_does_not_make_a_move_impatient`, in the simulator.

@@ -16,5 +16,6 @@ Never to inherit the wait for a dial was considered. A dial that is stuck for 3 
 
 **Still open,** for lack of time: relays are tried one every 200 ms, so if heartbeats pass everywhere and only one node in more than about twenty can relay, it may not be found.
 `the_one_relay_among_thirty_is_found` is expected to fail.
+A node that loses more than about 900 peers at once also [reports the rest late](../docs/mesh.md#what-it-does-not-do). That has no test.
 
 **Cost.** One packet of padding on a link that opens after trouble, and a few more probes. Obituaries may now name listed nodes, which changes the protocol.

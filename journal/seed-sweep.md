@@ -1,4 +1,44 @@
-# Four million fresh seeds on the core that asks
+# Sweeps of fresh seeds
+
+## The latest: 38 of 119,600 fail
+
+2027-01-05, in two halves: at `642dca4` from 500,000,000 into each range, and at `16aec8c` from 600,000,000 into each. The two have the same core, and the later has a stricter checker.
+All the failures of the first half are the same at `16aec8c`. Every seed that was started has a result. **No byte was repeated, reordered, changed or silently lost.**
+
+| range | begins at | first half | second half | failed |
+| --- | --: | --: | --: | --: |
+| ordinary | 0 | 28,000 | 24,000 | 5 |
+| vigils | 1,000,000,000 | 14,000 | 12,000 | 7 |
+| slow links, starved nodes, detours | 2,000,000,000 | 7,000 | 6,000 | 5 |
+| sieges | 3,000,000,000 | 14,000 | 12,000 | 20 |
+| long faults, restarts of the arbiter | 4,000,000,000 | 1,400 | 1,200 | 1 |
+
+A further 202 violations matched [the known failures](../crates/history/src/check/known.rs). Each seed counts by the failure that it reports. Those in bold are
+expected failures in [random.rs](../crates/sim/tests/random.rs).
+
+| promise | what | failed | seeds |
+| --: | --- | --: | --- |
+| 1 | An error in place of saved bytes | 4 | **1500009321**, 1600004578, 2600005804, 3600007970 |
+| 13 | A loss reported late | 11 | 500025031, 1500006757, 1600002321, 2500004952, 2600002777, **3500000988**, 3600001355, 3600002586, 3600005807, 3600006914, 3600009445 |
+| 14 | A move, a read or a sealed process waited for over 5 s | 3 | 500011017, **600021260**, **1600006694** |
+| 15 | An error with no cause | 16 | 500000585, 600023032, 2500002561, 2500006729, **3500004032**, 3500005742, 3500006931, 3500012286, 3500012986, 3600002584, 3600004975, 3600005825, 3600007468, 3600007793, 3600007916, 3600010221 |
+| 20 | A refusal with no cause | 2 | 1600003666, 1600009746 |
+| | A mirror was never freed | 1 | **3600009738** |
+| | An end in a message still waited for a verdict after all had healed | 1 | **4600000740** |
+
+None was traced to its cause, so some may be known issues, and some the checker's false alarms. 500025031 looks like one of those: its stream lost no writer.
+
+These seeds of earlier sweeps still fail at `16aec8c`:
+
+| promise | seeds |
+| --: | --- |
+| 1 | **1000207913**. The holder and one of two standbys die, and [the other lets go](bug-election-leaves-one-copy.md). At `e2f022a` it was put down to a reader that kept moving, and was evicted before it reached the winner; that has no test of its own. |
+| 13 | 50005985, 1000307888 |
+| 14 | **70015344** (a move of 5.007 s), 1000207668, 1000301054 |
+| 15 | **70010454** (a plain stream under four cuts that overlap), 1000311617, 2000107614, 60010944 ([a false alarm](bug-a-name-had-two-owners.md)) |
+| 20 | **60007140**, 1000101333 |
+
+## Earlier: four million on the core that asks
 
 2027-01-05, at `8317e47`. The aim was five million seeds that had never been run, with no failure. **It was missed.**
 
@@ -28,7 +68,7 @@ check ran on and on, or had not finished. 1,223 failed, and 1,663 further violat
 | 9 | The arbiter was asked with no fault | 10174470 | open, not traced |
 | 34 | The check did not end (not among the 1,223) | 11338573 | the checker's cost; cured for two of the three tried |
 
-## The two that were fixed
+### The two that were fixed
 
 **A loss looked like a close.** A reader had passed a copy of itself into its own pipe, and was then lost. The copy was now unreachable, and the collection of cycles
 closed it in good order, so the writer saw what a clean close gives. The ledger now remembers how its latest reader went, and a cycle goes the same way.
@@ -37,12 +77,12 @@ closed it in good order, so the writer saw what a clean close gives. The ledger 
 so the sender's was dropped, and with it the inbox's new address. The seat still named the old node, which had no forward, since the reference had travelled with its inbox.
 The later keeper now takes the better address. Each has a scenario in `found/parcels.rs` that fails without its fix.
 
-## The only relay
+### The only relay
 
 All eight, and most of the errors, were one story: a cut with a way round through a third node, which the operator drains and switches off. The run counted as having no fault, but after that
 there is no way round, so the error is right. Such runs now keep a third node open. The product has a defect here too, which is still open: **a drain does not wait for detours.**
 
-## What to do next
+### What to do next
 
 **Openings by name are the last countdown, and the largest class.** They have three patiences of their own (`timing.rs`), which must be short enough for the five seconds and long enough for a slow link, and
 cannot be both. On a slow link or a starved node one fails as `Lost` (2010194523, 2010153601), and a process that moves again and again starts its wait for a dead keeper anew on each node (12855648).

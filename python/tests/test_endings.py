@@ -206,6 +206,16 @@ class Endings(unittest.TestCase):
         program = "with out() as s: subprocess.run('printf half; exit 1', shell=True, stdout=s)"
         self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
 
+    @unittest.expectedFailure
+    def test_what_a_finalizer_writes_at_the_exit_arrives_or_the_stream_is_lost(self):
+        program = """
+            class Report:
+                def __init__(self): self.stream = half()
+                def __del__(self): self.stream.write(b' and the rest')
+            report = Report()"""
+        honest = [(b"half and the rest", None), (b"half", driftline.WriterLost)]
+        self.assertIn(self.outcome(self.id(), program), honest)
+
     def test_a_compressor_is_finished_at_the_exit(self):
         data, error = self.outcome("compressed", "f = gzip.open(out(), 'wt'); f.write('all')")
         self.assertEqual((gzip.decompress(data), error), (b"all", None))

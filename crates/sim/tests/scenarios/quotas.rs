@@ -122,6 +122,24 @@ fn writes_that_wait_do_not_keep_themselves_from_being_read() {
     s.finish();
 }
 
+/// The unread bytes keep the message out, and only the end that it carries could read them.
+#[test]
+#[should_panic(expected = "the write neither ends nor is refused")]
+fn a_write_that_carries_the_only_reader_of_what_fills_the_quota_ends() {
+    let mut s = metered();
+    s.set_quota(0, Quota { bytes: 2_000, ..QUOTA });
+    let process = s.spawn_of(GREEDY, 0);
+    let [(filler, passed), (writer, reader)] = [(); 2].map(|()| pipe_in(&mut s, process).unwrap());
+    s.write(filler, 400).unwrap();
+    s.start_write(filler, 1_000);
+    s.run(PROMPT);
+    let write = s.start_pass(writer, 400, vec![passed.descriptor]);
+    s.start(process, Request::Close(passed.descriptor));
+    s.start_read(reader, 1_000);
+    s.run(2 * PROMISED);
+    assert!(s.poll(write).is_some(), "the write neither ends nor is refused");
+}
+
 /// A process that reads `reads` bytes at a time, and writes `writes` for each `reads` that it got.
 /// It tries again when it is refused, as the libraries do.
 struct Relay {
