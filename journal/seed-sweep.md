@@ -26,6 +26,7 @@ expected failures in [random.rs](../crates/sim/tests/random.rs).
 | | A mirror was never freed | 1 | **3600009738** |
 | | An end in a message still waited for a verdict after all had healed | 1 | **4600000740** |
 
+The later violations of these seeds were listed too, and are of the same kinds. 4600000740 stops before its history is checked.
 None was traced to its cause, so some may be known issues, and some the checker's false alarms. 500025031 looks like one of those: its stream lost no writer.
 
 These seeds of earlier sweeps still fail at `16aec8c`:
