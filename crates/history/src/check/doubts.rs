@@ -6,6 +6,7 @@
 
 use super::Breach;
 use crate::call::Direction;
+use crate::id::Node;
 use crate::model::{Call, Kind, Model, Stream};
 use crate::report::Broken;
 use crate::span::span;
@@ -58,7 +59,10 @@ pub fn of_process(model: &Model, row: usize, breach: &Breach) -> bool {
     let mut streams = model.holds_of(&process.holds).map(|hold| &model.streams[hold.stream]);
     let of_peer =
         |stream: &Stream| stream.kind != Kind::Listener && is_obscured(model, stream, breach);
+    // No record of its own is left, so it ran only on the machine that lost them.
+    let is_unplaced = process.node() == Node::OUTSIDE;
     model.gaps.obscures(process)
+        || breach.broken == Broken::Hang && is_unplaced
         || model.gaps.blinding(process).is_some()
         || breach.broken == Broken::RefusalWithoutCause && streams.any(of_peer)
 }

@@ -74,6 +74,9 @@ impl Calls {
     ) {
         let id = model.processes.all[key.0].id;
         let Some(mut pending) = self.pending.remove(&key) else {
+            if let Ok(Reply::Opened(_)) = answer {
+                model.gaps.note_stray_opening(id, at);
+            }
             let evidence =
                 format!("{id:?} gets {answer:?} for #{}, which is not in progress", key.1);
             return found.add(Broken::Malformed, at, evidence);

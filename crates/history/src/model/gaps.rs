@@ -26,6 +26,8 @@ pub struct Gaps {
     obscured: FxHashSet<ProcessId>,
     /// When each last called spawn.
     parents: FxHashMap<ProcessId, Nanos>,
+    /// When a process that had moved unseen got a descriptor from a call that is not on record.
+    stray_openings: Vec<Nanos>,
 }
 
 impl Gaps {
@@ -55,6 +57,13 @@ impl Gaps {
     pub fn note_stray_step(&mut self, process: ProcessId, at: Nanos) {
         if self.all.iter().any(|gap| gap.widened(0, LATE_STEP).meets(span(at, at))) {
             self.obscured.insert(process);
+        }
+    }
+
+    /// The call may be an accept that the process made in a gap, and took along in its move.
+    pub fn note_stray_opening(&mut self, process: ProcessId, at: Nanos) {
+        if self.has_moved_unseen(process) {
+            self.stray_openings.push(at);
         }
     }
 
@@ -122,6 +131,7 @@ impl Model {
     /// It stands for the other end of a connection whose acceptance may be among the lost records.
     fn accepted_unseen(&self, hold: &Hold) -> bool {
         let waiting = span(hold.asked, hold.asked + LATE_ACCEPT);
-        hold.is_unseen() && self.gaps.all.iter().any(|gap| gap.meets(waiting))
+        let strays = self.gaps.stray_openings.iter().map(|&at| span(at, at));
+        hold.is_unseen() && self.gaps.all.iter().copied().chain(strays).any(|it| it.meets(waiting))
     }
 }

@@ -3,6 +3,7 @@
 use driftline_history::Broken::*;
 use driftline_history::*;
 
+use crate::connections::{dial, listener};
 use crate::script::*;
 
 /// `unrecorded` runs between node 0's last record and its crash.
@@ -142,4 +143,37 @@ fn clocks_that_differ_excuse_only_what_is_within_their_skew() {
             s.read(reader, &[second, first]);
         });
     }
+}
+
+/// The worker calls `accept` off the record and moves away. The answer comes after the crash.
+#[test]
+fn a_client_is_served_by_an_accept_whose_call_was_lost() {
+    planted(Misrouted, |s, bug| {
+        let [worker, _] = listener(s, "api");
+        s.migrate(worker.process, 0);
+        let mut accept = None;
+        lose_power(s, |s| {
+            accept = Some(s.begin(worker.process, Request::Accept(worker.descriptor)));
+            s.migrate(worker.process, 3);
+        });
+        s.wait(200);
+        let (client, record) = dial(s);
+        if !bug {
+            let [endpoint, _] = s.socket();
+            let socket = s.new_end(worker.process, endpoint);
+            s.end(accept.unwrap(), Ok(Reply::Opened(socket.opened())));
+        }
+        s.read(client, &[record]);
+    });
+}
+
+#[test]
+fn a_move_is_asked_of_a_process_whose_every_record_was_lost() {
+    planted(Hang, |s, bug| {
+        let process = s.process(u32::from(bug));
+        lose_power(s, |s| s.poll(process, Request::Pipe));
+        s.wait(200);
+        s.note(What::MoveAsked { process, tag: 1, target: Node(2), due: s.now });
+        s.wait(10_000);
+    });
 }
