@@ -93,6 +93,18 @@ are from one run.
 
 ## The latest run
 
+On `16c1589`, with 10,000 seeds, five bugs were not caught, and all the others were. The tool has not been run whole since.
+
+| bug | since then |
+| --- | --- |
+| `commit-after-proposing` | No seed fails, but a scenario does, which the entry now names. |
+| `successor-never-asks` | The entry was fitted to the new failover. |
+| `takeover-without-a-verdict` | The edit did not build. It does now, but has not been run. |
+| `move-restarts-the-deadline` | Still not caught: no scenario fails with it. |
+| `sent-write-times-out` | Still not caught, as below. |
+
+## An earlier run
+
 On `2183910`, **71 of 72 were caught**: 55 by their scenarios and 16 by the random simulator, the slowest (`directory-never-told`) at the 7,822nd seed.
 **`sent-write-times-out` was missed** in 100,000 seeds, and no scenario fails with it. The edit may have stopped being a bug: a write that was sent before
 is now sent again in the step that rewinds it, and 34,464 seeds take the same 211,953,359 steps with the edit and without. That is no proof, so it
