@@ -569,6 +569,22 @@ fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cu
     assert_eq!(read, Ok(24), "the saved bytes are gone");
 }
 
+/// A sharer that has been given up cannot come back, not even when no other is left to read.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn a_sharer_that_was_paused_gets_the_bytes_that_the_last_other_sharer_left() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    s.run(SECOND);
+    s.endure(Fault::Pause(s.machine_of(pipe.elsewhere.process)), 4_200 * MS);
+    s.run(500 * MS);
+    s.strike(Fault::PowerLoss(0));
+    s.run(LONG);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
+}
+
 /// A writer in a message misses a swap, loses the old holder, and guesses at an election that never
 /// was. Whoever reads the message later must not be given that guess.
 #[test]
