@@ -282,6 +282,22 @@ fn a_partitioned_fifo_reader_gets_its_bytes_and_then_the_error_in_time() {
     s.finish();
 }
 
+/// Guarantee 13. The move unpins the ledger, and the holder cannot tell that the standby never heard so.
+#[test]
+#[should_panic(expected = "the read still waits")]
+fn a_partitioned_fifo_reader_gets_its_bytes_in_time_though_its_move_was_refused() {
+    let mut s = Scenario::new(5);
+    let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+    s.write(writer, 24).unwrap();
+    s.run(100 * MS);
+    s.strike(Fault::Partition(vec![0]));
+    let outcome = s.move_to(reader.process, s.other_than(&[0, standby]));
+    assert!(matches!(outcome, MoveOutcome::Refused(_)), "{outcome:?}");
+    let read = s.start_read(reader, 64);
+    s.run(PROMISED);
+    assert!(s.poll(read).is_some(), "the read still waits");
+}
+
 /// The standby must have been unpinned before the reader may leave.
 #[test]
 fn a_fifos_only_reader_moves_off_a_dying_holder() {
