@@ -11,21 +11,21 @@ The other is an independent recorder, which is not in this repository and shares
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | An error in place of saved bytes: a reading end that is passed or moved to a node just as that is cut off, a forgotten verdict. |
+| 1 | A saved write is delivered. | **broken** | An error in place of saved bytes: a reading end that is passed or moved to a node just as that is cut off, a forgotten verdict, a few fresh seeds of the simulator. |
 | 2 | No write is saved on one node. | held | |
 | 3 | Saved bytes, one error, then the end. | held | |
 | 4 | Saved bytes outlive one crash in a move. | held | |
 | 5 | What is read is a prefix. | held | A signal in a Python read left a gap at `55c3c08`. What is left of that is under 33. |
-| 6 | A clean end only after every close. | held | But see 62. |
+| 6 | A clean end only after every close. | held | But see 62, and a Python finalizer's write is refused after the clean end. |
 | 7 | Order among writers. | held | |
 | 8 | Each byte to exactly one sharer. | **broken** | Never to two. Bytes that `fileno()` or a buffered stage has read ahead miss the others. |
 | 9 | Each connection to exactly one sharer. | held | |
 | 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder gave healthy writers errors. A dead caller holds up an accept. |
 | 11 | Streams go on across moves. | held | |
 | 12 | The old node's death harms nothing. | held | |
-| 13 | An error within 5 s. | **broken** | After a second fault, on a starved node, and on a path that passes only heartbeats. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. |
-| 15 | No error without a relevant fault. | **broken** | Blocked UDP with overload; one relay among very many nodes; the death of the node of `serve`. |
+| 13 | An error within 5 s. | **broken** | After a second fault or a refused move, on a starved node, and on a path that passes only heartbeats. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can a write that passes the reader of what fills the quota. |
+| 15 | No error without a relevant fault. | **broken** | Blocked UDP with overload; one relay among very many nodes; the death of the node of `serve`; a few fresh seeds. |
 | 16 | No byte reaches the wrong stream. | held | |
 | 17 | An error is final. | held | |
 | 18 | A write is whole or nothing. | held | |
@@ -33,8 +33,8 @@ The other is an independent recorder, which is not in this repository and shares
 | 20 | Delays and refusals only under faults or overload. | **broken** | A dead caller holds up an accept. A few fresh seeds of the simulator wait for over 5 s. |
 | 21 | A fault never costs a right answer. | **broken** | As 1. No run had a byte twice, changed or out of order. |
 | 22 | An old or empty disk does no harm. | held | By its effects only. |
-| 23 | Saved data is never lost. | **broken** | As 1 and 8, and the paused sharers below. |
-| 24 | What is no fault loses no stream. | **broken** | As 15. No run met it. |
+| 23 | Saved data is never lost. | **broken** | As 1 and 8, and [sharers that were given up](bug-given-up-sharer-misses-the-last-bytes.md). |
+| 24 | What is no fault loses no stream. | **broken** | As 15, and a flooded link with a short round trip. No run met it. |
 | 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10, and an idle or congested path is noticed late. |
 | 26 | The outcome of `move` is true. | held | |
 | 27 | Verdicts are write-once. | held | By its effects only. |
@@ -61,7 +61,7 @@ The other is an independent recorder, which is not in this repository and shares
 | 48 | A rolling restart causes no error. | held | Other versions are not checked. |
 | 49 | Moves with `from`, batches and events. | not checked | |
 | 50 | Configuration and reloads. | not checked | |
-| 51 | Everything is bounded. | **broken** | A stream's ends on other nodes are not counted at its holder. |
+| 51 | Everything is bounded. | **broken** | A stream's ends on other nodes are not counted at its holder. A few fresh seeds leak. |
 | 52 | The network can read and forge nothing. | not checked | |
 | 53 | Users are kept apart. | not checked | For quotas see 51. |
 | 54 | Programs run as their caller. | not checked | A move lifts one kind of Landlock sandbox of root's. |
@@ -84,7 +84,7 @@ The other is an independent recorder, which is not in this repository and shares
 
 ## Every run
 
-All used a debug build, on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
+Those of `16aec8c` used a release build without link-time optimization, and all others a debug build. Each ran on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
 
 ### The independent recorder
 
@@ -110,6 +110,12 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 | `55c3c08` | 270, mixed | 69,285 | 2,710 | 35 | **failed:** 1 late error; 256 bytes unread, after a copy failed with all of the arbiter out |
 | `73c6590` | 150, storms and isolations, some with a wrong MTU | 15,634 | 832 | 44 | **failed,** with three other clusters and the simulator on its cores: 152 long waits, 69 slow moves, 4 late errors, 4 refused openings, 1 error beside a healthy copy. No saved byte was unread |
 | `1751dd6` | 170, the same, and crashes with the arbiter out | 58,830 | 1,506 | 47 | **failed:** 1 late error, which was a wait for a verdict; 296,192 bytes unread by two sharers that had been paused |
+| `16aec8c` | 300, mixed | 112,919 | 3,118 | 26 | **failed:** 1 long wait (14), for an error that a second fault delayed |
+| `16aec8c` | 100, wrong MTUs | 39,254 | 970 | 6 | passed |
+| `16aec8c` | 100, pauses | 43,896 | 999 | 7 | passed |
+| `16aec8c` | 100, isolations | 39,521 | 999 | 7 | **failed:** 4 reads ended late (13): 3 waits of limit C, and 1 after a refused move |
+| `16aec8c` | 100, restarts of the arbiter | 42,608 | 1,159 | 12 | passed |
+| `16aec8c` | 100, pairs | 38,754 | 958 | 12 | **failed:** 6,144 saved bytes unread (23), after a forgotten verdict |
 
 ### The project's recorder
 
@@ -146,6 +152,30 @@ and the read ended once the cut had healed. That is the wait of limit C. The rec
 
 **The paused sharers** were on a node that stood still for 4.2 s. The queue went on with a third sharer, gave the two up, and half a second later died with that sharer's node.
 The project's checker allows this, since the two were parted from the queue by a fault of their own node. The independent one counts every saved byte that a living reader did not get.
+It is a [known issue](bug-given-up-sharer-misses-the-last-bytes.md).
 
 **The run on crowded cores** took up to 20 s for a move, and clients of `serve` queued for over 30 s for its five workers. Its error beside a healthy copy came while the holder
 could get no verdict. The rest was not traced. The next run had the same kinds of fault on cores that were not crowded, and none of these.
+
+**The last audit,** of `16aec8c`, had six runs, of which three failed. None was repeated. No byte came twice, out of order or on the wrong stream, and none was lost in silence. Each finding was traced:
+
+- The 6,144 bytes: a holder's node was killed while all of the arbiter was dead. That came back on old disks, and the standby gave up as the node returned. Its reader got `Lost`.
+  This is the [forgotten verdict](bug-no-verdict-loses-saved-bytes.md).
+- The long wait: a writer's node got a wrong MTU, and the holder's lost TCP 2.8 s later. The readers heard of the lost writer 9.1 s after the first fault.
+  This is the [second fault](bug-a-second-fault-delays-an-error.md).
+- Three reads on an isolated holder, whose stream had readers elsewhere, ended after about 7 s. The node had logged its wait for a verdict, as limit C allows.
+- A FIFO's only reader, on an isolated holder, got its bytes after 6.6 s. That was new: [a refused move had left it waiting](bug-refused-move-leaves-a-reader-waiting.md).
+
+## The cases that first showed the bugs
+
+Ninety scripts, which are not in this repository, each show a bug of `ea31892` on real nodes. Each was run once against `16aec8c`, seven at a time, and none ran out of time.
+
+| bugs | scripts | no longer show the bug |
+| --- | --: | --: |
+| Lost data | 21 | 21 |
+| Wrong answers | 41 | 40 |
+| Security holes and crashes | 19 | 19 |
+| Hangs and late errors | 9 | 9 |
+
+The one that still fails calls `splice` from a file into a stage's output. That fails loudly, and [the guide now says so](bug-commands-say-what-is-not-so.md).
+Some pass because a move, a drain or a connection is now refused. A script tries one case, so several of these bugs are still only [partly fixed](bugs.md#partly-fixed).

@@ -14,8 +14,10 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [A stream's ends on other nodes are not counted where it is held](bug-far-ends-are-not-counted-at-the-holder.md)
+- [A sharer that was given up misses the bytes that the last other sharer leaves](bug-given-up-sharer-misses-the-last-bytes.md)
 - [A path that passes only heartbeats goes unnoticed while it is idle](bug-idle-path-goes-unnoticed.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
+- [A refused move leaves a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 
 ## Partly fixed
