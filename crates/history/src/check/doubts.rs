@@ -5,11 +5,12 @@
 //! and every read and write must end within 5 s of its peer's loss.
 
 use super::Breach;
+use super::PROMISED;
 use crate::call::Direction;
 use crate::id::Node;
 use crate::model::{Call, Kind, Model, Stream};
 use crate::report::Broken;
-use crate::span::span;
+use crate::span::{Span, span};
 
 pub fn of_stream(model: &Model, stream: &Stream, breach: &Breach) -> bool {
     let blind = |end| model.has_blind_end(stream, end, breach.at);
@@ -59,8 +60,13 @@ pub fn of_process(model: &Model, row: usize, breach: &Breach) -> bool {
     let mut streams = model.holds_of(&process.holds).map(|hold| &model.streams[hold.stream]);
     let of_peer =
         |stream: &Stream| stream.kind != Kind::Listener && is_obscured(model, stream, breach);
-    // No record of its own is left, so it ran only on the machine that lost them.
-    let is_unplaced = process.node() == Node::OUTSIDE;
+    // A process records its start before the harness can ask anything of it. So one with no record of
+    // its own ran on a machine that lost them, and is asked until the harness has heard of that loss.
+    let is_in_vain = |&ask: &usize| {
+        let ask = &model.processes.asks[ask];
+        ask.outcome.is_none() && model.gaps.any_in(Span::at(ask.during.from).widened(PROMISED, 0))
+    };
+    let is_unplaced = process.node() == Node::OUTSIDE && process.asks.iter().all(is_in_vain);
     model.gaps.obscures(process)
         || breach.broken == Broken::Hang && is_unplaced
         || model.gaps.blinding(process).is_some()

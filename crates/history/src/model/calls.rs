@@ -74,8 +74,8 @@ impl Calls {
     ) {
         let id = model.processes.all[key.0].id;
         let Some(mut pending) = self.pending.remove(&key) else {
-            if let Ok(Reply::Opened(_)) = answer {
-                model.gaps.note_stray_opening(id, at);
+            if let Ok(Reply::Opened(opened)) = answer {
+                model.gaps.note_stray_opening(id, opened);
             }
             let evidence =
                 format!("{id:?} gets {answer:?} for #{}, which is not in progress", key.1);
@@ -85,6 +85,9 @@ impl Calls {
         pending.call.during.to = at;
         pending.call.failure = answer.as_ref().err().copied();
         match (&pending.call.request, &answer) {
+            (&Request::Read { from, .. }, Ok(Reply::Data { pieces, .. })) if !pieces.is_empty() => {
+                model.gaps.note_read(id, from, pieces[0].record)
+            }
             (Request::Wait(interests), Err(_)) => {
                 let gone = |d| !self.descriptors.has(key.0, d) || self.giving.contains(&(key.0, d));
                 pending.call.misdirected |= interests.iter().any(|&(d, _)| gone(d));

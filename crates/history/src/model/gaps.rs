@@ -7,8 +7,9 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Hold, Model, Process, Stream};
-use crate::call::Direction;
-use crate::id::{Nanos, Node, ProcessId};
+use crate::call::{Direction, Endpoint, Opened};
+use crate::id::{Descriptor, Nanos, Node, ProcessId, StreamId};
+use crate::record::RecordId;
 use crate::span::{SECOND, Span, span};
 
 /// A move's target may wait this long for the arbiter to say that the process is its own.
@@ -26,8 +27,12 @@ pub struct Gaps {
     obscured: FxHashSet<ProcessId>,
     /// When each last called spawn.
     parents: FxHashMap<ProcessId, Nanos>,
-    /// When a process that had moved unseen got a descriptor from a call that is not on record.
-    stray_openings: Vec<Nanos>,
+    /// The sockets that processes which had moved unseen got from calls that are not on record, until
+    /// their first read.
+    stray_sockets: FxHashSet<(ProcessId, Descriptor)>,
+    /// The streams of those sockets, and the first record read from each, which names a TCP client.
+    stray_streams: FxHashSet<StreamId>,
+    stray_requests: FxHashSet<RecordId>,
 }
 
 impl Gaps {
@@ -40,6 +45,10 @@ impl Gaps {
 
     pub fn any_before(&self, at: Nanos) -> bool {
         self.all.first().is_some_and(|first| first.from < at)
+    }
+
+    pub fn any_in(&self, window: Span) -> bool {
+        self.all.iter().any(|gap| gap.meets(window))
     }
 
     pub fn note_spawn(&mut self, parent: ProcessId, at: Nanos) {
@@ -61,9 +70,18 @@ impl Gaps {
     }
 
     /// The call may be an accept that the process made in a gap, and took along in its move.
-    pub fn note_stray_opening(&mut self, process: ProcessId, at: Nanos) {
-        if self.has_moved_unseen(process) {
-            self.stray_openings.push(at);
+    pub fn note_stray_opening(&mut self, process: ProcessId, opened: Opened) {
+        if self.has_moved_unseen(process)
+            && let Endpoint::Stream { reads: Some(reads), writes: Some(writes) } = opened.endpoint
+        {
+            self.stray_sockets.insert((process, opened.descriptor));
+            self.stray_streams.extend([reads, writes]);
+        }
+    }
+
+    pub fn note_read(&mut self, process: ProcessId, from: Descriptor, record: RecordId) {
+        if !self.stray_sockets.is_empty() && self.stray_sockets.remove(&(process, from)) {
+            self.stray_requests.insert(record);
         }
     }
 
@@ -131,7 +149,16 @@ impl Model {
     /// It stands for the other end of a connection whose acceptance may be among the lost records.
     fn accepted_unseen(&self, hold: &Hold) -> bool {
         let waiting = span(hold.asked, hold.asked + LATE_ACCEPT);
-        let strays = self.gaps.stray_openings.iter().map(|&at| span(at, at));
-        hold.is_unseen() && self.gaps.all.iter().copied().chain(strays).any(|it| it.meets(waiting))
+        hold.is_unseen() && (self.gaps.any_in(waiting) || self.is_stray(&self.streams[hold.stream]))
+    }
+
+    /// Whether the stream belongs to the connection of a stray socket.
+    fn is_stray(&self, stream: &Stream) -> bool {
+        let ends = self.holds_of(&stream.readers).chain(self.holds_of(&stream.writers));
+        let clients = ends.filter(|hold| hold.outside);
+        let both_ways = clients.flat_map(|it| [Some(it), it.sibling.map(|row| &self.holds[row])]);
+        let mut requests = both_ways.filter_map(|hold| self.streams[hold?.stream].writes.first());
+        self.gaps.stray_streams.contains(&stream.id)
+            || requests.any(|write| self.gaps.stray_requests.contains(&write.record.id))
     }
 }

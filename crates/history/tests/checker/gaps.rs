@@ -157,23 +157,28 @@ fn a_client_is_served_by_an_accept_whose_call_was_lost() {
             s.migrate(worker.process, 3);
         });
         s.wait(200);
-        let (client, record) = dial(s);
-        if !bug {
-            let [endpoint, _] = s.socket();
-            let socket = s.new_end(worker.process, endpoint);
-            s.end(accept.unwrap(), Ok(Reply::Opened(socket.opened())));
-        }
-        s.read(client, &[record]);
+        let ((client, record), (other, _)) = (dial(s), dial(s));
+        let [endpoint, _] = s.socket();
+        let socket = s.new_end(worker.process, endpoint);
+        s.end(accept.unwrap(), Ok(Reply::Opened(socket.opened())));
+        s.read(socket, &[record]);
+        let echo = s.begin_write(socket, record, &[]);
+        s.end(echo, Ok(Reply::Saved { redirects: 0 }));
+        s.read(if bug { other } else { client }, &[record]);
     });
 }
 
+/// It is owed an answer if it ran on a healthy node, or if it is asked long after the loss.
 #[test]
 fn a_move_is_asked_of_a_process_whose_every_record_was_lost() {
-    planted(Hang, |s, bug| {
-        let process = s.process(u32::from(bug));
-        lose_power(s, |s| s.poll(process, Request::Pipe));
-        s.wait(200);
-        s.note(What::MoveAsked { process, tag: 1, target: Node(2), due: s.now });
-        s.wait(10_000);
-    });
+    for (node, wait) in [(1, 200), (0, 6_000)] {
+        planted(Hang, |s, bug| {
+            let (node, wait) = if bug { (node, wait) } else { (0, 200) };
+            let process = s.process(node);
+            lose_power(s, |s| s.poll(process, Request::Pipe));
+            s.wait(wait);
+            s.note(What::MoveAsked { process, tag: 1, target: Node(2), due: s.now });
+            s.wait(10_000);
+        });
+    }
 }
