@@ -56,6 +56,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A frozen process counted as a late error](bug-a-frozen-process-counted-as-a-late-error.md)
 - [A holder's question went unanswered, and its reader waited for ever](bug-a-holders-question-went-unanswered.md)
 - [A lost worker closed its connection cleanly](bug-a-lost-worker-closes-cleanly.md)
+- [A move put off the refusal of a connection](bug-a-move-put-off-a-refusal.md)
 - [A move put off the error of a write that could not cross](bug-a-move-put-off-the-error-of-a-stuck-write.md)
 - [A name had two owners, and nobody was told](bug-a-name-had-two-owners.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)

@@ -27,6 +27,8 @@ pub(super) struct Backlog {
     turn: usize,
     /// When a live sharer was last heard of.
     hope: u64,
+    /// Every sharer that a desk has named is on a node that is suspected.
+    sharers_are_silent: bool,
     /// When each node was last found lost, while a connection that is older waits.
     lost: VecMap<NodeId, u64>,
     /// When every desk was last asked.
@@ -70,6 +72,7 @@ impl Backlog {
             desks: Vec::new(),
             turn: cx.id.0 as usize % DESKS,
             hope: 0,
+            sharers_are_silent: false,
             lost: VecMap::default(),
             canvassed: Time::LONG_AGO,
             last_arrival: cx.now,
@@ -127,9 +130,10 @@ impl Backlog {
         self.waiting.retain(|waiting| waiting.caller != caller);
     }
 
-    /// Whether the connection has yet to hear of a live sharer, and so may be about to be refused.
+    /// Whether the connection knows of no live sharer, and so may be about to be refused.
     pub fn is_in_doubt(&self, caller: Caller) -> bool {
-        self.waiting.iter().any(|waiting| waiting.caller == caller && self.hope < waiting.serial)
+        let is_hopeless = |waiting: &Waiting| self.hope < waiting.serial || self.sharers_are_silent;
+        self.waiting.iter().any(|waiting| waiting.caller == caller && is_hopeless(waiting))
     }
 
     /// The desks that owe an answer, and so are not asked again.
@@ -195,6 +199,8 @@ impl Backlog {
 
     /// Returns false once it is not needed.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
+        let mut named = self.desks.iter().filter_map(|desk| desk.named).peekable();
+        self.sharers_are_silent = named.peek().is_some() && named.all(|node| cx.suspects(node));
         let hope = self.hope;
         self.waiting.retain(|&Waiting { caller, since, serial, doubtful, .. }| {
             let outdated = doubtful && hope < serial && cx.now.since(since) >= REMEMBERED_PATIENCE;

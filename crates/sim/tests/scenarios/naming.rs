@@ -294,3 +294,20 @@ fn a_move_does_not_wait_for_the_openings_of_its_process() {
     let outcome = s.outcome(tag.unwrap());
     assert!(outcome != MoveOutcome::Refused(MoveRefusal::NotQuiet), "the move was refused");
 }
+
+#[test]
+fn a_move_does_not_put_off_the_refusal_of_a_connection_whose_listener_is_silent() {
+    let mut s = Scenario::new(6);
+    s.listen(0, 8);
+    s.run(SECOND);
+    let (caller, connect) = s.start_connect(1);
+    s.run(PROMPT);
+    s.strike(Fault::ArbiterMute);
+    for machine in [0, 3, 4, 5] {
+        s.strike(Fault::PowerLoss(machine));
+    }
+    s.run(4 * SECOND);
+    s.start_move(caller, 2);
+    s.within(PROMISED - 4 * SECOND, connect).unwrap_err();
+    s.finish();
+}
