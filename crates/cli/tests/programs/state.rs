@@ -118,9 +118,49 @@ for directory, file in files.items():
     moves(&rig(), code);
 }
 
+/// This one forbids only the making of regular files.
+const SANDBOX: &str = "
+def confine():
+    rules = libc.syscall(444, struct.pack('Q', 1 << 8), ctypes.c_long(8), 0)
+    assert libc.syscall(446, rules, 0) == 0; os.close(rules)
+";
+
 #[test]
-fn a_program_that_may_have_a_landlock_sandbox_stays() {
-    stays(&rig(), "libc.prctl(38, 1, 0, 0, 0)", &["Landlock"]);
+fn a_program_with_a_landlock_sandbox_stays_though_only_one_thread_has_it() {
+    let rig = rig();
+    stays(&rig, &format!("{SANDBOX}libc.prctl(38, 1, 0, 0, 0); confine()"), &["Landlock"]);
+    let threaded = "import threading; done = threading.Event()\n\
+                    def work(): libc.prctl(38, 1, 0, 0, 0); confine(); done.set(); time.sleep(600)\n\
+                    threading.Thread(target=work, daemon=True).start(); done.wait()";
+    stays(&rig, &format!("{SANDBOX}{threaded}"), &["Landlock"]);
+}
+
+#[test]
+fn a_program_with_no_new_privs_and_no_sandbox_moves_and_keeps_that_flag() {
+    moves(&rig(), "libc.prctl(38, 1, 0, 0, 0); pause(); assert libc.prctl(39, 0, 0, 0, 0) == 1");
+}
+
+#[test]
+fn roots_programs_move_with_fewer_rights_and_stay_with_a_sandbox() {
+    let rig = Rig::new();
+    // The filter kills the program if it calls `get_robust_list`.
+    let filter = "code = ctypes.create_string_buffer(struct.pack('HBBI' * 4, \
+                  32, 0, 0, 0,  21, 0, 1, 274,  6, 0, 0, 1 << 31,  6, 0, 0, 0x7fff0000))\n\
+                  assert libc.prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(code))) == 0";
+    let no_capabilities = "assert libc.capset(struct.pack('Ii', 0x20080522, 0), bytes(24)) == 0";
+    for change in [filter, no_capabilities] {
+        for (first, is_moved) in [("", true), ("confine()", false)] {
+            rig.write("case.py", &format!("{PRELUDE}{SANDBOX}{first}\n{change}\npause()"));
+            let mut job = rig.start("", COMMAND);
+            assert_eq!(job.read_line(), "ready", "{}", job.last_words());
+            if is_moved {
+                rig.ok(&rig.move_command(COMMAND));
+            } else {
+                rig.fails(&rig.move_command(COMMAND), 1, &["Landlock"]);
+            }
+            job.finish().expect(0, &[]);
+        }
+    }
 }
 
 #[test]
@@ -235,7 +275,6 @@ pause(); print(subprocess.run(['flock', '--wait', '5', 'f', 'true']).returncode)
 }
 
 #[test]
-#[should_panic(expected = "its sandbox is gone")]
 fn a_landlock_sandbox_that_root_made_without_no_new_privs_is_kept() {
     let code = "
 rules = libc.syscall(444, struct.pack('Q', 1 << 8), ctypes.c_long(8), 0)

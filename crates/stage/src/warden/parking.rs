@@ -16,7 +16,7 @@ use super::trace::{Registers, Thread};
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 const JUMP_TO_ITSELF: [u8; 2] = [0xeb, 0xfe];
 /// Its number on x86-64. Other processors do not have this call.
-const SYS_PAUSE: i64 = 34;
+pub(super) const SYS_PAUSE: i64 = 34;
 const SEARCH_BYTES: u64 = 64 << 10;
 
 /// All that a stopped thread needs in order to go on.
@@ -34,6 +34,16 @@ pub(super) struct Parked {
     place: u64,
 }
 
+impl Context {
+    /// A restartable sequence must be abandoned when its thread is interrupted. The kernel would see
+    /// to that, but not once the thread has been somewhere else.
+    pub fn leave_sequence(&mut self, thread: Thread) {
+        if let Some(address) = abort_address(thread, self.registers.instruction()) {
+            self.registers.set_instruction(address);
+        }
+    }
+}
+
 impl Parked {
     /// Changes nothing yet. The thread must be stopped.
     pub fn plan(thread: Thread, context: &Context) -> io::Result<Self> {
@@ -44,17 +54,9 @@ impl Parked {
             ));
         }
         // A sandbox may forbid `pause`, so a thread that has one spins.
-        let is_filtered = field(&thread.text("status"), "Seccomp:").is_some_and(|it| it != "0");
-        let code = if is_filtered { JUMP_TO_ITSELF } else { SYSCALL };
-        let last = context.registers.instruction().wrapping_sub(2);
-        let is_there = context.registers.call() >= 0 && thread.read(last, 2) == Some(code.into());
-        let place = if is_there { Some(last) } else { find_code(thread, code) };
-        let place =
-            place.ok_or_else(|| io::Error::other("it has no code in which it could wait"))?;
-        let mut context = context.clone();
-        if let Some(address) = abort_address(thread, context.registers.instruction()) {
-            context.registers.set_instruction(address);
-        }
+        let code = if is_filtered(thread) { JUMP_TO_ITSELF } else { SYSCALL };
+        let (place, mut context) = (find_place(thread, context, code)?, context.clone());
+        context.leave_sequence(thread);
         Ok(Self { context, place })
     }
 
@@ -86,6 +88,22 @@ pub(super) fn is_privileged(thread: Thread) -> bool {
     thread.auxiliary(libc::AT_SECURE) != Some(0)
 }
 
+pub(super) fn is_filtered(thread: Thread) -> bool {
+    field(&thread.text("status"), "Seccomp:").is_some_and(|it| it != "0")
+}
+
+/// The address of an instruction that makes a system call.
+pub(super) fn find_call(thread: Thread, context: &Context) -> io::Result<u64> {
+    find_place(thread, context, SYSCALL)
+}
+
+fn find_place(thread: Thread, context: &Context, code: [u8; 2]) -> io::Result<u64> {
+    let last = context.registers.instruction().wrapping_sub(2);
+    let is_there = context.registers.call() >= 0 && thread.read(last, 2) == Some(code.into());
+    let place = if is_there { Some(last) } else { find_code(thread, code) };
+    place.ok_or_else(|| io::Error::other("it has no code in which it could wait"))
+}
+
 /// The vDSO is left out, as another kernel has other bytes there.
 fn find_code(thread: Thread, code: [u8; 2]) -> Option<u64> {
     let maps = thread.text("maps");
@@ -100,8 +118,6 @@ fn find_code(thread: Thread, code: [u8; 2]) -> Option<u64> {
     })
 }
 
-/// A restartable sequence must be abandoned when its thread is interrupted. The kernel would see to
-/// that, but not once the thread has been somewhere else.
 fn abort_address(thread: Thread, instruction: u64) -> Option<u64> {
     let [_, sequence] = thread.words(thread.rseq()?)?;
     let [_, start, length, abort] = thread.words(sequence)?;

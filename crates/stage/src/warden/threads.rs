@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::calls::{EINTR, ERESTARTNOINTR, ERESTARTSYS, Rest};
 use super::clocks::Clocks;
+use super::injection::Injector;
 use super::parking::{self, Context, Parked};
 use super::reaper::Reaper;
 use super::sleep::Sleep;
@@ -113,6 +114,28 @@ impl Threads {
             Some(context) => Ok((thread, Parked::plan(thread, context)?)),
         };
         self.held().map(plan).collect::<io::Result<_>>().map(Lot)
+    }
+
+    pub fn all_held(&self) -> Vec<Thread> {
+        self.held().map(|(thread, _)| thread).collect()
+    }
+
+    /// Has a held thread make the calls of `work`.
+    pub fn inject<T>(
+        &mut self,
+        thread: Thread,
+        work: impl FnOnce(&Injector) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let may_steer = self.may_steer(thread);
+        let Some(Traced::Held(Held { context: Some(context), is_paused, .. })) =
+            self.traced.get_mut(&thread).filter(|_| may_steer)
+        else {
+            return Err(io::Error::other("one of its threads ended while it was held"));
+        };
+        let injector = Injector::begin(thread, context)?;
+        let result = work(&injector);
+        *is_paused = injector.finish();
+        result
     }
 
     pub fn park(&mut self, lot: Lot) {

@@ -4,13 +4,14 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, WaitOptions, waitpid};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 
 use super::holdings::field;
 
 /// How a stop at the start or the end of a system call is reported.
 pub(super) const CALL_STOP: i32 = libc::SIGTRAP | 0x80;
+const OPTIONS: i32 = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_TRACEEXEC;
 const GET_RSEQ_CONFIGURATION: libc::c_uint = 0x420f;
 
 /// `user_regs_struct` of x86-64, the only processor on which programs move.
@@ -57,6 +58,11 @@ impl Registers {
         self.0[Self::INSTRUCTION] = address;
     }
 
+    pub fn without_stack(mut self) -> Self {
+        self.0[Self::STACK] = 0;
+        self
+    }
+
     /// The registers of a thread that is about to make this call with the instruction at `address`.
     pub fn calling(mut self, address: u64, number: i64, arguments: [u64; 6]) -> Self {
         Self::ARGUMENTS.into_iter().zip(arguments).for_each(|(at, it)| self.0[at] = it);
@@ -74,8 +80,21 @@ pub(super) struct Thread(pub i32);
 
 impl Thread {
     pub fn seize(self) -> bool {
-        let options = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_TRACEEXEC;
-        self.ask(libc::PTRACE_SEIZE, options)
+        self.ask(libc::PTRACE_SEIZE, OPTIONS)
+    }
+
+    /// Only root may suspend it.
+    pub fn suspend_seccomp(self, is_suspended: bool) -> bool {
+        let more = if is_suspended { libc::PTRACE_O_SUSPEND_SECCOMP } else { 0 };
+        self.ask(libc::PTRACE_SETOPTIONS, OPTIONS | more)
+    }
+
+    /// The signal and the event with which it stops next, or `None` if it dies. Its end is left for
+    /// the warden's own `wait`.
+    pub fn await_stop(self) -> Option<(i32, i32)> {
+        let pid = Pid::from_raw(self.0)?;
+        let status = retry_on_intr(|| waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED)).ok()??;
+        status.trapping_signal().map(|code| (code & 0xff, code >> 8))
     }
 
     /// The thread stops before it takes another signal or runs any more of its own code. Any other
@@ -145,11 +164,9 @@ impl Thread {
     pub fn discard(self, signal: i32) -> bool {
         self.set_mask(!(1 << (signal - 1)));
         self.go_on(0);
-        let (pid, mut is_taken) = (Pid::from_raw(self.0), false);
-        while let Ok(Some((_, status))) = retry_on_intr(|| waitpid(pid, WaitOptions::empty()))
-            && let Some(stopper) = status.stopping_signal()
-        {
-            let is_event = status.as_raw() >> 16 != 0;
+        let mut is_taken = false;
+        while let Some((stopper, event)) = self.await_stop() {
+            let is_event = event != 0;
             if is_event && is_taken {
                 return true;
             }

@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use rustix::fs::{Dir, Mode, OFlags, openat};
 
-use super::holdings::{Holdings, Objection, Rules, field};
+use super::holdings::{Holdings, Objection, Rules};
 use super::mapping::Mapping;
 use super::plumbing::mount_detached;
 use super::trace::Thread;
@@ -99,14 +99,6 @@ fn judge_mapping(mapping: &Mapping, held: &Holdings, locks: &str) -> Objection {
 }
 
 fn judge_thread(thread: Thread, rules: &Rules, mappings: &[Mapping]) -> Objection {
-    // Nothing shows a Landlock sandbox, but a user can have one only with this flag.
-    if field(&thread.text("status"), "NoNewPrivs:") == Some("1") {
-        return Some(
-            "has no_new_privs set, by itself or by what started its node, so it may have a Landlock \
-             sandbox, which a move would lift"
-                .to_owned(),
-        );
-    }
     // When the old copy is killed, the kernel would tell every other process that the owner has died.
     let is_seen_outside =
         |it: &&Mapping| it.is_shared() && !it.is_deleted && !rules.is_own(it.path);
