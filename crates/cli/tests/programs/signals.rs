@@ -10,12 +10,16 @@ use super::{Job, MODES, Rig};
 use crate::sandbox::eventually;
 
 pub fn compile(rig: &Rig, name: &str, source: &str) {
+    compile_with(rig, name, source, &[]);
+}
+
+pub fn compile_with(rig: &Rig, name: &str, source: &str, flags: &[&str]) {
     let headers = "errno fcntl linux/futex poll pthread signal stdio stdlib string sys/epoll \
                    sys/syscall sys/time time unistd";
     let headers: String = headers.split(' ').map(|it| format!("#include <{it}.h>\n")).collect();
     rig.write("source.c", &format!("#define _GNU_SOURCE\n{headers}{source}"));
     let mut cc = Command::new("cc");
-    cc.args(["-w", "-pthread", "source.c", "-o", name]).current_dir(rig.path());
+    cc.args(["-w", "-pthread", "source.c", "-o", name]).args(flags).current_dir(rig.path());
     assert!(cc.status().unwrap().success());
 }
 

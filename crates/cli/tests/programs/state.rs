@@ -212,30 +212,76 @@ fn a_program_outlives_a_criu_that_is_killed_while_it_reads_memory() {
     super::large::is_whole(job);
 }
 
-/// In CRIU's place is a tracer that dies as CRIU would during its first call inside the program.
+/// Each dump is killed one request of `ptrace` later than the last, until one gets through. The program
+/// then looks at all that CRIU or the warden has touched.
 #[test]
-#[should_panic(expected = "the program died with CRIU")]
 fn a_program_outlives_a_criu_that_is_killed_at_any_moment() {
-    const TRACER: &str = r#"
-#include <sys/ptrace.h>
-#include <sys/user.h>
-#include <sys/wait.h>
-int main(int count, char **arguments) {
-    struct user_regs_struct at;
-    long pid = atol(arguments[1]), call_and_trap = 0xcc050f;
-    ptrace(PTRACE_SEIZE, pid, 0, 0), ptrace(PTRACE_INTERRUPT, pid, 0, 0), waitpid(pid, 0, __WALL);
-    ptrace(PTRACE_GETREGS, pid, 0, &at);
-    at.rax = SYS_getpid, at.orig_rax = -1;
-    ptrace(PTRACE_POKETEXT, pid, at.rip, call_and_trap), ptrace(PTRACE_SETREGS, pid, 0, &at);
-    ptrace(PTRACE_CONT, pid, 0, 0);
-    raise(SIGKILL);
+    const KILLER: &str = r#"
+#include <dlfcn.h>
+long ptrace(int request, int pid, void *address, void *data) {
+    static int count;
+    long (*real)(int, int, void *, void *) = dlsym(RTLD_NEXT, "ptrace");
+    long result = real(request, pid, address, data);
+    if (++count == atoi(getenv("LAST"))) raise(SIGKILL);
+    return result;
 }
 "#;
-    let rig = around_criu("exec ./tracer $(cat pid)");
-    super::signals::compile(&rig, "tracer", TRACER);
-    let job = start(&rig, "print(os.getpid(), file=open('pid', 'w')); pause()");
-    assert!(!rig.run(&rig.move_command(COMMAND)).status.success());
-    assert_eq!(job.finish().status, 0, "the program died with CRIU");
+    const PROGRAM: &str = r#"
+#include <sys/mman.h>
+static volatile int is_over;
+static void look(char *into) {
+    struct sigaction action;
+    stack_t stack;
+    char line[999];
+    sigaction(SIGTRAP, 0, &action), sigaltstack(0, &stack);
+    into += sprintf(into, "%p %d %p\n", action.sa_handler, stack.ss_flags, stack.ss_sp);
+    for (int number = 0; number < 64; number++) *into++ = fcntl(number, F_GETFD) < 0 ? '-' : '+';
+    FILE *maps = fopen("/proc/self/maps", "r");
+    while (fgets(line, sizeof line, maps))
+        if (strstr(line, " ---p ") || strstr(line, "CRIU")) into += sprintf(into, "\n%.30s", line);
+    fclose(maps);
+}
+static void *waits(void *_) {
+    double kept = 1.5;
+    __asm__ volatile("movsd %0, %%xmm7; 1: mov $24, %%eax; syscall; cmpl $0, %1; je 1b; movsd %%xmm7, %0"
+                     : "+m"(kept) : "m"(is_over) : "rax", "rcx", "r11", "xmm7");
+    if (kept != 1.5) puts("a register has changed");
+}
+int main(void) {
+    static char before[9999], after[9999];
+    pthread_t other;
+    signal(SIGTRAP, SIG_IGN);
+    char *hidden = mmap(0, 4096, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    *hidden = 1, mprotect(hidden, 4096, PROT_NONE);
+    pthread_create(&other, 0, waits, 0);
+    look(before);
+    puts("ready"), fflush(stdout), getchar();
+    look(after);
+    is_over = 1, pthread_join(other, 0);
+    if (strcmp(before, after)) printf("%s\nhas become\n%s", before, after);
+}
+"#;
+    let rig = around_criu(
+        "[ $1 = dump ] && export LD_PRELOAD=$PWD/killer LAST=$(<last); exec criu \"$@\"",
+    );
+    super::signals::compile_with(&rig, "killer", KILLER, &["-shared", "-fPIC"]);
+    super::signals::compile(&rig, "program", PROGRAM);
+    let mut job = rig.start("", "./program");
+    assert_eq!(job.read_line(), "ready");
+    let command = rig.move_command("./program");
+    let moved_at = (1..).find(|last| {
+        rig.write("last", &last.to_string());
+        let said = rig.run(&command);
+        let why = crate::sandbox::text(&said.stderr);
+        assert!(
+            said.status.success() || why.contains("CRIU failed"),
+            "at {last}: {why}{}",
+            job.last_words()
+        );
+        said.status.success()
+    });
+    assert!(moved_at > Some(50), "{moved_at:?}");
+    assert_eq!(job.finish().expect(0, &[]), "", "the program died with CRIU");
 }
 
 #[test]

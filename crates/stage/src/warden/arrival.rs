@@ -74,6 +74,7 @@ impl Warden {
             return Err(io::Error::other("one of its processes died while it was restored"));
         }
         self.discard_traps_from(restorer)?;
+        tree.guards.clone().remove(&mut self.threads)?;
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });

@@ -15,7 +15,6 @@ use rustix::process::Pid;
 use rustix::thread::CapabilitySet;
 
 use super::images::Images;
-use super::trace::Thread;
 use super::user::User;
 use crate::leash::Tree;
 
@@ -67,7 +66,8 @@ impl Criu {
     ) -> io::Result<Command> {
         // Some systems let only this capability trace what is not a descendant.
         let mut command = self.command("dump", CapabilitySet::SYS_PTRACE, deleted.values())?;
-        command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1");
+        // If it is killed, the children with which it tries out the kernel are found by their group.
+        command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1").process_group(0);
         for (identity, file) in deleted {
             command.env(format!("DRIFTLINE_MAPPED_{identity}"), file.as_raw_fd().to_string());
         }
@@ -139,35 +139,4 @@ impl Criu {
         unsafe { command.pre_exec(move || Ok(inherited.iter().copied().try_for_each(keep)?)) };
         Ok(command)
     }
-}
-
-/// What CRIU changes in a thread for a while, and leaves changed if it ends at the wrong moment. It
-/// may also leave a descriptor or a mapping of its own behind, which does no harm.
-pub(super) struct Tracks {
-    thread: Thread,
-    /// It makes its first system calls from the start of the process's code.
-    code: Option<Vec<u8>>,
-    pending: u64,
-}
-
-impl Tracks {
-    pub fn of((pid, thread): (i32, i32)) -> Self {
-        let code = if pid == thread { first_code(Thread(pid)) } else { None };
-        Self { thread: Thread(thread), code, pending: Thread(thread).signals("SigPnd:") }
-    }
-
-    /// Says whether the thread can go on. It must be held where it was parked.
-    pub fn clean_up(&self) -> bool {
-        // CRIU's code ends each call with a trap, and may have written to a CRIU that had gone.
-        let new = self.thread.signals("SigPnd:") & !self.pending;
-        let mut drawn = [libc::SIGTRAP, libc::SIGPIPE].into_iter();
-        (self.code.is_none() || self.code == first_code(self.thread))
-            && drawn.all(|signal| new >> (signal - 1) & 1 == 0 || self.thread.discard(signal))
-    }
-}
-
-fn first_code(process: Thread) -> Option<Vec<u8>> {
-    let maps = process.text("maps");
-    let start = maps.lines().find(|line| line.contains("xp "))?.split('-').next()?;
-    process.read(u64::from_str_radix(start, 16).ok()?, 64)
 }

@@ -52,14 +52,10 @@ impl Warden {
         Ok(())
     }
 
-    /// For a dump that has failed. CRIU's code in the program leaves when CRIU has gone.
-    pub(super) fn await_parked(&mut self) -> io::Result<bool> {
-        self.wait_until(PARKED_PATIENCE / 6, |warden| Ok(warden.threads.are_in_place()))
-    }
-
     /// The kernel offers a process's signal to its first thread, and programs count on that: Python
     /// acts on signals only there. So such a thread takes what has come meanwhile before the others go on.
     pub(super) fn release(&mut self) -> io::Result<()> {
+        self.guards.remove(&mut self.threads)?;
         let firsts = self.cell.processes()?.map(Thread);
         let takers: Vec<_> =
             firsts.map(|it| (it, self.threads.takes(it))).filter(|(_, it)| *it != 0).collect();

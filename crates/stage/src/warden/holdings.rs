@@ -302,9 +302,7 @@ impl Rules<'_> {
                 .filter(|_| path != "/dev/zero");
         }
         let name = path.to_string_lossy();
-        // A CRIU that gave up in a dump has left this behind, and nothing uses it.
-        let is_litter = name == "/memfd:CRIUMFD";
-        if self.user.is_root() || is_litter || name == "/dev/zero" && offset == 0 {
+        if self.user.is_root() || name == "/dev/zero" && offset == 0 {
             return None;
         }
         // Without root's rights, CRIU takes these for whole pieces of memory that no file has.

@@ -24,6 +24,11 @@ impl<'a> Mapping<'a> {
         self.access.ends_with('s')
     }
 
+    /// CRIU has its own code in such a file while it dumps the process.
+    pub fn is_crius(&self) -> bool {
+        self.path == "/memfd:CRIUMFD"
+    }
+
     /// The file as the kernel's lists of locks name it.
     pub fn identity(&self) -> String {
         format!("{}:{}", self.device, self.inode)

@@ -68,15 +68,6 @@ impl Parked {
         thread.detach(0);
     }
 
-    /// The same for a thread that is not traced, whose call in `/proc` ends with where it is.
-    pub fn sleeps_in_place(&self, thread: Thread) -> bool {
-        let call = thread.text("syscall");
-        let is_at = |address: u64| call.ends_with(&format!(" {address:#x}\n"));
-        // One that spins is nowhere in particular, and only holding it can tell.
-        let spins = || thread.read(self.place, 2) == Some(JUMP_TO_ITSELF.into());
-        call.is_empty() || is_at(self.place) || is_at(self.place.wrapping_add(2)) || spins()
-    }
-
     pub fn is_in_place(&self, registers: &Registers) -> bool {
         [0, 2].contains(&registers.instruction().wrapping_sub(self.place))
     }
@@ -95,6 +86,11 @@ pub(super) fn is_filtered(thread: Thread) -> bool {
 /// The address of an instruction that makes a system call.
 pub(super) fn find_call(thread: Thread, context: &Context) -> io::Result<u64> {
     find_place(thread, context, SYSCALL)
+}
+
+/// The address of an instruction that jumps to itself.
+pub(super) fn find_spin(thread: Thread) -> Option<u64> {
+    find_code(thread, JUMP_TO_ITSELF)
 }
 
 fn find_place(thread: Thread, context: &Context, code: [u8; 2]) -> io::Result<u64> {

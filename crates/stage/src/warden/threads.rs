@@ -39,6 +39,7 @@ pub(super) struct Threads {
     parked: Lot,
     /// A parked thread was found somewhere else, so the program may have run when it must not.
     has_strayed: bool,
+    expects_strays: bool,
 }
 
 /// The parked threads. It moves with the program.
@@ -76,9 +77,7 @@ impl Threads {
     pub fn prepare(&mut self, failure: Failure) {
         let thread = Thread(failure.thread);
         if failure.cause == Cause::BrokenPipe {
-            // SAFETY: the call takes two numbers.
-            unsafe { libc::syscall(libc::SYS_tkill, thread.0, libc::SIGPIPE) };
-            return;
+            return thread.send(libc::SIGPIPE);
         }
         self.interrupt(&[thread], |_| Sleep::default());
         if let Some(
@@ -153,13 +152,14 @@ impl Threads {
         !self.parked.0.is_empty()
     }
 
-    /// Whether each parked thread that lives sleeps in its place, as it must once CRIU has gone.
-    pub fn are_in_place(&self) -> bool {
-        self.parked.0.iter().all(|(&thread, parked)| parked.sleeps_in_place(thread))
+    /// The dump has failed, so CRIU may have left the parked threads anywhere in its own code.
+    pub fn expect_strays(&mut self) {
+        self.expects_strays = true;
     }
 
     /// All that are left of the parked threads have been held again. Says whether that was all of them.
     pub fn close_lot(&mut self) -> bool {
+        self.expects_strays = false;
         std::mem::take(&mut self.parked).0.is_empty()
     }
 
@@ -236,7 +236,8 @@ impl Threads {
         let found = thread.registers().zip(thread.mask());
         if let Some(parked) = self.parked.0.remove(&thread) {
             let (registers, _) = found?;
-            let is_sound = parked.is_in_place(&registers) && self.may_steer(thread);
+            let is_sound =
+                (self.expects_strays || parked.is_in_place(&registers)) && self.may_steer(thread);
             self.has_strayed |= !is_sound;
             return is_sound.then_some((parked.context, None));
         }

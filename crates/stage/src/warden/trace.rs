@@ -12,6 +12,10 @@ use super::holdings::field;
 /// How a stop at the start or the end of a system call is reported.
 pub(super) const CALL_STOP: i32 = libc::SIGTRAP | 0x80;
 const OPTIONS: i32 = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_TRACEEXEC;
+/// Where the seventh debug register is in the kernel's `struct user`.
+const DEBUG_CONTROL_AT: usize = 904;
+const NT_X86_XSTATE: i32 = 0x202;
+const XSAVE_BYTES_MAX: usize = 32 << 10;
 const GET_RSEQ_CONFIGURATION: libc::c_uint = 0x420f;
 
 /// `user_regs_struct` of x86-64, the only processor on which programs move.
@@ -81,6 +85,41 @@ pub(super) struct Thread(pub i32);
 impl Thread {
     pub fn seize(self) -> bool {
         self.ask(libc::PTRACE_SEIZE, OPTIONS)
+    }
+
+    /// It stops once more as it ends, even if it is killed, and is still a tracer itself then.
+    pub fn seize_until_exit(self) -> bool {
+        self.ask(libc::PTRACE_SEIZE, libc::PTRACE_O_TRACEEXIT)
+    }
+
+    /// At that last stop, this is its status.
+    pub fn event_message(self) -> u64 {
+        let mut message = 0_u64;
+        // SAFETY: the kernel writes one word.
+        unsafe { libc::ptrace(libc::PTRACE_GETEVENTMSG, self.0, 0_usize, &raw mut message) };
+        message
+    }
+
+    pub fn send(self, signal: i32) {
+        // SAFETY: the call takes two numbers.
+        unsafe { libc::syscall(libc::SYS_tkill, self.0, signal) };
+    }
+
+    /// Those of the processor's own, which outlast the tracer that has set them.
+    pub fn clear_breakpoints(self) -> bool {
+        // SAFETY: the request takes only numbers.
+        unsafe { libc::ptrace(libc::PTRACE_POKEUSER, self.0, DEBUG_CONTROL_AT, 0_usize) == 0 }
+    }
+
+    /// All the registers that `XSAVE` keeps.
+    pub fn vector_registers(self) -> Vec<u8> {
+        let mut bytes = vec![0_u8; XSAVE_BYTES_MAX];
+        let size = self.exchange_set(libc::PTRACE_GETREGSET, NT_X86_XSTATE, &mut bytes);
+        bytes[..size.unwrap_or(0)].to_vec()
+    }
+
+    pub fn set_vector_registers(self, bytes: &mut [u8]) -> bool {
+        self.exchange_set(libc::PTRACE_SETREGSET, NT_X86_XSTATE, bytes).is_some()
     }
 
     /// Only root may suspend it.
@@ -249,12 +288,22 @@ impl Thread {
     }
 
     fn exchange(self, request: libc::c_uint, registers: &mut Registers) -> bool {
-        let iov_len = size_of_val(&registers.0);
-        let mut buffer = libc::iovec { iov_base: registers.0.as_mut_ptr().cast(), iov_len };
-        let kind = libc::NT_PRSTATUS as usize;
-        // SAFETY: the kernel touches no more than the buffer's length.
-        cfg!(target_arch = "x86_64")
-            && unsafe { libc::ptrace(request, self.0, kind, &raw mut buffer) } == 0
-            && buffer.iov_len == iov_len
+        self.exchange_set(request, libc::NT_PRSTATUS, &mut registers.0)
+            == Some(size_of::<Registers>())
+    }
+
+    /// Returns the size in bytes of that set of registers.
+    fn exchange_set(
+        self,
+        request: libc::c_uint,
+        kind: i32,
+        set: &mut [impl Copy],
+    ) -> Option<usize> {
+        let mut buffer =
+            libc::iovec { iov_len: size_of_val(set), iov_base: set.as_mut_ptr().cast() };
+        // SAFETY: the kernel touches no more than the buffer's length, and the callers pass integers.
+        let is_done = cfg!(target_arch = "x86_64")
+            && unsafe { libc::ptrace(request, self.0, kind as usize, &raw mut buffer) } == 0;
+        is_done.then_some(buffer.iov_len)
     }
 }
