@@ -2,22 +2,36 @@
 
 Status: partly fixed
 
-**How it shows.** A writer's node dies. Within the next five seconds the stream's holder, its standby, another sharer or the sharer itself is paused, cut off or loses power. The sharer then hears of the writer up to 5 s after that second fault.
+**How it showed.** A writer's node dies. Within the next five seconds the stream's holder, its standby, another sharer or the sharer itself is paused, cut off or loses power. The sharer then heard of the writer up to 5 s after that second fault.
+`crashes_during_handoffs_on_a_slow_network` met it in one run of 18: a writer's node crashed, the holder's 3.45 s later, and then the standby's. A wait for the loss took 5.6 s besides the wait for a verdict.
 
-**Cause.** Only the holder tells of a loss, and only once its standby has agreed and no grant can come back.
+**Cause.** Only the holder told of a loss, and only once its standby had agreed.
 
-**Fixed so far.** [Two crashes in a row](bug-two-crashes-delayed-an-error.md), and every case in which an end or a queue [came to a node that counted anew](bug-an-end-inherited-a-silence.md).
+**Fix.** The news is now of two kinds. That a writer is lost concerns no byte, so a reader's status and its wait for a loss need no holder. A holder that suspects a writer's node warns its readers, and the warning
+moves with them. Each watches that node, asks the holder when the mesh has lost it, and counts the loss itself if no answer comes in 300 ms. A holder warns only while its standbys answer, so one that is cut off itself warns of nobody.
 
-**What was tried for the rest.** Each cure was built in the tree with datagrams, before the present failover, and each pays for a timely error with something worse.
+Fixed before: [two crashes in a row](bug-two-crashes-delayed-an-error.md), and an end or a queue that [came to a node that counted anew](bug-an-end-inherited-a-silence.md).
 
-| cure | what it costs |
-| --- | --- |
-| The holder forewarns its readers of a suspected writer, and they act alone if the holder is silent too. | A reader that has only been away reports a writer lost that goes on, and that is final. Limited to a silent holder, it still misses a cut that comes before the suspicion. |
-| Waiting readers get `Lost` when the standby is silent as the news is due. | The standby may have taken over and saved more bytes for them. |
-| The ending does not wait for another sharer's unconfirmed grant. | If that sharer dies, its bytes would have gone back to the readers that have now ended. |
+**Tests,** in `late::`: `a_loss_does_not_wait_for_a_slow_failover`, `a_loss_does_not_wait_for_a_verdict_on_the_standby`, `a_sharer_that_is_cut_off_does_not_wait_anew`, `a_warning_travels_with_a_sharer_that_moves`
+and `a_writers_crash_is_reported_in_time_whenever_both_copies_and_the_arbiter_follow`.
 
-Saved bytes and true answers were put first, so none was kept.
+**Cost.** Two new messages, and a field in `Attached` and in a sealed reader. Nothing is sent while no node is suspected. A reader's move waits while it is asking, which is under a second.
+If a writer's node is back at the last moment, just as the holder fails, a reader that has been out of touch with it for the whole 4.4 s counts it lost though it goes on. That reader still gets every byte, and then `WriterLost` in place of a clean end.
 
-`crashes_during_handoffs_on_a_slow_network` met it in one run of 18: a writer, the holder and the standby crashed within 5 s, as did most of the arbiter. The error took 5.6 s besides the wait for a verdict.
+## What is left, and why
 
-**Tests,** expected to fail, in `known.rs`: `a_loss_waits_for_a_holder_that_fails`, `a_holder_awaits_a_verdict_before_it_reports_a_loss`, `an_ending_awaits_the_loss_of_a_sharer` and `a_sharer_that_is_cut_off_waits_anew`.
+A read ends with `WriterLost` only after every saved byte, and that is final. In each case below the reader's node sees exactly the same, up to the five seconds, in two runs. In one the writer died, and the read is due to end.
+In the other saved bytes are waiting for this reader, and to end the read would lose them. No rule can be right in both, and the bytes win.
+
+| second fault | the other run | test, in `known::` |
+| --- | --- | --- |
+| The holder falls silent. | The writer was back just in time and saved more, which the standby has. | `a_loss_waits_for_a_holder_that_fails` |
+| The standby falls silent. | It is the holder that is cut off, and the standby has taken over and saved more. | `a_holder_awaits_a_verdict_before_it_reports_a_loss` |
+| The reader is cut off. | The writer was back just in time and saved more, and the cut heals a moment later. | `a_sharer_that_is_cut_off_waits_anew` |
+| A sharer falls silent with a grant. | It is only paused, and exits before it has the grant, which goes back to the queue. | `an_ending_awaits_the_loss_of_a_sharer` |
+
+In the first two the answer comes with the failover, whose round trips can be made to outlast whatever is left of the five seconds. A writer waits in the same way for a standby that may have a reader.
+
+A status is still late if the second fault comes before the warning, and cuts the reader off or takes both copies. After a crash that leaves no gap, since a broken link is suspected at once. After a loss of power or a cut it can take 2 s,
+and the error up to 6.5 s. To tell readers of every writer's node at all times was built, and closes that gap. But a reader that is merely cut off then reports healthy writers lost, also in the wait of limit C, which it would otherwise
+come through unharmed. A wrong answer after one fault is worse than a late one after two, so it was taken out.

@@ -4,13 +4,18 @@
 //! "left for another node" or "gone". The node answers however late, or the mesh finds it lost. So
 //! a seat needs no deadline.
 
+use std::collections::BTreeMap;
+
+use super::election;
 use super::holder::Holder;
-use super::replication::Sequel;
+use super::replication::{Health, Member, Sequel};
 use crate::context::{Context, Event, Reach};
 use crate::id::{NodeId, ReferenceId};
 use crate::ledger::{Command, Presence, Seat};
+use crate::limits::SUSPECTS_MAX;
 use crate::marks::Mark;
-use crate::stream::{Epoch, Party, Successor};
+use crate::stream::{Epoch, Keeper, Party, Successor, Suspects};
+use crate::timing::TICK;
 use crate::wire::ToReference;
 
 impl Holder {
@@ -46,6 +51,40 @@ impl Holder {
             // An ending would be told to the writers, and a standby that is back could not undo that.
             let has_crashed = cx.peers.has_crashed(node) && self.ledger.ending().is_none();
             self.replication.defer(Sequel::Vanished { has_crashed });
+        }
+    }
+
+    /// Tells the readers of a shared inbox which of its writers' nodes are suspected, so that they can
+    /// count those writers lost even if this node fails before it has said so.
+    ///
+    /// A node is named only while every standby answers. Otherwise it may be this node that is cut
+    /// off, and the writer goes on without it.
+    pub(super) fn forewarn(&mut self, cx: &mut Context) {
+        let answers = |it: &Member| {
+            it.health == Health::Present && election::silence(cx, it.node).length <= TICK
+        };
+        let standbys_answer = self.replication.standbys().all(answers);
+        let is_named = |node| self.suspects.nodes.iter().any(|&(named, _)| named == node);
+        let is_suspect = |seat: &&Seat| {
+            // One that lies in a message can outlive the node that its seat names.
+            self.shared
+                && seat.epoch.keeper == Keeper::Owner
+                && seat.writing().is_some_and(|writing| !writing.closed)
+                && cx.suspects(seat.node)
+                && (standbys_answer || is_named(seat.node))
+        };
+        let mut nodes = BTreeMap::new();
+        for seat in self.ledger.seats.values().filter(is_suspect) {
+            *nodes.entry(seat.node).or_default() += 1;
+        }
+        let nodes = Vec::from_iter(nodes.into_iter().take(SUSPECTS_MAX));
+        if nodes != self.suspects.nodes {
+            self.suspects = Suspects { lost: self.ledger.losses().writers, nodes };
+            let seats = self.ledger.seats.iter();
+            let readers = seats.filter(|(_, seat)| seat.is_attached() && seat.reading().is_some());
+            for reader in readers.map(|(id, _)| id).collect::<Vec<_>>() {
+                self.answer(cx, reader, ToReference::Suspects(self.suspects.clone()));
+            }
         }
     }
 

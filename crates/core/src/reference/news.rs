@@ -1,8 +1,11 @@
 //! The losses that a reference knows of. A move must not hold news of them up.
 
+use super::forewarning::Forewarning;
 use super::hold::{Reference, Side};
 use super::intake::Intake;
 use crate::call::Status;
+use crate::context::Context;
+use crate::id::NodeId;
 use crate::stream::Ending;
 
 impl Reference {
@@ -18,5 +21,31 @@ impl Reference {
         let cut_short = |intake: &Intake| intake.is_at_end() && intake.losses().writers > 0;
         self.tether.ending() == Some(Ending::Lost)
             || matches!(&self.side, Side::Reader(intake) if cut_short(intake))
+    }
+
+    /// It has lost a writer's node, and is asking the holder about that.
+    pub fn misses_writer(&self) -> bool {
+        self.forewarning().is_some_and(Forewarning::is_due)
+    }
+
+    pub(super) fn suspects(&self) -> impl Iterator<Item = NodeId> {
+        self.forewarning().into_iter().flat_map(Forewarning::nodes)
+    }
+
+    pub(super) fn on_suspect_lost(&mut self, cx: &mut Context, node: NodeId) {
+        if let Side::Reader(Intake { forewarning: Some(forewarning), .. }) = &mut self.side {
+            forewarning.on_lost(node);
+        }
+        self.pursue_suspects(cx);
+    }
+
+    pub(super) fn pursue_suspects(&mut self, cx: &mut Context) {
+        if let (mut line, Side::Reader(intake)) = self.split(cx) {
+            intake.pursue_suspects(&mut line);
+        }
+    }
+
+    fn forewarning(&self) -> Option<&Forewarning> {
+        if let Side::Reader(intake) = &self.side { intake.forewarning.as_deref() } else { None }
     }
 }

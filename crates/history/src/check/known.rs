@@ -16,7 +16,10 @@ use super::{Breach, Lateness, PROMISED};
 use crate::id::{Nanos, Node};
 use crate::model::{Call, Duty, Model, SHORT_FAULT, Stream};
 use crate::report::Broken::{self, *};
-use crate::span::{NEVER, Span, Spans, span};
+use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
+
+/// A holder has warned its readers of a writer's node that has been silent for this long.
+const FOREWARNED: Nanos = 2_500 * MILLISECOND;
 
 pub struct KnownFailure {
     pub name: &'static str,
@@ -44,8 +47,8 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
     },
     KnownFailure {
         name: "a_loss_waits_for_a_holder_that_fails",
-        defect: "Only the holder tells a sharer of a loss. If the holder fails while one is due, the news comes \
-             up to five seconds after that.",
+        defect: "Only the holder knows whether saved bytes are left, so only it ends a read or a write. If it \
+             fails while a loss is due, the call waits for the failover or for the holder's own loss.",
         breaks: &[LateError],
         fits: |it| it.is_put_off_by(Finding::holder_faults),
     },
@@ -59,15 +62,15 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
     KnownFailure {
         name: "a_holder_awaits_a_verdict_before_it_reports_a_loss",
         defect: "A holder ends no read until its standby agrees. If it has lost the standby while another \
-             loss is due, or wakes from a pause to find it gone, that loss is reported only once the \
+             loss is due, or wakes from a pause to find it gone, the read ends only once the \
              arbiter has answered or has failed to.",
         breaks: &[LateError],
         fits: |it| it.is_put_off_by(Finding::standby_faults),
     },
     KnownFailure {
         name: "a_sharer_that_is_cut_off_waits_anew",
-        defect: "Only the holder tells a sharer of a lost writer. A sharer that is cut off from a healthy \
-             holder before that loss is due hears of it only when it gives the holder up.",
+        defect: "A sharer that is cut off from a healthy holder while a loss is due cannot know whether bytes \
+             wait for it there. Its read ends only when it gives the holder up.",
         breaks: &[LateError],
         fits: |it| it.is_put_off_by(Finding::cuts_from_holder),
     },
@@ -143,7 +146,10 @@ impl Finding<'_> {
         let step = |due, fault: Span| if fault.from < due { put_off(due, fault) } else { due };
         let due = further.into_iter().fold(self.breach.at, step);
         let due = after_waking(&stopped(model, caller, span(late.during.from, NEVER)), due);
-        late.during.to <= due && own(self, stream, late).iter().any(|it| it.from < self.breach.at)
+        // Once a sharer has been warned of a silent writer, nothing puts off what its status shows.
+        let is_warned = late.of_reader && late.of_watch;
+        let by = if is_warned { late.during.from + FOREWARNED } else { self.breach.at };
+        late.during.to <= due && own(self, stream, late).iter().any(|it| it.from < by)
     }
 
     fn holder_faults(&self, stream: &Stream, late: Lateness) -> Vec<Span> {

@@ -94,6 +94,7 @@ struct Lateness {
     during: Span,
     /// What failed was a watch for a loss, and not a read or a write.
     of_watch: bool,
+    of_reader: bool,
     /// It would have been in time, if a path that passed only heartbeats counted from the first stuck byte.
     lacked_data: bool,
 }

@@ -81,6 +81,7 @@ impl Watch<'_> {
             let late = Lateness {
                 caller,
                 during: span(since, untold),
+                of_reader: hold.direction == Direction::Read,
                 of_watch: what == WATCH,
                 lacked_data: false,
             };

@@ -180,9 +180,23 @@ fn only_the_holders_fault_puts_a_watch_off() {
         let interest = vec![(reader.descriptor, Interest::Loss)];
         let watch = s.begin(reader.process, Request::Wait(interest.clone()));
         s.crash(0);
-        s.wait(2_900);
+        s.wait(1_900);
         s.crash(if bug { 3 } else { 2 });
-        s.wait(2_500);
+        s.wait(3_500);
+        s.end(watch, Ok(Reply::Ready(interest)));
+    });
+}
+
+#[test]
+fn no_fault_puts_a_watch_off_once_the_holder_has_had_time_to_give_a_warning() {
+    blames_holder(|s, bug| {
+        let [_, reader, _] = shared(s);
+        let interest = vec![(reader.descriptor, Interest::Loss)];
+        let watch = s.begin(reader.process, Request::Wait(interest.clone()));
+        s.crash(0);
+        s.wait(if bug { 2_900 } else { 1_900 });
+        s.crash(2);
+        s.wait(if bug { 2_500 } else { 3_500 });
         s.end(watch, Ok(Reply::Ready(interest)));
     });
 }
@@ -196,9 +210,9 @@ fn a_holder_has_not_failed_because_a_sharer_or_its_standby_is_cut_off() {
             let interest = vec![(reader.descriptor, Interest::Loss)];
             let watch = s.begin(reader.process, Request::Wait(interest.clone()));
             s.crash(0);
-            s.wait(2_900);
+            s.wait(1_900);
             s.strike(isolate(if bug { healthy } else { 2 }));
-            s.wait(2_500);
+            s.wait(3_500);
             s.end(watch, Ok(Reply::Ready(interest)));
         });
     }

@@ -86,13 +86,13 @@ fn a_forgotten_question_ends_the_wait_for_a_verdict() -> Scenario {
 fn a_loss_waits_for_a_holder_that_fails() -> Scenario {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
-    let loss = s.watch_for_loss(pipe.elsewhere);
+    let read = s.start_read(pipe.elsewhere, 8);
     s.strike(Fault::PowerLoss(1));
     s.run(3_750 * MS);
     s.strike(Fault::PowerLoss(0));
     let far = Impairment { delay: 100 * MS, loss_percent: 0, bytes_per_second: 0 };
     s.strike(Fault::Slow(pipe.standby, far));
-    _ = s.result(loss);
+    _ = s.result(read);
     s
 }
 
@@ -124,13 +124,13 @@ fn a_holder_awaits_a_verdict_before_it_reports_a_loss() -> Scenario {
 fn a_sharer_that_is_cut_off_waits_anew() -> Scenario {
     let mut s = Scenario::new(6);
     let pipe = s.shared_pipe();
-    let loss = s.watch_for_loss(pipe.elsewhere);
+    let read = s.start_read(pipe.elsewhere, 8);
     s.strike(Fault::PowerLoss(1));
     s.run(3 * SECOND);
     let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
     assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
     s.strike(isolation(target, 6));
-    s.within(PROMISED, loss).unwrap();
+    s.within(PROMISED, read).unwrap_err();
     s
 }
 

@@ -1,5 +1,7 @@
 //! Things that once kept news of a loss past the five seconds.
 
+use driftline_sim::Impairment;
+
 use crate::support::*;
 
 /// Times for a second mishap, up to the deadline. Where that falls depends on the last heartbeat.
@@ -90,6 +92,97 @@ fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
     }
 }
 
+/// Strikes the writer's node, and then at each of `moments` what `second` gives. The sharers that it
+/// names must hear of the writer within five seconds of the first fault.
+fn sharers_hear_in_time(
+    first: Fault,
+    moments: impl Iterator<Item = Micros>,
+    second: impl Fn(&SharedPipe, Machine) -> (Vec<Fault>, Vec<End>),
+) {
+    for (seed, moment) in (0..).zip(moments) {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(6) });
+        let pipe = s.shared_pipe();
+        let (faults, sharers) = second(&pipe, s.machine_of(pipe.elsewhere.process));
+        let losses: Vec<_> = sharers.into_iter().map(|end| s.watch_for_loss(end)).collect();
+        s.strike(first.clone());
+        let limit = s.now() + PROMISED;
+        s.run(moment);
+        faults.into_iter().for_each(|fault| _ = s.strike(fault));
+        s.run(limit - s.now());
+        let is_told = |&loss: &CallId| s.poll(loss).is_some();
+        assert!(losses.iter().all(is_told), "the loss came late after a fault at {moment}");
+        s.finish();
+    }
+}
+
+/// By then the holder suspects a node that has fallen silent.
+fn forewarned_moments() -> impl Iterator<Item = Micros> {
+    moments().filter(|&moment| moment >= 2_200 * MS)
+}
+
+#[test]
+fn a_loss_does_not_wait_for_a_slow_failover() {
+    let far = Impairment { delay: 100 * MS, loss_percent: 0, bytes_per_second: 0 };
+    sharers_hear_in_time(Fault::PowerLoss(1), forewarned_moments(), |pipe, _| {
+        let faults = vec![Fault::PowerLoss(0), Fault::Slow(pipe.standby, far)];
+        (faults, vec![pipe.at_standby, pipe.elsewhere])
+    });
+}
+
+#[test]
+fn a_loss_does_not_wait_for_a_verdict_on_the_standby() {
+    sharers_hear_in_time(Fault::PowerLoss(1), forewarned_moments(), |pipe, _| {
+        let (from, to) = (vec![pipe.standby], (0..6).filter(|&it| it != pipe.standby).collect());
+        let cut = Fault::Cut { from, to, one_way: false, traffic: Traffic::Links };
+        (vec![cut], vec![pipe.at_holder, pipe.elsewhere])
+    });
+}
+
+#[test]
+fn a_sharer_that_is_cut_off_does_not_wait_anew() {
+    sharers_hear_in_time(Fault::PowerLoss(1), forewarned_moments(), |pipe, elsewhere| {
+        (vec![isolation(elsewhere, 6)], vec![pipe.elsewhere])
+    });
+}
+
+/// A crash breaks the link, and so is suspected soon enough to leave no gap.
+#[test]
+fn a_writers_crash_is_reported_in_time_whenever_both_copies_and_the_arbiter_follow() {
+    let moments = (0..4_500).step_by(100).map(|millis| millis * MS);
+    sharers_hear_in_time(Fault::Crash(1), moments, |pipe, _| {
+        let faults = vec![Fault::ArbiterDown, Fault::Crash(0), Fault::Crash(pipe.standby)];
+        (faults, vec![pipe.elsewhere])
+    });
+}
+
+#[test]
+fn a_warning_travels_with_a_sharer_that_moves() {
+    for moment in forewarned_moments() {
+        let mut s = Scenario::new(6);
+        let pipe = s.shared_pipe();
+        let loss = s.watch_for_loss(pipe.elsewhere);
+        let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+        s.strike(Fault::PowerLoss(1));
+        let limit = s.now() + PROMISED;
+        s.run(moment);
+        s.start_move(pipe.elsewhere.process, target);
+        s.next("the arrival", |notice| *notice == Notice::Running(pipe.elsewhere.process));
+        s.strike(isolation(target, 6));
+        s.within(limit - s.now(), loss).unwrap();
+    }
+}
+
+#[test]
+fn a_warning_that_was_taken_back_loses_no_writer() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.endure(Fault::Pause(1), 3 * SECOND);
+    s.run(SECOND);
+    s.strike(Fault::Partition(vec![0]));
+    s.run(LONG);
+    assert_eq!(s.status(pipe.at_holder).writers_lost, 0);
+}
+
 #[test]
 fn a_sharer_that_has_just_moved_hears_of_a_lost_writer_in_time() {
     let mut s = Scenario::new(6);
@@ -100,7 +193,6 @@ fn a_sharer_that_has_just_moved_hears_of_a_lost_writer_in_time() {
     s.run(3 * SECOND);
     let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
     assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
-    // With no way round, this is the known failure `a_sharer_that_is_cut_off_waits_anew`.
     s.strike(Fault::cut(0, target));
     s.within(limit - s.now(), loss).unwrap();
     s.finish();
