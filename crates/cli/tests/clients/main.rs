@@ -71,6 +71,7 @@ fn main() -> std::io::Result<()> {
         security::hygiene::TESTS,
         security::reports::TESTS,
         security::reserves::TESTS,
+        security::scarcity::TESTS,
         security::siege::TESTS,
         security::stalls::TESTS,
         security::stolen::TESTS,

@@ -22,6 +22,7 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 use self::parents::Parents;
+pub(crate) use self::parents::own_directories;
 use crate::sys;
 use crate::users::Quota;
 

@@ -19,9 +19,9 @@ pub(super) struct Parents {
 
 impl Parents {
     pub fn find() -> Self {
-        let [mounts, memberships] = ["/proc/self/mountinfo", "/proc/self/cgroup"].map(read);
+        let find = own_directories();
         let own = |controller| {
-            let directory = own_cgroup(&mounts, &memberships, controller)?;
+            let directory = find(controller)?;
             access(&directory, Access::WRITE_OK).is_ok().then_some(directory)
         };
         let unified = own(None);
@@ -43,7 +43,12 @@ impl Parents {
     }
 }
 
-/// The directory of our cgroup for a controller of version 1, or else in the unified hierarchy.
+/// Finds the directory of our cgroup for a controller of version 1, or else in the unified hierarchy.
+pub(crate) fn own_directories() -> impl Fn(Option<&str>) -> Option<PathBuf> {
+    let [mounts, memberships] = ["/proc/self/mountinfo", "/proc/self/cgroup"].map(read);
+    move |controller| own_cgroup(&mounts, &memberships, controller)
+}
+
 fn own_cgroup(mounts: &str, memberships: &str, controller: Option<&str>) -> Option<PathBuf> {
     let is_listed = |list: &str| list.split(',').any(|it| it == controller.unwrap_or(""));
     let path = memberships.lines().find_map(|line| {

@@ -15,8 +15,8 @@ use std::process::{self, Child};
 
 use driftline_local::Command;
 
-use crate::sys;
 use crate::users::Warrant;
+use crate::{memory, sys};
 
 /// Run with this argument, the node's own binary must call [`usher`].
 pub const USHER_ARGUMENT: &str = "usher";
@@ -51,6 +51,8 @@ pub fn usher() -> io::Result<()> {
     let (command, warrant): (Command, Warrant) =
         postcard::from_bytes(&orders).map_err(io::Error::other)?;
     sys::close_inherited_on_exec();
+    memory::rank_as_helper();
+    memory::rank_as_program();
     if warrant.owner.uid == rustix::process::geteuid().as_raw() {
         rustix::process::setpgid(None, None)?;
     } else {

@@ -3,9 +3,9 @@
 //! Nothing is restored until the source has said that all of it was sent, and the node reports the
 //! move as restored only after that. From then on the program needs nothing of the source.
 
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
-use std::{fs, io};
 
 use rustix::event::PollFlags;
 use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
@@ -187,7 +187,5 @@ impl Wait for Warden {
 
 /// A tenth is left for what runs here already.
 pub(super) fn memory_available() -> io::Result<u64> {
-    let table = fs::read_to_string("/proc/meminfo")?;
-    let kib = field(&table, "MemAvailable:").and_then(|it| it.parse::<u64>().ok());
-    kib.map(|kib| (kib << 10) / 10 * 9).ok_or_else(|| io::Error::other("no MemAvailable in /proc"))
+    Ok(driftline_node::memory::available_bytes()? / 10 * 9)
 }

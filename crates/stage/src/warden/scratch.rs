@@ -44,7 +44,8 @@ impl Scratch {
         if !found.is_dir() || found.uid() != geteuid().as_raw() {
             return Err(io::Error::other("that is another user's"));
         }
-        let size = user.warrant.memory_bytes_max().map_or("50%".to_owned(), |it| it.to_string());
+        let half_of_all = || driftline_node::memory::total_bytes().map(|it| it / 2);
+        let size = user.warrant.memory_bytes_max().map_or_else(half_of_all, Ok)?;
         let options = std::ffi::CString::new(format!("mode=755,size={size}"))?;
         mount("tmpfs", &path, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, &*options)?;
         let (scratch, (uid, gid)) = (Self { path }, user.ids());

@@ -57,6 +57,7 @@ impl User {
 
     /// The calling process must have one thread.
     pub fn assume(&self, capabilities: CapabilitySet) -> io::Result<()> {
+        driftline_node::memory::rank_as_program();
         if let Some(namespace) = &self.namespace {
             move_into_link_name_space(namespace.as_fd(), None)?;
         }

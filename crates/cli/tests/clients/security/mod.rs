@@ -10,6 +10,7 @@ pub mod hygiene;
 pub mod quotas;
 pub mod reports;
 pub mod reserves;
+pub mod scarcity;
 pub mod siege;
 pub mod stalls;
 pub mod stolen;
