@@ -1,5 +1,6 @@
 //! The way in: a real TCP port, each of whose connections becomes a `Connect` to a listener.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
@@ -12,14 +13,20 @@ use tracing::{debug, warn};
 use super::bridge::{self, Bridge};
 use super::{Pool, RETRY, Share};
 use crate::program::{Anchor, Context, Program};
+use crate::sys;
 use crate::tcp::{self, unless_blocked};
 
-const ACCEPTS_PER_TURN: usize = 32;
+/// This many new connections are taken on each time that all the others have been served. Any
+/// faster, and a busy door would have ever more under way, and finish none.
+const CONNECTS_PER_ROUND: usize = 8;
 
 pub(crate) struct InboundDoor {
     listener: TcpListener,
     name: String,
     pool: Pool,
+    /// Connections that have left the kernel's backlog, and that the node has no time for yet.
+    taken: VecDeque<(TcpStream, SocketAddr, Share)>,
+    connected_at: Instant,
 }
 
 impl InboundDoor {
@@ -28,13 +35,35 @@ impl InboundDoor {
         // Connections inherit it, and so are reset even if the node dies before it has seen them.
         tcp::set_reset_on_close(&listener, true)?;
         let address = listener.local_addr()?;
-        Ok((Self { listener, name, pool }, address))
+        let (taken, connected_at) = (VecDeque::new(), Instant::now());
+        Ok((Self { listener, name, pool, taken, connected_at }, address))
     }
 
-    /// Returns when to look again, unless the listener is drained. At the node's limits,
-    /// connections wait in the kernel's backlog.
+    /// Returns when to look again, unless no connection waits. At the node's limits, they wait in
+    /// the kernel's backlog.
     fn accept(&mut self, cx: &mut Context) -> Option<Instant> {
-        for _ in 0..ACCEPTS_PER_TURN {
+        let again = self.empty_backlog(cx);
+        if self.pool.has_served(self.connected_at) {
+            self.connected_at = Instant::now();
+            let count = self.taken.len().min(CONNECTS_PER_ROUND);
+            for (socket, client, share) in self.taken.drain(..count) {
+                let command = format!("connection {client} to {}", self.name);
+                let (name, outside) = (self.name.clone(), Some((socket, share)));
+                let visitor = Box::new(Visitor::Connecting { name, outside });
+                cx.spawn_pinned(Vec::new(), command, visitor);
+            }
+        }
+        if self.taken.is_empty() { again } else { Some(Instant::now()) }
+    }
+
+    /// A backlog that overflows drops packets, and the clients' kernels then wait for minutes or give
+    /// up. So however seldom a busy node gets here, it leaves the backlog at least half empty.
+    fn empty_backlog(&mut self, cx: &Context) -> Option<Instant> {
+        // What these two fields mean for a socket that listens.
+        let libc::tcp_info { tcpi_unacked: waiting, tcpi_sacked: room, .. } =
+            sys::tcp_info(&self.listener);
+        let excess = waiting.saturating_sub(room / 2) as usize;
+        for _ in 0..CONNECTS_PER_ROUND.saturating_sub(self.taken.len()).max(excess) {
             let later = Some(Instant::now() + RETRY);
             let users = &cx.tenants.users;
             let Some(share) = self.pool.take(users.account_of(cx.owner), users.quota) else {
@@ -43,13 +72,7 @@ impl InboundDoor {
             let Ok(accepted) = unless_blocked(self.listener.accept()) else { return later };
             let (socket, client) = accepted?;
             if bridge::prepare(&socket).is_ok() {
-                let command = format!("connection {client} to {}", self.name);
-                let (name, outside) = (self.name.clone(), Some((socket, share)));
-                cx.spawn_pinned(
-                    Vec::new(),
-                    command,
-                    Box::new(Visitor::Connecting { name, outside }),
-                );
+                self.taken.push_back((socket, client, share));
             }
         }
         Some(Instant::now())

@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Instant;
 
 use driftline_core::{Account, Shares};
 use rustc_hash::FxHashMap;
@@ -20,6 +21,8 @@ struct Counts {
     connections: usize,
     by_user: FxHashMap<Account, usize>,
     of_users: usize,
+    /// Since when the node has kept a connection waiting for its turn.
+    waiting_since: Option<Instant>,
 }
 
 /// One connection's part of a pool.
@@ -31,8 +34,19 @@ pub(super) struct Share {
 impl Pool {
     pub fn new(bytes: usize, descriptors: usize) -> Self {
         let connections_max = descriptors.min(bytes / (2 * CHUNK_BYTES_MIN));
-        let (connections, by_user, of_users) = Default::default();
-        Self(Rc::new(Counts { bytes, connections_max, connections, by_user, of_users }.into()))
+        let (connections, by_user, of_users, waiting_since) = Default::default();
+        let counts =
+            Counts { bytes, connections_max, connections, by_user, of_users, waiting_since };
+        Self(Rc::new(counts.into()))
+    }
+
+    pub fn set_waiting_since(&self, since: Option<Instant>) {
+        self.0.borrow_mut().waiting_since = since;
+    }
+
+    /// Whether every connection that waited at `time` has had its turn.
+    pub(super) fn has_served(&self, time: Instant) -> bool {
+        self.0.borrow().waiting_since.is_none_or(|since| since > time)
     }
 
     pub(super) fn take(&self, payer: Account, quota: Quota) -> Option<Share> {

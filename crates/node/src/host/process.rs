@@ -10,6 +10,7 @@ use bytes::Bytes;
 use driftline_core::{CallId, MoveId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::Class;
 use super::books::Entry;
 use crate::cgroup::Lease;
 use crate::control::Asker;
@@ -157,6 +158,13 @@ impl Process {
         match &self.body {
             Body::Alive(program) => program.anchor(),
             Body::Unborn(_) => None,
+        }
+    }
+
+    pub fn class(&self) -> Class {
+        match self.anchor() {
+            Some(Anchor::Connection) => Class::Connection,
+            _ => Class::Program,
         }
     }
 

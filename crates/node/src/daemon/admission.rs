@@ -1,0 +1,131 @@
+//! How much new work a node takes on in a turn.
+//!
+//! What waits on a link finishes work that was already begun, and is bounded by its windows. What
+//! programs and outside clients would start is neither, so that is what gives way. Work waits at the
+//! earliest of three places: in sockets and timers, then as deferred writes, and last on the links.
+//! Each lets some through whenever the next has served all that it had, so that nothing starves. By
+//! the clock alone, a node could take on work faster than it finishes it, and without end.
+//!
+//! Programs and doors' connections have the first two queues apart. Pairs here are by `host::Class`.
+
+use std::time::{Duration, Instant};
+
+/// A queue whose oldest has waited this long is behind.
+pub(super) const BEHIND: Duration = Duration::from_millis(20);
+/// A node whose links are behind begins moves no oftener than this.
+const MOVES_GAP_MIN: Duration = Duration::from_millis(500);
+/// Handshakes go a step a turn, and put the node behind only once they have waited this long.
+const GREETINGS_BEHIND: Duration = Duration::from_millis(150);
+/// Writes are deferred for this long after the links were behind, or a tick was late.
+const STRAINED_FOR: Duration = Duration::from_secs(1);
+/// While writes are deferred, this many are let in on each turn that leaves no link waiting.
+const WRITES_PER_FREE_TURN: usize = 4;
+/// While links are behind, this many are let in each time that all of them have been served.
+const WRITES_PER_ROUND: usize = 32;
+const SOCKETS_PER_ROUND: usize = 32;
+
+pub(super) struct Admission {
+    strained_at: Option<Instant>,
+    moves_at: Instant,
+    input_at: [Instant; 2],
+    writes_at: Instant,
+}
+
+/// Since when the oldest of each kind has waited.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Waiting {
+    pub links: Option<Instant>,
+    pub greetings: Option<Instant>,
+    pub writes: [Option<Instant>; 2],
+    pub has_unread_links: bool,
+}
+
+/// What may be taken on in this turn.
+#[derive(Clone, Copy)]
+pub(super) struct Allowance {
+    /// By how much the links are behind, if they are.
+    pub lag: Option<Duration>,
+    pub moves: bool,
+    /// How many sockets may be heard. Timers fire unless programs may have none.
+    pub sockets: [usize; 2],
+    /// How many deferred writes. `None` if the node is not strained, and defers none.
+    pub writes: Option<usize>,
+}
+
+impl Admission {
+    pub fn new(now: Instant) -> Self {
+        Self { strained_at: None, moves_at: now, input_at: [now; 2], writes_at: now }
+    }
+
+    pub fn note_strain(&mut self, now: Instant) {
+        self.strained_at = Some(now);
+    }
+
+    pub fn has_been_calm_for(&self, now: Instant, span: Duration) -> bool {
+        self.strained_at.is_none_or(|at| now - at > span)
+    }
+
+    pub fn allow(&mut self, now: Instant, waiting: Waiting) -> Allowance {
+        let Waiting { links, greetings, writes, has_unread_links } = waiting;
+        let late_greetings = greetings.filter(|&since| now - since > GREETINGS_BEHIND);
+        let oldest = links.into_iter().chain(late_greetings).min();
+        let lag = oldest.map(|since| now - since).filter(|&lag| lag > BEHIND);
+        if lag.is_some() {
+            self.note_strain(now);
+        }
+        let has_served = |queue: Option<Instant>, time| queue.is_none_or(|since| since > time);
+        let moves = lag.is_none()
+            || has_served(links, self.moves_at) && now - self.moves_at > MOVES_GAP_MIN;
+        let sockets = [0, 1].map(|class| {
+            let (writes, last) = (writes[class], &mut self.input_at[class]);
+            let count = if lag.is_none() && writes.is_none_or(|since| now - since <= BEHIND) {
+                usize::MAX
+            } else if has_served(links, *last) && has_served(writes, *last) {
+                SOCKETS_PER_ROUND
+            } else {
+                return 0;
+            };
+            *last = now;
+            count
+        });
+        let writes = if self.has_been_calm_for(now, STRAINED_FOR) {
+            None
+        } else if !has_unread_links && greetings.is_none() {
+            Some(WRITES_PER_FREE_TURN)
+        } else if has_served(links, self.writes_at) && now - self.writes_at > BEHIND {
+            Some(WRITES_PER_ROUND)
+        } else {
+            Some(0)
+        };
+        for (is_open, last) in
+            [(moves, &mut self.moves_at), (writes != Some(0), &mut self.writes_at)]
+        {
+            if is_open {
+                *last = now;
+            }
+        }
+        Allowance { lag, moves, sockets, writes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_work_waits_until_the_old_has_been_served_however_long_that_takes() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let mut admission = Admission::new(at(1));
+        let mut allowed = |now, links, writes| {
+            let (links, writes) = (Some(at(links)), [Some(at(writes)), None]);
+            let waiting = Waiting { links, writes, has_unread_links: true, greetings: None };
+            let Allowance { moves, sockets, writes, .. } = admission.allow(at(now), waiting);
+            (moves, writes.unwrap(), sockets[0] > 0)
+        };
+        assert_eq!(allowed(10, 0, 0), (false, 0, false));
+        assert_eq!(allowed(20, 5, 0), (true, WRITES_PER_ROUND, false));
+        assert_eq!(allowed(30, 5, 5), (false, 0, true));
+        assert_eq!(allowed(40, 35, 5), (true, WRITES_PER_ROUND, false));
+    }
+}

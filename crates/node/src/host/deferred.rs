@@ -1,0 +1,113 @@
+//! Writes that wait for a strained node to have time for them.
+//!
+//! A write costs other nodes more than its own. If every write that programs make were sent at once,
+//! the queue would form on the links, and each step of a move or a handshake would wait behind all of
+//! it. So it forms here, and the links stay short. Each `Class` has a queue of its own.
+//!
+//! Only a process's latest input is ever deferred. Whatever it does next takes the write along, so
+//! the core still sees each process's inputs in order.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use driftline_core::{Call, Input, ProcessId, Request};
+use rustc_hash::FxHashMap;
+
+use super::Class;
+
+#[derive(Default)]
+pub(crate) struct Deferred {
+    is_strained: bool,
+    writes: FxHashMap<ProcessId, Call>,
+    /// It may name processes whose writes have been taken along since.
+    order: [VecDeque<(ProcessId, Instant)>; 2],
+}
+
+impl Deferred {
+    pub fn is_empty(&self) -> bool {
+        self.order.iter().all(VecDeque::is_empty)
+    }
+
+    /// By `Class`.
+    pub fn waiting_since(&self) -> [Option<Instant>; 2] {
+        self.order.each_ref().map(|order| order.front().map(|&(_, since)| since))
+    }
+
+    /// Appends the call to `inputs`, unless it is a write that is to wait.
+    pub fn push(
+        &mut self,
+        process: ProcessId,
+        class: Class,
+        call: Call,
+        inputs: &mut VecDeque<Input>,
+    ) {
+        let follows = self.release(process, inputs);
+        // A timeout runs only from when the core has the call.
+        let may_wait = matches!(call.request, Request::Write { .. }) && call.timeout.is_none();
+        if self.is_strained && may_wait && !follows {
+            self.writes.insert(process, call);
+            self.order[class as usize].push_back((process, Instant::now()));
+        } else {
+            inputs.push_back(Input::Call { process, call });
+        }
+    }
+
+    /// Call it before queueing any other input about the process. Says whether it had a write here.
+    pub fn release(&mut self, process: ProcessId, inputs: &mut VecDeque<Input>) -> bool {
+        let Some(call) = self.writes.remove(&process) else { return false };
+        inputs.push_back(Input::Call { process, call });
+        true
+    }
+
+    /// Releases so many of the oldest of each class. `None` releases all, and defers no more.
+    pub fn allow(&mut self, count: Option<usize>, inputs: &mut VecDeque<Input>) {
+        self.is_strained = count.is_some();
+        for class in 0..self.order.len() {
+            let mut count = count.unwrap_or(usize::MAX);
+            while count > 0
+                && let Some((process, _)) = self.order[class].pop_front()
+            {
+                count -= usize::from(self.release(process, inputs));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftline_core::{CallId, Descriptor, Id, NodeId};
+
+    use super::*;
+
+    fn write() -> Request {
+        let (data, pass) = Default::default();
+        Request::Write { to: Descriptor(0), data, pass, chained: false }
+    }
+
+    /// The calls that go ahead if each class may release two, by their places in `calls`.
+    fn released(calls: impl IntoIterator<Item = (u64, Class, Request)>) -> Vec<u64> {
+        let (mut deferred, mut inputs) = (Deferred::default(), VecDeque::new());
+        deferred.allow(Some(0), &mut inputs);
+        for (number, (serial, class, request)) in (0..).zip(calls) {
+            let call = Call { id: CallId(number), request, timeout: None };
+            deferred.push(ProcessId(Id { birth: NodeId(1), serial }), class, call, &mut inputs);
+        }
+        deferred.allow(Some(2), &mut inputs);
+        let number =
+            |input| if let Input::Call { call, .. } = input { call.id.0 } else { panic!() };
+        inputs.into_iter().map(number).collect()
+    }
+
+    #[test]
+    fn a_write_waits_its_turn_but_never_behind_its_own_process() {
+        let calls = [(1, write()), (2, write()), (3, write()), (2, Request::Exit), (4, write())];
+        let calls = calls.map(|(serial, request)| (serial, Class::Program, request));
+        assert_eq!(released(calls), [1, 3, 0, 2]);
+    }
+
+    #[test]
+    fn a_program_does_not_wait_behind_a_doors_connections() {
+        let crowd = (0..1_000).map(|serial| (serial, Class::Connection, write()));
+        assert_eq!(released(crowd.chain([(1_000, Class::Program, write())])), [1_000, 0, 1]);
+    }
+}
