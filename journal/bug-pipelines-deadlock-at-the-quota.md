@@ -20,8 +20,7 @@ writes in inboxes, declined writes that waited in outboxes, and mirrors of anoth
 that are saved cannot be refused, so no rule with a hard limit lets every such pipeline through. It should fail with `EDQUOT`, but a node cannot tell it from a
 reader that is merely slow, for which no error is allowed. `pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read` is expected to fail.
 
-A write can also hang while its reader waits for it. The quota is full of a pipe's unread bytes, and the only end that could read them is in that write.
-Random runs set no quota. A trial with quotas of 2 to 64 times the largest write met this once in 4,691 calm seeds; in 16 more a drain did not end, which was not traced.
-No fix was tried. `a_write_that_carries_the_only_reader_of_what_fills_the_quota_ends` is expected to fail. Its quota is far below the least that a node accepts, and it has not been tried on real nodes.
+No order of admission cures it either: a single pipeline of seventeen such stages needs more than the default quota. Room that is kept for each depth of a pipeline, as routers keep buffers for each hop,
+would cure it up to a depth of about four. That needs every write to carry its depth, and has not been built.
 
 **Cost.** Near the quota, a large write that waits is refused and repeated, and so loses its turn among the writers of its stream.

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{Limits, WRITE_BYTES_MAX};
+use crate::limits::{Limits, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::shares::Shares;
 
-/// So that an account which is full can still pass an order or a report.
+/// So that an account which is full can still pass an order, a report, or an end that could empty it.
 const SMALL_WRITE_BYTES: u64 = 1 << 10;
 /// Enough for the largest write to be queued.
 const FLOOR_BYTES_MIN: u64 = WRITE_BYTES_MAX as u64 * 3 / 2;
@@ -170,12 +170,15 @@ impl Budget {
 
     /// Whether an inbox may take a write, which has to leave room for two more of its size. Outboxes
     /// alone never forbid it, or the writes that wait would keep themselves from being read.
-    pub fn may_append(&self, account: Account, bytes: u64) -> bool {
+    /// `is_awaited` says that the inbox is empty and a reader waits, so a small write always may.
+    pub fn may_append(&self, account: Account, bytes: u64, is_awaited: bool) -> bool {
+        let is_exempt = is_awaited && bytes <= SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES;
         self.held(account).is_none_or(|held| {
             let allowed = self.bytes_allowed(held);
             let spare = bytes.saturating_mul(3).min(allowed / 16 * 3);
-            (held.own_bytes() < allowed - spare || held.queued_bytes <= allowed / 4 - spare)
-                && held.references / 2 <= self.quota.references
+            let fits =
+                held.own_bytes() < allowed - spare || held.queued_bytes <= allowed / 4 - spare;
+            (fits || is_exempt) && held.references / 2 <= self.quota.references
         })
     }
 

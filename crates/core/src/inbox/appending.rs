@@ -38,7 +38,7 @@ impl Holder {
         }
         let is_close = matches!(item, Item::Close);
         let called = self.declined.has_come(writer);
-        let size = item.cost() + shed_bytes + if tight { BEYOND_ANY_BUDGET } else { 0 };
+        let size = item.size_to_admit() + shed_bytes + if tight { BEYOND_ANY_BUDGET } else { 0 };
         // An invitation keeps a writer's turn, but no memory: other inboxes may have used that up,
         // and this write may be larger than the one that was declined.
         let invited = called && self.can_hold(cx, size, self.ledger.queued_bytes());
@@ -145,7 +145,8 @@ impl Holder {
             size <= cx.budget.free_bytes(self.ledger.account) && !self.replication.is_tight();
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
-        let within_quota = cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET);
+        let within_quota =
+            cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET, from_reserve);
         // A saved write is on a reader's node, so none is taken while no reader is here.
         (within_budget || from_reserve) && within_quota && self.has_reader_here(cx)
     }

@@ -445,7 +445,9 @@ impl Calls<'_> {
                 pass.iter().find_map(|&descriptor| self.process.description(descriptor).err());
             unknown.or(refusal)
         };
-        let size = size + pass.len() as u64 * PARCEL_BYTES;
+        // See `Item::size_to_admit`.
+        let listeners = pass.iter().filter_map(|&it| self.process.descriptors.get(it)?.listener());
+        let size = size + listeners.count() as u64 * PARCEL_BYTES;
         let references = &mut self.endpoints.references;
         references
             .update(self.cx, writer, |reference, cx| reference.admit(cx, size, chained, problem))

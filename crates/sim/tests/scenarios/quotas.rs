@@ -124,7 +124,6 @@ fn writes_that_wait_do_not_keep_themselves_from_being_read() {
 
 /// The unread bytes keep the message out, and only the end that it carries could read them.
 #[test]
-#[should_panic(expected = "the write neither ends nor is refused")]
 fn a_write_that_carries_the_only_reader_of_what_fills_the_quota_ends() {
     let mut s = metered();
     s.set_quota(0, Quota { bytes: 2_000, ..QUOTA });
@@ -138,6 +137,34 @@ fn a_write_that_carries_the_only_reader_of_what_fills_the_quota_ends() {
     s.start_read(reader, 1_000);
     s.run(2 * PROMISED);
     assert!(s.poll(write).is_some(), "the write neither ends nor is refused");
+}
+
+/// The same at the sizes of a real node, with many such ends in one message.
+#[test]
+fn an_account_that_is_full_can_pass_all_the_ends_that_could_empty_it() {
+    let mut s = Scenario::new(3);
+    s.set_quota(0, SCALED);
+    let process = s.spawn_of(GREEDY, 0);
+    let full: Vec<_> = (0..40).map(|_| pipe_in(&mut s, process).unwrap()).collect();
+    for &(writer, reader) in &full {
+        let writer = s.hand_over(writer, 1);
+        s.start_read(reader, 1);
+        s.start_write(writer, LARGE / 2);
+        s.run(PROMPT);
+    }
+    // These take what room the large ones have to leave.
+    let small: Vec<_> = (0..300).map(|_| pipe_in(&mut s, process).unwrap()).collect();
+    for &(writer, reader) in &small {
+        s.start_read(reader, 1);
+        s.start_write(writer, 1_000);
+    }
+    s.run(PROMPT);
+    assert!(s.usage(0).buffered_bytes >= SCALED.bytes);
+
+    let (writer, reader) = pipe_in(&mut s, process).unwrap();
+    s.start_read(reader, 8);
+    let write = s.start_pass(writer, 8, full.iter().map(|it| it.1.descriptor).collect());
+    s.within(PROMISED, write).unwrap();
 }
 
 /// A process that reads `reads` bytes at a time, and writes `writes` for each `reads` that it got.
