@@ -16,6 +16,6 @@ A limit on seats was not built: one low enough would refuse honest crowds. Delay
 
 **Two bugs of the first throttle.** A node's own messages never wait, yet they were charged. So busy sharers on the holder's node ran up a debt without end, and all other sharers stood still until it was paid. They are no longer charged. And writes that waited were neither counted nor bounded: a user could kill each writer, which freed its quota, and start another. They now count against the account, and past an inbox's worth they lose their bytes and are declined in their turn, so those are sent twice. Tests: `busy_sharers_on_the_holders_node_do_not_shut_the_others_out`, `writes_that_wait_for_a_crowded_inbox_are_counted_and_bounded_and_none_is_lost`.
 
-What is still not counted is in [bug-far-ends-are-not-counted-at-the-holder.md](bug-far-ends-are-not-counted-at-the-holder.md).
+What that left uncounted is in [bug-far-ends-are-not-counted-at-the-holder.md](bug-far-ends-are-not-counted-at-the-holder.md).
 
 With every inbox throttled and nearly every write that waits shed, one seed showed closes keeping out the writes before them for ever. So closes are not counted. With that, 8,000 such seeds show only delays.

@@ -19,6 +19,8 @@ const SMALL_WRITE_BYTES: u64 = 1 << 10;
 /// Enough for the largest write to be queued.
 const FLOOR_BYTES_MIN: u64 = WRITE_BYTES_MAX as u64 * 3 / 2;
 const FLOOR_REFERENCES_MIN: u64 = 16;
+/// An inbox has a seat for each of its references on all nodes, so there may be more of those.
+const SEATS_PER_REFERENCE: u64 = 16;
 
 /// Whose quota something counts against. A process passes it on to its children and its streams.
 #[derive(
@@ -47,6 +49,8 @@ pub(crate) struct Held {
     /// Those that are in mirrors. Nothing that is done on this node frees them.
     pub mirrored_bytes: u64,
     pub references: u64,
+    /// In the inboxes that are held here.
+    pub seats: u64,
 }
 
 pub(crate) struct Budget {
@@ -72,7 +76,7 @@ impl Held {
     }
 
     pub const fn bytes(bytes: u64) -> Self {
-        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, references: 0 }
+        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, references: 0, seats: 0 }
     }
 
     pub const fn queued(bytes: u64) -> Self {
@@ -126,6 +130,7 @@ impl Budget {
                 held.mirrored_bytes =
                     change(held.mirrored_bytes, before.mirrored_bytes, after.mirrored_bytes);
                 held.references = change(held.references, before.references, after.references);
+                held.seats = change(held.seats, before.seats, after.seats);
             }
             if *held == Held::NOTHING {
                 self.accounts.remove(&account);
@@ -189,7 +194,15 @@ impl Budget {
 
     pub fn has_references_for(&self, account: Account, more: u64) -> bool {
         let fits = |held: Held| held.references.saturating_add(more) <= self.quota.references;
-        more == 0 || self.held(account).is_none_or(fits)
+        more == 0 || self.held(account).is_none_or(fits) && self.may_seat(account)
+    }
+
+    pub fn may_seat(&self, account: Account) -> bool {
+        self.held(account).is_none_or(|held| held.seats < self.seats_max())
+    }
+
+    pub fn seats_max(&self) -> u64 {
+        self.quota.references.saturating_mul(SEATS_PER_REFERENCE)
     }
 
     /// Whether more references would come out of what is kept for other users and administrators.

@@ -13,6 +13,7 @@ use crate::stream::Address;
 pub(super) struct Footprint {
     pub account: Account,
     pub bytes: u64,
+    pub seats: usize,
     pub name: Option<Name>,
     pub role: Option<Role>,
 }
@@ -23,6 +24,7 @@ impl Footprint {
         Self {
             account: ledger.account,
             bytes: ledger.bytes(),
+            seats: ledger.seats.len(),
             name: ledger.name().cloned(),
             role: Some(Role::Holder(holder.id)),
         }
@@ -48,7 +50,7 @@ impl Footprint {
 
     fn held(&self) -> Held {
         match self.role {
-            Some(Role::Holder(_)) => Held::queued(self.bytes),
+            Some(Role::Holder(_)) => Held { seats: self.seats as u64, ..Held::queued(self.bytes) },
             _ => Held::mirrored(self.bytes),
         }
     }

@@ -8,8 +8,12 @@
 //!
 //! Writes that wait count against the account. Past an inbox's worth they lose their bytes, and are
 //! declined in their turn, so that their writers send them again when there is room.
+//!
+//! Other messages are bounded by the quotas of their senders, unless ends are killed before they have a
+//! seat, and others made in their place. A node where that happens while the queue is long has the
+//! rest of its messages dropped, and is told so in its turn. It then repeats only those of living ends.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::replace;
 
 use super::absent::Parked;
@@ -40,9 +44,17 @@ pub(super) struct Throttle {
 struct Share {
     /// When the work that has been done will have been paid for.
     paid_at: Time,
-    waiting: VecDeque<(InboxId, Parked)>,
+    waiting: VecDeque<(InboxId, Turn)>,
+    /// The gaps among those.
+    gaps: BTreeSet<(InboxId, NodeId)>,
     /// The cost of the writes that wait with their bytes.
     bytes: u64,
+}
+
+pub(super) enum Turn {
+    Message(Parked),
+    /// From here on, this node's messages were dropped.
+    Gap(NodeId),
 }
 
 impl Throttle {
@@ -52,11 +64,13 @@ impl Throttle {
     }
 
     /// Returns the message, unless it is to wait. `payer` is set if the inbox is crowded.
+    /// `has_seat` is about the reference that sent it.
     pub fn admit(
         &mut self,
         cx: &mut Context,
         inbox: InboxId,
         payer: Option<Account>,
+        has_seat: bool,
         message: Parked,
     ) -> Option<Parked> {
         if message.node == cx.id {
@@ -69,8 +83,16 @@ impl Throttle {
         else {
             return Some(message);
         };
-        let message = share.take_in(cx, account, message);
-        share.waiting.push_back((inbox, message));
+        let is_stillborn = !has_seat && matches!(message.body, ToInbox::Gone);
+        let turn = if share.gaps.contains(&(inbox, message.node)) {
+            return None;
+        } else if is_stillborn && share.waiting.len() as u64 >= cx.budget.seats_max() {
+            share.gaps.insert((inbox, message.node));
+            Turn::Gap(message.node)
+        } else {
+            share.take_in(cx, account, message)
+        };
+        share.waiting.push_back((inbox, turn));
         self.delayed.entry(inbox).or_insert((account, 0)).1 += 1;
         cx.tick_soon();
         None
@@ -107,14 +129,17 @@ impl Throttle {
     }
 
     /// The next message whose turn has come.
-    pub fn release(&mut self, cx: &mut Context) -> Option<(InboxId, Parked)> {
+    pub fn release(&mut self, cx: &mut Context) -> Option<(InboxId, Turn)> {
         self.accounts.retain(|_, share| share.paid_at > cx.now || !share.waiting.is_empty());
         let now = cx.now;
         let mut in_credit = self.accounts.iter_mut().filter(|(_, share)| !share.is_spent(now));
         let next = in_credit.find_map(|(&account, share)| {
-            let (inbox, message) = share.waiting.pop_front()?;
-            share.set_bytes(cx, account, share.bytes - cost(&message));
-            Some((inbox, message))
+            let (inbox, turn) = share.waiting.pop_front()?;
+            share.set_bytes(cx, account, share.bytes - turn.cost());
+            if let Turn::Gap(node) = turn {
+                share.gaps.remove(&(inbox, node));
+            }
+            Some((inbox, turn))
         });
         match &next {
             Some((inbox, _)) => forget_one(&mut self.delayed, *inbox),
@@ -128,12 +153,13 @@ impl Throttle {
     pub fn drop_messages_of(&mut self, cx: &mut Context, node: NodeId) {
         for (&account, share) in &mut self.accounts {
             let mut left = share.bytes;
-            share.waiting.retain(|(inbox, message)| {
-                if message.node == node {
+            share.waiting.retain(|(inbox, turn)| {
+                if turn.node() == node {
                     forget_one(&mut self.delayed, *inbox);
-                    left -= cost(message);
+                    share.gaps.remove(&(*inbox, node));
+                    left -= turn.cost();
                 }
-                message.node != node
+                turn.node() != node
             });
             share.set_bytes(cx, account, left);
         }
@@ -142,11 +168,11 @@ impl Throttle {
 
 impl Share {
     fn new(now: Time) -> Self {
-        Self { paid_at: now, waiting: VecDeque::new(), bytes: 0 }
+        Self { paid_at: now, waiting: VecDeque::new(), gaps: BTreeSet::new(), bytes: 0 }
     }
 
     /// Counts a message that is about to wait, or sheds its bytes.
-    fn take_in(&mut self, cx: &mut Context, account: Account, mut message: Parked) -> Parked {
+    fn take_in(&mut self, cx: &mut Context, account: Account, mut message: Parked) -> Turn {
         if self.bytes >= cx.limits.inbox_bytes
             && let ToInbox::Write { item: item @ Item::Data { .. }, .. } = &mut message.body
         {
@@ -154,8 +180,9 @@ impl Share {
                 replace(item, Item::Data { bytes: Default::default(), parcels: Vec::new() });
             message.shed_bytes += whole.cost() - item.cost();
         }
-        self.set_bytes(cx, account, self.bytes + cost(&message));
-        message
+        let turn = Turn::Message(message);
+        self.set_bytes(cx, account, self.bytes + turn.cost());
+        turn
     }
 
     fn set_bytes(&mut self, cx: &mut Context, account: Account, bytes: u64) {
@@ -167,13 +194,22 @@ impl Share {
     }
 }
 
-/// A close cannot be shed. If closes counted, enough of them would have the writes before them shed for ever.
-fn cost(message: &Parked) -> u64 {
-    match &message.body {
-        ToInbox::Write { item: item @ Item::Data { .. }, .. } if message.shed_bytes == 0 => {
-            item.cost()
+impl Turn {
+    fn node(&self) -> NodeId {
+        let (&Self::Message(Parked { node, .. }) | &Self::Gap(node)) = self;
+        node
+    }
+
+    /// A close cannot be shed. If closes counted, enough of them would have the writes before them shed for ever.
+    fn cost(&self) -> u64 {
+        match self {
+            Self::Message(Parked {
+                body: ToInbox::Write { item: item @ Item::Data { .. }, .. },
+                shed_bytes: 0,
+                ..
+            }) => item.cost(),
+            _ => 0,
         }
-        _ => 0,
     }
 }
 

@@ -341,6 +341,9 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     if calls.process.descriptors.get(descriptor).is_some_and(seated) {
         return calls.complete(call, calls.opened(descriptor).map(Reply::Opened));
     }
+    if calls.refuse_if_over_quota(call, descriptor) {
+        return;
+    }
     // A long wait for a node that has answered in the end does not count against the opening,
     // unless that node was waiting for a loss too. The next try may lead to the node that was lost.
     let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));

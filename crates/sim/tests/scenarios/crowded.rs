@@ -140,17 +140,79 @@ fn writes_that_wait_for_a_crowded_inbox_are_counted_and_bounded_and_none_is_lost
     s.finish();
 }
 
+/// Each of 24 nodes makes as many more writers as its own quota allows, all at one time.
 #[test]
-#[should_panic(expected = "the holder's node counts nothing")]
 fn ends_on_other_nodes_count_where_their_stream_is_held() {
-    let mut s = Scenario::new(2);
+    const REFUSED: Result<Reply, CallError> = Err(CallError::OverQuota(16));
+    let mut s = limited(26, Limits { budget_bytes: 1 << 20, ..Limits::default() });
+    (0..26).for_each(|machine| s.set_quota(machine, Quota { bytes: 64 << 20, references: 16 }));
+    let [process, late] = [0, 25].map(|machine| s.spawn_of(USER, machine));
+    let open = |end| Request::OpenFifo { name: "crowded".into(), end };
+    let [reader, writer] = [Direction::Read, Direction::Write].map(|direction| {
+        let call = s.start(process, open(direction));
+        s.opened(process, call)
+    });
+    let (carrier, receiver) = pipe_in(&mut s, late);
+    let passed = s.start(late, open(Direction::Write));
+    let passed = s.opened(late, passed);
+    let far: Vec<_> = (1..25).map(|machine| s.share(writer, machine)).collect();
+    let calls: Vec<_> = (far.iter().flat_map(|end| [end; 12]))
+        .map(|end| (end.process, s.start(end.process, Request::Duplicate(end.descriptor))))
+        .collect();
+    let (made, refused): (Vec<_>, Vec<_>) =
+        calls.into_iter().partition(|&(_, call)| s.result(call).is_ok());
+    assert_eq!(made.len() + far.len() + 3, 16 * 16);
+    refused.iter().for_each(|&(_, call)| assert_eq!(s.result(call), REFUSED));
+
+    // Every other way to a seat is refused whole too, and only to this account.
+    assert_eq!(s.call(late, open(Direction::Write)), REFUSED);
+    let pass = s.start_pass(carrier, 8, vec![passed.descriptor]);
+    assert_eq!(s.result(pass), REFUSED);
+    assert_eq!(s.call(process, Request::Pipe), REFUSED);
+    let other = s.spawn_of(Account(2), 0);
+    pipe_in(&mut s, other);
+    let made: Vec<_> = made.into_iter().map(|(owner, call)| s.opened(owner, call)).collect();
+    made.iter().for_each(|&end| s.write(end, 8).unwrap());
+    assert_eq!(s.read(reader, 1 << 20), Ok(8 * made.len()));
+    assert_eq!(writers_lost(&mut s, reader), 0);
+
+    s.close(made[0]).unwrap();
+    s.run(SECOND);
+    let pass = s.start_pass(carrier, 8, vec![passed.descriptor]);
+    s.result(pass).unwrap();
+    assert_eq!(s.read(receiver, 64), Ok(8));
+    s.finish();
+}
+
+/// Killed ends free their own node's quota at once, so that does not bound their last words.
+#[test]
+fn messages_that_wait_for_a_crowded_inbox_are_bounded_and_nothing_is_missed() {
+    let mut s = Scenario::new(3);
     let process = s.spawn_of(USER, 0);
-    let (writer, _reader) = pipe_in(&mut s, process);
-    let far = s.hand_over(writer, 1);
-    s.run(SECOND);
-    let counted = |s: &Scenario| (s.usage(0).buffered_bytes, s.usage(0).references);
-    let before = counted(&s);
-    duplicates(&mut s, far, ENDS);
-    s.run(SECOND);
-    assert!(counted(&s) > before, "the holder's node counts nothing for {ENDS} seats");
+    let (writer, reader) = pipe_in(&mut s, process);
+    let crowd = s.hand_over(writer, 2);
+    let writers: Vec<_> = (0..20).map(|index| s.share(crowd, 1 + index % 2)).collect();
+    let stillborn = [1, 2].map(|machine| s.share(crowd, machine));
+    let far = s.share(reader, 1);
+    duplicates(&mut s, crowd, 1_000);
+    s.run(2 * SECOND);
+    s.set_quota(0, Quota { bytes: 64 << 20, references: 16 });
+    s.strike(Fault::Kill(crowd.process));
+    s.run(20 * MS);
+    for end in stillborn {
+        (0..50).for_each(|_| _ = s.start(end.process, Request::Duplicate(end.descriptor)));
+        s.strike(Fault::Kill(end.process));
+    }
+    let read = s.start_read(far, 8);
+    let writes: Vec<_> = writers.iter().map(|&writer| s.start_write(writer, 8)).collect();
+    let closes: Vec<_> =
+        writers.iter().map(|it| s.start(it.process, Request::Close(it.descriptor))).collect();
+
+    writes.into_iter().chain(closes).for_each(|call| drop(s.result(call).unwrap()));
+    assert!(s.delivered(frames("dropped")) > 0, "every message was kept");
+    assert_eq!(bytes(s.result(read)), 8);
+    assert_eq!(s.read(reader, 1 << 10), Ok(8 * 19));
+    s.run(PROMISED);
+    assert_eq!(writers_lost(&mut s, reader), 1_103);
+    s.finish();
 }
