@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use driftline_arbiter::Entry;
 use driftline_core::{Duty, NodeId, Roster, Zone};
@@ -40,6 +40,8 @@ pub(crate) struct Peers {
     revoked: Revoked,
     /// When the first of the certificates that have been seen to hold will expire.
     next_expiry: Option<Certificate>,
+    /// The last to expire of those that have. It holds again if the clock was wrong, and is set back.
+    last_expiry: Option<Certificate>,
 }
 
 /// The listed nodes by the hashes of their names, oldest first, for programs to look up.
@@ -155,28 +157,38 @@ impl Peers {
     }
 
     /// Judges every node's certificate again.
-    pub fn review(&mut self, revoked: &Revoked) {
-        (self.revoked, self.next_expiry) = (revoked.clone(), None);
+    pub fn review(&mut self, revoked: &Revoked, now: SystemTime) {
+        (self.revoked, self.next_expiry, self.last_expiry) = (revoked.clone(), None, None);
         let unlisted = self.unlisted.values().map(|(entry, _)| entry);
         let all: Vec<_> = self.listed.values().chain(unlisted).cloned().collect();
-        all.iter().for_each(|entry| self.publish(entry));
+        all.iter().for_each(|entry| self.publish_at(now, entry));
     }
 
     pub fn watch_expiry(&mut self, certificate: &Certificate) {
-        if self.next_expiry.as_ref().is_none_or(|it| certificate.time_left() < it.time_left()) {
+        if self.next_expiry.as_ref().is_none_or(|it| it.outlasts(certificate)) {
             self.next_expiry = Some(certificate.clone());
         }
     }
 
-    /// Whether a certificate has expired since the last `review`.
-    pub fn needs_review(&self) -> bool {
-        self.next_expiry.as_ref().is_some_and(|it| it.time_left().is_zero())
+    /// Whether a certificate has expired since the last `review`, or holds again.
+    pub fn needs_review(&self, now: SystemTime) -> bool {
+        self.next_expiry.as_ref().is_some_and(|it| it.has_expired_at(now))
+            || self.last_expiry.as_ref().is_some_and(|it| !it.has_expired_at(now))
     }
 
     fn publish(&mut self, entry: &Arc<Entry>) {
-        let holds = entry.certificate.holds(&self.revoked);
+        self.publish_at(SystemTime::now(), entry);
+    }
+
+    fn publish_at(&mut self, now: SystemTime, entry: &Arc<Entry>) {
+        let certificate = &entry.certificate;
+        let holds = certificate.holds_at(now, &self.revoked);
         if holds {
-            self.watch_expiry(&entry.certificate);
+            self.watch_expiry(certificate);
+        } else if certificate.has_expired_at(now)
+            && self.last_expiry.as_ref().is_none_or(|it| certificate.outlasts(it))
+        {
+            self.last_expiry = Some(certificate.clone());
         }
         let has_key = holds && !self.is_hearsay(entry.id);
         self.changes.push((entry.id, has_key.then(|| entry.clone())));
@@ -315,6 +327,34 @@ mod tests {
     }
 
     #[test]
+    fn keys_for_heartbeats_come_back_when_a_clock_that_was_far_ahead_is_set_right() {
+        let mut authority = Authority::generate().unwrap();
+        let day = Duration::from_secs(24 * 3600);
+        let mut entry = |id, days| {
+            authority.lifetime = days * day;
+            Entry {
+                id: NodeId(id),
+                name: "n".into(),
+                zone: String::new(),
+                address: ([127, 0, 0, 1], id as u16).into(),
+                sign_key: [0; 32],
+                certificate: authority.issue("n", &[]).unwrap().certificate().unwrap(),
+                duty: Duty::Open,
+            }
+        };
+        let mut peers = Peers::default();
+        peers.update(vec![entry(1, 2), entry(2, 4)], &[]);
+        for (days_ahead, keys) in [(5, [false, false]), (3, [false, true]), (0, [true, true])] {
+            let now = SystemTime::now() + days_ahead * day;
+            assert!(peers.needs_review(now), "{days_ahead} days ahead");
+            peers.review(&Revoked::default(), now);
+            let last_change = |id| peers.changes.iter().rfind(|it| it.0 == NodeId(id)).unwrap();
+            assert_eq!([1, 2].map(|id| last_change(id).1.is_some()), keys);
+            assert!(!peers.needs_review(now));
+        }
+    }
+
+    #[test]
     fn a_revoked_node_has_no_key_for_heartbeats_until_it_shows_a_new_certificate() {
         let (mut authority, mut peers) = (Authority::generate().unwrap(), Peers::default());
         let entry = |authority: &Authority, id, name: &str| Entry {
@@ -334,7 +374,8 @@ mod tests {
         assert!(has_key(&peers, 1));
 
         authority.revoke("stolen", Which::All).unwrap();
-        peers.review(&authority.issue("us", &[]).unwrap().trust().unwrap().revoked);
+        let revoked = authority.issue("us", &[]).unwrap().trust().unwrap().revoked;
+        peers.review(&revoked, SystemTime::now());
         assert!(!has_key(&peers, 1) && has_key(&peers, 2));
         peers.update(vec![Entry { duty: Duty::Cordoned, ..stolen }], &[]);
         assert!(!has_key(&peers, 1));

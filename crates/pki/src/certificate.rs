@@ -1,6 +1,6 @@
 //! What must be remembered of a certificate to tell later whether it still holds.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,19 @@ impl Certificate {
         )
     }
 
+    pub fn has_expired_at(&self, time: SystemTime) -> bool {
+        time.duration_since(SystemTime::UNIX_EPOCH).is_ok_and(|it| it.as_secs() > self.not_after)
+    }
+
+    pub fn outlasts(&self, other: &Self) -> bool {
+        self.not_after > other.not_after
+    }
+
     pub fn holds(&self, revoked: &Revoked) -> bool {
-        !self.time_left().is_zero() && !revoked.contains(&self.serial)
+        self.holds_at(SystemTime::now(), revoked)
+    }
+
+    pub fn holds_at(&self, time: SystemTime, revoked: &Revoked) -> bool {
+        !self.has_expired_at(time) && !revoked.contains(&self.serial)
     }
 }

@@ -1,5 +1,7 @@
 //! What becomes of links when the node's credentials change, or a certificate is revoked or expires.
 
+use std::time::SystemTime;
+
 use driftline_arbiter::Entry;
 use driftline_pki::{Certificate, Credentials, Revoked, Trust};
 
@@ -47,7 +49,7 @@ impl Links {
     }
 
     pub fn drop_expired(&mut self, peers: &mut Peers) {
-        if peers.needs_review() {
+        if peers.needs_review(SystemTime::now()) {
             self.drop_distrusted(peers);
         }
     }
@@ -59,7 +61,7 @@ impl Links {
         self.relay = Default::default();
         self.pending.drop_handshakes();
         let (trust, mut distrusted) = (&self.pending.us.trust, Vec::new());
-        peers.review(&trust.revoked);
+        peers.review(&trust.revoked, SystemTime::now());
         for (&peer, link) in &self.links {
             let Some(open) = &link.open else { continue };
             let chain = open.connection.session.peer_chain();
@@ -70,7 +72,9 @@ impl Links {
             }
             distrusted.push(peer);
             // Only the link can show that it is the authority that is no longer trusted.
-            if peers.find(peer).is_some_and(|entry| entry.certificate == certificate) {
+            if certificate.holds(&trust.revoked)
+                && peers.find(peer).is_some_and(|entry| entry.certificate == certificate)
+            {
                 peers.on_certificate(peer, Certificate::default());
             }
         }
