@@ -1,5 +1,5 @@
 //! The directory: hints for a reference that cannot be asked after, and whose own question goes to
-//! a node that is suspected.
+//! a node that is silent.
 //!
 //! That happens when a reference and its inbox both leave a node as it dies, and to one that joins
 //! by name. A holder knows when either may be so, and publishes only then. An undisturbed move costs

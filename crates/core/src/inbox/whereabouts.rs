@@ -108,9 +108,9 @@ impl Holder {
         self.replication.answer(cx, self.id, node, from, ToReference::Gone);
     }
 
-    /// Whether a reference and its inbox may both name one dead node, having left it at one time.
+    /// Whether a reference and its inbox may both name one silent node, having left it at one time.
     pub(super) fn may_be_sought(&self, cx: &Context, seat: &Seat) -> bool {
-        !seat.is_attached() && seat.knows < self.address.rank() && cx.suspects(seat.node)
+        !seat.is_attached() && seat.knows < self.address.rank() && cx.misses(seat.node)
     }
 
     /// Tells the directory, if a reference may have no other way to find the inbox.

@@ -138,6 +138,10 @@ impl Arrival {
                 if held > free {
                     return self.give_way(cx, processes, MoveRefusal::TargetFull { free, held });
                 }
+                // The process may have new peers since the reservation, and the proof may be old.
+                if let Some(&peer) = seal.peers.iter().find(|&&peer| self.misses(cx, peer)) {
+                    return self.give_way(cx, processes, MoveRefusal::PeerUnreachable(peer));
+                }
                 // So that the loss of one is known here no later than elsewhere.
                 seal.cargo.nodes().for_each(|node| cx.watch(node));
                 seal.cargo
@@ -351,6 +355,11 @@ impl Arrival {
         if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });
         }
+    }
+
+    /// Whether this node is out of touch with `peer`, so that the process would share that fault.
+    fn misses(&self, cx: &Context, peer: NodeId) -> bool {
+        cx.suspects(peer) || cx.misses(peer) && !cx.peers.has_echoed(peer, self.ticket.0)
     }
 
     fn send_ready(&self, cx: &mut Context) {

@@ -84,7 +84,7 @@ impl Moves {
 
     /// Where the other ends of what has just arrived may have gone, from a source that cannot say.
     pub fn companions(&self, cx: &Context) -> BTreeSet<NodeId> {
-        let orphans = self.arrivals.values().filter(|arrival| cx.suspects(arrival.source));
+        let orphans = self.arrivals.values().filter(|arrival| cx.misses(arrival.source));
         orphans.flat_map(|arrival| arrival.companions.iter().copied()).collect()
     }
 

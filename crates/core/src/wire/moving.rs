@@ -40,6 +40,8 @@ pub(crate) struct Seal {
     pub cargo: Cargo,
     /// The process has news of a loss waiting.
     pub urgent: bool,
+    /// The nodes of the other ends, as far as the source reaches them.
+    pub peers: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -125,9 +125,12 @@ pub fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
     let landed = (hold.opened + LANDING).min(dropped + PROMISED);
     let adrift = span(hold.asked, landed).widened(PROMISED, 0);
     let during = adrift.within(window.widened(PROMISED, 0));
-    if !hold.adrift || during.is_empty() {
-        return false;
-    }
+    hold.adrift
+        && !during.is_empty()
+        && case.remembered(hold, during, |case| was_near_a_fault(case, hold, during))
+}
+
+fn was_near_a_fault(case: &Case, hold: &Hold, during: Span) -> bool {
     let streams = surroundings(case, hold);
     // A message is with its sender, and then with the readers of its stream.
     let senders =

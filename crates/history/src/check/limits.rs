@@ -7,7 +7,8 @@ use std::cell::Cell;
 use std::ops::Deref;
 
 use super::Breach;
-use crate::model::Model;
+use crate::model::{Hold, Model};
+use crate::span::Span;
 
 /// The limits of `docs/guarantees.md` that a history can show. G concerns unmodified programs, which
 /// record nothing.
@@ -57,6 +58,26 @@ impl<'a> Case<'a> {
     pub fn allows(&self, limit: Limit) -> bool {
         self.invoked.set(self.invoked.get() | limit.bit());
         self.barred & limit.bit() == 0
+    }
+
+    /// What `search` finds for this hold and span. It is run only once for all the rules that ask.
+    pub fn remembered(
+        &self,
+        hold: &Hold,
+        during: Span,
+        search: impl FnOnce(&Self) -> bool,
+    ) -> bool {
+        let key = (std::ptr::from_ref(hold).addr(), during.from, during.to, self.barred);
+        let searches = || self.model.searches.lock().expect("nothing panics with the lock");
+        let known = searches().get(&key).copied();
+        let (found, invoked) = known.unwrap_or_else(|| {
+            let case = Self { barred: self.barred, ..Self::new(self.model) };
+            let result = (search(&case), case.invoked.get());
+            searches().insert(key, result);
+            result
+        });
+        self.invoked.set(self.invoked.get() | invoked);
+        found
     }
 }
 

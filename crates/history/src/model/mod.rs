@@ -16,7 +16,7 @@ mod rows;
 mod strike;
 
 use std::fmt;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 
 use rustc_hash::FxHashMap;
 
@@ -54,7 +54,12 @@ pub struct Model {
     pub has_unread_connection: bool,
     /// Made only if some read has to be traced to another stream.
     written: OnceLock<FxHashMap<RecordId, (Nanos, StreamId)>>,
+    /// What costly searches have found, and which limits each invoked. Many rules ask the same.
+    pub searches: Mutex<FxHashMap<Search, (bool, u8)>>,
 }
+
+/// The address of a hold, a span of time, and the limits that were barred.
+type Search = (usize, Nanos, Nanos, u8);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Kind {

@@ -1,5 +1,6 @@
 //! Bugs that random seeds found, each cut down to its cause. `journal/simulator-findings.md` lists them.
 
+mod bystanders;
 mod calls;
 mod copies;
 mod deadlines;

@@ -1,0 +1,160 @@
+//! A fault must not harm a stream whose ends have left that node, or never needed it.
+
+use super::*;
+
+fn arrive(s: &mut Scenario, process: ProcessId, target: Machine) {
+    s.start_move(process, target);
+    s.next("the arrival", |notice| *notice == Notice::Running(process));
+}
+
+fn cut_from_all(s: &Scenario, machine: Machine, one_way: bool, traffic: Traffic) -> Fault {
+    let to = (0..s.machines()).filter(|&other| other != machine).collect();
+    Fault::Cut { from: vec![machine], to, one_way, traffic }
+}
+
+#[test]
+fn ends_find_each_other_though_the_node_that_both_have_left_passes_only_heartbeats() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 0);
+    s.run(SECOND);
+    s.lose(frames("attach").from(2).to(0));
+    arrive(&mut s, writer.process, 2);
+    arrive(&mut s, reader.process, 1);
+    s.strike(cut_from_all(&s, 0, false, Traffic::Links));
+    let write = s.start_write(writer, 24);
+    s.within(2 * SECOND, write).unwrap();
+    s.run(LONG);
+    s.close(writer).unwrap();
+    assert_eq!(s.drain(reader), "24 bytes, end");
+    s.finish();
+}
+
+#[test]
+fn a_reader_finds_the_standby_though_the_swap_went_to_a_node_that_passes_only_heartbeats() {
+    let mut s = Scenario::new(5);
+    let (writer, first) = s.pipe(1, 0);
+    s.write(writer, 24).unwrap();
+    let second = s.share(first, 0);
+    s.run(SECOND);
+    let standby = s.mirrors()[0];
+    assert_eq!(s.move_to(first.process, standby), MoveOutcome::Completed);
+    // The second reader's attach comes too late for the ledger, whose seat names the old holder.
+    let target = s.other_than(&[0, 1, standby]);
+    s.lose(frames("handover"));
+    arrive(&mut s, second.process, target);
+    s.strike(cut_from_all(&s, standby, false, Traffic::Links));
+    s.run(LONG);
+    assert_eq!(s.read(second, 64), Ok(24));
+    s.release_and_reset();
+    s.finish();
+}
+
+#[test]
+fn ends_that_reach_one_node_just_before_it_loses_their_source_are_kept() {
+    let mut close_calls = 0;
+    for outage in (3_000..4_400).step_by(20) {
+        let mut s = Scenario::new(3);
+        let (writer, reader) = s.pipe(0, 0);
+        s.run(SECOND);
+        s.lose(frames("commit"));
+        for process in [writer.process, reader.process] {
+            s.start_move(process, 1);
+            s.stop_at(MoveStep::Prepared);
+        }
+        s.strike(Fault::PowerLoss(0));
+        s.endure(Fault::ArbiterDown, outage * MS);
+        let losses = |s: &Scenario| s.node(1).marks().count(Mark::PeerLost);
+        s.until("both run", |s| s.node(1).processes().len() == 2);
+        let (arrived, is_in_time) = (s.now(), losses(&s) == 0);
+        s.until("the loss", |s| losses(s) > 0);
+        if is_in_time {
+            close_calls += u32::from(s.now() - arrived < 200 * MS);
+            assert_eq!(s.write(writer, 24), Ok(()), "after an outage of {outage} ms");
+        }
+    }
+    assert!(close_calls > 0);
+}
+
+#[test]
+fn a_standby_that_nobody_hears_does_not_take_an_unread_fifo_from_a_slow_holder() {
+    let mut s = Scenario::new(4);
+    let writer = s.open(0, fifo(Direction::Write));
+    s.run(2 * SECOND);
+    let standby = s.mirrors()[0];
+    s.strike(cut_from_all(&s, standby, true, Traffic::All));
+    s.endure(Fault::Pause(0), 3_600 * MS);
+    s.run(PROMISED);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_move_is_refused_if_its_target_has_lost_touch_with_a_peer_since_the_reservation() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 1);
+    s.run(SECOND);
+    let moving = s.start_move(writer.process, 3);
+    s.lose(frames("state"));
+    s.run(PROMPT);
+    // The target reaches only the source, which reaches the reader through a fourth node.
+    let (from, to) = (vec![3], vec![1, 2]);
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::All });
+    s.strike(Fault::cut(0, 1));
+    s.run(3 * SECOND);
+    s.release_and_reset();
+    let refusal = MoveRefusal::PeerUnreachable(s.node(1).id());
+    assert_eq!(s.outcome(moving), MoveOutcome::Refused(refusal));
+    s.run(LONG);
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_standby_keeps_its_reader_though_the_holder_that_it_lost_has_given_that_up() {
+    for length in (3_500..6_000).step_by(100) {
+        let mut s = Scenario::new(4);
+        let (writer, reader) = s.pipe(1, 0);
+        s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+        s.write(writer, 24).unwrap();
+        s.run(2 * SECOND);
+        let standby = s.mirrors()[0];
+        arrive(&mut s, reader.process, standby);
+        s.stop_before(frames("fed"));
+        let outage = s.strike(Fault::ArbiterDown);
+        let cut = s.strike(isolation(0, 4));
+        s.release_all();
+        s.run(length * MS);
+        s.heal(cut);
+        s.run(2 * SECOND);
+        s.heal(outage);
+        s.run(PROMISED);
+        assert_eq!(s.read(reader, 64), Ok(24), "after a cut of {length} ms");
+        s.finish();
+    }
+}
+
+#[test]
+fn a_holder_that_was_outbid_frees_its_copy_though_the_inbox_has_come_back_by_other_nodes() {
+    let mut s = Scenario::new(6);
+    let (writer, first) = s.pipe(1, 0);
+    s.write(writer, 24).unwrap();
+    let second = s.share(first, 0);
+    let standby = s.mirrors()[0];
+    assert_eq!(s.move_to(second.process, standby), MoveOutcome::Completed);
+    s.run(2 * SECOND);
+    s.endure(Fault::Pause(0), 2 * SECOND);
+    s.until("the old holder is outbid", |s| s.node(0).inboxes().is_empty());
+    s.close(first).unwrap();
+    s.call(second.process, Request::Duplicate(second.descriptor)).unwrap();
+    // The writer falls behind, so that every node on the way keeps its tombstone.
+    s.lose(frames("attach").from(1));
+    let others: Vec<_> = (2..6).filter(|&it| it != standby).collect();
+    for target in [others[0], others[1], standby, others[2], 0] {
+        assert_eq!(s.move_to(second.process, target), MoveOutcome::Completed);
+    }
+    s.release_and_reset();
+    s.finish();
+}

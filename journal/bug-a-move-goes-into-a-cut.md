@@ -1,0 +1,13 @@
+# A move took a process to a node that was cut off from its peer
+
+Status: fixed
+
+**How it showed.** The stream was lost within a second of the move, since the two nodes had been out of touch for seconds. From its source the process had reached that peer.
+
+**Cause.** The target proved only once, at the reservation, that it reached the peers. A move can wait for seconds after that, and the process can gain peers or they can move.
+
+**Fix.** The seal names the peers that the source reaches. A target that suspects one of them, or has lately been out of touch with one that it has not proved, gives way with `PeerUnreachable`. It asks nobody, so the process is stopped no longer than before.
+
+**Test.** `found::bystanders::a_move_is_refused_if_its_target_has_lost_touch_with_a_peer_since_the_reservation`.
+
+**Cost.** The protocol has changed. Just after a fault, a move can be refused that would have gone through.
