@@ -139,7 +139,9 @@ impl Arrival {
                     return self.give_way(cx, processes, MoveRefusal::TargetFull { free, held });
                 }
                 // The process may have new peers since the reservation, and the proof may be old.
-                if let Some(&peer) = seal.peers.iter().find(|&&peer| self.misses(cx, peer)) {
+                let is_cut =
+                    |&&peer: &&NodeId| cx.suspects(peer) || cx.peers.blocked().contains(&peer);
+                if let Some(&peer) = seal.peers.iter().find(is_cut) {
                     return self.give_way(cx, processes, MoveRefusal::PeerUnreachable(peer));
                 }
                 // So that the loss of one is known here no later than elsewhere.
@@ -355,11 +357,6 @@ impl Arrival {
         if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });
         }
-    }
-
-    /// Whether this node is out of touch with `peer`, so that the process would share that fault.
-    fn misses(&self, cx: &Context, peer: NodeId) -> bool {
-        cx.suspects(peer) || cx.misses(peer) && !cx.peers.has_echoed(peer, self.ticket.0)
     }
 
     fn send_ready(&self, cx: &mut Context) {

@@ -158,3 +158,36 @@ fn a_holder_that_was_outbid_frees_its_copy_though_the_inbox_has_come_back_by_oth
     s.release_and_reset();
     s.finish();
 }
+
+#[test]
+fn a_holder_that_wakes_refuses_nothing_for_an_outage_of_the_arbiter_that_is_over() {
+    let mut s = Scenario::new(3);
+    let (writer, first, second) = shared_at_home(&mut s);
+    let standby = s.mirrors()[0];
+    assert_eq!(s.move_to(second.process, standby), MoveOutcome::Completed);
+    s.write(writer, 24).unwrap();
+    let outage = s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(standby));
+    s.run(3 * SECOND);
+    let pause = s.strike(Fault::Pause(0));
+    s.run(SECOND);
+    s.heal(outage);
+    s.run(LONG);
+    s.heal(pause);
+    s.until("the loss", |s| s.node(0).marks().count(Mark::PeerLost) > 0);
+    assert_eq!(s.read(first, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_write_whose_reader_has_closed_ends_though_the_only_other_node_passes_just_heartbeats() {
+    let mut s = Scenario::new(2);
+    let (writer, reader) = s.pipe(0, 0);
+    s.strike(cut_from_all(&s, 0, false, Traffic::Links));
+    let write = s.start_write(writer, 24);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.run(PROMISED);
+    s.close(reader).unwrap();
+    assert!(s.within(PROMISED, write).is_err());
+    s.finish();
+}

@@ -1,0 +1,13 @@
+# A write to a closed pipe waited for as long as a filter lasted
+
+Status: fixed
+
+**How it showed.** A write had been read but had no second copy, its reader closed, and the only other node passed heartbeats but no frames. The write got no answer until the filter was gone.
+
+**Cause.** The holder gave the search for a mirror up only if every node that it had asked was suspected, and one had been lost within the last second.
+
+**Fix.** A node whose frames are stuck, or that has sent none since its link broke, counts too, and the loss may be up to 8 s old.
+
+**Test.** `found::bystanders::a_write_whose_reader_has_closed_ends_though_the_only_other_node_passes_just_heartbeats`.
+
+**Cost.** None.
