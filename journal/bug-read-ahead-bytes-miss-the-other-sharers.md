@@ -1,6 +1,6 @@
 # Bytes that one sharer took and never used did not reach the others
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A process exited in good order during a read, or closed a shared stream that it had read ahead. No program got those bytes, and the other
 readers had a clean end.
@@ -8,17 +8,26 @@ readers had a clean end.
 **Cause.** A grant that cannot rejoin the queue without breaking its order is set aside, which only `status` showed. Of bytes that a library had taken, the node
 knew nothing.
 
-**Fix.** While a grant that was certainly never delivered lies aside, each reader gets one error before its end. A reader that leaves with bytes unused says so, with
+**First fix.** While a grant that was certainly never delivered lies aside, each reader gets one error before its end. A reader that leaves with bytes unused says so, with
 `Forfeit`, to the same effect: Python after `fileno()`, `readline` or an interrupted read, Rust after a dropped read or part of a message, and a stage whose
 program has left bytes in its kernel pipe. To hand such bytes back
 for `recover` was considered and dropped, since it would let a process that can only read put bytes into a stream.
 
-**Still open.** A kernel pipe or socket does not say when its reader wants bytes, so `fileno()` and a stage with `--buffered-writes` must still read ahead. A sharer that
-reaches the end while another holds such bytes cannot know that they will never be used, and has a clean end. To hold its end back would let a stalled sharer
-stall the others. Nor are they told of bytes that a library holds when its program shuts reading down, since it may yet use them;
-`test_a_shutdown_does_not_hide_what_a_sharer_never_used` is expected to fail.
+That left two holes. A sharer that reached the end while another held such bytes had a clean end, and a shutdown of reading told nobody.
 
-**Tests.** `sharing::a_dropped_grant_is_set_aside_if_a_later_one_was_made`, `endings::bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end`, `fifos::bytes_that_a_sharer_leaves_in_its_kernel_pipe_are_not_hidden_behind_a_clean_end`, and in
-`python/tests/test_endings.py` the one on reading ahead. `test_fileno_takes_no_bytes_from_other_sharers` there is expected to fail.
+**Second fix.** A kernel pipe or socket does not say when its reader wants bytes, so `fileno()` and a stage with `--buffered-writes` must read ahead. But they now *borrow*.
+The inbox keeps a copy of the loan, so a borrower gives bytes back by their count and can put none of its own into the stream. When another reader waits, the loan is
+recalled, taken out of the kernel in one read, and rejoins the queue. No later byte is granted meanwhile, which keeps the order, and no clean end is given while a loan stands.
+A borrower that is lost has forfeited. A shutdown of reading first ends its read and gives back what it can, and forfeits if bytes are left, in both libraries.
 
-**Cost.** A new call in the local API, and new fields in the protocol. A close waits for a cancelled read to end.
+Some bytes cannot go back: part of a message, those in a socket that only a child or `ssl` still holds, and those of a borrower that has not answered in 2 s and been overtaken.
+They stay with their program, and the others' end waits until it has read them or has left, which is then reported.
+
+Merely to hold the end back was not enough, since an idle sharer would have stalled the others for good. To borrow from every stream was tried, and took away buffering
+that programs on private connections relied on. So Python borrows only where there may be another reader. `readline` is the program's own read, as on any buffered file.
+
+**Tests.** `loans::` and `sharing::a_dropped_grant_is_set_aside_if_a_later_one_was_made` in the simulator, `endings::bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end`,
+`fifos::bytes_that_a_sharer_leaves_in_its_kernel_pipe_go_to_the_others`, and in `python/tests/test_endings.py` those on sharers, such as `test_fileno_takes_no_bytes_from_other_sharers`.
+
+**Cost.** Three new calls in the local API, and new messages and fields in the protocol. A close waits for a cancelled read to end. A borrower holds the other readers up for 10 ms
+at each recall, and once for 2 s if it is stopped or moving. One that has read nothing for a while may wait 320 ms for its next bytes. A stage looks at its pipe up to 50 times a second while bytes lie in it.

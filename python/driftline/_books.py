@@ -184,6 +184,11 @@ class Lane:
         self.is_spoiled = False
         #: Bytes were read from it that the program will never have, which other sharers must be told.
         self.forfeits = False
+        #: The size of the proxy's latest read, while the node would still take some of it back.
+        self.borrowed = 0
+        self._is_giving_back = False
+        #: The jobs that are to shut reading down, once nothing more can come of it.
+        self._stopping = []
         self.is_ending = False
         #: Outputs pass through these in turn: held up by the window, waiting to be sent, in flight.
         self._waiting, self._queue, self._flying = collections.deque(), collections.deque(), {}
@@ -218,10 +223,55 @@ class Lane:
 
     def ask_ahead(self, kind, numbers):
         """Makes a call whose reply goes to the proxy."""
-        slot = self.slots.setdefault((kind, None), Slot(kind, 0))
-        then = functools.partial(self._on_taken, slot, None)
+        taking = Kind.READ if kind == Kind.BORROW else kind
+        slot = self.slots.setdefault((taking, None), Slot(taking, 0))
+
+        def then(reply):
+            self.borrowed = len(reply.data) if (kind, reply.kind) == (Kind.BORROW, Kind.DATA) else 0
+            self._on_taken(slot, None, reply)
+
+        self.borrowed = 0
         slot.call = self.books.make(kind, (self.descriptor, *numbers), then=then)
         return slot.call
+
+    def give_back(self, count, then):
+        """Tells `then` whether the last `count` borrowed bytes have gone back to the stream."""
+
+        def offer(_=None):
+            self.books.make(Kind.GIVE_BACK, (self.descriptor, count), then=on_answer)
+
+        def on_answer(reply):
+            if reply.cause in (Cause.OVERLOADED, Cause.ARBITER_UNAVAILABLE) and self._mourners is None:
+                return self.books.rest(offer)
+            self._is_giving_back = False
+            self.borrowed = self.borrowed if reply.cause else 0
+            then(not reply.cause)
+            self._advance()
+
+        self._is_giving_back = True
+        offer()
+
+    def leave_unused(self, count):
+        """The program will never have the last `count` bytes that were read."""
+
+        def then(is_back):
+            self.forfeits |= not is_back
+
+        if 0 < count <= self.borrowed:
+            self.give_back(count, then)
+        else:
+            self.forfeits |= count > 0
+
+    def stop_reading(self, job, counts, has_unread):
+        """The node is told no more after this, so whatever the program has not had yet counts as unused."""
+        self.forfeits |= has_unread or any(
+            slot.count > counts.get(key, slot.count) and slot.reply.kind == Kind.DATA and bool(slot.reply.data)
+            for key, slot in self.slots.items()
+        )
+        self._stopping.append(job)
+        for call in self._calls_before_end():
+            self.books.cancel(call)
+        self._advance()
 
     def forsake(self, sharer, counts, has_unread):
         """Gives up what was taken for an endpoint that has had only `counts` of its replies."""
@@ -248,7 +298,7 @@ class Lane:
                 for waiter, _ in slot.waiters:
                     waiter.finish(_CANCELLED)
             self.ask(slot)
-        elif self.is_ending and slot.first_waiter()[0] is None:
+        elif (self.is_ending or self._stopping) and slot.first_waiter()[0] is None:
             self.discard(reply)
         else:
             slot.fill(reply)
@@ -332,7 +382,14 @@ class Lane:
         if self.books.lanes.get(self.descriptor) is self:
             del self.books.lanes[self.descriptor]
 
+    def _is_still_taking(self):
+        return self._is_giving_back or bool(self._calls_before_end())
+
     def _advance(self):
+        while self._stopping and not self._is_still_taking():
+            call = (Kind.FORFEIT, (self.descriptor,)) if self.forfeits else (Kind.SHUTDOWN, (self.descriptor, 0))
+            self.forfeits = False
+            self.books.call(self._stopping.pop(), *call, b"")
         while self._mourners is None:
             self._admit()
             if not self._queue or not self._may_begin(self._queue[0]):
@@ -365,7 +422,7 @@ class Lane:
         # A write that is sent while earlier ones wait to go again would overtake them.
         if self._is_resting or self._refused:
             return False
-        if output.kind in (Kind.CLOSE, Kind.EXIT) and self._calls_before_end():
+        if output.kind in (Kind.CLOSE, Kind.EXIT) and self._is_still_taking():
             return False
         if output.kind == Kind.EXIT:
             return all(it.is_awaited_write for it in self._flying.values())

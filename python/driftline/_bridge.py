@@ -7,6 +7,7 @@ import collections
 import contextlib
 import fcntl
 import math
+import os
 import select
 import socket
 import struct
@@ -19,6 +20,13 @@ from ._errors import EXPIRED, Cause
 from ._wire import DONE, Kind, Reply, failed
 
 _CHUNK_BYTES = 64 << 10
+_LOAN_BYTES = 192 << 10
+#: How long borrowed bytes are the program's to read, whoever else wants them.
+_OFFER_SECONDS = 0.01
+#: How long the other sharers have the stream to themselves after bytes have gone back. It doubles while
+#: the program reads nothing, so that an idle one seldom holds them up.
+_PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.005, 0.32
+_RECALLED = 3
 _SO_PEEK_OFF = 42
 
 
@@ -83,9 +91,12 @@ class Bridge(Proxy):
     A Unix socket can report a loss in one way only: its peer closes with bytes unread, and its reader
     gets `ECONNRESET`. So the last byte that the program has written is always left unread. At first
     that is a byte of our own.
+
+    Nor does it say when its reader wants bytes. So from a shared stream it is fed one borrowed read at a
+    time, which is taken out again and given back if another sharer asks before the program has read it.
     """
 
-    def __init__(self, pump, flush, lane, unread, count):
+    def __init__(self, pump, flush, lane, unread, count, is_shared):
         super().__init__(pump, flush, lane, Kind.READ, count)
         self.outer.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * _CHUNK_BYTES)
         self._inner.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, 0)
@@ -105,14 +116,26 @@ class Bridge(Proxy):
         self._sent = 0
         #: The reply that ended the input.
         self._ending = None
-        self._is_feeding = self._is_saving = True
+        self._is_reading = self._is_feeding = self._is_saving = True
         self._is_leaving = self._is_over = False
+        self._outer_stat = os.fstat(self.outer.fileno())
+        self._is_shared = is_shared
+        #: The jobs that would pass the stream on, and wait for its last read that was no loan.
+        self._passing = []
+        #: The call that waits for another sharer to want the borrowed bytes.
+        self._recall = None
+        #: While the node has yet to say whether it takes back so many bytes, they are nobody's to read.
+        self._is_giving_back, self._given_back = False, 0
+        self._pause = self._paused_until = 0
 
     def adopt(self, reply):
         self._call = None
-        if self._inner.fileno() < 0:
-            self._lane.discard(reply)
+        if not self._is_reading:
+            self._lane.leave_unused(len(reply.data) if reply.kind == Kind.DATA else 0)
+            self._lane.books.discard(reply)
         elif reply.kind == Kind.DATA:
+            if self._lane.borrowed:
+                self._pump.set_timer(self._await_recall, time.monotonic() + _OFFER_SECONDS)
             self._unfed = bytes(self._unfed) + reply.data
             self._incoming.append((self._fed + len(self._unfed), list(reply.numbers)))
         elif reply.cause not in EXPIRED:
@@ -130,6 +153,21 @@ class Bridge(Proxy):
         self._sent += count
         return Reply(Kind.DONE, (count,))
 
+    def share(self, job):
+        """Fails if it holds bytes that could not go back to the new sharer."""
+        self._is_shared = True
+        self._passing.append(job)
+        self._lane.books.cancel(self._call)
+        self.stir()
+
+    def stop_reading(self):
+        if self._is_reading:
+            self._take_out()
+            self._leave_input()
+        self.outer.shutdown(socket.SHUT_RD)
+        self._ending = self._ending or Reply(Kind.END)
+        self.stir()
+
     def save_all(self):
         written = self._taken + self._unsaved()
         while self._taken < written and self._save():
@@ -141,6 +179,7 @@ class Bridge(Proxy):
         if not self.sharers:
             self._close_outer()
         if self.sharers or not self._has_hung_up():
+            self.stir()
             return self._lane.send(Output(job, None))
         self._finish(job)
 
@@ -154,11 +193,14 @@ class Bridge(Proxy):
         self._close_inner()
 
     def abort(self):
-        self._is_over = True
+        self._is_over, self._lane.borrowed = True, 0
         self._close_outer()
         self._close_inner()
 
     def _turn(self):
+        while self._passing and self._call is None:
+            holds = self._is_reading and not self._lane.borrowed and (self._unfed or _has_unread(self._inner))
+            self._passing.pop().finish(failed(Cause.BUSY, "a stream has taken what nobody has read yet") if holds else DONE)
         self._feed()
         self._serve()
         self._feed()
@@ -173,7 +215,7 @@ class Bridge(Proxy):
             self._finish(Job(None, ()))
 
     def _feed(self):
-        if self._inner.fileno() < 0:
+        if self._inner.fileno() < 0 or self._is_giving_back:
             return
         try:
             while self._unfed:
@@ -183,20 +225,103 @@ class Bridge(Proxy):
             return
         except ConnectionError:
             # Nobody reads the outer end any more.
-            self._lane.forfeits = True
-            self._unfed, self._ending = b"", Reply(Kind.END)
+            self._leave_input()
+            self._ending = Reply(Kind.END)
         if self._ending and not self._ending.cause and self._is_feeding:
             # Only once, since each time wakes the pump again.
             self._is_feeding = False
             self._inner.shutdown(socket.SHUT_WR)
-        elif not self._ending and self._call is None:
+        elif self._ending or self._call is not None:
+            return
+        elif not self._is_shared and self._is_reading:
             self._forget_what_was_read()
             self._call = self._lane.ask_ahead(Kind.READ, (_wire.NO_TIMEOUT, _CHUNK_BYTES))
+        elif self._may_borrow():
+            self._forget_what_was_read()
+            self._stop_awaiting_recall()
+            self._pause = 0 if self._lane.borrowed else self._pause
+            self._call = self._lane.ask_ahead(Kind.BORROW, (_wire.NO_TIMEOUT, _LOAN_BYTES))
+
+    def _may_borrow(self):
+        """The next read tells the node that the last has been used."""
+        if any(slot.kind == Kind.READ and slot.first_waiter()[0] for slot in self._lane.slots.values()):
+            self._paused_until = 0
+        is_paused = time.monotonic() < self._paused_until
+        self._pump.set_timer(self.stir, self._paused_until if is_paused else None)
+        # A close empties the socket too, and says so before it does.
+        is_read = not _has_unread(self._inner) and not _polled(self._inner, select.POLLERR, 0)
+        return is_read and not is_paused and self._is_reading
+
+    def _await_recall(self):
+        def then(reply):
+            if call == self._recall:
+                self._recall = None
+                self._on_recalled()
+
+        interest = _wire.NO_TIMEOUT, self._lane.descriptor, _RECALLED
+        call = self._recall = self._lane.books.make(Kind.WAIT, interest, then=then)
+        self._flush()
+
+    def _stop_awaiting_recall(self):
+        self._pump.set_timer(self._await_recall, None)
+        self._lane.books.cancel(self._recall)
+        self._recall = None
+
+    def _on_recalled(self):
+        def then(is_back):
+            self._is_giving_back = False
+            if is_back:
+                self._pause = min(max(2 * self._pause * is_idle, _PAUSE_SECONDS_MIN), _PAUSE_SECONDS_MAX)
+                self._paused_until = time.monotonic() + self._pause
+                self._drop_unfed()
+            elif not self._is_reading:
+                self._lane.forfeits |= count > 0
+                self._drop_unfed()
+
+        self._take_out()
+        # Only what follows all that the program can still read may go back.
+        count = 0 if _has_unread(self._inner) else len(self._unfed)
+        is_idle, self._is_giving_back = count == self._lane.borrowed, True
+        self._lane.give_back(count, then)
+        self._given_back = count
+
+    def _take_out(self):
+        """Takes the borrowed bytes that the program has not read out of the socket, if that is still ours."""
+        with contextlib.suppress(OSError):
+            if self._lane.borrowed and os.path.samestat(os.fstat(self.outer.fileno()), self._outer_stat):
+                # One call takes them all, so no other reader of the socket can come between.
+                data = self.outer.recv(self._lane.borrowed, socket.MSG_DONTWAIT)
+                self._fed, self._unfed = self._fed - len(data), data + self._unfed
+
+    def _leave_input(self, has_left_some=False):
+        """The program reads no more. The kernel does not say how much a closed socket held, only whether."""
+        self._lane.forfeits |= has_left_some
+        if not self._is_reading:
+            return
+        self._is_reading = False
+        self._stop_awaiting_recall()
+        has_left_some |= _has_unread(self._inner) or self._was_closed_with_unread()
+        self._lane.forfeits |= has_left_some
+        if self._is_giving_back:
+            self._lane.forfeits |= len(self._unfed) > self._given_back
+        else:
+            self._lane.leave_unused(0 if has_left_some else len(self._unfed))
+            self._drop_unfed()
+
+    def _was_closed_with_unread(self):
+        return bool(self._inner.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
+
+    def _drop_unfed(self):
+        self._unfed = b""
+        while self._incoming and self._incoming[-1][0] > self._fed:
+            self._lane.discard(Reply(Kind.DATA, self._incoming.pop()[1]))
 
     def _take(self, size, is_whole):
         """Up to `size` bytes of one message, or all its rest, and the descriptors passed along."""
         if self.outer.fileno() < 0:
             return failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
+        if self._is_giving_back:
+            return None
         position = self._forget_what_was_read()
         data = b""
         if self._incoming:
@@ -234,7 +359,7 @@ class Bridge(Proxy):
             return False
         except ConnectionResetError:
             # The kernel says this once, if the program has closed with bytes unread.
-            self._lane.forfeits = True
+            self._leave_input(has_left_some=True)
             return self._save()
         if not data:
             self._is_saving = False
@@ -268,9 +393,13 @@ class Bridge(Proxy):
         """Whoever still reads the outer end gets `ECONNRESET`, unless it has been given the end."""
         if self._inner.fileno() < 0:
             return
-        if self._unfed or self._inner.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-            self._lane.forfeits = True
-        if self._ending and not self._ending.cause and not self._unfed:
+        is_whole = not self._unfed
+        # After the end nothing is borrowed, and the program may read on.
+        if self._unfed or not self._ending:
+            self._leave_input()
+        self._is_reading = False
+        self._lane.forfeits |= self._was_closed_with_unread()
+        if self._ending and not self._ending.cause and is_whole:
             with contextlib.suppress(OSError):
                 self._inner.recv(_queued(self._inner))
         self._ending = self._ending or failed(Cause.CANCELLED, "the endpoint is closed")
@@ -278,9 +407,12 @@ class Bridge(Proxy):
         self._pump.close(self._inner)
         self._lane.books.cancel(self._call)
         if self.outer.fileno() < 0:
-            self._fed += len(self._unfed)
             self._forget_what_was_read()
         self.stir()
+
+    def _close_outer(self):
+        self._take_out()
+        super()._close_outer()
 
     def _has_hung_up(self):
         """Whether both directions have ended, as they have once nobody holds the outer end."""
@@ -347,7 +479,12 @@ def _queued(end):
         return 0  # It is closed.
 
 
-def _polled(end, events):
+def _has_unread(end):
+    """Whether its peer has yet to read all that it has sent. The kernel counts memory, and not bytes."""
+    return struct.unpack("i", fcntl.ioctl(end, termios.TIOCOUTQ, bytes(4)))[0] > 1
+
+
+def _polled(end, events, implied=select.POLLHUP):
     poll = select.poll()
     poll.register(end, events)
-    return any(found & (events | select.POLLHUP) for _, found in poll.poll(0))
+    return any(found & (events | implied) for _, found in poll.poll(0))

@@ -158,6 +158,9 @@ class Endpoint:
             raise failure(Cause.BAD_DESCRIPTOR, "the endpoint is another Node's")
         return self._descriptor
 
+    def _to_pass(self, session):
+        return self._number(session)
+
     def _identity(self):
         return self._number(), self._sharer, dict(self._taken), self._has_unread()
 
@@ -232,7 +235,7 @@ class Listener(Endpoint, SocketLike):
 
     def accept(self):
         """As a socket's: a stream, and an address, which is always empty."""
-        return self._take(_ACCEPT, lambda _, streams: (streams[0], ""), (_wire.timeout(self._timeout),))
+        return self._take(_ACCEPT, lambda _, streams: (streams[0]._as_private(), ""), (_wire.timeout(self._timeout),))
 
 
 class Stream(Endpoint, StreamLike, io.BufferedIOBase):
@@ -242,11 +245,22 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     read too, use `read` or `recv`. One thread may read while others write.
     """
 
+    #: Whether it may have other readers. A new pipe or connection has none until it is duplicated or passed.
+    _is_shared = True
+
     def __init__(self, session, descriptor, is_given=(True,)):
         self._unread = _Unread()
         #: One token for each open file from `makefile`.
         self._views, self._closing = set(), False
         super().__init__(session, descriptor, is_given)
+
+    @classmethod
+    def _private(cls, session, descriptor):
+        return cls(session, descriptor)._as_private()
+
+    def _as_private(self):
+        self._is_shared = False
+        return self
 
     def as_listener(self):
         """For a listener that was passed or inherited."""
@@ -259,21 +273,23 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def fileno(self):
         """A socket of the kernel that leads to this stream, for `select`, asyncio, ssl and subprocess.
 
-        From now on the stream is read ahead, into that socket. What is written to the socket, or with
-        a non-blocking `send`, is saved a little later; `flush` and `close` wait for that.
+        From now on the stream is read ahead, into that socket. What lies there goes back if another
+        sharer asks. What is written to the socket, or with a non-blocking `send`, is saved a little later;
+        `flush` and `close` wait for that.
         """
         if self._fileno is None:
             self._check_may_have_fileno()
             while (unread := self._unread).bridged is None:
                 bridged = _Unread(bridged=unread.first(unread.size))
                 if self._unread is unread: self._unread = bridged  # fmt: skip
-            arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ]
+            arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared
             self._fileno = self._session.run("bridge", *arguments).numbers[0]
         return -1 if self.closed else self._fileno
 
     def dup(self):
         """Another sharer. After `fileno()` it shares that descriptor, and what was read into it."""
         if not self._is_bridged():
+            self._is_shared = True
             return super().dup()
         is_given = [False]
         twin = Stream(self._session, self._number(), is_given)
@@ -309,7 +325,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         data = memoryview(data).cast("B")
         if self._is_bridged() and self._timeout == 0 and not passing:
             return self._session.run("write_now", self._number(), _copied(data[: 1 << 20])).numbers[0]
-        passed = [endpoint._number(self._session) for endpoint in passing]
+        passed = [endpoint._to_pass(self._session) for endpoint in passing]
         self._write((_wire.timeout(self._timeout), *passed), False, data)
         return len(data)
 
@@ -319,11 +335,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def shutdown(self, how):
         """Affects this endpoint, and not its duplicates."""
-        directions = {socket.SHUT_RD: (0,), socket.SHUT_WR: (1,), socket.SHUT_RDWR: (1, 0)}.get(how)
-        if not directions:
+        if how not in (socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR):
             raise failure(Cause.INVALID, f"{how!r} is no way to shut down")
-        for direction in directions:
-            self._session.run("shutdown", self._number(), direction)
+        if how != socket.SHUT_RD:
+            self._session.run("stop_writing", self._number())
+        if how != socket.SHUT_WR:
+            self._session.run("stop_reading", self._identity())
 
     def makefile(self, mode="r", buffering=None, *, encoding=None, errors=None, newline=None):
         """As a socket's. What it returns cannot be part of a movable program's state."""
@@ -403,6 +420,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def _spoil(self):
         if not self.closed:
             self._session.attempt("spoil", self._number())
+
+    def _to_pass(self, session):
+        number, self._is_shared = self._number(session), True
+        if self._is_bridged():
+            self._session.run("share", number)
+        return number
 
     def _has_unread(self):
         return bool(self._unread.size)

@@ -96,16 +96,20 @@ class Link:
     def do_flush(self, job, descriptor):
         self.books.lane(descriptor).send(Output(job, None))
 
-    def do_shutdown(self, job, descriptor, direction):
+    def do_stop_writing(self, job, descriptor):
         lane = self.books.lane(descriptor)
         if lane.proxy:
-            lane.proxy.outer.shutdown(socket.SHUT_WR if direction else socket.SHUT_RD)
-        if not direction:
-            self.books.call(job, Kind.SHUTDOWN, (descriptor, direction), b"")
-        elif lane.proxy:
+            lane.proxy.outer.shutdown(socket.SHUT_WR)
             job.finish(DONE)
         else:
-            lane.send(Output(job, Kind.SHUTDOWN, (direction,)))
+            lane.send(Output(job, Kind.SHUTDOWN, (1,)))
+
+    def do_stop_reading(self, job, endpoint):
+        descriptor, sharer, counts, has_unread = endpoint
+        lane = self.books.lane(descriptor)
+        if lane.proxy:
+            lane.proxy.stop_reading()
+        lane.stop_reading(job, {(Kind.READ, sharer): counts[Kind.READ]}, has_unread)
 
     def do_spoil(self, job, descriptor):
         self.books.lane(descriptor).is_spoiled = True
@@ -135,12 +139,15 @@ class Link:
             self.books.lanes.pop(descriptor, None)
         job.finish(DONE)
 
-    def do_bridge(self, job, descriptor, sharer, unread, count):
+    def do_bridge(self, job, descriptor, sharer, unread, count, is_shared):
         lane = self.books.lane(descriptor)
         if not lane.proxy:
-            Bridge(self._pump, self._flush, lane, unread, count).start()
+            Bridge(self._pump, self._flush, lane, unread, count, is_shared).start()
         lane.proxy.sharers.add(sharer)
         job.finish(Reply(Kind.DONE, (lane.proxy.outer.fileno(),)))
+
+    def do_share(self, job, descriptor):
+        self._proxy(descriptor).share(job)
 
     def do_acceptor(self, job, descriptor, count):
         lane = self.books.lane(descriptor)

@@ -53,10 +53,10 @@ class Node:
 
     def pipe(self):
         """The reading end and the writing end."""
-        return self._open(Stream, Kind.PIPE)
+        return self._open(Stream._private, Kind.PIPE)
 
     def socketpair(self, *, messages=False):
-        return self._open(Stream, Kind.SOCKET_PAIR, (messages,))
+        return self._open(Stream._private, Kind.SOCKET_PAIR, (messages,))
 
     def open(self, name, mode="r"):
         """One end of a named pipe, which is made if need be. Each byte goes to one of its readers."""
@@ -77,7 +77,7 @@ class Node:
 
     def connect(self, name, timeout=None):
         """Connects to a listener, once it accepts, or to a datagram socket."""
-        return self._open(Stream, Kind.CONNECT, (_wire.timeout(timeout),), name)[0]
+        return self._open(Stream._private, Kind.CONNECT, (_wire.timeout(timeout),), name)[0]
 
     def dial(self, door, address):
         """A TCP connection to a `(host, port)`, made by the outbound door with the name `door`."""

@@ -5,6 +5,7 @@ It needs what test_streams.py does.
 
 import faulthandler
 import gzip
+import os
 import select
 import socket
 import subprocess
@@ -157,6 +158,8 @@ LOST = {
         driftline.run(Program)""",
 }
 
+SIP = ["dd", "bs=4", "count=1", "status=none", "of=/dev/null"]
+
 
 class Endings(unittest.TestCase):
     def setUp(self):
@@ -250,20 +253,26 @@ class Endings(unittest.TestCase):
         self.assertEqual(self.drain(connection), (b"", driftline.WriterLost))
 
     def test_what_a_sharer_read_ahead_and_never_used_is_not_hidden_behind_a_clean_end(self):
+        def sip_detached(stream):
+            with socket.socket(fileno=stream.detach()) as detached:
+                detached.recv(4)
+
         ways = {
-            "fileno": (lambda it: select.select([it], [], []) and it.recv(4), driftline.WriterLost),
-            "readline": (lambda it: it.readline(), driftline.WriterLost),
-            "all of it": (lambda it: select.select([it], [], []) and it.read(8), None),
+            "fileno": (lambda it: select.select([it], [], []) and it.recv(4), (b"two\n", None)),
+            "a child": (lambda it: subprocess.run(SIP, stdin=it), (b"two\n", None)),
+            "a socket of its own": (sip_detached, (b"", driftline.WriterLost)),
+            "readline": (lambda it: it.readline(), (b"", driftline.WriterLost)),
+            "fileno and a shutdown": (lambda it: os.read(it.fileno(), 4) and it.shutdown(socket.SHUT_RD), (b"two\n", None)),
+            "all of it": (lambda it: select.select([it], [], []) and it.read(8), (b"", None)),
         }
-        for way, (read, ending) in ways.items():
+        for way, (read, outcome) in ways.items():
             with self.subTest(way):
                 staying, sink = self.node.pipe()
                 with sink, staying.dup() as leaving:
                     sink.write(b"one\ntwo\n")
                     read(leaving)
-                self.assertEqual(self.drain(staying), (b"", ending))
+                self.assertEqual(self.drain(staying), outcome)
 
-    @unittest.expectedFailure
     def test_fileno_takes_no_bytes_from_other_sharers(self):
         reading, sink = self.node.pipe()
         with reading.dup() as selecting:
@@ -272,7 +281,47 @@ class Endings(unittest.TestCase):
             select.select([selecting], [], [])
             self.assertEqual(self.drain(reading), (b"one\ntwo\n", None))
 
-    @unittest.expectedFailure
+    def test_sharers_with_and_without_fileno_get_each_record_once_and_in_order(self):
+        def records(read):
+            return list(map(int, iter(lambda: read(8), b"")))
+
+        def slowly(size):
+            self.node.sleep(0.02)
+            return os.read(slow.fileno(), size)
+
+        plain, sink = self.node.pipe()
+        fast, slow, idle = plain.dup(), plain.dup(), plain.dup()
+        idle.fileno()
+        readers = [self.pool.submit(records, it) for it in (plain.read, fast.read, slowly) if fast.fileno()]
+        with sink:
+            for first in range(0, 3000, 30):
+                sink.write(b"".join(b"%8d" % it for it in range(first, first + 30)))
+        shares = [it.result() for it in readers]
+        self.assertEqual(shares, list(map(sorted, shares)))
+        self.assertEqual(sorted(sum(shares, [])), list(range(3000)))
+
+    def test_a_stream_is_passed_on_only_with_all_that_its_fileno_has_not_handed_out(self):
+        (source, sink), (near, far) = self.node.pipe(), self.node.socketpair()
+        sink.write(b"one")
+        select.select([source], [], [])
+        self.assertRaisesRegex(OSError, "nobody has read", near.send, b"!", passing=[source])
+        self.assertEqual(source.recv(9), b"one")
+        near.send(b"!", passing=[source])
+        with sink:
+            sink.write(b"two")
+        select.select([source], [], [])
+        self.assertEqual(self.drain(far.receive()[1][0]), (b"two", None))
+
+    def test_a_sharer_that_dies_with_borrowed_bytes_is_not_hidden_behind_a_clean_end(self):
+        program = "s = node.open(name); select.select([s], [], []); os._exit(0)"
+        with self.node.open(self.id()) as staying, self.node.open(self.id(), "w") as sink:
+            sink.write(b"never read")
+            with self.start(program, self.id()) as child:
+                child.wait()
+            sink.close()
+            self.assertEqual(self.drain(staying), (b"", driftline.WriterLost))
+            self.assertEqual(staying.recover(), (b"never read", True))
+
     def test_a_shutdown_does_not_hide_what_a_sharer_never_used(self):
         staying, sink = self.node.pipe()
         with sink, staying.dup() as leaving:

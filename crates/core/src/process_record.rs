@@ -209,5 +209,8 @@ fn is_sealable(request: &Request) -> bool {
 
 pub fn can_expire(request: &Request) -> bool {
     use Request::*;
-    matches!(request, Read { .. } | Write { .. } | Accept(_) | Connect { .. } | Wait(_))
+    matches!(
+        request,
+        Read { .. } | Borrow { .. } | Write { .. } | Accept(_) | Connect { .. } | Wait(_)
+    )
 }

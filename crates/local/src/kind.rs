@@ -27,7 +27,7 @@ numbered! {
     ///
     /// A *timeout* is in microseconds: 0 for non-blocking, all ones for none. A *direction* is 0 for
     /// reading and 1 for writing. A *framing* is 0 for bytes and 1 for messages. An *interest* is 0
-    /// for readable, 1 for writable and 2 for a loss.
+    /// for readable, 1 for writable, 2 for a loss and 3 for another reader's wanting what was borrowed.
     Kind {
         /// `[version, movable, arguments]` its `Command`. Comes first.
         Hello = 1,
@@ -91,6 +91,12 @@ numbered! {
         /// `[descriptor]`. As `Shutdown` of reading, by a client that will never use some bytes that
         /// it has read. Other readers get `WriterLost` before their end.
         Forfeit = 37,
+        /// `[descriptor, timeout, most bytes]`. As `Read`, by a client that reads ahead of its program.
+        /// The bytes count as used at the descriptor's next read or close, unless they are given back.
+        Borrow = 38,
+        /// `[descriptor, bytes]`. The last so many that were borrowed go to the next reader. Replies
+        /// `Done`, or fails with `WouldBlock` if they are the client's to keep, as it asks with zero.
+        GiveBack = 39,
 
         /// `[version, the two halves of the process's identifier, descriptors inherited, arriving]`
         /// the node's name. Comes first. If the process is arriving, `Restore` follows.

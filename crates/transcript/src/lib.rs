@@ -53,7 +53,11 @@ pub fn request(request: &core::Request, written: Option<Written>) -> history::Re
             let Written { record, due, tag } = written.expect("a write names its record");
             To::Write { to: descriptor(*to), record, pass: all(pass), due, tag }
         }
-        From::Read { from, max } => To::Read { from: descriptor(*from), max: *max },
+        From::Read { from, max } | From::Borrow { from, max } => {
+            To::Read { from: descriptor(*from), max: *max }
+        }
+        // A history has no loans, so its checker takes bytes that went back for bytes read twice.
+        From::GiveBack { .. } => To::Wait(Vec::new()),
         From::Recover(from) => To::Recover(descriptor(*from)),
         From::Shutdown(of, end) => To::Shutdown(descriptor(*of), direction(*end)),
         From::Forfeit(of) => To::Shutdown(descriptor(*of), history::Direction::Read),
@@ -185,7 +189,7 @@ fn status(status: core::Status) -> history::Status {
 fn interests(
     list: &[(core::Descriptor, core::Interest)],
 ) -> Vec<(history::Descriptor, history::Interest)> {
-    let interest = |of| namesake!(of, core::Interest => history::Interest: Readable Writable Loss; Broken => Writable);
+    let interest = |of| namesake!(of, core::Interest => history::Interest: Readable Writable Loss; Broken => Writable; Recalled => Readable);
     list.iter().map(|&(on, of)| (descriptor(on), interest(of))).collect()
 }
 

@@ -227,7 +227,7 @@ fn what_was_given_to_a_refused_spawn_is_lost() {
 fn bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end() {
     let rig = Rig::start();
     let far = rig.node(1);
-    for way in ["close", "drop", "exit"] {
+    for way in ["close", "drop", "shutdown", "exit"] {
         let staying = far.open_fifo(way, Direction::Read).unwrap();
         let to = far.open_fifo(way, Direction::Write).unwrap();
         to.send(b"taken").unwrap();
@@ -242,6 +242,7 @@ fn bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end() {
             match way {
                 "close" => leaving.close().await.unwrap(),
                 "drop" => drop(leaving),
+                "shutdown" => leaving.half_close(Direction::Read).await.unwrap(),
                 _ => node.exit().await.unwrap(),
             }
         }));

@@ -8,11 +8,21 @@ use crate::sandbox::{Process, eventually};
 
 #[test]
 fn each_record_goes_to_exactly_one_of_the_moving_readers() {
+    share_records_among_moving_readers("");
+}
+
+#[test]
+fn so_it_does_if_they_read_through_kernel_pipes() {
+    share_records_among_moving_readers("--buffered-writes");
+}
+
+fn share_records_among_moving_readers(flags: &str) {
     // Whole records in every read and write, so that they can be told apart afterwards.
     const RECORDS: usize = 3_000;
     let rig = Rig::new();
-    let mut readers =
-        [0, 1, 2].map(|_| rig.start("--churn 10 --stdin-fifo jobs", "dd bs=16 status=none"));
+    let mut readers = [0, 1, 2].map(|_| {
+        rig.start(&format!("{flags} --churn 10 --stdin-fifo jobs"), "dd bs=16 status=none")
+    });
     let mut writers = [0, 1].map(|_| {
         rig.start("--churn 10 --stdout-fifo jobs", "dd bs=16 iflag=fullblock status=none")
     });
@@ -75,21 +85,30 @@ fn bytes_in_a_kernel_pipe_move_with_their_reader() {
 }
 
 #[test]
-fn bytes_that_a_sharer_leaves_in_its_kernel_pipe_are_not_hidden_behind_a_clean_end() {
-    for (taking, status, complaints) in [(2, 125, &["no program has had them"][..]), (4, 0, &[])] {
+fn bytes_that_a_sharer_leaves_in_its_kernel_pipe_go_to_the_others() {
+    for stays in [false, true] {
         let rig = Rig::new();
-        let command =
-            format!("dd bs={taking} count=1 status=none; until [ -e go ]; do sleep 0.1; done");
-        let mut sipper = rig.start("--buffered-writes --stdin-fifo jobs", &command);
+        let command = "dd bs=2 count=1 status=none; until [ -e go ]; do sleep 0.1; done";
+        let mut sipper = rig.start("--buffered-writes --stdin-fifo jobs", command);
         let mut writer = rig.start("--stdout-fifo jobs", "cat");
         writer.feed(b"1\n2\n");
         assert_eq!(sipper.read_line(), "1");
-        let mut rest = rig.start("--stdin-fifo jobs", "sh -c 'echo ready; exec cat'");
+        let late = "sh -c 'echo ready; until [ -e read ]; do sleep 0.1; done; exec cat'";
+        let mut rest = rig.start("--stdin-fifo jobs", late);
         assert_eq!(rest.read_line(), "ready");
-        rig.write("go", "");
-        sipper.finish().expect(0, &[]);
+        let mut sipper = Some(sipper);
+        let mut end_sipper = || {
+            rig.write("go", "");
+            sipper.take().into_iter().for_each(|it| _ = it.finish().expect(0, &[]));
+        };
+        if !stays {
+            end_sipper();
+        }
+        rig.write("read", "");
         writer.finish().expect(0, &[]);
-        rest.finish().expect(status, complaints);
+        assert_eq!(rest.read_line(), "2");
+        rest.finish().expect(0, &[]);
+        end_sipper();
     }
 }
 

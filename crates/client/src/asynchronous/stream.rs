@@ -82,9 +82,10 @@ impl Stream {
 
     /// Closes one direction of this endpoint, and not of its duplicates.
     pub async fn half_close(&self, direction: Direction) -> Result<()> {
-        if direction == Direction::Write {
-            self.saved().await?;
+        if direction == Direction::Read {
+            return self.endpoint.session.stop_reading(self.endpoint.descriptor).await;
         }
+        self.saved().await?;
         let numbers = [self.endpoint.descriptor, direction as u64];
         self.endpoint.session.call(Kind::Shutdown, &numbers, &[]).await.map(drop)
     }

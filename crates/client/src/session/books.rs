@@ -113,6 +113,8 @@ struct Lane {
     fate: Option<Fate>,
     /// The call that carries out its fate has been made.
     parting: bool,
+    /// Its reading is being shut down, so no read may begin.
+    is_stopping: bool,
     #[serde(skip)]
     wakers: Vec<Waker>,
 }
@@ -184,6 +186,9 @@ impl Books {
                         "the process is exiting",
                     )));
                 }
+                if slot == Slot::Read && self.lane(descriptor).is_stopping {
+                    return Poll::Ready(Err(Error::new(Cause::Cancelled, "reading was shut down")));
+                }
                 let kind = [Kind::Read, Kind::Recover, Kind::Accept, Kind::Shutdown][slot as usize];
                 let call = self.make(kind, numbers, &[], Purpose::Slot(descriptor, slot));
                 let waiting = Asked::Waiting { call, cancelled: false };
@@ -220,6 +225,18 @@ impl Books {
             Some(Asked::Waiting { .. }) => lane.wait(waker),
             asked => Poll::Ready(asked.is_some()),
         }
+    }
+
+    /// Ends the descriptor's read and lets no other begin. Says whether bytes are left to be taken.
+    pub fn poll_last_read(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<bool> {
+        self.lane(descriptor).is_stopping = true;
+        ready!(self.poll_settled(descriptor, Slot::Read, waker));
+        let asked = &self.lane(descriptor).slots[Slot::Read as usize];
+        Poll::Ready(matches!(asked, Some(Asked::Answered(Ok(reply))) if !reply.data.is_empty()))
+    }
+
+    pub fn allow_reads(&mut self, descriptor: u64) {
+        self.lanes.entry(descriptor).and_modify(|lane| lane.is_stopping = false);
     }
 
     pub fn is_reading(&self, descriptor: u64, call: u64) -> bool {

@@ -112,6 +112,20 @@ impl Session {
         self.until(|books, waker| books.poll_forsaken(descriptor, waker)).await;
     }
 
+    /// The node is told no more after this, so bytes that the program has yet to take count as unused.
+    pub async fn stop_reading(&self, descriptor: u64) -> Result<()> {
+        let stop = async {
+            let _resume = Unless(Some(|| self.with(|it| it.allow_reads(descriptor))));
+            if self.until(|books, waker| books.poll_last_read(descriptor, waker)).await {
+                self.unrecorded_call(Kind::Forfeit, &[descriptor], &[]).await
+            } else {
+                let numbers = [descriptor, crate::Direction::Read as u64];
+                self.unrecorded_call(Kind::Shutdown, &numbers, &[]).await
+            }
+        };
+        self.recorded((Kind::Forfeit as u16, descriptor), stop).await.map(drop)
+    }
+
     pub async fn write_ahead(&self, descriptor: u64, data: Bytes) -> Result<()> {
         check_size(&[], &data)?;
         let write = self.until(|books, waker| {

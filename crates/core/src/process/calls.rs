@@ -302,10 +302,16 @@ impl Calls<'_> {
                 Ok(Started::Pending(Task::Duplicating(self.process.add(duplicate))))
             }
             Request::Spawn { give } => self.spawn(&give),
-            Request::Read { max: 0, .. } => {
+            Request::Read { max: 0, .. } | Request::Borrow { max: 0, .. } => {
                 Err(CallError::Invalid("a read must ask for a byte at least".into()))
             }
-            Request::Read { from, max } => self.read(call, from, Want::Read { max }),
+            Request::Read { from, max } => {
+                self.read(call, from, Want::Read { max, on_loan: false })
+            }
+            Request::Borrow { from, max } => {
+                self.read(call, from, Want::Read { max, on_loan: true })
+            }
+            Request::GiveBack { to, bytes } => self.read(call, to, Want::GiveBack { bytes }),
             Request::Recover(from) => self.read(call, from, Want::SetAside),
             Request::Shutdown(descriptor, direction) => self.shut_down(call, descriptor, direction),
             Request::Forfeit(descriptor) => {

@@ -104,6 +104,10 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
             let max = narrow(max, driftline_local::DATA_BYTES_MAX);
             return Some((Request::Read { from: Descriptor(from), max }, timeout));
         }
+        (Kind::Borrow, &[from, timeout, max]) => {
+            let max = narrow(max, driftline_local::DATA_BYTES_MAX);
+            return Some((Request::Borrow { from: Descriptor(from), max }, timeout));
+        }
         (Kind::Wait, &[timeout, ref pairs @ ..]) => {
             let (pairs, []) = pairs.as_chunks() else { return None };
             let pair = |&[on, interest]: &[u64; 2]| {
@@ -118,6 +122,9 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
         (Kind::Duplicate, &[on]) => Request::Duplicate(Descriptor(on)),
         (Kind::Recover, &[on]) => Request::Recover(Descriptor(on)),
         (Kind::Shutdown, &[on, number]) => Request::Shutdown(Descriptor(on), direction(number)?),
+        (Kind::GiveBack, &[to, bytes]) => {
+            Request::GiveBack { to: Descriptor(to), bytes: narrow(bytes, u32::MAX as usize) }
+        }
         (Kind::Forfeit, &[on]) => Request::Forfeit(Descriptor(on)),
         (Kind::Close, &[on]) => Request::Close(Descriptor(on)),
         (Kind::Status, &[on]) => Request::Status(Descriptor(on)),
@@ -135,8 +142,8 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
 }
 
 /// In the order of their numbers.
-pub(super) const INTERESTS: [Interest; 3] =
-    [Interest::Readable, Interest::Writable, Interest::Loss];
+pub(super) const INTERESTS: [Interest; 4] =
+    [Interest::Readable, Interest::Writable, Interest::Loss, Interest::Recalled];
 
 fn descriptors(numbers: &[u64]) -> Vec<Descriptor> {
     numbers.iter().copied().map(Descriptor).collect()

@@ -153,7 +153,9 @@ impl Recording {
         let mut read = Vec::new();
         let result = transcript::result(result, |chunks| {
             let parser = match call.request {
-                Request::Read { from, .. } => self.parsers.entry((process, from)).or_default(),
+                Request::Read { from, .. } | Request::Borrow { from, .. } => {
+                    self.parsers.entry((process, from)).or_default()
+                }
                 _ => &mut Parser::default(),
             };
             let mut pieces = Vec::new();

@@ -1,0 +1,79 @@
+//! The holder's part in a loan: it asks for the bytes when another reader waits, and goes on without
+//! them if the borrower has stalled.
+
+use super::holder::Holder;
+use crate::context::Context;
+use crate::id::ReferenceId;
+use crate::ledger::{Command, Seat};
+use crate::stream::{Grant, Want};
+use crate::time::Time;
+use crate::timing::RECALL_PATIENCE;
+use crate::wire::ToReference;
+
+/// A loan that has been asked for. A new holder asks anew.
+pub(super) struct Recall {
+    borrower: ReferenceId,
+    /// Of the borrower's latest grant.
+    number: u64,
+    since: Time,
+}
+
+impl Holder {
+    /// Recalls the loan that holds the readers up, if any wait. Returns whether there is such a loan.
+    pub(super) fn recall_loan(&mut self, cx: &mut Context) -> bool {
+        let loan = self.ledger.borrower().and_then(|it| Some((it, self.granted(it)?)));
+        self.recall.take_if(|recall| Some((recall.borrower, recall.number)) != loan);
+        let Some((borrower, number)) = loan else { return false };
+        if self.recall.is_none() && self.turned_down.has_waiting() {
+            self.recall = Some(Box::new(Recall { borrower, number, since: cx.now }));
+            self.recall_again(cx, borrower);
+        }
+        true
+    }
+
+    /// A reference that attaches may have missed the recall, or left it on another node.
+    pub(super) fn recall_again(&self, cx: &mut Context, reference: ReferenceId) {
+        if let Some(recall) = self.recall.as_ref().filter(|recall| recall.borrower == reference) {
+            self.tell(cx, reference, ToReference::Recall { number: recall.number });
+        }
+    }
+
+    pub(super) fn tick_recall(&mut self, cx: &mut Context) {
+        if self.recall.as_ref().is_some_and(|it| cx.now.since(it.since) >= RECALL_PATIENCE) {
+            self.apply(cx, Command::PassLoan);
+        }
+    }
+
+    /// Does what a claim says of its reader's loan. Returns whether that has answered the claim.
+    pub(super) fn settle_loan(
+        &mut self,
+        cx: &mut Context,
+        reader: ReferenceId,
+        number: u64,
+        want: Want,
+    ) -> bool {
+        let is_new = self.granted(reader).is_some_and(|it| number.checked_sub(it) == Some(1));
+        match want {
+            Want::Read { .. } if is_new && self.ledger.has_loan(reader) => {
+                self.apply(cx, Command::EndLoan { reader, unused: 0 })
+            }
+            Want::GiveBack { bytes } if is_new && self.ledger.can_take_back(reader, bytes) => {
+                self.apply(cx, Command::EndLoan { reader, unused: bytes })
+            }
+            Want::GiveBack { .. } if is_new && self.ledger.borrower() == Some(reader) => {
+                self.apply(cx, Command::PassLoan)
+            }
+            Want::Read { .. } | Want::SetAside | Want::GiveBack { .. } => {}
+        }
+        let is_back = matches!(want, Want::GiveBack { .. }) && self.granted(reader) == Some(number);
+        if is_back {
+            let grant = Grant::default();
+            self.answer(cx, reader, ToReference::Granted { number, grant, more: true });
+        }
+        is_back
+    }
+
+    fn granted(&self, reader: ReferenceId) -> Option<u64> {
+        self.ledger.seats.get(reader).and_then(Seat::reading).map(|reading| reading.granted)
+    }
+}

@@ -1,0 +1,97 @@
+//! Bytes that a reader has taken ahead of its program.
+//!
+//! The ledger keeps a copy, so a reader that gives some back only says how many, and cannot put bytes
+//! of its own into a stream.
+
+use super::seat::{Loan, Unconfirmed};
+use super::{Aftermath, Ledger, Seat};
+use crate::call::Framing;
+use crate::id::ReferenceId;
+use crate::stream::Grant;
+
+impl Ledger {
+    pub fn loans(&self) -> impl Iterator<Item = &Grant> {
+        self.seats.values().filter_map(|seat| Some(&seat.reading()?.loan.as_ref()?.grant))
+    }
+
+    /// The reader whose loan holds the others up.
+    pub fn borrower(&self) -> Option<ReferenceId> {
+        self.rare.as_ref()?.borrower
+    }
+
+    pub fn has_loan(&self, reader: ReferenceId) -> bool {
+        self.loan(reader).is_some()
+    }
+
+    /// No later byte may have been granted, and a message goes back whole or not at all.
+    pub fn can_take_back(&self, reader: ReferenceId, unused: u32) -> bool {
+        let Some(loan) = self.loan(reader) else { return false };
+        let fits = if unused as usize == loan.grant.len() {
+            !loan.brought_parcels
+        } else {
+            (unused as usize) < loan.grant.len() && self.framing == Framing::Bytes
+        };
+        fits && unused > 0 && loan.place == self.grants
+    }
+
+    /// A clean end says that every byte was used. An error need not wait for a borrower that has stalled.
+    pub(super) fn awaits_a_loan(&self) -> bool {
+        let losses = self.final_losses();
+        let is_clean = losses.writers == 0 && !losses.skipped;
+        self.borrower().is_some() || (is_clean && self.loans().next().is_some())
+    }
+
+    pub(super) fn lend(&mut self, reader: ReferenceId, grant: &Grant) {
+        let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut) else { return };
+        let copy = Grant { chunks: grant.chunks.clone(), ..Grant::default() };
+        let loan =
+            Loan { grant: copy, place: self.grants, brought_parcels: !grant.parcels.is_empty() };
+        reading.loan = Some(Box::new(loan));
+        self.rare.get_or_insert_default().borrower = Some(reader);
+        self.hold(grant.len() as u64, false);
+    }
+
+    pub(super) fn end_loan(&mut self, reader: ReferenceId, unused: u32) {
+        let goes_back = self.can_take_back(reader, unused);
+        let Some(mut grant) = self.take_loan(reader).filter(|_| goes_back) else { return };
+        let mut used = grant.len() - unused as usize;
+        grant.chunks.retain_mut(|chunk| {
+            used -= chunk.split_to(used.min(chunk.len())).len();
+            !chunk.is_empty()
+        });
+        self.rejoin(grant);
+        // It uses up its claim's number, by which a repeat of that claim is known.
+        if let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut) {
+            reading.granted = reading.granted.saturating_add(1);
+        }
+    }
+
+    /// The reader is going. One that leaves in good order has said so if it did not use its loan.
+    pub(super) fn write_off_loan(
+        &mut self,
+        reader: ReferenceId,
+        lost: bool,
+        after: &mut Aftermath,
+    ) {
+        let Some(grant) = self.take_loan(reader).filter(|_| lost) else { return };
+        self.rare.get_or_insert_default().forfeited = true;
+        // A grant that is not confirmed holds the same bytes, and is set aside in their place.
+        let reading = self.seats.get(reader).and_then(Seat::reading);
+        if reading.is_some_and(|reading| reading.unconfirmed.is_none()) {
+            self.take_back(Unconfirmed { grant, place: None }, true, after);
+        }
+    }
+
+    fn loan(&self, reader: ReferenceId) -> Option<&Loan> {
+        self.seats.get(reader)?.reading()?.loan.as_deref()
+    }
+
+    fn take_loan(&mut self, reader: ReferenceId) -> Option<Grant> {
+        let loan = self.seats.get_mut(reader)?.reading_mut()?.loan.take()?;
+        if let Some(rare) = &mut self.rare {
+            rare.borrower.take_if(|it| *it == reader);
+        }
+        self.free(loan.grant.len() as u64, false);
+        Some(loan.grant)
+    }
+}

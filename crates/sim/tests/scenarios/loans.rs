@@ -1,0 +1,106 @@
+//! Bytes that a sharer has read ahead of its program.
+//!
+//! A history cannot say that bytes went back, so these count the bytes themselves.
+
+use crate::support::*;
+
+/// The reader `elsewhere` has borrowed 24 bytes, and 16 more wait behind them.
+fn lent(s: &mut Scenario) -> SharedPipe {
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let borrow = Request::Borrow { from: pipe.elsewhere.descriptor, max: 64 };
+    assert_eq!(bytes(s.call(pipe.elsewhere.process, borrow)), 24);
+    s.write(pipe.writer, 16).unwrap();
+    s.close(pipe.writer).unwrap();
+    pipe
+}
+
+fn give_back(s: &mut Scenario, end: End, bytes: u32) -> CallId {
+    s.start(end.process, Request::GiveBack { to: end.descriptor, bytes })
+}
+
+#[test]
+fn a_loan_is_recalled_for_a_reader_that_waits_and_its_rest_comes_first() {
+    for moves in [false, true] {
+        let mut s = Scenario::new(5);
+        let pipe = lent(&mut s);
+        let End { process, descriptor } = pipe.elsewhere;
+        let recall = Request::Wait(vec![(descriptor, Interest::Recalled)]);
+        let recalled = s.start(process, recall.clone());
+        s.assert_waits(PROMPT, recalled);
+        let read = s.start_read(pipe.at_holder, 64);
+        s.within(PROMPT, recalled).unwrap();
+        if moves {
+            assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
+            let recalled = s.start(process, recall);
+            s.within(PROMPT, recalled).unwrap();
+        }
+        give_back(&mut s, pipe.elsewhere, 8);
+        assert_eq!(bytes(s.within(PROMPT, read)), 8 + 16);
+        assert_eq!(s.drain(pipe.at_holder), "0 bytes, end");
+    }
+}
+
+#[test]
+fn a_giving_back_that_is_repeated_after_a_failover_counts_once() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    s.lose(frames("granted").to(s.machine_of(pipe.elsewhere.process)));
+    let back = give_back(&mut s, pipe.elsewhere, 8);
+    s.assert_waits(PROMPT, back);
+    s.strike(Fault::PowerLoss(0));
+    s.release_all();
+    assert_eq!(s.within(PROMISED, back), Ok(Reply::Done));
+    assert_eq!(s.drain(pipe.at_standby), "24 bytes, end");
+}
+
+#[test]
+fn a_stalled_borrower_holds_up_only_the_end() {
+    for (leaving, ending) in [
+        (Request::Close as fn(_) -> _, "0 bytes, end"),
+        (Request::Forfeit, "0 bytes, Skipped, end"),
+    ] {
+        let mut s = Scenario::new(5);
+        let pipe = lent(&mut s);
+        let read = s.start_read(pipe.at_holder, 64);
+        assert_eq!(bytes(s.within(PROMISED, read)), 16);
+        let back = give_back(&mut s, pipe.elsewhere, 8);
+        assert_eq!(s.within(PROMPT, back), Err(CallError::WouldBlock));
+        let end = s.start_read(pipe.at_holder, 64);
+        s.assert_waits(PROMISED, end);
+        s.cancel(pipe.at_holder.process, end);
+        s.call(pipe.elsewhere.process, leaving(pipe.elsewhere.descriptor)).unwrap();
+        assert_eq!(s.drain(pipe.at_holder), ending);
+    }
+}
+
+#[test]
+fn a_stalled_borrower_does_not_hide_the_loss_of_a_writer() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let borrow = Request::Borrow { from: pipe.elsewhere.descriptor, max: 64 };
+    s.call(pipe.elsewhere.process, borrow).unwrap();
+    let read = s.start_read(pipe.at_holder, 64);
+    s.strike(Fault::PowerLoss(s.machine_of(pipe.writer.process)));
+    assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
+}
+
+#[test]
+fn no_more_goes_back_than_was_borrowed() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    let back = give_back(&mut s, pipe.elsewhere, 25);
+    assert_eq!(s.within(PROMPT, back), Err(CallError::WouldBlock));
+    let read = s.start_read(pipe.at_holder, 64);
+    assert_eq!(bytes(s.within(PROMPT, read)), 16);
+}
+
+#[test]
+fn the_loan_of_a_lost_reader_is_reported() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    s.strike(Fault::PowerLoss(s.machine_of(pipe.elsewhere.process)));
+    assert_eq!(s.drain(pipe.at_holder), "16 bytes, Skipped, end");
+    assert_eq!(s.status(pipe.at_holder).set_aside, 1);
+}
