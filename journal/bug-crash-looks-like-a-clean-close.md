@@ -25,12 +25,23 @@ An error that leaves `main` cannot be seen by a drop, so `Node::require_close` m
 - With a wrapper as `sys.stdout`, the interpreter's last flush failed, and turned `sys.exit(0)` into status 120 and a loss.
 - A movable Rust program forgot `require_close` in a move. Without a move it lost the streams of its state at a normal end.
 
-**Still open.** A child, a file or an `ssl` socket that holds a `fileno()` closes it in the same way whether it succeeds or fails, and the kernel does not say which.
-A stream that an exception drops is closed if the exception is caught, as a thread pool does, and its thread goes on. Python hides an exception in flight from
-finalizers, and to lose every dropped stream would break programs that rely on the drop. `test_endings.py` has an expected failure for each.
+**Caught exceptions, and children.** Three more signs now make a Python drop a loss.
+
+- An exception is in flight. Python hides that from a finalizer, but shows it to a trace function just afterwards, so a drop sets one for a single event.
+- The drop comes from the instruction that ends a handler. Then only the frames that the exception had ended still held the stream.
+- The pool's job or the task of asyncio that made the stream, or last wrote to it, has failed. That counts at the exit too.
+
+A stream that `subprocess` is given as `stdout` does not end until the child's status is known, and any but zero is a loss, unless the program has seen it and writes on.
+
+**Still open.** An exception that the program stores and lets go later drops its frames' streams at a place like any other, and so does one in a cycle. To keep the writer's frame and
+look how it ended would keep all its other objects alive too. A marker on that frame cannot tell a failure from a frame that some handled exception still refers to, and would lose
+good streams. To lose every dropped stream would break programs that rely on the drop. Under a debugger or a coverage tool, which has the trace function, an exception in flight is not seen.
+A child or a file that has only the descriptor's number, and an `ssl` socket, close it in the same way whether they succeed or fail, and the library does not know who they are.
+`test_endings.py` has an expected failure for each of the two kinds.
 
 **Tests.** `python/tests/test_endings.py`, `crates/cli/tests/clients/endings.rs`, and
 `moves::closes_stay_required_after_a_move_and_the_end_closes_the_state`.
 
 **Cost.** A stream that Python's main thread drops stays open until its next call. The libraries chain a panic hook, on tokio, and `threading.excepthook`.
-The saved state of a movable program has a new format in both.
+The saved state of a movable program has a new format in both. A Python drop takes about 60 µs longer. A child whose status is not zero though its output is whole,
+as `diff`'s can be, makes its stream a loss. One that closes its output early holds the end back until it exits.

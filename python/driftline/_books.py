@@ -57,7 +57,7 @@ class Books:
         #: Why there is no node any more.
         self.gone = None
         self.lanes = {}
-        self._calls_made = 0
+        self.calls_made = 0
         #: For each call in progress: who gets its reply, and whether it may have delivered something.
         self._pending = {}
 
@@ -70,9 +70,9 @@ class Books:
         """Makes a call, whose reply goes to `then` later on. Returns its number."""
         self.tell(kind, numbers, data)
         delivers = kind in (Kind.WRITE, Kind.CLOSE, Kind.EXIT) and not self.gone
-        self._pending[self._calls_made] = then, delivers
-        self._calls_made += 1
-        return self._calls_made - 1
+        self._pending[self.calls_made] = then, delivers
+        self.calls_made += 1
+        return self.calls_made - 1
 
     def cancel(self, call):
         if call in self._pending:

@@ -16,6 +16,7 @@ import time
 
 from . import _wire
 from ._books import Job, Output
+from ._children import Children
 from ._errors import EXPIRED, Cause
 from ._wire import DONE, Kind, Reply, failed
 
@@ -27,6 +28,8 @@ _OFFER_SECONDS = 0.01
 #: the program reads nothing, so that an idle one seldom holds them up.
 _PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.005, 0.32
 _RECALLED = 3
+#: Between looks at a child that has closed the descriptor, and not yet ended.
+_CHILD_SECONDS = 0.02
 _SO_PEEK_OFF = 42
 
 
@@ -105,6 +108,7 @@ class Bridge(Proxy):
 
         #: The program's streams that share it.
         self.sharers = {0}
+        self.children = Children()
         #: How many bytes have been put into the socket pair for the program, and taken from it.
         self._fed = self._taken = 0
         #: What has been read from the stream, and has not fitted into the socket pair yet.
@@ -147,6 +151,7 @@ class Bridge(Proxy):
         """As a non-blocking socket's `send`."""
         if self._lane.failure:
             return self._lane.failure
+        self.children.forget_those_seen()
         start = self._taken + self._unsaved()
         count = self.outer.send(data, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
         self._outgoing.extend((start, start + count))
@@ -178,7 +183,7 @@ class Bridge(Proxy):
         self.sharers.discard(sharer)
         if not self.sharers:
             self._close_outer()
-        if self.sharers or not self._has_hung_up():
+        if self.sharers or not self._may_end():
             self.stir()
             return self._lane.send(Output(job, None))
         self._finish(job)
@@ -188,7 +193,7 @@ class Bridge(Proxy):
         self._is_leaving = True
         self._close_outer()
         self.save_all()
-        if not self._has_hung_up():
+        if not self._may_end():
             self._lane.is_spoiled = True
         self._close_inner()
 
@@ -211,7 +216,7 @@ class Bridge(Proxy):
             self._save()
         if self._inner.fileno() >= 0 and self._is_lost():
             self._reset()
-        if not self.sharers and not self._is_over and not self._is_leaving and self._has_hung_up():
+        if not self.sharers and not self._is_over and not self._is_leaving and self._may_end():
             self._finish(Job(None, ()))
 
     def _feed(self):
@@ -362,6 +367,9 @@ class Bridge(Proxy):
             self._leave_input(has_left_some=True)
             return self._save()
         if not data:
+            # A shutdown is taken at its word, but a child's death looks the same.
+            if self._has_hung_up() and not self._may_end():
+                return False
             self._is_saving = False
             if not self._is_leaving and not self._is_lost():
                 self._lane.append(Output(Job(None, ()), Kind.SHUTDOWN, (1,)))
@@ -413,6 +421,18 @@ class Bridge(Proxy):
     def _close_outer(self):
         self._take_out()
         super()._close_outer()
+
+    def _may_end(self):
+        """Whether nobody has the outer end, and it is known how the children that wrote to it have fared."""
+        if not self._has_hung_up():
+            return False
+        have_failed = self.children.have_failed()
+        self._pump.set_timer(self._turn_again, time.monotonic() + _CHILD_SECONDS if have_failed is None else None)
+        self._lane.is_spoiled |= bool(have_failed)
+        return have_failed is not None
+
+    def _turn_again(self):
+        self.stir()
 
     def _has_hung_up(self):
         """Whether both directions have ended, as they have once nobody holds the outer end."""

@@ -15,14 +15,18 @@ import threading
 import time
 import traceback
 import typing
+import weakref
+from sys import _getframe, exc_info
 
 from . import _pump
 
-_WITH_EXCEPT_START, _RERAISE = dis.opmap["WITH_EXCEPT_START"], dis.opmap["RERAISE"]
+_WITH_EXCEPT_START, _RERAISE, _POP_EXCEPT = map(dis.opmap.get, ("WITH_EXCEPT_START", "RERAISE", "POP_EXCEPT"))
 #: The attributes by which the standard library's files lead to the file that they wrap.
 _INNER = ("buffer", "raw", "fileobj", "_fp")
 _WRAPPING_MAX = 8
 _CONTEXTS_MAX = 100
+_POOL_JOB = "concurrent.futures.thread", "run"
+_POPEN = "subprocess", "_get_handles"
 _CHILD_MAIN = "multiprocessing.process", "_bootstrap"
 
 #: The collector's latest phase is last. Its callback is no Python function, in which a signal's
@@ -32,8 +36,14 @@ gc.callbacks.append(_phases.move_to_end)
 
 
 class _Fate:
-    #: An exception has ended the thread.
+    """Of a thread, a job of a thread pool, or a task of asyncio."""
+
+    #: An exception has ended it.
     has_failed = False
+
+    def on_done(self, future):
+        # To ask for the exception would keep asyncio from reporting one that the program never asks for.
+        self.has_failed = not future.cancelled() and is_failure(future._exception)
 
 
 class _Thread(threading.local):
@@ -42,9 +52,12 @@ class _Thread(threading.local):
 
     def __init__(self):
         self.fate = _Fate()
+        #: Whether it is a worker of a thread pool, once that has been looked into.
+        self.is_pooled = None
 
 
 this_thread = _Thread()
+_fates = weakref.WeakKeyDictionary()
 #: The outermost frame of the main thread, and in which process that was.
 _main_frame = _main_pid = None
 #: The process, if it is a child of `multiprocessing` whose work has failed.
@@ -91,17 +104,124 @@ def watch_main():
         _main_frame, _main_pid = _outermost_frame(), os.getpid()
 
 
+def forget_main():
+    """Its frame would keep the program's objects from being finalized."""
+    global _main_frame
+    _main_frame = None
+
+
 def handled():
     """Identifies the exception that this thread is handling."""
-    return _identify(sys.exc_info()[1])
+    return _identify(exc_info()[1])
 
 
-def drop(born_in):
+def drop(born_in, is_lost=False):
     thread = threading.get_ident()
     is_main = thread == threading.main_thread().ident
     sites = frozenset((it.f_code, None if _instruction(it) == _RERAISE else it.f_lineno) for it in _frames())
     fate = this_thread.fate
-    return Drop(thread, fate, is_main, time.monotonic(), sites, handled(), born_in, fate.has_failed)
+    is_lost = is_lost or fate.has_failed or _is_ending_a_handler()
+    return Drop(thread, fate, is_main, time.monotonic(), sites, handled(), born_in, is_lost)
+
+
+def work_in_hand():
+    """The fate of the task or the pool's job that is running, since either keeps its exception to itself."""
+    future = None
+    if (asyncio := sys.modules.get("asyncio")) and (loop := asyncio._get_running_loop()):
+        future = asyncio.current_task(loop)
+    elif this_thread.is_pooled is not False:
+        job = next((it for it in _frames() if _place(it) == _POOL_JOB), None)
+        this_thread.is_pooled = bool(this_thread.is_pooled or job)
+        names = job.f_locals if job else {}
+        future = getattr(names.get("self"), "future", None)
+        if type(names) is dict:
+            names.clear()  # It is a copy, which would keep the job's exception in a cycle.
+    if future is not None and future not in _fates:
+        _fates[future] = _Fate()
+        future.add_done_callback(_fates[future].on_done)
+    return None if future is None else _fates[future]
+
+
+def watch_unwinding(on_failure):
+    """Calls `on_failure` if an exception is on its way out of the instruction that has run this finalizer.
+
+    Python hides that from a finalizer, but shows it to a trace function right afterwards. So one is set
+    for a single event, unless a debugger or the like has its own.
+    """
+    frame, unwinding = _program_frame(), sys.gettrace()
+    if not frame or _is_collecting() or not isinstance(unwinding, (_Unwinding, type(None))):
+        return
+    if not unwinding or not unwinding.is_at(frame):
+        unwinding = _Unwinding(frame)
+    unwinding.on_failure.append(on_failure)
+
+
+class _Unwinding:
+    def __init__(self, frame):
+        self._frame, self._instruction, self._during = frame, frame.f_lasti, handled()
+        self.on_failure = []
+        if earlier := sys.gettrace():
+            earlier._stop()
+        frame.f_trace = self._on_event
+        _set_trace(self)
+
+    def is_at(self, frame):
+        return frame is self._frame and frame.f_lasti == self._instruction
+
+    def __call__(self, _frame, _event, _argument):
+        # Other finalizers may run before the exception shows.
+        if _program_frame(2) is not self._frame:
+            self._stop()
+
+    def _on_event(self, frame, event, argument):
+        self._stop()
+        error = argument[1] if event == "exception" else exc_info()[1]
+        if event == "return":
+            has_failed = not dis.opname[_instruction(frame)].startswith(("RETURN_", "YIELD_", "RESUME"))
+        elif isinstance(error, (StopIteration, StopAsyncIteration)) or not is_failure(error):
+            has_failed = False
+        else:
+            here = argument[2] if event == "exception" else error.__traceback__
+            has_failed = here and (here.tb_frame, here.tb_lasti) == (frame, self._instruction) and _identify(error) != self._during
+        for on_failure in self.on_failure if has_failed else ():
+            on_failure()
+
+    def _stop(self):
+        _set_trace(None)
+        if self._frame:
+            self._frame.f_trace, self._frame = None, None
+
+
+def _set_trace(function):
+    try:
+        sys.settrace(function)
+    except OverflowError:
+        pass  # Python 3.13 allows some millions of changes.
+
+
+def _is_ending_a_handler():
+    """Whether the finalizer runs as a caught exception is let go, and with it the frames that it has ended."""
+    frame = _program_frame()
+    if not frame or _is_collecting():
+        return False
+    steps = frame.f_code.co_code[::2]
+    at = frame.f_lasti // 2
+    if steps[at] == _POP_EXCEPT:
+        return True
+    # This is how `except ... as name` goes on.
+    names = [dis.opname[it] for it in steps[max(0, at - 4) : at + 1] if it != dis.EXTENDED_ARG]
+    return names[-3:-1] == ["POP_EXCEPT", "LOAD_CONST"] and names[-1].startswith("STORE_")
+
+
+def _program_frame(skipped=1):
+    """The frame that finalizers have cut into, or else the caller's."""
+    frame = found = _getframe(skipped)
+    while frame:
+        is_ours = frame.f_globals.get("__package__") == __package__
+        if frame.f_code.co_name == "__del__" or (is_ours and frame is found):
+            found = frame.f_back
+        frame = frame.f_back
+    return found
 
 
 def watch_threads():
@@ -124,7 +244,7 @@ def watch_children(on_success):
     def on_main_ended():
         global _failed_pid
         for frame in _frames():
-            if (frame.f_globals.get("__name__"), frame.f_code.co_name) == _CHILD_MAIN:
+            if _place(frame) == _CHILD_MAIN:
                 if frame.f_locals.get("exitcode") == 0:
                     return on_success()
                 _failed_pid = os.getpid()
@@ -135,6 +255,14 @@ def watch_children(on_success):
         threading._register_atexit(on_main_ended)
 
 
+def child_that_writes(stream):
+    """The `Popen` that is asking for a stream's `fileno()`, if that is to be its child's output."""
+    frame = _getframe(2) if _getframe(1).f_back else None
+    if frame and _place(frame) == _POPEN and _chain(frame.f_locals["stdout"])[-1:] == [stream]:
+        return frame.f_locals["self"]
+    return None
+
+
 def is_failure(error):
     """Whether an exception that leaves a `with` block, if one does, means that its work is unfinished."""
     return error is not None and not (isinstance(error, SystemExit) and error.code in (None, 0))
@@ -142,7 +270,7 @@ def is_failure(error):
 
 def is_leaving_a_with(born_in):
     """Whether the caller is cleaning up for a `with` block that has failed, such as a wrapper's."""
-    error = sys.exc_info()[1]
+    error = exc_info()[1]
     if not is_failure(error) or _identify(error) == born_in:
         return False
     return any(_instruction(frame) == _WITH_EXCEPT_START for frame in _frames())
@@ -183,29 +311,6 @@ def has_crashed():
     if _failed_pid == os.getpid():
         return True
     return hasattr(sys, "last_value") and not hasattr(sys, "ps1") and (_main_frame is None or has_main_raised())
-
-
-def find_on_exit():
-    """Returns a function that takes a socket and a frame's head, or `None` if the C library cannot help.
-
-    Python tells nobody the status of a `SystemExit`, but the C library tells the functions of `on_exit`.
-    So the head's last byte is left for `fputc` to supply, and `exit` then sends it. That byte is the high
-    one of the count of numbers: with any status but zero the frame is incomplete, and the process is lost.
-    """
-    try:
-        import ctypes
-
-        libc = ctypes.CDLL(None)
-        on_exit, libc.fdopen.restype = libc.on_exit, ctypes.c_void_p
-    except (ImportError, OSError, AttributeError):
-        return None
-
-    def send_if_successful(descriptor, head):
-        os.write(descriptor, head[:-1])
-        if file := libc.fdopen(descriptor, b"w"):
-            on_exit(libc.fputc, ctypes.c_void_p(file))
-
-    return send_if_successful
 
 
 def instances(base):
@@ -250,7 +355,7 @@ def _is_collecting():
 
 
 def _frames():
-    frame = sys._getframe(1)
+    frame = _getframe(1)
     while frame:
         yield frame
         frame = frame.f_back
@@ -261,6 +366,10 @@ def _outermost_frame():
     while frame and frame.f_back:
         frame = frame.f_back
     return frame
+
+
+def _place(frame):
+    return frame.f_globals.get("__name__"), frame.f_code.co_name
 
 
 def _instruction(frame):

@@ -10,8 +10,8 @@ taken is returned through such a call.
 import io
 import itertools
 import math
-import socket
-import sys
+from socket import SHUT_RD, SHUT_RDWR, SHUT_WR
+from sys import is_finalizing
 from typing import NamedTuple
 
 from . import _endings, _wire
@@ -73,6 +73,8 @@ class Endpoint:
     #: Holds `True` once the program has been given it. Until then, dropping it closes nothing.
     _is_given = (False,)
     _descriptor = _fileno = None
+    #: The fate of the task or the pool's job that made it or last wrote to it, if one did.
+    _work = None
 
     def __init__(self, session, descriptor, is_given=(True,)):
         self._session, self._descriptor = session, descriptor
@@ -83,6 +85,7 @@ class Endpoint:
         self._taken = dict.fromkeys((_READ, _RECOVER, _ACCEPT), 0)
         self._asked = dict(self._taken)
         self._born_in = _endings.handled()
+        self._note_work()
         _endings.watch_threads()
         self._is_given = is_given
 
@@ -145,7 +148,7 @@ class Endpoint:
             raise
 
     def __reduce_ex__(self, _protocol):
-        kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_born_in")}
+        kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_born_in", "_work")}
         return _restored, (type(self),), kept
 
     def __setstate__(self, kept):
@@ -177,7 +180,13 @@ class Endpoint:
     def _drop(self):
         """It stays usable, as the collector may finalize it before the file that has yet to flush to it."""
         if not self.closed:
-            self._session.drop(self._identity(), self._born_in)
+            self._session.drop(self._identity(), self._born_in, self._is_cut_short())
+
+    def _note_work(self):
+        self._work = None if self._session.epilogue else _endings.work_in_hand()
+
+    def _is_cut_short(self):
+        return bool(self._work and self._work.has_failed)
 
     def _check_may_have_fileno(self):
         self._number()
@@ -284,6 +293,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                 if self._unread is unread: self._unread = bridged  # fmt: skip
             arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared
             self._fileno = self._session.run("bridge", *arguments).numbers[0]
+        if not self.closed and (child := _endings.child_that_writes(self)):
+            self._session.run("await_child", self._number(), child)
         return -1 if self.closed else self._fileno
 
     def dup(self):
@@ -324,6 +335,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         check_flags(flags)
         data = memoryview(data).cast("B")
         if self._is_bridged() and self._timeout == 0 and not passing:
+            self._note_work()
             return self._session.run("write_now", self._number(), _copied(data[: 1 << 20])).numbers[0]
         passed = [endpoint._to_pass(self._session) for endpoint in passing]
         self._write((_wire.timeout(self._timeout), *passed), False, data)
@@ -335,11 +347,11 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def shutdown(self, how):
         """Affects this endpoint, and not its duplicates."""
-        if how not in (socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR):
+        if how not in (SHUT_RD, SHUT_WR, SHUT_RDWR):
             raise failure(Cause.INVALID, f"{how!r} is no way to shut down")
-        if how != socket.SHUT_RD:
+        if how != SHUT_RD:
             self._session.run("stop_writing", self._number())
-        if how != socket.SHUT_WR:
+        if how != SHUT_WR:
             self._session.run("stop_reading", self._identity())
 
     def makefile(self, mode="r", buffering=None, *, encoding=None, errors=None, newline=None):
@@ -389,7 +401,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         """Waits until every write in flight is saved."""
         # The interpreter flushes its standard output after the exit has settled every stream, and would
         # make a failure here its own status.
-        if not self.closed and not sys.is_finalizing():
+        if not self.closed and not is_finalizing():
             self._session.run("flush", self._number())
 
     def close(self):
@@ -439,6 +451,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def _write(self, numbers, is_ahead, data):
         _wire.check_size((0, 0, *numbers), data)
+        self._note_work()
         self._session.run("write", self._number(), numbers, is_ahead, _copied(data))
 
     def _read_numbers(self, size, is_whole):

@@ -1,6 +1,7 @@
 """One connection to a node, as the pump's thread has it: the socket, the books, and each job's work."""
 
 import errno
+import functools
 import itertools
 import socket
 import time
@@ -27,7 +28,7 @@ class Link:
         self._received = bytearray()
         #: The jobs that wait for a frame of each kind that is no reply, and such frames that came early.
         self._expected, self._notices = {}, {}
-        #: The jobs that wait until all has been sent.
+        #: What waits until all has been sent.
         self._draining = []
         #: The endpoints that the program has dropped and that are still open, each with its `Drop`.
         self.dropped = {}
@@ -51,7 +52,8 @@ class Link:
 
     def drop(self, endpoint, drop):
         """`endpoint` is a descriptor, a sharer of it, and the arguments of `Lane.forsake`."""
-        self.dropped[endpoint[:2]] = endpoint, drop
+        _, earlier = self.dropped.get(endpoint[:2], (None, drop))
+        self.dropped[endpoint[:2]] = endpoint, drop._replace(is_lost=drop.is_lost or earlier.is_lost)
         self._pump.soon(self._close_dropped)
 
     def on_thread_failed(self):
@@ -88,7 +90,10 @@ class Link:
         self.books.lane(descriptor).take(job, *arguments)
 
     def do_write(self, job, descriptor, numbers, is_ahead, data):
-        self.books.lane(descriptor).send(Output(job, Kind.WRITE, numbers, data, is_ahead))
+        lane = self.books.lane(descriptor)
+        if isinstance(lane.proxy, Bridge):
+            lane.proxy.children.forget_those_seen()
+        lane.send(Output(job, Kind.WRITE, numbers, data, is_ahead))
 
     def do_write_now(self, job, descriptor, data):
         job.finish(self._proxy(descriptor).write_now(data))
@@ -146,6 +151,10 @@ class Link:
         lane.proxy.sharers.add(sharer)
         job.finish(Reply(Kind.DONE, (lane.proxy.outer.fileno(),)))
 
+    def do_await_child(self, job, descriptor, child):
+        self._proxy(descriptor).children.add(child)
+        job.finish(DONE)
+
     def do_share(self, job, descriptor):
         self._proxy(descriptor).share(job)
 
@@ -181,11 +190,15 @@ class Link:
         lane.settle(job)
 
     def do_drain(self, job):
-        self._draining.append(job)
+        self._draining.append(functools.partial(job.finish, DONE))
 
     def do_detach_socket(self, job):
-        """From now on only the caller's copy keeps the connection up."""
-        job.finish(Reply(Kind.DONE, (self._socket.dup().detach(),)))
+        """From now on only the caller's copy keeps the connection up. Replies with where it stands."""
+        if self.books.gone:
+            return job.finish(_wire.failed(Cause.DISCONNECTED, self.books.gone))
+        if self.books.outgoing:
+            return self._draining.append(functools.partial(self.do_detach_socket, job))
+        job.finish(Reply(Kind.DONE, (self._socket.dup().detach(), self.books.calls_made), self._received))
         self.hang_up("this process has left its node")
 
     def do_hang_up(self, job, reason):
@@ -261,7 +274,7 @@ class Link:
             if sent:
                 outgoing[0] = memoryview(outgoing[0])[sent:]
         while self._draining:
-            self._draining.pop().finish(DONE)
+            self._draining.pop()()
         if self.books.gone:
             self.books.fail_calls()
             while self._expected:

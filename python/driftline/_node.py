@@ -7,7 +7,7 @@ import io
 import os
 import socket
 
-from . import _endings, _wire
+from . import _endings, _epilogue, _wire
 from ._endpoints import Endpoint, Listener, Stream
 from ._errors import Cause, failure
 from ._session import Session
@@ -138,7 +138,8 @@ class Node:
         Files that wrap its streams are flushed first. A stream whose output cannot be saved is lost, the
         others are closed all the same, and then its error is raised.
         """
-        self._leave(lambda: self._session.call(Kind.EXIT))
+        if not self._session.epilogue:
+            self._leave(lambda _: self._session.call(Kind.EXIT))
 
     def abort(self):
         """Leaves as if the process had died."""
@@ -160,24 +161,29 @@ class Node:
     def _leave(self, exit):
         try:
             if self in _connected:
-                errors = self._settle()
+                errors, wrapped = self._settle()
                 try:
-                    exit()
+                    exit(wrapped)
                 finally:
                     if errors:
                         raise errors[0]
         finally:
             self._session.is_leaving = False
-            self.abort()
+            if not self._session.epilogue:
+                self.abort()
 
     def _settle(self):
-        """Has all output saved, and returns the errors that this met."""
+        """Has all output saved, and returns the errors that this met and the streams that files lead to."""
         session, errors, settled = self._session, [], set()
         endpoints = _endings.instances(Endpoint)
         endpoints = [it for it in endpoints if it._is_given[0] and it._session is session and not it.closed]
         session.is_leaving = True
         session.run("leave", [it._identity() for it in endpoints])
+        for endpoint in endpoints:
+            if isinstance(endpoint, Stream) and endpoint._is_cut_short():
+                endpoint._spoil()
         bridged = {it._fileno: it for it in endpoints if isinstance(it, Stream) and it._fileno is not None}
+        wrapped = {it._descriptor for it in bridged.values()}
         for file, bottom in _endings.open_files():
             is_plain = isinstance(bottom, io.FileIO)
             stream = bridged.get(bottom.fileno()) if is_plain and not bottom.closed else bottom
@@ -186,6 +192,7 @@ class Node:
                     # To close a reader would wait for any thread that is reading it.
                     if file.readable() and not file.writable():
                         continue
+                    wrapped.add(stream._descriptor)
                     # A compressor writes its last bytes only when it is closed.
                     file.flush() if is_plain or isinstance(file, _BUFFERS) else file.close()
                 except Exception as error:
@@ -196,23 +203,24 @@ class Node:
             settled.update(unsettled)
             replies = [session.attempt("settle", descriptor) for descriptor in unsettled]
             errors += [reply.error() for reply in replies if reply.cause]
-        return errors
+        return errors, wrapped - {None}
 
     def _leave_with_the_program(self):
+        def exit(wrapped):
+            _, (descriptor, calls_made), received = self._session.run("detach_socket")
+            self._session.epilogue = _epilogue.Epilogue(descriptor, received, calls_made, wrapped)
+            _connected.discard(self)
+            (_epilogue.exit_if_successful if has_raised else _epilogue.exit_at_the_end)(libc, descriptor)
+
         if _endings.has_crashed() or self._session.gone:
-            self.abort()
-        elif not _endings.has_main_raised():
-            self.close()
-        elif send_if_successful := _endings.find_on_exit():
-
-            def exit():
-                self._session.run("drain")
-                _, (descriptor,), _ = self._session.run("detach_socket")
-                send_if_successful(descriptor, _wire.head(Kind.EXIT, (), 0))
-
+            return self.abort()
+        libc, has_raised = _epilogue.find_libc(), _endings.has_main_raised()
+        if libc and (not has_raised or hasattr(libc, "on_exit")):
             self._leave(exit)
+        elif has_raised:
+            self._leave(lambda _: self.abort())
         else:
-            self._leave(self.abort)
+            self.close()
 
 
 class _Leaver:
@@ -227,6 +235,9 @@ class _Leaver:
         nodes = list(_connected) if self.is_due else []
         # One node's error must not cost the others their clean close.
         with contextlib.ExitStack() as leaving:
+            if nodes:
+                leaving.callback(_endings.forget_main)
+                leaving.callback(_epilogue.spare_this_package)
             for node in nodes:
                 leaving.callback(node._leave_with_the_program)
 

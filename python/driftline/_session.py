@@ -23,6 +23,8 @@ def as_it_is(reply):
 class Session:
     movable = False
     _link_class = Link
+    #: What does the jobs, once the functions of `atexit` have run.
+    epilogue = None
 
     def __init__(self, path, name=None):
         _endings.watch_main()
@@ -70,13 +72,19 @@ class Session:
 
     def attempt(self, action, *arguments, shape=as_it_is):
         """Has the link do a job, and returns its reply even if that is a failure."""
+        if self.epilogue:
+            return shape(self.epilogue.do(action, arguments))
         return self._await(Job(action, arguments), shape)
 
-    def drop(self, endpoint, born_in):
+    def drop(self, endpoint, born_in, is_lost):
         """Never waits, since it is for finalizers."""
-        if not sys.is_finalizing():
-            self._pump.post(self._link.drop, endpoint, _endings.drop(born_in))
+        if not self.epilogue and not sys.is_finalizing():
+            drop = _endings.drop(born_in, is_lost)
+            self._pump.post(self._link.drop, endpoint, drop)
             self._has_dropped = True
+            if not drop.is_lost:
+                lost = drop._replace(is_lost=True)
+                _endings.watch_unwinding(lambda: self._pump.post(self._link.drop, endpoint, lost))
 
     def close_dropped(self):
         """As any call does, but this one waits until the closes are saved."""
@@ -89,7 +97,10 @@ class Session:
 
     def hang_up(self, reason):
         """Leaves as if the process had died."""
-        self._await(Job("hang_up", (reason,)))
+        if self.epilogue:
+            self.epilogue.hang_up()
+        else:
+            self._await(Job("hang_up", (reason,)))
 
     def _run_aside(self, action, *arguments):
         """As `run`, for what is no call of the program's."""

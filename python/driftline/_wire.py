@@ -1,11 +1,12 @@
 """The local API's frames, and finding the node to send them to. docs/local-api.md defines them."""
 
 import enum
-import math
 import os
 import socket
 import struct
 import typing
+from math import ceil
+from struct import pack, unpack_from
 
 from ._errors import Cause, failure
 
@@ -64,7 +65,7 @@ def check_size(numbers, data):
 
 
 def head(kind, numbers, data_bytes):
-    return struct.pack(f"<IHH{len(numbers)}Q", data_bytes, kind, len(numbers), *numbers)
+    return pack(f"<IHH{len(numbers)}Q", data_bytes, kind, len(numbers), *numbers)
 
 
 def take_frame(buffer):
@@ -75,7 +76,7 @@ def take_frame(buffer):
     start = _HEADER.size + 8 * count
     if len(buffer) < start + size:
         return None
-    numbers = struct.unpack_from(f"<{count}Q", buffer, _HEADER.size)
+    numbers = unpack_from(f"<{count}Q", buffer, _HEADER.size)
     data = bytes(buffer[start : start + size])
     del buffer[: start + size]
     return kind, numbers, data
@@ -86,7 +87,7 @@ def timeout(seconds):
         return NO_TIMEOUT
     if seconds < 0:
         raise ValueError("a timeout cannot be negative")
-    return math.ceil(min(seconds * 1e6, NO_TIMEOUT))
+    return ceil(min(seconds * 1e6, NO_TIMEOUT))
 
 
 def command(argv, cwd, env):

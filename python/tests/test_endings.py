@@ -31,6 +31,13 @@ def half():
 def failing(first):
     yield first
     raise RuntimeError
+def fail_halfway():
+    stream = half()
+    1 / 0
+def in_a_pool(work):
+    from concurrent.futures import ThreadPoolExecutor
+    with ThreadPoolExecutor() as pool:
+        return pool.submit(work)
 def in_a_thread(work):
     thread = threading.Thread(target=work)
     thread.start()
@@ -104,6 +111,29 @@ CLEAN = {
     "another stream's broken pipe": """
         source, sink = node.pipe(); source.close(); sink.write_ahead(b'unwanted')
         s = out(); s.write(b'all')""",
+    "a drop, and an exception in the same line": """
+        with contextlib.suppress(Exception): out().write(b'all'); 1 / 0
+        node.sleep(0); linger()""",
+    "a drop in a generator that ends": """
+        def work(): s = out(); yield s.write(b'all')
+        for _ in work(): pass
+        node.sleep(0); linger()""",
+    "a drop after an exception was dealt with": """
+        def work():
+            s = out()
+            try: s.writelines(failing(b'a'))
+            except RuntimeError: return s.write(b'll')
+        work()
+        assert not sys.gettrace(); node.sleep(0); linger()""",
+    "a pool's job": "in_a_pool(lambda: out().write(b'all')); linger()",
+    "a write after a pool's job has failed": "s = out(); in_a_pool(lambda: s.writelines(failing(b'a'))); s.write(b'll')",
+    "a child": "with out() as s: subprocess.Popen('printf all; exec >&-; sleep 0.1', shell=True, stdout=s)\nlinger()",
+    "a child of asyncio": """
+        async def main():
+            with out() as s: child = await asyncio.create_subprocess_shell('printf all', stdout=s)
+            assert await child.wait() == 0
+        asyncio.run(main())""",
+    "a write after a child has failed": "s = out(); subprocess.run('printf a; exit 1', shell=True, stdout=s); s.write(b'll')",
     "a movable program's drop": """
         class Program(driftline.Movable):
             def __init__(self, node): node.open(name, 'w').write(b'all')
@@ -146,6 +176,26 @@ LOST = {
         try: 1 / 0
         except ZeroDivisionError: s = half()
         with io.TextIOWrapper(s): 1 / 0""",
+    "a caught exception": "try: fail_halfway()\nexcept ZeroDivisionError: node.sleep(0)\nnode.sleep(0); linger()",
+    "a caught exception with a name": "try: fail_halfway()\nexcept ZeroDivisionError as error: pass\nnode.sleep(0); linger()",
+    "a suppressed exception": "with contextlib.suppress(Exception): fail_halfway()",
+    "a caught exception's other temporary": "try: print(half(), 1 / 0)\nexcept ZeroDivisionError: pass",
+    "a temporary, caught by the caller": """
+        def work(): print(half(), node.pipe(), 1 / 0)
+        with contextlib.suppress(Exception): work()""",
+    "a temporary wrapper, caught": "with contextlib.suppress(Exception): out().makefile('w').writelines(failing('half'))",
+    "a pool's job": "in_a_pool(fail_halfway); node.sleep(0); linger()",
+    "a pool's job whose future is kept": "future = in_a_pool(fail_halfway)",
+    "a pool's job that was given the stream": "s = out(); in_a_pool(lambda: s.writelines(failing(b'half'))); del s",
+    "a task whose exception is collected": """
+        async def produce(): fail_halfway()
+        async def main(): await asyncio.gather(produce(), return_exceptions=True)
+        asyncio.run(main())""",
+    "a child that is killed": "with out() as s: subprocess.Popen('printf half; kill -9 $$', shell=True, stdout=s)\nlinger()",
+    "a child that closes and then fails": """
+        with out() as s: subprocess.Popen('printf half; exec >&-; sleep 0.1; exit 1', shell=True, stdout=s)
+        linger()""",
+    "a child that fails, and the exit": "s = out(); subprocess.run('printf half; exit 1', shell=True, stdout=s)",
     "a child of multiprocessing": "in_a_child(lambda: out().writelines(failing(b'half'))); linger()",
     "an asyncio task": """
         async def produce(): s = half(); await asyncio.sleep(60)
@@ -199,17 +249,27 @@ class Endings(unittest.TestCase):
     def test_every_other_end_is_a_loss(self):
         self.assert_all(LOST, (b"half", driftline.WriterLost))
 
-    @unittest.expectedFailure
     def test_a_stream_that_a_caught_exception_has_dropped_is_lost(self):
         program = "with contextlib.suppress(Exception): out().writelines(failing(b'half'))\nnode.sleep(0); linger()"
         self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
 
     @unittest.expectedFailure
+    def test_a_stream_that_a_stored_exception_drops_later_is_lost(self):
+        program = """
+            try: fail_halfway()
+            except ZeroDivisionError as error: kept = error
+            del kept; node.sleep(0); linger()"""
+        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
+
+    @unittest.expectedFailure
+    def test_a_child_that_was_given_only_the_number_and_fails_loses_the_stream(self):
+        program = "with out() as s: subprocess.run('printf half; exit 1', shell=True, stdout=s.fileno())"
+        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
+
     def test_a_child_that_fails_loses_the_stream_whose_fileno_it_has(self):
         program = "with out() as s: subprocess.run('printf half; exit 1', shell=True, stdout=s)"
         self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
 
-    @unittest.expectedFailure
     def test_what_a_finalizer_writes_at_the_exit_arrives_or_the_stream_is_lost(self):
         program = """
             class Report:
@@ -218,6 +278,39 @@ class Endings(unittest.TestCase):
             report = Report()"""
         honest = [(b"half and the rest", None), (b"half", driftline.WriterLost)]
         self.assertIn(self.outcome(self.id(), program), honest)
+
+    def test_a_finalizer_at_the_exit_can_write_and_its_failure_is_a_loss(self):
+        def reporting(last_words, ending="", owner="sys.modules[__name__]"):
+            return f"""
+                class Report:
+                    def __del__(self):
+                        {last_words}
+                {owner}.report = it = Report()
+                it.stream, it.write = half(), os.write
+                {ending}
+                del it"""
+
+        rest = "self.stream.write(b' and the rest')"
+        whole = {
+            "a write": reporting(rest),
+            "a close": reporting(f"with self.stream: {rest}"),
+            "a shutdown": reporting(f"{rest}; self.stream.shutdown(1)"),
+            "sys.exit(0)": reporting(rest, "sys.exit(0)"),
+            "an object of an early module": reporting(rest, owner="sys.modules['struct']"),
+            "after fileno": reporting(rest, "it.stream.fileno()"),
+        }
+        self.assert_all(whole, (b"half and the rest", None))
+        cut = {
+            "an abort": reporting("self.stream.abort()"),
+            "a with": reporting("with self.stream: 1 / 0"),
+            "a crash": reporting("os._exit(0)"),
+            "a read": reporting(f"self.source.recv(1); {rest}", "it.source = node.pipe()[0]"),
+            "the descriptor": reporting("self.write(self.number, b' and the rest')", "it.number = it.stream.fileno()"),
+            "a wrapper that is finalized first": reporting("self.text.close(); self.text.write('rest')", "it.text = it.stream.makefile('w')"),
+            "a compressor": reporting("self.file.write('rest')", "it.file = gzip.open(it.stream, 'wt')"),
+        }
+        outcomes = zip(cut, self.pool.map(self.outcome, cut, cut.values()))
+        self.assertEqual({name: it for name, it in outcomes if it[1] is not driftline.WriterLost}, {})
 
     def test_a_compressor_is_finished_at_the_exit(self):
         data, error = self.outcome("compressed", "f = gzip.open(out(), 'wt'); f.write('all')")
