@@ -205,7 +205,8 @@ class Bridge(Proxy):
     def _turn(self):
         while self._passing and self._call is None:
             holds = self._is_reading and not self._lane.borrowed and (self._unfed or _has_unread(self._inner))
-            self._passing.pop().finish(failed(Cause.BUSY, "a stream has taken what nobody has read yet") if holds else DONE)
+            refusal = failed(Cause.BUSY, "a stream has taken what nobody has read yet")
+            self._passing.pop().finish(refusal if holds else DONE)
         self._feed()
         self._serve()
         self._feed()

@@ -182,7 +182,8 @@ class _Unwinding:
             has_failed = False
         else:
             here = argument[2] if event == "exception" else error.__traceback__
-            has_failed = here and (here.tb_frame, here.tb_lasti) == (frame, self._instruction) and _identify(error) != self._during
+            is_from_here = here and (here.tb_frame, here.tb_lasti) == (frame, self._instruction)
+            has_failed = is_from_here and _identify(error) != self._during
         for on_failure in self.on_failure if has_failed else ():
             on_failure()
 

@@ -34,7 +34,8 @@ def find_libc():
 
 def exit_at_the_end(libc, descriptor):
     """Has `exit` send the frame and wait for its answer. Its functions run last to first."""
-    head, sending, receiving = _wire.head(Kind.EXIT, (), 0), libc.fdopen(descriptor, b"w"), libc.fdopen(descriptor, b"r")
+    head = _wire.head(Kind.EXIT, (), 0)
+    sending, receiving = libc.fdopen(descriptor, b"w"), libc.fdopen(descriptor, b"r")
     if sending and receiving:
         libc.fwrite(head, len(head), 1, sending)
         libc.__cxa_atexit(libc.fgetc, receiving, None)

@@ -70,6 +70,10 @@ impl Endpoint {
 
     pub(crate) async fn close(mut self) -> Result<()> {
         let flushed = self.session.flush(self.descriptor).await;
+        if flushed.as_ref().is_err_and(Error::leaves_the_stream_open) {
+            self.abort().await;
+            return flushed;
+        }
         self.session.forsake_read(self.descriptor).await;
         self.disown();
         flushed.and(self.session.call(Kind::Close, &[self.descriptor], &[]).await.map(drop))
@@ -115,7 +119,10 @@ pub(crate) fn values<const N: usize>(reply: Reply) -> Result<[u64; N]> {
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
-        if self.owned && (thread::panicking() || RESTORING.with_borrow(Option::is_none)) {
+        if self.owned
+            && !self.session.is_forked()
+            && (thread::panicking() || RESTORING.with_borrow(Option::is_none))
+        {
             self.end(if self.session.is_drop_a_loss() { Fate::Lost } else { Fate::Closed });
         }
     }

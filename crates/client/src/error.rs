@@ -44,6 +44,12 @@ impl Error {
         matches!(self.cause, Cause::Overloaded | Cause::EarlierRefused)
     }
 
+    /// A write was refused though its stream goes on, so that nothing tells the reader of it.
+    pub(crate) fn leaves_the_stream_open(&self) -> bool {
+        use Cause::*;
+        !matches!(self.cause, BrokenPipe | Lost | Unknown | Disconnected | BadDescriptor)
+    }
+
     pub(crate) fn is_expiry(&self) -> bool {
         matches!(self.cause, Cause::Cancelled | Cause::TimedOut | Cause::WouldBlock)
     }

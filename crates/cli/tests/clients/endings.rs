@@ -2,6 +2,7 @@
 
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::net::UnixListener;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 use std::task::Poll;
@@ -10,12 +11,14 @@ use std::time::Duration;
 
 use driftline_client::asynchronous::Node;
 use driftline_client::{Direction, Framing, Stream};
+use driftline_local::{Cause, Decoder, Kind, VERSION};
+use rustix::event::{PollFd, PollFlags, poll};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, role};
 
 crate::tests! {
     a_panic_in_main_loses_the_streams_of_other_tasks,
@@ -29,6 +32,8 @@ crate::tests! {
     an_error_is_a_loss_once_closes_are_required,
     what_was_given_to_a_refused_spawn_is_lost,
     bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end,
+    a_write_ahead_that_was_refused_makes_every_end_a_loss,
+    what_a_forked_child_drops_stays_open_in_its_parent,
 }
 
 /// Several of these are races between a runtime's threads.
@@ -249,4 +254,53 @@ fn bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end() {
         to.close().unwrap();
         assert_eq!(read_all(staying), (0, Ending::Loss), "{way}");
     }
+}
+
+/// A real node refuses so only while a stream waits for a verdict, so this test plays the node.
+fn a_write_ahead_that_was_refused_makes_every_end_a_loss() {
+    for way in ["close", "drop", "exit"] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node");
+        let listener = UnixListener::bind(&path).unwrap();
+        let program = thread::spawn(move || {
+            let node = driftline_client::Node::connect_at(path).unwrap();
+            let to = node.open_fifo("out", Direction::Write).unwrap();
+            to.write_ahead("refused").unwrap();
+            match way {
+                "close" => assert!(to.close().is_err()),
+                "drop" => drop(to),
+                _ => assert!(node.exit().is_err()),
+            }
+        });
+        let (mut socket, _) = listener.accept().unwrap();
+        let (mut decoder, mut calls) = (Decoder::default(), 0..);
+        let ending = loop {
+            let Some(frame) = decoder.take(usize::MAX).unwrap() else {
+                poll(&mut [PollFd::new(&socket, PollFlags::IN)], None).unwrap();
+                decoder.fill(&socket).unwrap();
+                continue;
+            };
+            let (kind, numbers) = match frame.kind {
+                Kind::Hello => (Kind::Welcome, vec![VERSION, 1, 1, 0, 0]),
+                Kind::OpenFifo => (Kind::Opened, vec![calls.next().unwrap(), 0]),
+                Kind::Write => {
+                    (Kind::Failed, vec![calls.next().unwrap(), Cause::ArbiterUnavailable as u64])
+                }
+                ending => break ending,
+            };
+            let mut reply = Vec::new();
+            driftline_local::head(kind, &numbers, 0, &mut reply);
+            std::io::Write::write_all(&mut socket, &reply).unwrap();
+        };
+        assert_eq!(ending, Kind::Abandon, "{way}");
+        drop(socket);
+        program.join().unwrap();
+    }
+}
+
+fn what_a_forked_child_drops_stays_open_in_its_parent() {
+    let rig = Rig::start();
+    let from = rig.node(1).open_fifo("forked", Direction::Read).unwrap();
+    rig.run(0, &mut role("forker")).finish();
+    assert_eq!(read_all(from), (b"before, after".len(), Ending::Clean));
 }

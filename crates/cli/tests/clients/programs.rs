@@ -21,6 +21,7 @@ pub fn run(role: &str) -> io::Result<()> {
             println!("{}", Node::connect_named("n2")?.name());
             Ok(())
         }
+        "forker" => forker(),
         "lingerer" => {
             let words = Node::connect()?.open_fifo("last words", Direction::Write)?;
             words.send(b"saved")?;
@@ -31,6 +32,21 @@ pub fn run(role: &str) -> io::Result<()> {
         }
         _ => panic!("no such role: {role}"),
     }
+}
+
+/// Its child returns from `main`, and so drops its copies of the node and the stream.
+#[allow(unsafe_code)]
+fn forker() -> io::Result<()> {
+    let to = Node::connect()?.open_fifo("forked", Direction::Write)?;
+    to.send(b"before, ")?;
+    // SAFETY: this program has one thread.
+    let child = unsafe { libc::fork() };
+    if child != 0 {
+        // SAFETY: the status may be null.
+        unsafe { libc::waitpid(child, std::ptr::null_mut(), 0) };
+        to.send(b"after")?;
+    }
+    Ok(())
 }
 
 /// Says on its stream how many requests to move it has seen. It declines the first, and answers the

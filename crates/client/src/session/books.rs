@@ -323,6 +323,7 @@ impl Books {
             self.exit = Exit::Begun;
         }
         for descriptor in Vec::from_iter(self.lanes.keys().copied()) {
+            self.lose_if_cut_short(descriptor);
             for slot in [Slot::Read, Slot::Accept] {
                 self.cancel_slot(descriptor, slot);
                 let Some(lane) = self.lanes.get_mut(&descriptor) else { continue };
@@ -428,6 +429,9 @@ impl Books {
             Some(Purpose::Ahead(descriptor)) if self.lanes.contains_key(&descriptor) => {
                 let refused = self.lane(descriptor).on_write_ended(call, result.err());
                 self.advance(descriptor, refused);
+                if self.exit != Exit::NotYet {
+                    self.lose_if_cut_short(descriptor);
+                }
                 self.part(descriptor);
             }
             Some(Purpose::Retry(descriptor)) if self.lanes.contains_key(&descriptor) => {
@@ -458,6 +462,9 @@ impl Books {
     /// Makes the call that carries out the descriptor's fate, if it has one and the time has come.
     fn part(&mut self, descriptor: u64) {
         let Some(lane) = self.lanes.get_mut(&descriptor).filter(|it| !it.parting) else { return };
+        if lane.is_cut_short() && lane.fate.is_some() {
+            lane.fate = Some(Fate::Lost);
+        }
         let kind = match lane.fate {
             None => return,
             Some(_) if self.gone.is_some() => return self.strike(descriptor),
@@ -475,6 +482,13 @@ impl Books {
             }
         }
         self.make(kind, &[descriptor], &[], Purpose::Parting(descriptor));
+    }
+
+    /// The exit would close it as if it were whole.
+    fn lose_if_cut_short(&mut self, descriptor: u64) {
+        if self.lanes.get(&descriptor).is_some_and(Lane::is_cut_short) {
+            self.part_with(descriptor, Fate::Lost);
+        }
     }
 
     /// Gives up a reply that the program will never see.
@@ -586,6 +600,11 @@ impl Lane {
             self.failure = error;
         }
         false
+    }
+
+    /// A write that had returned was refused afterwards, so the reader must not get a clean end.
+    fn is_cut_short(&self) -> bool {
+        self.failure.as_ref().is_some_and(Error::leaves_the_stream_open)
     }
 
     /// A failure is final, for a later write would leave a gap.

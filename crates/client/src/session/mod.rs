@@ -41,6 +41,8 @@ pub(crate) struct Session {
     /// How many descriptors the program has yet to take from its parent.
     pub inherited: AtomicU64,
     main: Option<Arc<Main>>,
+    /// Of the OS process that joined the node.
+    pid: u32,
 }
 
 pub(crate) enum Mode {
@@ -58,7 +60,20 @@ impl Session {
         if let Mode::Tokio(runtime) = &mode {
             pump::start(runtime, link.clone(), main.insert(Arc::new(Main::watch())).clone())?;
         }
-        Ok(Arc::new(Self { link, mode, process, node, inherited: inherited.into(), main }))
+        Ok(Arc::new(Self {
+            link,
+            mode,
+            process,
+            node,
+            inherited: inherited.into(),
+            main,
+            pid: std::process::id(),
+        }))
+    }
+
+    /// A forked child has a copy of every handle. To drop that must end nothing of its parent's.
+    pub fn is_forked(&self) -> bool {
+        self.pid != std::process::id()
     }
 
     /// Whether a drop at this moment says nothing of the work being finished.
@@ -248,6 +263,9 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        if self.is_forked() {
+            return;
+        }
         if thread::panicking() || self.is_main_failing() {
             return self.hang_up("this process left its node");
         }
