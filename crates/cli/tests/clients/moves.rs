@@ -15,7 +15,7 @@ use driftline_core::MoveOutcome;
 use driftline_node::control::{Client, Incoming, Request, Response};
 
 use crate::programs::RECORD_BYTES;
-use crate::rig::{ROLE, Rig, cause, eventually, pattern, role};
+use crate::rig::{PATIENCE, ROLE, Rig, cause, eventually, pattern, role};
 
 crate::tests! {
     no_byte_is_lost_or_repeated_while_bytes_flow,
@@ -188,6 +188,10 @@ pub fn failing(mut command: Command, saving: &[(&str, &str)]) {
     cause_trouble("");
     // It is in the middle of a step once it has taken this byte.
     relay.into.send(&pattern(RECORD_BYTES as usize)[..1]).unwrap();
+    let mut control = Client::connect(&rig.0.node(0).socket).unwrap();
+    eventually("that it takes the byte", || {
+        control.inboxes(PATIENCE).unwrap().iter().all(|it| it.queued_bytes == 0).then_some(())
+    });
     fs::remove_dir(&home).unwrap();
     rig.refuses(relay.id, "cannot run");
     fs::create_dir(&home).unwrap();
