@@ -111,7 +111,6 @@ fn nor_does_a_recipe_when_its_caller_or_its_node_is_killed() {
 
 /// The warden is stopped, so that the recipe has all the time that it needs.
 #[test]
-#[should_panic(expected = "the recipe has not acted")]
 fn nor_does_it_on_a_node_that_may_not_make_namespaces() {
     let rig = Rig::with(|sandbox| {
         let up = sandbox.command("up --detach --nodes 3");

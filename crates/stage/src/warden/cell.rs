@@ -6,8 +6,10 @@
 //! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
 //! not the user namespace if it can do without: it then keeps the rights of the node.
 //!
-//! Where no namespaces can be made, the warden kills its descendants itself, and nothing moves.
+//! Where no namespaces can be made, nothing moves, and a *keeper* stands in for the init. It is the
+//! warden's child, and kills the warden's other descendants when the node lets go.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::{fs, io};
 
@@ -17,8 +19,8 @@ use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitOptions, getegid, geteuid, getpid, kill_process, pidfd_open,
-    set_child_subreaper, set_parent_process_death_signal, waitpid,
+    Pid, PidfdFlags, Signal, WaitOptions, getegid, geteuid, getpid, getppid, kill_process,
+    pidfd_open, set_child_subreaper, set_parent_process_death_signal, waitpid,
 };
 use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
 
@@ -33,7 +35,10 @@ pub(super) struct Cell {
     namespaces: Result<(), Errno>,
     /// What a child must join to have capabilities over this stage and over nothing else.
     pub user_namespace: Option<OwnedFd>,
-    to_init: Option<Leash>,
+    /// Only the init or the keeper has the other end, and never reads it. So files that are sent here
+    /// last as long as that does.
+    to_keeper: Leash,
+    keeper: Option<Pid>,
 }
 
 impl Cell {
@@ -44,7 +49,15 @@ impl Cell {
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
         let made = Init::start(KINDS | Kinds::USER, leash).or_else(|_| Init::start(KINDS, leash));
         let cell = match made {
-            Err(error) => Self { namespaces: Err(error), user_namespace: None, to_init: None },
+            Err(error) => {
+                let (keeper, socket) = start_keeper(leash)?;
+                Self {
+                    namespaces: Err(error),
+                    user_namespace: None,
+                    to_keeper: Leash::new(socket),
+                    keeper,
+                }
+            }
             Ok(init) => {
                 // SAFETY: the process has one thread.
                 match unsafe { libc::fork() } {
@@ -52,7 +65,8 @@ impl Cell {
                     0 => Self {
                         namespaces: Ok(()),
                         user_namespace: init.user_namespace,
-                        to_init: Some(Leash::new(init.socket)),
+                        to_keeper: Leash::new(init.socket),
+                        keeper: None,
                     },
                     warden => {
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
@@ -70,13 +84,10 @@ impl Cell {
         self.namespaces.is_ok()
     }
 
-    /// Until the init has stopped the program. The warden could not keep a FUSE device open itself,
-    /// as it may be waiting for the node on that very device when the node dies.
+    /// Until the init or the keeper has stopped the program. The warden could not keep a FUSE device open
+    /// itself, as it may be waiting for the node on that very device when the node dies.
     pub fn keep_open(&self, files: &[BorrowedFd]) -> io::Result<()> {
-        self.to_init
-            .iter()
-            .filter(|_| !files.is_empty())
-            .try_for_each(|it| it.send_now(&0_u8, files))
+        if files.is_empty() { Ok(()) } else { self.to_keeper.send_now(&0_u8, files) }
     }
 
     pub fn check_movable(&self) -> io::Result<()> {
@@ -144,10 +155,10 @@ impl Cell {
         if self.has_namespaces() {
             return send(-1, libc::SIGKILL);
         }
+        kill_descendants(getpid(), self.keeper);
         // The children of each one that dies become ours.
         while let Some(children) = self.children().ok().filter(|children| !children.is_empty()) {
             for &child in &children {
-                send(-child.as_raw_pid(), libc::SIGKILL);
                 kill_process(child, Signal::KILL).ok();
             }
             children.into_iter().for_each(|it| _ = waitpid(Some(it), WaitOptions::empty()));
@@ -158,7 +169,6 @@ impl Cell {
 struct Init {
     pid: Pid,
     user_namespace: Option<OwnedFd>,
-    /// Only the init has the other end, and never reads it. So files sent here last as long as it does.
     socket: OwnedFd,
 }
 
@@ -217,6 +227,55 @@ fn be_init(kinds: Kinds, reporter: &OwnedFd, leash: BorrowedFd) -> ! {
     send(-1, libc::SIGSTOP);
     // SAFETY: the call takes a number.
     unsafe { libc::_exit(0) }
+}
+
+/// Returns the keeper, and a socket to it.
+fn start_keeper(leash: BorrowedFd) -> io::Result<(Option<Pid>, OwnedFd)> {
+    let (socket, _keepers) =
+        socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+    let warden = getpid();
+    // SAFETY: the process has one thread.
+    match unsafe { libc::fork() } {
+        -1 => Err(io::Error::last_os_error()),
+        0 => {
+            // The node learns of the warden's death only when nobody has the leash any more.
+            if set_parent_process_death_signal(Some(Signal::KILL)).is_ok()
+                && getppid() == Some(warden)
+            {
+                retry_on_intr(|| poll(&mut [PollFd::new(&leash, PollFlags::empty())], None)).ok();
+                kill_descendants(warden, Some(getpid()));
+            }
+            // SAFETY: the call takes a number.
+            unsafe { libc::_exit(0) }
+        }
+        keeper => Ok((Pid::from_raw(keeper), socket)),
+    }
+}
+
+/// All are stopped first, or one could take the death of another for the end of its input. The
+/// ancestor must adopt their orphans.
+fn kill_descendants(ancestor: Pid, spared: Option<Pid>) {
+    let children = |pid: i32| {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flat_map(numbers);
+        let lists = threads.map(|it| fs::read_to_string(format!("/proc/{pid}/task/{it}/children")));
+        let all = lists.flatten().collect::<String>();
+        all.split_whitespace().flat_map(str::parse).collect::<Vec<i32>>()
+    };
+    for signal in [libc::SIGSTOP, libc::SIGKILL] {
+        let (mut sent, mut is_done) = (BTreeSet::new(), false);
+        // A process may have forked, or been adopted, behind the walk.
+        while !std::mem::replace(&mut is_done, true) {
+            let mut left = children(ancestor.as_raw_pid());
+            left.retain(|&pid| Pid::from_raw(pid) != spared);
+            while let Some(pid) = left.pop() {
+                if sent.insert(pid) {
+                    send(pid, signal);
+                    is_done = false;
+                }
+                left.extend(children(pid));
+            }
+        }
+    }
 }
 
 /// Every id means what it means outside. A node that is not root may map only its own.
