@@ -1,6 +1,6 @@
 # `run` changed the meaning of a line
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** `cat <<END | (` followed by a body ran the body as commands. `|&` came before a command's other redirections. `!` after a comment or before a tab
 negated only the first stage. With `CDPATH`, a leading `cd` printed into the pipes. `setsid false | cat` succeeded.
@@ -14,7 +14,8 @@ a stage begins with a word that concerns the whole pipeline, or if it names some
 **Tests.** `shell::a_line_means_what_it_does_to_bash` in `crates/cli/tests/programs`, and `stages_do_what_the_whole_line_does`, which compares generated lines
 with bash: 150 in the suite, and 8,000 once by hand (`DRIFTLINE_LINES`).
 
-**Still open.** A program that calls `setsid(2)` itself fails, as it leads the stage's session, which CRIU needs. To run each stage in a subshell was considered and not
-built: the outer shell would hold the stage's pipes, so that a program could no longer close them early. `a_stage_can_start_a_session_of_its_own` is expected to fail.
+**`setsid`.** A program that called `setsid(2)` failed, since it led the stage's session for CRIU's sake. The warden now leads the session, and a process that ends at once
+founds the group. Both have the same numbers on every node, and CRIU restores the program into them. Tests: `shell::a_stage_can_start_a_session_of_its_own` and
+`state::a_program_keeps_its_session_and_its_group_and_may_start_either_at_any_time`.
 
-**Cost.** Those lines run as one stage, on one node. docs/run.md lists them.
+**Cost.** Those lines run as one stage, on one node. docs/run.md lists them. A first process that starts a session while it has children does not move until they have ended.

@@ -53,7 +53,6 @@ fn a_line_means_what_it_does_to_bash() {
 }
 
 #[test]
-#[should_panic(expected = "a stage can start a session")]
 fn a_stage_can_start_a_session_of_its_own() {
     let rig = Rig::new();
     rig.write("detach.py", "import os; os.setsid()");

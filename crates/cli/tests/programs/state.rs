@@ -164,6 +164,21 @@ fn roots_programs_move_with_fewer_rights_and_stay_with_a_sandbox() {
 }
 
 #[test]
+fn a_program_keeps_its_session_and_its_group_and_may_start_either_at_any_time() {
+    let rig = rig();
+    let look =
+        "look = lambda: (os.getsid(0), os.getpgrp()); was = look(); pause(); assert look() == was";
+    moves(&rig, &format!("{look}; os.setsid()"));
+    moves(&rig, &format!("os.setsid(); {look}"));
+    moves(&rig, &format!("os.setpgid(0, 0); {look}"));
+    let child = "child = subprocess.Popen(['sleep', '600'], stdout=-3, stderr=-3)";
+    moves(&rig, &format!("os.setsid(); {child}; {look}; assert os.getsid(child.pid) == was[0]"));
+    let is_left = "assert os.getpgid(child.pid) == old";
+    moves(&rig, &format!("{child}; old = os.getpgrp(); os.setpgid(0, 0); {look}; {is_left}"));
+    stays(&rig, &format!("{child}; os.setsid()"), &["`sleep`", "new session"]);
+}
+
+#[test]
 fn roots_own_mounts_do_not_vanish() {
     let rig = Rig::new();
     let job = rig.start("", "mkdir point; mount -t tmpfs none point; cat");

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
 use std::time::Duration;
 
 use rustix::event::PollFlags;
@@ -63,8 +64,12 @@ impl Warden {
         }
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
         file_table::mend(&criu.images, tree, nameless.as_deref())?;
-        let restorer = self.spawn_in_cgroup(criu.restore(tree, &given)?)?;
+        let founder = self.cell.found_group()?;
+        let (group, mut restore) = (founder.0, criu.restore(tree, &given)?);
+        restore.process_group(group.as_raw_pid());
+        let restorer = self.spawn_in_cgroup(restore)?;
         let is_restored = self.await_restorer(restorer)?;
+        drop(founder);
         self.learn_from(&criu)?;
         if !is_restored {
             return Err(criu.complaint());
@@ -77,7 +82,7 @@ impl Warden {
         tree.guards.clone().remove(&mut self.threads)?;
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
         self.cell.set_last_pid(tree.last_pid);
-        self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, exited: false });
+        self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, group, exited: false });
         Ok(())
     }
 

@@ -24,10 +24,13 @@ use rustix::process::{
 };
 use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
 
+use super::holdings::field;
 use super::trace::Thread;
 use crate::leash::Leash;
 
 const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
+/// The number of every program's process group, after those of the init and the warden.
+const GROUP: i32 = 3;
 const KINDS: Kinds =
     Kinds::PROCESS_ID.union(Kinds::MOUNT).union(Kinds::INTER_PROCESS_COMMUNICATION);
 
@@ -76,6 +79,10 @@ impl Cell {
                 }
             }
         };
+        if cell.has_namespaces() {
+            // The program stays in this session, which so has the same number on every node.
+            rustix::process::setsid()?;
+        }
         set_child_subreaper(Some(getpid()))?;
         Ok(cell)
     }
@@ -120,7 +127,37 @@ impl Cell {
         }
     }
 
-    /// To the program's process group, as a terminal would.
+    /// Makes the process group that the program is to start or be restored in. As in a script's
+    /// pipeline it leads neither that nor its session, so it may start either of its own.
+    pub fn found_group(&self) -> io::Result<Founder> {
+        self.set_last_pid(GROUP - 1);
+        // SAFETY: without a stack this is `fork`, and the process has one thread. A child that ends
+        // without a signal is left alone by the warden's own `wait`.
+        let founder = match unsafe { libc::syscall(libc::SYS_clone, 0, 0, 0, 0, 0) } {
+            -1 => return Err(io::Error::last_os_error()),
+            // SAFETY: the call takes a number.
+            0 => unsafe { libc::_exit(0) },
+            pid => Founder(Pid::from_raw(pid as i32).expect("it is positive")),
+        };
+        rustix::process::setpgid(Some(founder.0), Some(founder.0))?;
+        Ok(founder)
+    }
+
+    /// CRIU can put processes into the warden's session only by way of the first one.
+    pub fn check_session(&self, first: Pid) -> io::Result<()> {
+        let ours = getpid().to_string();
+        let is_in_ours = |pid: &i32| field(&Thread(*pid).text("status"), "NSsid:") == Some(&ours);
+        match self.processes()?.find(is_in_ours).filter(|_| !is_in_ours(&first.as_raw_pid())) {
+            Some(pid) => Err(io::Error::other(format!(
+                "`{}` was left behind when its first process began a new session; it can move once \
+                 that has ended",
+                Thread(pid).text("comm").trim_end()
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// To a process group, as a terminal would.
     pub fn signal(&self, leader: Pid, signal: i32) {
         send(-leader.as_raw_pid(), signal);
     }
@@ -163,6 +200,16 @@ impl Cell {
             }
             children.into_iter().for_each(|it| _ = waitpid(Some(it), WaitOptions::empty()));
         }
+    }
+}
+
+/// A process that has ended, and keeps its group in being until another has joined that.
+pub(super) struct Founder(pub Pid);
+
+impl Drop for Founder {
+    fn drop(&mut self) {
+        let any_kind = WaitOptions::from_bits_retain(libc::__WALL.cast_unsigned());
+        retry_on_intr(|| waitpid(Some(self.0), any_kind)).ok();
     }
 }
 

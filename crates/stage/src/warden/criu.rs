@@ -128,6 +128,8 @@ impl Criu {
         command.args([action, "--unprivileged", "--no-default-config", "--manage-cgroups=ignore"]);
         // A program has chosen its instructions by what the processor had when it started.
         command.arg("--cpu-cap=fpu,ins");
+        // The leaders of its session and its group are not part of it.
+        command.arg("--shell-job");
         // The default validation would read from every open file, a stream too.
         command.args(["--file-validation", "filesize", "--file-locks", "--images-dir", &directory]);
         command.env("XDG_RUNTIME_DIR", directory).stderr(self.log.try_clone()?);

@@ -1,4 +1,4 @@
-//! Starting a program as its owner, in a session of its own, with nothing of the node's.
+//! Starting a program as its owner, with nothing of the node's.
 
 use std::ffi::OsString;
 use std::io;
@@ -17,6 +17,7 @@ use crate::Plan;
 pub(super) fn start(
     plan: &Plan,
     user: &User,
+    group: Pid,
     environment: Vec<(OsString, OsString)>,
     mut streams: Vec<OwnedFd>,
 ) -> io::Result<Pid> {
@@ -28,11 +29,11 @@ pub(super) fn start(
     let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
     let mut command = Command::new(&plan.program);
     command.args(&plan.arguments).env_clear().envs(environment);
+    command.process_group(group.as_raw_pid());
     command.stdin(input).stdout(output).stderr(errors);
     let (user, directory, umask) = (user.clone(), plan.directory.clone(), plan.umask);
     let settle = move || {
         user.warrant.join_cgroup()?;
-        rustix::process::setsid()?;
         // CRIU moves one tree, so orphans must stay in it, as they do under a container's first process.
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
         rustix::process::umask(Mode::from_bits_truncate(umask));

@@ -98,12 +98,7 @@ impl Shell {
         }
         stages.push(line[start..].to_vec());
         for stage in &stages {
-            // A stage leads its session, so `setsid` would fork and hide its command's status.
-            let leads = has(stage, b"setsid") && !stage.trim_ascii().starts_with(b"(");
-            if leads
-                || PIPELINE_WORDS.contains(&&first_word(stage)[..])
-                || !self.is_complete(stage)?
-            {
+            if PIPELINE_WORDS.contains(&&first_word(stage)[..]) || !self.is_complete(stage)? {
                 return Ok(None);
             }
         }
@@ -261,7 +256,6 @@ mod tests {
             "a | time b",
             "a |\\\n| b",
             "a >/tmp/$$ | b /tmp/$$",
-            "setsid a | b",
         ] {
             assert_eq!(stages(line).unwrap(), [line]);
         }
