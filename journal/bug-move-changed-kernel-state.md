@@ -8,8 +8,10 @@ Status: partly fixed
 
 **Fix.** An expired `timerfd` is put right in the image (`warden/file_table.rs`), and the target makes an `O_TMPFILE` anew (`linkable.rs`); refusing that was tried first, and kept every user of `tmpfile(3)` from moving. Each of the others refuses the move with its reason (`holdings.rs`, `uncarried.rs`, `inventory.rs`).
 
-**Open.** A process's CPU clocks start again from zero, and files in `$TMPDIR` get a new `ctime`. The kernel lets nobody set either, and every program has the first, so the kernel's answers cannot be kept and refusing is no cure. Having the preloaded library shift them was not tried. A `flock` that only a mapping holds is unseen if the process that took it has ended, since the kernel then lists it nowhere in the stage; no fix was tried.
+A `flock` that only a mapping held was still missed if its taker had ended, since a pid namespace's list leaves those out. The warden now reads the machine's list (`lock_table.rs`), and takes a lock on a mapped file for the stage's unless its taker still shows it on a descriptor. A node in a container has no such list, and locks each mapped file for an instant instead. Files of `--same-paths` are left out: by one lock on the C library, any user could keep every stage from moving (`state::another_programs_lock_on_a_mapped_file_keeps_no_stage_from_moving`).
 
-**Test.** `state::what_criu_would_drop_keeps_a_program_where_it_is`, `state::a_file_made_with_o_tmpfile_can_still_be_given_a_name`, `state::roots_own_mounts_do_not_vanish`, `state::a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic`. Expected to fail: `state::a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept`, `state::a_programs_processor_time_goes_on_from_where_it_was`, `state::a_file_in_tmpdir_keeps_the_time_of_its_last_change`.
+**Open.** A process's CPU clocks start again from zero, and files in `$TMPDIR` get a new `ctime`. The kernel lets nobody set either, and every program has the first, so the kernel's answers cannot be kept and refusing is no cure. Having the preloaded library shift them was not tried.
+
+**Test.** `state::what_criu_would_drop_keeps_a_program_where_it_is`, `state::a_file_made_with_o_tmpfile_can_still_be_given_a_name`, `state::roots_own_mounts_do_not_vanish`, `state::a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic`. `state::a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept`. Expected to fail: `state::a_programs_processor_time_goes_on_from_where_it_was`, `state::a_file_in_tmpdir_keeps_the_time_of_its_last_change`.
 
 **Cost.** The refusals, which docs/run.md lists. Each move reads `smaps` once more.

@@ -1,6 +1,6 @@
 # A move swapped an open file, missed changes, and left a deleted file behind
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A shared file that was replaced by one of its size during a move was read on from the new one. A stage moved although it had truncated a local file, or removed, made and removed one. A copy that differed in its middle passed. A target that died left `NAME.cr.1.ghost` in a shared directory.
 
@@ -12,4 +12,4 @@ Status: partly fixed
 
 **Cost.** Both nodes read every open or mapped file of `--same-paths` in each move. The watch needs Linux 5.17, and has more events to discard. A shared file system must give a file one inode number on all machines. A deleted file is in memory after a move.
 
-**Open.** A stage can read a local file, close it, move, and find another at that path. No fix was tried: every program reads `/proc`, `/sys` or `/run` so, and refusing them all would be no cure. `files::a_local_file_that_was_read_and_closed_is_the_same_after_a_move` is expected to fail.
+**Files that were read and closed.** A stage could read a local file, close it, move, and find another at that path. The watch now also hears which files and directories a stage closes outside the declared paths. Each target compares them with its own, and refuses the stage only if one is missing or differs; the list moves along. `/proc` and `/sys` describe the machine, and are not compared. Tests: `files::a_local_file_that_was_read_and_closed_is_the_same_after_a_move` and `files::what_was_read_is_compared_on_each_node_that_the_stage_comes_to`. The cost: each warden discards an event for every file that anything on the machine closes, a stage that has read 4,096 such files or 256 MiB stays, and its state has a new field.

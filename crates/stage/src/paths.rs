@@ -30,9 +30,13 @@ impl Paths {
         self.shared.iter().any(|top| path.starts_with(top))
     }
 
+    pub(crate) fn is_same(&self, path: &Path) -> bool {
+        self.same.iter().any(|top| path.starts_with(top))
+    }
+
     /// Whether reading it gives the same on every node.
     pub(crate) fn is_everywhere(&self, path: &Path) -> bool {
-        self.is_shared(path) || self.same.iter().any(|top| path.starts_with(top))
+        self.is_shared(path) || self.is_same(path)
     }
 
     /// A program was judged by the declarations of the node that it leaves, so they must hold here.

@@ -213,12 +213,34 @@ print(*base.execute('select a from t').fetchone())
 }
 
 #[test]
-#[should_panic(expected = "it found another file")]
 fn a_local_file_that_was_read_and_closed_is_the_same_after_a_move() {
     let apart = Apart::new();
     let mut job = apart.start("", "head -1 local/data; cat; head -1 local/data");
     let first = job.read_line();
-    // A refusal would keep the promise too.
-    apart.run(&apart.move_command("head"));
+    apart.fails(&apart.move_command("head"), 1, &["has read", "/local/data, which is missing or"]);
     assert_eq!(job.finish().expect(0, &[]).trim(), first, "it found another file");
+}
+
+#[test]
+fn what_was_read_is_compared_on_each_node_that_the_stage_comes_to() {
+    let apart = Apart::new();
+    let set = |node: &str, script: &str| {
+        let pid = apart.nodes[usize::from(node.as_bytes()[0] - b'a')].id().to_string();
+        let script = format!("cd {}/local && {script}", apart.path().display());
+        let mut enter = Command::new("nsenter");
+        assert!(enter.args(["-t", &pid, "-m", "sh", "-c", &script]).status().unwrap().success());
+    };
+    ["a", "b", "c"].into_iter().for_each(|node| set(node, "mkdir d; echo same >d/f"));
+    let mut job = apart.start("", "ls local/d >/dev/null; head -1 local/d/f; cat");
+    assert_eq!(job.read_line(), "same");
+    let first = apart.stage("ls")["node"].as_str().unwrap().to_owned();
+    let others: Vec<_> = ["a", "b", "c"].into_iter().filter(|&it| it != first).collect();
+    let move_to = |node| format!("{} --to {node}", apart.move_command("ls"));
+    apart.ok(&move_to(others[0]));
+    for (change, said) in [("echo other >d/f", "/d/f, which"), ("rm d/f", "/d, which")] {
+        set(others[1], change);
+        apart.fails(&move_to(others[1]), 1, &["has read", said]);
+    }
+    apart.ok(&move_to(&first));
+    job.finish().expect(0, &[]);
 }

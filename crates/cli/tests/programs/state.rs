@@ -321,7 +321,6 @@ fn a_file_in_tmpdir_keeps_the_time_of_its_last_change() {
 }
 
 #[test]
-#[should_panic(expected = "its lock is gone")]
 fn a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept() {
     let code = "
 file = os.open('f', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 4096)
@@ -330,9 +329,27 @@ libc.mmap(None, 4096, 3, 1, file, ctypes.c_long(0)); os.close(file)
 pause(); print(subprocess.run(['flock', '--wait', '5', 'f', 'true']).returncode)";
     let rig = rig();
     let job = start(&rig, code);
-    // A refusal would keep the promise too.
-    rig.run(&rig.move_command(COMMAND));
+    rig.fails(&rig.move_command(COMMAND), 1, &["/f only by having it mapped"]);
     assert_eq!(job.finish().expect(0, &[]), "1\n", "its lock is gone");
+}
+
+#[test]
+fn another_programs_lock_on_a_mapped_file_keeps_no_stage_from_moving() {
+    let rig = rig();
+    rig.write("f", "data");
+    let data = std::fs::File::open(rig.path().join("f")).unwrap();
+    data.lock().unwrap();
+    // A lock of this kind names no process.
+    let locker = "import fcntl, struct, sys; file = open('/etc/passwd')\n\
+                  fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack('hhqqi4x', fcntl.F_RDLCK, 0, 0, 0, 0))\n\
+                  print('locked', flush=True); sys.stdin.read()";
+    let mut locker = Job::start(std::process::Command::new("python3").args(["-c", locker]));
+    assert_eq!(locker.read_line(), "locked", "{}", locker.last_words());
+    let code = "for name in 'f', '/etc/passwd':\n    \
+                file = os.open(name, 0); libc.mmap(None, 4096, 1, 1, file, ctypes.c_long(0)); os.close(file)\n\
+                pause()";
+    moves(&rig, code);
+    locker.finish().expect(0, &[]);
 }
 
 #[test]

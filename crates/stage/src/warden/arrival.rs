@@ -45,6 +45,10 @@ impl Warden {
         }
         let criu = Criu::new(&self.user, &self.findings, self.room_for(tree.memory_bytes)?)?;
         copies::check(&tree.copies, &self.user)?;
+        copies::check_read(&tree.read, &self.user)?;
+        if let Some(writes) = &mut self.writes {
+            (writes.read, writes.is_moving) = (tree.read.keys().map(Into::into).collect(), true);
+        }
         if let Some(locks) = &tree.locks {
             let (twin, files) = locks::take(locks, self)?;
             self.twin = Some(twin);

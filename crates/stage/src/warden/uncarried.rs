@@ -9,6 +9,7 @@ use std::{fs, io};
 use rustix::fs::{Dir, Mode, OFlags, openat};
 
 use super::holdings::{Holdings, Objection, Rules};
+use super::lock_table::LockTable;
 use super::mapping::Mapping;
 use super::plumbing::mount_detached;
 use super::trace::Thread;
@@ -24,8 +25,8 @@ pub(super) fn check(
     held: &Holdings,
     threads: &[(i32, i32)],
     mounts: &BTreeSet<String>,
+    locks: &LockTable,
 ) -> io::Result<()> {
-    let locks = fs::read_to_string("/proc/locks")?;
     for threads in threads.chunk_by(|one, other| one.0 == other.0) {
         let process = Thread(threads[0].0);
         if process.state() == Some('Z') {
@@ -34,7 +35,7 @@ pub(super) fn check(
         let maps = fs::read(format!("/proc/{}/smaps", process.0))?;
         let mappings: Vec<_> = Mapping::all_in(&maps).collect();
         let objection = judge_process(process, held, &maps)?
-            .or_else(|| mappings.iter().find_map(|it| judge_mapping(it, held, &locks)))
+            .or_else(|| mappings.iter().find_map(|it| judge_mapping(it, rules, held, locks)))
             .or_else(|| threads.iter().find_map(|it| judge_thread(Thread(it.1), rules, &mappings)));
         if let Some(objection) = objection {
             let name = process.text("comm");
@@ -83,16 +84,23 @@ fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Ob
     })
 }
 
-/// A mapping keeps its file open, and with that a lock that no descriptor shows any more.
-fn judge_mapping(mapping: &Mapping, held: &Holdings, locks: &str) -> Objection {
-    let file = mapping.identity();
-    let is_on_it = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [_, "FLOCK" | "OFDLCK" | "LEASE", _, _, _, locked, ..] => locked == file,
-        _ => false,
-    };
-    (locks.lines().any(is_on_it) && !held.locked.contains(&file)).then(|| {
+/// Nobody changes the files of `--same-paths`, so a lock on one protects nothing. And every program
+/// has some of them mapped, so any user could keep all stages from moving by locking one.
+fn judge_mapping(
+    mapping: &Mapping,
+    rules: &Rules,
+    held: &Holdings,
+    locks: &LockTable,
+) -> Objection {
+    if rules.paths.is_same(mapping.path) || held.locked.contains(&mapping.identity()) {
+        return None;
+    }
+    let is_hidden =
+        || !mapping.is_deleted && rules.user.with_file_rights(|| locks.hides_one_on(mapping.path));
+    (locks.lists_one_on(mapping) || is_hidden()).then(|| {
         format!(
-            "holds a lock on {} only by having it mapped; it can move once it has unmapped that",
+            "may hold a lock on {} only by having it mapped; it can move once it has unmapped that, \
+             or the lock is free",
             mapping.path.display()
         )
     })

@@ -1,11 +1,11 @@
-//! Which files a stage has changed outside the shared paths, as fanotify reports it.
+//! Which files a stage has changed or read outside the shared paths, as fanotify reports it.
 //!
 //! Only a watch on a whole file system hears of names being made and removed. It hears of every
 //! process on the machine, but the kernel gives a pid of zero for those outside our pid namespace.
 //! What is written through a mapping is not reported until that ends; `holdings` finds those.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CString, OsStr};
+use std::ffi::{CString, OsStr, OsString};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
@@ -25,6 +25,12 @@ const REMOVED: u64 = libc::FAN_DELETE | libc::FAN_MOVED_FROM;
 /// `truncate` by path, and setting only the time of modification, are reported as `FAN_MODIFY` alone.
 const CHANGED: u64 =
     libc::FAN_MODIFY | libc::FAN_CLOSE_WRITE | libc::FAN_ATTRIB | libc::FAN_MOVED_TO;
+/// A file that is still open is found by `holdings`.
+const READ: u64 = libc::FAN_CLOSE_NOWRITE;
+/// What a stage has read is read again on both nodes, while it is held.
+const READ_FILES_MAX: usize = 4096;
+const READ_BYTES_MAX: u64 = 256 << 20;
+const RESOLVED_MAX: usize = 16_384;
 /// A stage that has changed more than this is not expected to undo it all.
 const CHANGES_MAX: usize = 4096;
 /// File systems of these types hold no files of a program's.
@@ -41,6 +47,13 @@ pub(super) struct Writes {
     mounts: Vec<Mount>,
     /// By path and by file, since one name may be given to several files in turn.
     changes: BTreeMap<(PathBuf, Option<Handle>), Change>,
+    paths: Paths,
+    /// What it has read, here or on an earlier node, that is not declared to be on every node.
+    pub read: BTreeSet<PathBuf>,
+    /// The names that need not be looked up when they are read again.
+    resolved: BTreeSet<(Handle, OsString)>,
+    /// Whatever is read meanwhile is read by the tools of a move.
+    pub is_moving: bool,
     /// Devices that are not watched, and need not be, as the user cannot get at them.
     unreachable: BTreeSet<String>,
 }
@@ -59,6 +72,7 @@ type Handle = (u64, Vec<u8>);
 struct Mount {
     device: String,
     point: PathBuf,
+    is_writable: bool,
 }
 
 impl Writes {
@@ -69,11 +83,24 @@ impl Writes {
         }
         let portable = paths.shared().iter().map(PathBuf::as_path).chain(scratch);
         let portable = portable.map(PathBuf::from).collect();
-        let (group, mounts) = (user.on_account(open_group), writable_mounts()?);
-        let (watched, changes, unreachable) = Default::default();
-        let mut writes = Self { portable, group, watched, mounts, changes, unreachable };
+        let (group, mounts) = (user.on_account(open_group), mounts()?);
+        let (watched, changes, read, resolved, unreachable) = Default::default();
+        let (paths, is_moving) = (paths.clone(), false);
+        let mut writes = Self {
+            portable,
+            group,
+            watched,
+            mounts,
+            changes,
+            paths,
+            read,
+            resolved,
+            is_moving,
+            unreachable,
+        };
         if let Ok(group) = &writes.group {
             let local = writes.mounts.iter().filter(|it| !writes.is_portable(&it.point));
+            let local = local.filter(|it| it.is_writable || !writes.paths.is_same(&it.point));
             let marked = local.filter_map(|it| Some((mark(group, &it.point)?, it.device.clone())));
             writes.watched = marked.collect();
         }
@@ -98,7 +125,7 @@ impl Writes {
     }
 
     /// Fails, with the path, if the stage has left a trace on this node that it would miss elsewhere.
-    pub fn check(&mut self, user: &User, paths: &Paths) -> io::Result<()> {
+    pub fn check(&mut self, user: &User) -> io::Result<()> {
         self.catch_up()?;
         let is_full = self.changes.len() >= CHANGES_MAX;
         // A file may have been changed through a second name, which is gone again.
@@ -120,20 +147,37 @@ impl Writes {
                 path.display()
             )));
         }
-        self.check_watched(user, paths)
+        self.check_comparable()?;
+        self.check_watched(user)
+    }
+
+    fn check_comparable(&self) -> io::Result<()> {
+        let sizes = self.read.iter().filter_map(|it| Some((it.symlink_metadata().ok()?.len(), it)));
+        let (bytes, largest) = sizes.fold((0_u64, None), |(sum, largest), it| {
+            (sum.saturating_add(it.0), largest.max(Some(it)))
+        });
+        if bytes <= READ_BYTES_MAX && self.read.len() < READ_FILES_MAX {
+            return Ok(());
+        }
+        let example = largest.map(|(_, path)| path).or(self.read.first());
+        Err(io::Error::other(format!(
+            "it has read more of this node's own files than can be compared with the target's, such \
+             as {}; keep its inputs under the node's --shared-paths or --same-paths",
+            example.map_or(Path::new(""), |it| it).display()
+        )))
     }
 
     /// For a mount that is declared the same everywhere, the operator's word must do.
-    fn check_watched(&mut self, user: &User, paths: &Paths) -> io::Result<()> {
+    fn check_watched(&mut self, user: &User) -> io::Result<()> {
         if let Err(error) = &self.group {
             return Err(io::Error::other(format!(
                 "this node cannot tell which files it has written ({error}); that takes root and \
                  one of fs.fanotify.max_user_groups for each stage of a user's, or --shared-paths /"
             )));
         }
-        for Mount { device, point } in writable_mounts()? {
+        for Mount { device, point, .. } in mounts()?.into_iter().filter(|it| it.is_writable) {
             let is_known = self.watched.values().chain(&self.unreachable).any(|it| *it == device);
-            if is_known || self.is_portable(&point) || paths.is_everywhere(&point) {
+            if is_known || self.is_portable(&point) || self.paths.is_everywhere(&point) {
                 continue;
             }
             let mut test = user.tool("test", CapabilitySet::empty());
@@ -171,6 +215,15 @@ impl Writes {
         // A change to a file's count of links comes without a place, beside an event that has one.
         let Some((directory, name)) = place else { return };
         let name = OsStr::from_bytes(name.split(|&byte| byte == 0).next().unwrap_or_default());
+        let is_change = mask & (MADE | REMOVED | CHANGED) != 0;
+        let is_read = mask & READ != 0
+            && !self.is_moving
+            && pid.cast_unsigned() != std::process::id()
+            && self.read.len() < READ_FILES_MAX
+            && self.is_unresolved(&directory, name);
+        if !is_change && !is_read {
+            return;
+        }
         // A file system may be mounted in several places. If the directory is in none, it has been
         // removed since, which is an event of its own.
         let paths: Vec<PathBuf> = (self.open(&directory).filter_map(|it| path_of(&it)))
@@ -179,12 +232,25 @@ impl Writes {
         if let Some(path) = paths.first()
             && !paths.iter().any(|path| self.is_portable(path))
         {
+            if is_read && !paths.iter().any(|path| self.paths.is_same(path)) {
+                self.read.insert(path.clone());
+            }
+            if !is_change {
+                return;
+            }
             let first = if mask & MADE != 0 { Change::Made } else { Change::Changed };
             let change = self.changes.entry((path.clone(), file)).or_insert(first);
             if *change == Change::Changed && mask & REMOVED != 0 {
                 *change = Change::Removed;
             }
         }
+    }
+
+    fn is_unresolved(&mut self, directory: &Handle, name: &OsStr) -> bool {
+        if self.resolved.len() >= RESOLVED_MAX {
+            self.resolved.clear();
+        }
+        self.resolved.insert((directory.clone(), name.into()))
     }
 
     /// Opens the file through each mount of its file system.
@@ -213,7 +279,7 @@ fn open_group() -> io::Result<OwnedFd> {
 fn mark(group: &OwnedFd, point: &Path) -> Option<u64> {
     let path = CString::new(point.as_os_str().as_bytes()).ok()?;
     let flags = libc::FAN_MARK_ADD | libc::FAN_MARK_FILESYSTEM;
-    let mask = MADE | REMOVED | CHANGED | libc::FAN_ONDIR;
+    let mask = MADE | REMOVED | CHANGED | READ | libc::FAN_ONDIR;
     // SAFETY: the path ends in a zero, and outlives the call.
     let failed = unsafe {
         libc::fanotify_mark(group.as_raw_fd(), flags, mask, libc::AT_FDCWD, path.as_ptr()) != 0
@@ -241,7 +307,7 @@ fn path_of(directory: &File) -> Option<PathBuf> {
     (identity(path.metadata().ok()?) == identity(directory.metadata().ok()?)).then_some(path)
 }
 
-fn writable_mounts() -> io::Result<Vec<Mount>> {
+fn mounts() -> io::Result<Vec<Mount>> {
     // A later mount hides an earlier one in the same place.
     let mut mounts = BTreeMap::new();
     for line in fs::read("/proc/self/mountinfo")?.split(|&byte| byte == b'\n') {
@@ -249,10 +315,10 @@ fn writable_mounts() -> io::Result<Vec<Mount>> {
         let Some(kind) = words.iter().skip_while(|&&word| word != b"-").nth(1) else { continue };
         let is_kernels = KERNEL_FILE_SYSTEMS.split_whitespace().any(|it| it.as_bytes() == *kind);
         let device = String::from_utf8_lossy(words[2]).into_owned();
-        let is_writable = words[5].starts_with(b"rw") && !is_kernels;
-        mounts.insert(unescape(words[4]), is_writable.then_some(device));
+        let (point, is_writable) = (unescape(words[4]), words[5].starts_with(b"rw"));
+        mounts.insert(point.clone(), (!is_kernels).then_some(Mount { device, point, is_writable }));
     }
-    Ok(mounts.into_iter().filter_map(|(point, it)| Some(Mount { device: it?, point })).collect())
+    Ok(mounts.into_values().flatten().collect())
 }
 
 /// The kernel writes a blank in a path as a backslash and three octal digits.

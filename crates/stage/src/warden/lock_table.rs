@@ -1,0 +1,107 @@
+//! Locks that a process holds only by a mapping, which keeps a file open when no descriptor does.
+//!
+//! The kernel does not say which opening of a file a lock belongs to. So a lock on a mapped file is
+//! taken for the program's, unless the process that took it still has a descriptor that shows it.
+//!
+//! A pid namespace's `/proc/locks` leaves out those whose takers have ended, so the machine's is read.
+//! A node in a container has no such list, and tries to lock the file itself.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+use rustix::fs::{FlockOperation, Mode, OFlags, flock};
+use rustix::io::Errno;
+
+use super::mapping::Mapping;
+
+/// The kernel gives the machine's own pid namespace this number.
+const FIRST_PID_NAMESPACE: &str = "pid:[4026531836]";
+/// Another warden may be trying the same file.
+const TRIES: usize = 3;
+
+/// The node's `/proc`, which the stage's own covers.
+pub(super) struct NodesProc {
+    directory: File,
+    is_machines: bool,
+}
+
+/// The locks that belong to open files, as they were at one moment.
+pub(super) struct LockTable<'a> {
+    proc: &'a NodesProc,
+    list: String,
+}
+
+impl NodesProc {
+    /// The caller must not have entered the stage's namespaces yet.
+    pub fn open() -> io::Result<Self> {
+        let is_machines =
+            fs::read_link("/proc/self/ns/pid").is_ok_and(|it| it == *FIRST_PID_NAMESPACE);
+        Ok(Self { directory: File::open("/proc")?, is_machines })
+    }
+
+    pub fn locks(&self) -> io::Result<LockTable<'_>> {
+        Ok(LockTable { proc: self, list: fs::read_to_string(self.path("locks"))? })
+    }
+
+    fn path(&self, name: &str) -> String {
+        format!("/proc/self/fd/{}/{name}", self.directory.as_raw_fd())
+    }
+
+    fn has_descriptor_with_lock(&self, pid: &str, file: &str) -> bool {
+        let entries = fs::read_dir(self.path(&format!("{pid}/fdinfo"))).into_iter().flatten();
+        let mut infos = entries.filter_map(|it| fs::read_to_string(it.ok()?.path()).ok());
+        infos.any(|info| {
+            let locks = info.lines().filter_map(|line| line.strip_prefix("lock:"));
+            locks.filter_map(parse).any(|lock| lock == (pid, file))
+        })
+    }
+}
+
+impl LockTable<'_> {
+    /// Whether the list has a lock on the file that no other program is seen to hold.
+    pub fn lists_one_on(&self, mapping: &Mapping) -> bool {
+        let file = mapping.identity();
+        let mut on_it = self.list.lines().filter_map(parse).filter(|(_, locked)| *locked == file);
+        on_it.any(|(taker, _)| !self.proc.has_descriptor_with_lock(taker, &file))
+    }
+
+    /// Whether the file has a lock that the list may have left out. The caller must have only the
+    /// user's rights.
+    pub fn hides_one_on(&self, path: &Path) -> bool {
+        let is_locked = || {
+            let found =
+                rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+            let found = File::from(found);
+            // Opening a device or a FIFO in earnest could have effects.
+            found.metadata().ok()?.is_file().then_some(())?;
+            let file = File::open(format!("/proc/self/fd/{}", found.as_raw_fd())).ok()?;
+            Some(flock(file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK))
+        };
+        !self.proc.is_machines && (0..TRIES).all(|_| is_locked() == Some(true))
+    }
+}
+
+/// The taker and the file of a lock that belongs to an open file.
+fn parse(line: &str) -> Option<(&str, &str)> {
+    match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, "FLOCK" | "OFDLCK" | "LEASE", _, _, taker, file, ..] => Some((taker, file)),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_in_a_container_finds_a_lock_that_its_list_leaves_out() {
+        let proc = NodesProc { is_machines: false, ..NodesProc::open().unwrap() };
+        let table = LockTable { proc: &proc, list: String::new() };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        assert!(!table.hides_one_on(file.path()));
+        flock(&file, FlockOperation::LockShared).unwrap();
+        assert!(table.hides_one_on(file.path()));
+    }
+}
