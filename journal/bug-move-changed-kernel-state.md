@@ -10,8 +10,10 @@ Status: partly fixed
 
 A `flock` that only a mapping held was still missed if its taker had ended, since a pid namespace's list leaves those out. The warden now reads the machine's list (`lock_table.rs`), and takes a lock on a mapped file for the stage's unless its taker still shows it on a descriptor. A node in a container has no such list, and locks each mapped file for an instant instead. Files of `--same-paths` are left out: by one lock on the C library, any user could keep every stage from moving (`state::another_programs_lock_on_a_mapped_file_keeps_no_stage_from_moving`).
 
-**Open.** A process's CPU clocks start again from zero, and files in `$TMPDIR` get a new `ctime`. The kernel lets nobody set either, and every program has the first, so the kernel's answers cannot be kept and refusing is no cure. Having the preloaded library shift them was not tried.
+A process's processor time started again from zero, and files in `$TMPDIR` got a new `ctime` and birth. The kernel lets nobody set those, so the target's warden leaves notes from which the preloaded library shows the old ones (`past.rs`). That is whole for files, since a stage that has some moves only if the library reaches all its programs.
 
-**Test.** `state::what_criu_would_drop_keeps_a_program_where_it_is`, `state::a_file_made_with_o_tmpfile_can_still_be_given_a_name`, `state::roots_own_mounts_do_not_vanish`, `state::a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic`. `state::a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept`. Expected to fail: `state::a_programs_processor_time_goes_on_from_where_it_was`, `state::a_file_in_tmpdir_keeps_the_time_of_its_last_change`.
+**Open.** Whatever asks the kernel itself still sees the processor time start again: static and Go programs, `/proc`, `wait4`, `RLIMIT_CPU`, and timers that are set to an absolute processor time, which ring late by what was used before the move. A process that is given the pid of one that has moved and ended is also shown that one's time. No fix is possible for the kernel's count. It grows only by running, so the target would have to spin for as long as the program has ever computed, and no namespace shifts it. A seccomp filter could answer in the kernel's place, but only root's programs move with one. Every program has this count, so refusing is no cure.
 
-**Cost.** The refusals, which docs/run.md lists. Each move reads `smaps` once more.
+**Test.** `state::what_criu_would_drop_keeps_a_program_where_it_is`, `state::a_file_made_with_o_tmpfile_can_still_be_given_a_name`, `state::roots_own_mounts_do_not_vanish`, `state::a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic`. `state::a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept`. For the times, `state::a_programs_processor_time_goes_on_from_where_it_was`, `state::the_time_of_threads_and_children_goes_on_too_and_is_counted_once`, `state::a_file_in_tmpdir_keeps_the_time_of_its_last_change` and `state::every_kind_of_file_in_tmpdir_keeps_its_times_until_it_is_changed`. Expected to fail: `state::the_processor_time_that_the_kernel_itself_reports_goes_on_too`.
+
+**Cost.** The refusals, which docs/run.md lists. Each move reads `smaps` once more, and asks each thread for its time on both nodes. After a move, reading the processor time or a `stat` in `$TMPDIR` takes up to two more system calls. The stage's state has new fields.

@@ -1,4 +1,4 @@
-/* The `stat` family, for the programs of a stage. preload.rs says why.
+/* The `stat` family and the clocks of processor time, for the programs of a stage. preload.rs says why.
  *
  * It is linked against no C library, and takes `syscall` from whichever one the program has. On the
  * 64-bit machines that Driftline runs on, the kernel's `struct stat` is the C library's.
@@ -10,8 +10,13 @@
 #include <linux/stat.h>
 
 long syscall(long number, ...);
+int *__errno_location(void);
+/* The C library's own `clock_gettime` needs no system call. glibc has this name for it, and musl `dlsym`. */
+__attribute__((weak)) int __clock_gettime(int clock, long *time);
+__attribute__((weak)) void *dlsym(void *handle, const char *name);
 
-enum { MARK_NANOSECONDS = 271828183, EXCHANGES_MAX = 32 };
+enum { MARK_NANOSECONDS = 271828183, EXCHANGES_MAX = 32, NOTES_PATH_BYTES = 64, NOTE_NUMBERS_MAX = 5 };
+static const long SECOND = 1000000000;
 /* A bit of the minor number that no machine has enough file systems to need. */
 static const unsigned long ASIDE = 1ul << 31;
 
@@ -21,6 +26,9 @@ __attribute__((section(".rodata.exchanges"))) static const volatile struct {
     char mark[24];
     /* Differs on each node, so that a move in the middle of a call is noticed. */
     unsigned long edition;
+    /* The device of $TMPDIR, and the directory of warden/past.rs. They are empty before the first move. */
+    unsigned long scratch;
+    char notes[NOTES_PATH_BYTES];
     unsigned long count;
     struct { unsigned long real, shown; } devices[EXCHANGES_MAX];
 } exchanges = {"driftline devices"};
@@ -32,6 +40,31 @@ static unsigned long shown(unsigned long device) {
     for (unsigned long i = 0; i < exchanges.count; i++)
         if (exchanges.devices[i].shown == device) return device | ASIDE;
     return device;
+}
+
+/* Says whether there is such a note. warden/past.rs lists the kinds and their numbers. */
+static int read_note(char kind, unsigned long key, long numbers[NOTE_NUMBERS_MAX]) {
+    char path[NOTES_PATH_BYTES + 20], text[16 * NOTE_NUMBERS_MAX];
+    int length = 0, error = *__errno_location();
+    while (length < NOTES_PATH_BYTES && (path[length] = exchanges.notes[length])) length++;
+    if (!length) return 0;
+    path[length++] = '/';
+    path[length++] = kind;
+    for (int shift = 60; shift >= 0; shift -= 4) path[length++] = "0123456789abcdef"[key >> shift & 15];
+    path[length] = 0;
+    long count = syscall(__NR_readlinkat, (long)AT_FDCWD, path, text, sizeof text);
+    *__errno_location() = error;
+    for (unsigned long i = 0, number = 0; (long)i < count; i++)
+        numbers[i / 16] = number = number << 4 | (text[i] - (text[i] > '9' ? 'a' - 10 : '0'));
+    return count > 0;
+}
+
+/* Both times are in nanoseconds. */
+static void recall_file(unsigned long inode, long *changed, long *born) {
+    long note[NOTE_NUMBERS_MAX];
+    if (!read_note('f', inode, note)) return;
+    if (*changed == note[0]) *changed = note[1];
+    *born = note[2];
 }
 
 static int is_stream(unsigned mode, unsigned long inode, long seconds, unsigned long nanoseconds) {
@@ -46,6 +79,11 @@ static int look(int descriptor, const char *path, struct stat *it, int flags, in
         if (has_path ? syscall(__NR_newfstatat, (long)descriptor, path, it, (long)flags)
                      : syscall(__NR_fstat, (long)descriptor, it))
             return -1;
+        if (it->st_dev == exchanges.scratch) {
+            long changed = it->st_ctime * SECOND + it->st_ctime_nsec, born;
+            recall_file(it->st_ino, &changed, &born);
+            it->st_ctime = changed / SECOND, it->st_ctime_nsec = changed % SECOND;
+        }
         it->st_dev = shown(it->st_dev);
     } while (edition != exchanges.edition);
     if (is_stream(it->st_mode, it->st_ino, it->st_mtime, it->st_mtime_nsec)) {
@@ -60,8 +98,15 @@ int statx(int directory, const char *path, int flags, unsigned mask, struct stat
     do {
         edition = exchanges.edition;
         if (syscall(__NR_statx, (long)directory, path, (long)flags, (long)mask, it)) return -1;
-        device = shown((it->stx_dev_minor & 0xff) | it->stx_dev_major << 8 |
-                       (it->stx_dev_minor & ~0xfful) << 12);
+        device = (it->stx_dev_minor & 0xff) | it->stx_dev_major << 8 | (it->stx_dev_minor & ~0xfful) << 12;
+        if (device == exchanges.scratch) {
+            long changed = it->stx_ctime.tv_sec * SECOND + it->stx_ctime.tv_nsec;
+            long born = it->stx_btime.tv_sec * SECOND + it->stx_btime.tv_nsec;
+            recall_file(it->stx_ino, &changed, &born);
+            it->stx_ctime.tv_sec = changed / SECOND, it->stx_ctime.tv_nsec = changed % SECOND;
+            it->stx_btime.tv_sec = born / SECOND, it->stx_btime.tv_nsec = born % SECOND;
+        }
+        device = shown(device);
     } while (edition != exchanges.edition);
     it->stx_dev_major = device >> 8 & 0xfff;
     it->stx_dev_minor = (device & 0xff) | (device >> 12 & 0xfff00);
@@ -86,6 +131,89 @@ DEFINE(lstat, __lxstat, look(AT_FDCWD, path, it, AT_SYMLINK_NOFOLLOW, 1), const 
        struct stat *it)
 DEFINE(fstatat, __fxstatat, look(directory, path, it, flags, 1), int directory, const char *path,
        struct stat *it, int flags)
+
+enum { SELF = 0, CHILDREN = -1, THREAD = 1, PROCESS_CLOCK = 2, THREAD_CLOCK = 3, ESRCH = 3 };
+/* The low bits of a negative clock say that it is a thread's, and whether it counts only user time or
+ * is a device's. */
+enum { OF_THREAD = 4, KIND = 3, USER_ONLY = 1, OF_DEVICE = 3 };
+static const long TICK = 10000000;
+
+/* How much user and system time the kernel has forgotten in moves. An id of zero is the caller's. */
+static void forgotten(int whose, long id, long time[2]) {
+    long note[NOTE_NUMBERS_MAX];
+    time[0] = time[1] = 0;
+    if (!exchanges.notes[0]) return;
+    if (!id) id = syscall(whose == THREAD ? __NR_gettid : __NR_getpid);
+    if (!read_note(whose == THREAD ? 't' : 'p', id, note)) return;
+    if (whose != CHILDREN) return (void)(time[0] = note[0], time[1] = note[1]);
+    int error = *__errno_location();
+    time[0] = note[2], time[1] = note[3];
+    for (long child = note[4]; child && read_note('c', child, note); child = note[2])
+        if (syscall(__NR_kill, child, 0L) && *__errno_location() == ESRCH) time[0] += note[0], time[1] += note[1];
+    *__errno_location() = error;
+}
+
+/* `time` has seconds, and then parts of so many nanoseconds. */
+static void advance(long time[2], long unit, long nanoseconds) {
+    long sum = time[0] * SECOND + time[1] * unit + nanoseconds;
+    if (sum >= 0) time[0] = sum / SECOND, time[1] = sum % SECOND / unit;
+}
+
+static int read_clock(int clock, long *time) {
+    static int (*next)(int, long *);
+    if (__clock_gettime) return __clock_gettime(clock, time);
+    if (!next && dlsym) next = dlsym((void *)-1, "clock_gettime");
+    return next ? next(clock, time) : syscall(__NR_clock_gettime, (long)clock, time);
+}
+
+static int read_processor_clock(int clock, long *time) {
+    int is_threads = clock < 0 ? clock & OF_THREAD : clock == THREAD_CLOCK;
+    unsigned long edition;
+    long more[2];
+    do {
+        edition = exchanges.edition;
+        if (read_clock(clock, time)) return -1;
+        forgotten(is_threads ? THREAD : SELF, clock < 0 ? ~(clock >> 3) : 0, more);
+    } while (edition != exchanges.edition);
+    advance(time, 1, clock < 0 && (clock & KIND) == USER_ONLY ? more[0] : more[0] + more[1]);
+    return 0;
+}
+
+/* A `struct rusage` begins with the user and the system time, in seconds and microseconds. */
+static int read_usage(int whose, long *usage) {
+    unsigned long edition;
+    long more[2];
+    do {
+        edition = exchanges.edition;
+        if (syscall(__NR_getrusage, (long)whose, usage)) return -1;
+        forgotten(whose, 0, more);
+    } while (edition != exchanges.edition);
+    advance(usage, 1000, more[0]), advance(usage + 2, 1000, more[1]);
+    return 0;
+}
+
+int clock_gettime(int clock, long *time) {
+    int is_processors = clock < 0 ? (clock & KIND) != OF_DEVICE : clock == PROCESS_CLOCK || clock == THREAD_CLOCK;
+    return is_processors ? read_processor_clock(clock, time) : read_clock(clock, time);
+}
+
+long clock(void) {
+    long time[2];
+    return read_processor_clock(PROCESS_CLOCK, time) ? -1 : time[0] * 1000000 + time[1] / 1000;
+}
+
+int getrusage(int whose, long *usage) {
+    return read_usage(whose, usage);
+}
+
+long times(long ticks[4]) {
+    long now = syscall(__NR_times, ticks), usage[18];
+    for (int i = 0; i < 4 && ticks && now != -1 && exchanges.notes[0]; i++) {
+        read_usage(i < 2 ? SELF : CHILDREN, usage);
+        ticks[i] = (usage[i % 2 * 2] * SECOND + usage[i % 2 * 2 + 1] * 1000) / TICK;
+    }
+    return now;
+}
 
 /* The address sanitizer would refuse to run behind any preloaded library. */
 const char *__asan_default_options(void) {

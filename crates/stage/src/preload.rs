@@ -1,27 +1,29 @@
-//! A library that is preloaded into a stage's programs, and changes two answers of `stat`.
+//! A library that is preloaded into a stage's programs, and changes a few of the kernel's answers.
 //!
 //! The kernel calls a FUSE file regular, and programs choose their ways by that: `tail -f` does not
 //! look whether its reader has gone, `cp` seeks over holes, and event loops refuse the descriptor. So
 //! the library calls those files pipes, but no byte passes through it. A program that it does not
 //! reach, such as a static one, relies on `hosted/fuse.rs` to fail what a pipe cannot do.
 //!
-//! It also keeps device numbers as they were before a move (`warden/devices.rs`).
+//! It also keeps device numbers as they were before a move (`warden/devices.rs`), and so the times of
+//! files and of the processor (`warden/past.rs`).
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, Permissions};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub(crate) const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
 /// Our FUSE files are known by this time of modification. `preload.c` has the same number.
 pub(crate) const MARK_NANOSECONDS: u32 = 271_828_183;
 pub(crate) const FILE_NAME: &str = "driftline-preload.so";
 const VARIABLE: &str = "LD_PRELOAD";
-/// These two describe the table `exchanges` in `preload.c`.
+/// These three describe the table `exchanges` in `preload.c`.
 const TABLE_MARK: &[u8; 24] = b"driftline devices\0\0\0\0\0\0\0";
 const EXCHANGES_MAX: usize = 32;
+const NOTES_PATH_BYTES: usize = 64;
 /// The kind and the owner of the note that Go's linker puts at the start of a program.
 const GO_NOTE: &[u8] = b"\x04\0\0\0Go\0\0";
 
@@ -38,15 +40,24 @@ pub(crate) fn set(environment: &mut Vec<(OsString, OsString)>, path: Option<&Pat
     }
 }
 
-/// Writes this node's copy, which shows the second device number of each pair for the first.
-pub(crate) fn install(library: &[u8], path: &Path, exchanges: &[(u64, u64)]) -> io::Result<()> {
+/// Writes this node's copy, which shows the second device number of each pair for the first. A program
+/// that has moved also has `past`: the device of its `TMPDIR`, and the directory of the notes.
+pub(crate) fn install(
+    library: &[u8],
+    path: &Path,
+    exchanges: &[(u64, u64)],
+    past: Option<(u64, PathBuf)>,
+) -> io::Result<()> {
     if exchanges.len() > EXCHANGES_MAX {
         return Err(io::Error::other("too many of the --shared-paths have other device numbers"));
     }
-    let head = [fastrand::u64(..), exchanges.len() as u64];
-    let words = head.into_iter().chain(exchanges.iter().flat_map(|&(real, shown)| [real, shown]));
-    let (table, mut copy): (Vec<_>, _) =
-        (words.flat_map(u64::to_ne_bytes).collect(), library.to_vec());
+    let (scratch, notes) = past.unwrap_or_default();
+    let mut notes = notes.as_os_str().as_bytes().to_vec();
+    notes.resize(NOTES_PATH_BYTES, 0);
+    let head = [fastrand::u64(..), scratch].map(u64::to_ne_bytes).concat();
+    let pairs = exchanges.iter().flat_map(|&(real, shown)| [real, shown]);
+    let devices = [exchanges.len() as u64].into_iter().chain(pairs).flat_map(u64::to_ne_bytes);
+    let (table, mut copy) = ([head, notes, devices.collect()].concat(), library.to_vec());
     let place = find(library, TABLE_MARK)
         .and_then(|at| copy[at + TABLE_MARK.len()..].get_mut(..table.len()));
     place

@@ -300,7 +300,6 @@ int main(void) {
 }
 
 #[test]
-#[should_panic(expected = "its processor time went back")]
 fn a_programs_processor_time_goes_on_from_where_it_was() {
     let rig = rig();
     let code = "while time.process_time() < 0.5: pass\npause(); print(time.process_time() >= 0.5)";
@@ -310,7 +309,47 @@ fn a_programs_processor_time_goes_on_from_where_it_was() {
 }
 
 #[test]
-#[should_panic(expected = "the time of its last change is the move's")]
+fn the_time_of_threads_and_children_goes_on_too_and_is_counted_once() {
+    let code = "
+import resource
+burn = 'import sys, time\\nwhile time.process_time() < 0.3: pass\\nprint(flush=True); sys.stdin.read()'
+subprocess.run([sys.executable, '-c', burn], input=b'', stdout=-3)
+child = subprocess.Popen([sys.executable, '-c', burn], stdin=-1, stdout=-1); child.stdout.readline()
+while time.thread_time() < 0.3: pass
+libc.clock.restype = ctypes.c_long
+usage = lambda whose: sum(resource.getrusage(whose)[:2])
+look = lambda: [time.thread_time(), libc.clock() / 1e6, usage(0), usage(1), usage(-1), sum(os.times()[:4])]
+was = look(); pause(); now = look()
+assert all(old <= new < old + 0.25 for old, new in zip(was, now)), (was, now)
+child.communicate(); assert usage(-1) >= was[4] + 0.29, (was, look())";
+    moves(&rig(), code);
+}
+
+#[test]
+#[should_panic(expected = "its processor time went back")]
+fn the_processor_time_that_the_kernel_itself_reports_goes_on_too() {
+    let rig = rig();
+    let code = "while time.process_time() < 0.5: pass\npause(); now = (ctypes.c_long * 2)()\n\
+                libc.syscall(228, 2, now); print(now[0] + now[1] / 1e9 >= 0.5)";
+    let job = start(&rig, code);
+    rig.ok(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "True\n", "its processor time went back");
+}
+
+#[test]
+fn every_kind_of_file_in_tmpdir_keeps_its_times_until_it_is_changed() {
+    let code = "
+import tempfile
+os.chdir(tmp); os.mkdir('d'); open('d/f', 'w'); os.symlink('d', 'l'); os.mkfifo('p')
+linkable, gone = tempfile.TemporaryFile(), open('gone', 'w'); os.remove('gone')
+look = lambda: (subprocess.check_output('stat -c %w%z . d d/f l p', shell=True),
+                [os.fstat(it.fileno()).st_ctime_ns for it in (linkable, gone)], os.stat('d/f').st_ctime_ns)
+was = look(); pause(); assert look() == was, (was, look())
+os.chmod('d/f', 0o600); assert look()[2] > was[2]";
+    moves(&rig(), code);
+}
+
+#[test]
 fn a_file_in_tmpdir_keeps_the_time_of_its_last_change() {
     let rig = rig();
     let code = "open(tmp + '/f', 'w'); look = lambda: os.stat(tmp + '/f').st_ctime_ns\n\

@@ -16,6 +16,7 @@ use super::clocks::Clocks;
 use super::criu::Criu;
 use super::holdings::field;
 use super::inodes::Inodes;
+use super::past::Past;
 use super::scratch::Scratch;
 use super::trace::Thread;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
@@ -57,12 +58,13 @@ impl Warden {
             given.extend(files);
         }
         self.threads.clocks = Clocks::resume(tree.clocks)?;
-        self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull => {
-                io::Error::other("the target has too little memory for it")
-            }
-            _ => error,
-        })?;
+        let inodes =
+            self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
+                io::ErrorKind::StorageFull => {
+                    io::Error::other("the target has too little memory for it")
+                }
+                _ => error,
+            })?;
         for (index, file) in tree.linkable.values().enumerate() {
             given.push(file.make(index, &criu.images, &self.user)?);
         }
@@ -83,8 +85,11 @@ impl Warden {
             return Err(io::Error::other("one of its processes died while it was restored"));
         }
         self.discard_traps_from(restorer)?;
-        tree.guards.clone().remove(&mut self.threads)?;
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
+        if let Some(scratch) = &self.scratch {
+            self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
+        }
+        tree.guards.clone().remove(&mut self.threads)?;
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, group, exited: false });
         Ok(())
@@ -106,7 +111,7 @@ impl Warden {
         Ok(room)
     }
 
-    fn fetch(&mut self, criu: &Criu, mut tunnel: Tunnel) -> io::Result<()> {
+    fn fetch(&mut self, criu: &Criu, mut tunnel: Tunnel) -> io::Result<Inodes> {
         let mut unpacker: Option<(Pid, OwnedFd)> = None;
         let mut inodes = Inodes::default();
         let not_unpacked = || io::Error::other("its $TMPDIR does not fit on the target");
@@ -138,10 +143,11 @@ impl Warden {
                 Part::End(result) => break result.map_err(io::Error::other)?,
             }
         }
-        let Some((tar, input)) = unpacker else { return Ok(()) };
+        let Some((tar, input)) = unpacker else { return Ok(inodes) };
         drop(input);
         self.await_tool(tar)?.then_some(()).ok_or_else(not_unpacked)?;
-        self.scratch.iter().try_for_each(|it| inodes.check(&it.tmpdir()))
+        self.scratch.iter().try_for_each(|it| inodes.check(&it.tmpdir()))?;
+        Ok(inodes)
     }
 
     fn spawn_unpacker(&mut self) -> io::Result<(Pid, OwnedFd)> {

@@ -15,6 +15,8 @@ use std::path::{Component, Path, PathBuf};
 use rustix::fs::{Mode, OFlags, fstat, open};
 use serde::{Deserialize, Serialize};
 
+use super::past::FileTimes;
+
 /// Using up more numbers than this would take many seconds.
 const NUMBER_MAX: u64 = 1 << 20;
 
@@ -24,6 +26,8 @@ pub(super) struct Inodes {
     /// Links, FIFOs and files without a name get new numbers. Those must be above every old one, or
     /// a program could take one of them for another file that it remembers.
     highest: u64,
+    /// They are listed here since they come with the bulk of a move, and not in its state.
+    pub times: FileTimes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,14 +38,17 @@ struct Inode {
 }
 
 impl Inodes {
-    /// The program must be held. `highest` is the highest number of a file that it has open.
-    pub fn of(tmpdir: &Path, highest: u64) -> io::Result<Self> {
+    /// The program must be held. `highest` is the highest number of a file that it has open. Also
+    /// returns every path.
+    pub fn of(tmpdir: &Path, highest: u64) -> io::Result<(Self, Vec<PathBuf>)> {
+        let mut all = vec![tmpdir.into()];
         let (mut inodes, mut unread) = (Self { highest, ..Self::default() }, vec![PathBuf::new()]);
         while let Some(directory) = unread.pop() {
             for entry in fs::read_dir(tmpdir.join(&directory))? {
                 let entry = entry?;
                 let (file, path) = (entry.metadata()?, directory.join(entry.file_name()));
                 inodes.highest = inodes.highest.max(file.ino());
+                all.push(entry.path());
                 let is_directory = file.is_dir();
                 let kind = file.file_type();
                 if kind.is_socket() || kind.is_fifo() && file.nlink() > 1 {
@@ -65,7 +72,7 @@ impl Inodes {
                  not keep their inode numbers; give it a TMPDIR under the node's --shared-paths",
             ));
         }
-        Ok(inodes)
+        Ok((inodes, all))
     }
 
     /// Makes the files in an empty `tmpdir`, whose file system has given out the numbers up to `last`.
