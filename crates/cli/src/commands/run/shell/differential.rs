@@ -117,7 +117,6 @@ fn outcome(shell: &Shell, stages: &[OsString]) -> (String, i32, BTreeMap<OsStrin
         let mut command = Command::new(shell.program);
         command.args(shell.arguments(stage)).current_dir(&directory);
         command.stdin(input.map_or(Stdio::null(), Stdio::from));
-        std::os::unix::process::CommandExt::process_group(&mut command, 0);
         children.push(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
     }
     let output = io::read_to_string(children.last_mut().unwrap().stdout.take().unwrap()).unwrap();
