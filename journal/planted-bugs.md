@@ -99,16 +99,17 @@ On `16c1589`, with 10,000 seeds, five bugs were not caught, and all the others w
 | --- | --- |
 | `commit-after-proposing` | No seed fails, but a scenario does, which the entry now names. |
 | `successor-never-asks` | The entry was fitted to the new failover. |
-| `takeover-without-a-verdict` | The edit did not build. It does now, but has not been run. |
-| `move-restarts-the-deadline` | Still not caught: no scenario fails with it. |
-| `sent-write-times-out` | Still not caught, as below. |
+| `takeover-without-a-verdict` | The edit did not build. It does now, and has a scenario. |
+| `move-restarts-the-deadline` | Its scenario no longer needed the rule, since a move waits until its nodes are in step. A new one does, with a filter. |
+| `sent-write-times-out` | The edit did no harm, as below. It now takes back any write that is not saved, and has a scenario. |
+
+The last three were planted by hand, and each scenario failed with its bug and passed without.
 
 ## An earlier run
 
 On `2183910`, **71 of 72 were caught**: 55 by their scenarios and 16 by the random simulator, the slowest (`directory-never-told`) at the 7,822nd seed.
 **`sent-write-times-out` was missed** in 100,000 seeds, and no scenario fails with it. The edit may have stopped being a bug: a write that was sent before
-is now sent again in the step that rewinds it, and 34,464 seeds take the same 211,953,359 steps with the edit and without. That is no proof, so it
-stays in the table, and the tool fails until it is replaced by an edit that does harm.
+is now sent again in the step that rewinds it, and 34,464 seeds take the same 211,953,359 steps with the edit and without. It has since been replaced by an edit that does harm.
 
 ## What this found
 

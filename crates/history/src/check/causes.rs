@@ -148,18 +148,17 @@ fn was_near_a_fault(case: &Case, hold: &Hold, during: Span) -> bool {
     let troubles = places.troubles();
     let troubles = troubles.iter().filter(|trouble| trouble.during.meets(during));
     let shared = streams.iter().filter(|stream| stream.is_shared());
+    let users = || shared.clone().flat_map(|&it| processes.iter().map(move |&user| (it, user)));
     troubles.clone().any(|trouble| trouble.strike.is_crash())
         || lasts(&troubles.map(|trouble| trouble.during).collect())
         || processes.iter().any(|process| {
             [process.killed, process.gave_up_opening].iter().any(|&at| during.meets(Span::at(at)))
                 || lasts(&alone(case, process, during))
                 || lasts(&in_doubt(case, process, during))
-                || shared.clone().any(|stream| {
-                    lasts(&copies::maybe_off_holder(case, stream, process, during))
-                        || copies::may_have_failed(case, stream, process, during)
-                            && case.allows(Limit::CopiesFailed)
-                })
         })
+        || users().any(|(it, user)| lasts(&copies::maybe_off_holder(case, it, user, during)))
+        || users().any(|(it, user)| copies::may_have_failed(case, it, user, during))
+            && case.allows(Limit::CopiesFailed)
 }
 
 /// The hold's own stream, that in whose message it lies, and those in whose messages their ends lie.

@@ -3,6 +3,8 @@
 //! The stream must outlive any one of them. So the failure of a node excuses a loss only together
 //! with that of the other copy, or with a lack of the arbiter. That is limit C.
 
+use rustc_hash::FxHashMap;
+
 use super::PROMISED;
 use super::dependencies::LINGER;
 use super::reach::{lasts, maybe_cut_from};
@@ -188,6 +190,11 @@ fn failures<'a>(
     let faults = &model.faults;
     let needed = |tenure: &Tenure| tenure.during.widened(0, LINGER).within(window);
     let copies: Vec<&Tenure> = stream.tenures.iter().filter(|it| !needed(it).is_empty()).collect();
+    // A stream can have hundreds of tenures on a few nodes, most of which were never cut from each other.
+    let mut parted = FxHashMap::default();
+    let mut were_parted = |a, b| {
+        *parted.entry((a, b)).or_insert_with(|| !faults.maybe_cut_off(a, b, window).is_empty())
+    };
     let mut failures = Vec::new();
     for &tenure in &copies {
         let (node, during) = (tenure.node, needed(tenure));
@@ -215,7 +222,8 @@ fn failures<'a>(
         failures.extend(joined(&silent).map(|during| failure(during, None)));
         for other in copies.iter().filter(|it| it.node != node) {
             let both = during.within(needed(other));
-            if !both.is_empty() && [tenure.duty, other.duty].contains(&Duty::Holder) {
+            let is_pair = !both.is_empty() && [tenure.duty, other.duty].contains(&Duty::Holder);
+            if is_pair && were_parted(node, other.node) {
                 let parted = faults.maybe_cut_off(node, other.node, both);
                 failures.extend(joined(&parted).map(|during| failure(during, Some(other.node))));
             }

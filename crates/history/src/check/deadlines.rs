@@ -178,8 +178,12 @@ fn passes_unseen(
     alone: Span,
 ) -> bool {
     let opens = |hold: &&Hold| hold.direction == Direction::Write && hold.original.is_none();
-    let next =
-        model.ends(stream).filter(opens).map(|writer| writer.asked).find(|&at| at == alone.to);
+    // The old writers may have been lost in a cut that has healed since. The next must come unseen too.
+    let is_unseen = |&at: &Nanos| {
+        at == alone.to
+            || at > alone.to && !reads.iter().any(|read| read.during.meets(span(alone.to, at)))
+    };
+    let next = model.ends(stream).filter(opens).map(|writer| writer.asked).find(is_unseen);
     let waits = |read: &&Read| {
         let waited = read.during.within(alone);
         waited.length() > PROMISED

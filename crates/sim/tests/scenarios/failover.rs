@@ -209,3 +209,19 @@ fn a_holder_whose_question_is_too_old_does_not_go_on_alone() {
     assert_eq!(s.within(PROMISED, read), Err(CallError::Lost));
     s.finish();
 }
+
+#[test]
+fn a_standby_that_misses_its_holder_does_not_take_over_without_a_verdict() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let outage = s.strike(Fault::ArbiterDown);
+    let pause = s.strike(Fault::Pause(0));
+    s.stop_when_asked_by(pipe.standby);
+    s.run(SECOND);
+    assert!(s.node(pipe.standby).inboxes().is_empty(), "the standby holds the inbox");
+    s.heal(pause);
+    s.heal(outage);
+    assert_eq!(s.read(pipe.at_standby, 64), Ok(24));
+    s.finish();
+}

@@ -136,3 +136,18 @@ fn listings_count_only_the_bytes_that_were_written() {
     assert_eq!(s.holder().1.queued_bytes, 80);
     assert_eq!(s.node(0).references()[0].outbox_bytes, 80);
 }
+
+/// The reader may have it already, so it can be neither refused nor sent again under another number.
+#[test]
+fn a_write_that_has_been_sent_outlasts_its_timeout() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 1);
+    s.hold(frames("receipt"));
+    let request = s.write_request(writer, 24);
+    let write = s.start_timed(writer.process, request, Some(PROMPT));
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.assert_waits(2 * PROMPT, write);
+    s.release_all();
+    s.result(write).unwrap();
+    s.finish();
+}

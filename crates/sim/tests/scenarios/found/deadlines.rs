@@ -54,3 +54,22 @@ fn a_move_from_one_cut_into_a_later_one_does_not_put_an_error_off() {
         s.finish();
     }
 }
+
+/// The target's clock for stuck frames starts only with its attach.
+#[test]
+fn a_move_behind_the_same_filter_does_not_put_an_error_off() {
+    let mut setup = Setup::plain(3);
+    setup.conditions.checkpoint = SECOND..=SECOND;
+    let mut s = Scenario::with(setup);
+    let (writer, _) = s.pipe(0, 1);
+    s.run(4 * SECOND);
+    s.start_move(writer.process, 2);
+    s.stop_before(frames("ticket"));
+    let limit = s.now() + PROMISED;
+    s.strike(Fault::Cut { from: vec![1], to: vec![0, 2], one_way: false, traffic: Traffic::Links });
+    let write = s.start_write(writer, 24);
+    s.release_all();
+    s.stop_at(MoveStep::Committed);
+    assert_eq!(s.within(limit - s.now(), write), Err(CallError::Unknown));
+    s.finish();
+}
