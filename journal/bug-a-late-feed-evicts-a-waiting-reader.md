@@ -6,7 +6,8 @@ Status: fixed
 
 **Cause.** The holder evicted the readers when it lost their node, and fed that to the standby in the next session. The standby refuses such a seed while a reader waits, but took any feed.
 
-**Fix.** A standby that the mesh has lost is fed nothing until it has been seeded anew.
+**Fix.** A standby that the mesh has lost is fed nothing until it has been seeded anew. The first attempt did not count the seed that follows a reset, and so left a gap in the commands
+that stopped the stream for good. `a_lost_standby_that_is_seeded_after_a_reset_misses_no_command` shows that.
 
 **Test.** `found::bystanders::a_standby_keeps_its_reader_though_the_holder_that_it_lost_has_given_that_up`.
 

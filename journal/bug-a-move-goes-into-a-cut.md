@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The target proved only once, at the reservation, that it reached the peers. A move can wait for seconds after that, and the process can gain peers or they can move.
 
-**Fix.** The seal names the peers that the source reaches. A target that suspects one of them, or knows its frames to be stuck, gives way with `PeerUnreachable`. To refuse also for a peer that is only out of step was tried, and refused moves whenever a node had just joined. It asks nobody, so the process is stopped no longer than before.
+**Fix.** The seal names the peers that the source reaches. A target that suspects one of them gives way with `PeerUnreachable`. To refuse also for a peer that is out of step or blocked was tried, and refused moves whenever a node had just joined or a link was lossy. It asks nobody, so the process is stopped no longer than before.
 
 **Test.** `found::bystanders::a_move_is_refused_if_its_target_has_lost_touch_with_a_peer_since_the_reservation`.
 

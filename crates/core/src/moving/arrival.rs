@@ -139,9 +139,7 @@ impl Arrival {
                     return self.give_way(cx, processes, MoveRefusal::TargetFull { free, held });
                 }
                 // The process may have new peers since the reservation, and the proof may be old.
-                let is_cut =
-                    |&&peer: &&NodeId| cx.suspects(peer) || cx.peers.blocked().contains(&peer);
-                if let Some(&peer) = seal.peers.iter().find(is_cut) {
+                if let Some(&peer) = seal.peers.iter().find(|&&peer| cx.suspects(peer)) {
                     return self.give_way(cx, processes, MoveRefusal::PeerUnreachable(peer));
                 }
                 // So that the loss of one is known here no later than elsewhere.

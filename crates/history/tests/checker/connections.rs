@@ -434,3 +434,28 @@ fn a_connection_waits_beside_an_idle_sharer_on_its_own_side_of_a_partition() {
         s.wait(7_600);
     });
 }
+
+/// A FIFO ends only for a reader that looks between two writers.
+#[test]
+fn a_reader_that_looks_before_the_next_writer_comes_is_told_of_the_last() {
+    planted(LateError, |s, bug| {
+        let stream = Some(StreamId(1));
+        let fifo = |s: &mut Script, node, end| {
+            let (reads, writes) =
+                if end == Direction::Read { (stream, None) } else { (None, stream) };
+            let (process, request) =
+                (s.process(node), Request::OpenFifo { name: "fifo".into(), end });
+            open(s, process, request, Endpoint::Stream { reads, writes })
+        };
+        let reader = fifo(s, 0, Direction::Read);
+        fifo(s, 1, Direction::Write);
+        s.suffer(isolate(1), 8_000);
+        s.wait(1_000);
+        let early = bug.then(|| s.begin_read(reader));
+        s.wait(2_000);
+        let next = fifo(s, 2, Direction::Write);
+        let record = s.write(next);
+        let read = early.unwrap_or_else(|| s.begin_read(reader));
+        s.end(read, data(&[record.whole()]));
+    });
+}

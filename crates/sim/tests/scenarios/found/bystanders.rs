@@ -191,3 +191,24 @@ fn a_write_whose_reader_has_closed_ends_though_the_only_other_node_passes_just_h
     assert!(s.within(PROMISED, write).is_err());
     s.finish();
 }
+
+#[test]
+fn a_lost_standby_that_is_seeded_after_a_reset_misses_no_command() {
+    let mut s = Scenario::new(2);
+    let (writer, first, second) = shared_at_home(&mut s);
+    assert_eq!(s.move_to(second.process, 1), MoveOutcome::Completed);
+    s.write(writer, 24).unwrap();
+    s.strike(Fault::ArbiterDown);
+    s.endure(isolation(0, 2), LONG);
+    // No frame shows the holder that its standby is back, so only the reset has it seeded.
+    s.hold(all_frames(1, 0));
+    s.run(2 * SECOND);
+    let resets = s.node(0).marks().count(Mark::LinkReset);
+    s.strike(Fault::BreakLink(0, 1));
+    s.until("the reset", |s| s.node(0).marks().count(Mark::LinkReset) > resets);
+    s.start_close(writer);
+    s.release_all();
+    s.run(2 * SECOND);
+    assert_eq!(s.read(first, 64), Ok(24));
+    s.finish();
+}
