@@ -1,14 +1,22 @@
-# A sharer that was given up misses the bytes that the last other sharer leaves
+# A sharer that was given up missed the bytes that the last other sharer left
 
-Status: open
+Status: fixed
 
-**How it shows.** A sharer's node is paused or cut off for over 4 s. The queue goes on with another sharer, and gives the first one up. If the other's node then dies, the queue's saved bytes
-are dropped, though the first sharer lives and would read them. It gets `Lost`, so the loss is not silent. The independent recorder met it once: two sharers stood still for 4.2 s,
-the third's node died half a second after they were given up, and 296,192 bytes stayed unread.
+**How it showed.** A sharer's node was paused or cut off for over 4 s. The queue went on with another sharer, and gave the first one up. When the other's node then died, the queue's saved bytes
+were dropped, though the first sharer lived and would have read them. The independent recorder met it once, with 296,192 bytes unread.
 
-**Cause.** An error is final, so a sharer that has been given up cannot come back, and a queue is dropped with the last reader that it still counts.
-The project's checkers allow this, since a fault of its own node [parted the sharer](../docs/history.md#when-saved-bytes-are-owed) from the queue.
+**Cause.** Three places took a silent reader for a dead one. The holder took its seat away, and dropped the queue with the last seat. A standby that had lost its holder
+went if no reader answered at once. And the reader itself ended for good when it lost the holder, before any call had asked.
 
-**Fix.** None was tried, for lack of time. The queue would have to outlive its readers, and offer its bytes to those that it gave up, by `recover` if they have had their error.
+**Fix.** A lost reader becomes a *straggler* ([design](../docs/design.md#sharing)). It keeps its seat, and the queue its two copies, while bytes are unread that were saved before. A standby
+stays dormant for it. It ends only when one of its reads fails, and a read first looks for the inbox. A grant that it never got is given to it again, unless another reader has recovered that.
+It does not become a sharer again: it was parted from its writers, and guarantee 13 owes it an error for that, after the saved bytes.
 
-**Test.** `surviving_copy::a_sharer_that_was_paused_gets_the_bytes_that_the_last_other_sharer_left` is asserted to fail. With a pause of 3 s, or none, the same story delivers every byte.
+**What no fix can do.** A read that waits while its node is cut off from every copy must fail within 5 s (13). It cannot be given the bytes, since another sharer may get them (8), and its error is final (17).
+That descriptor reads no more, whatever becomes of the other sharers later. A read that waits through a pause is not affected.
+
+**Tests.** `surviving_copy::a_sharer_that_was_paused_gets_the_bytes_that_the_last_other_sharer_left`, and all of `stragglers::`.
+
+**Cost.** The protocol has changed. A queue whose last reader goes while a straggler's node is silent stays in memory, against its user's quota, until that node is back or has restarted.
+While a straggler is owed bytes, the others need a verdict to go on without their standby. Its first failing read takes up to 0.75 s, and until then its status shows a lost writer in place of `reading_lost`.
+Ends in the messages that it gets late are lost, since their peers could not wait. A duplicate of a straggler is lost. A draining node does not keep a dormant copy.

@@ -64,7 +64,8 @@ pub struct SetAside {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
-    /// How many writers of the stream that this endpoint reads were lost.
+    /// How many writers of the stream that this endpoint reads were lost. It is at least one for a
+    /// sharer that was paused or cut off for too long, whose reads may still get saved bytes.
     pub writers_lost: u64,
     /// How many reads' worth of bytes have ever been set aside; see `Stream::recover`.
     pub set_aside: u64,

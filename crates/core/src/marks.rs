@@ -32,6 +32,7 @@ marks! {
     StaleEpochIgnored,
     ReferenceLost,
     SeatLost,
+    StragglerServed,
     WriteRepeated,
     WriteDeclined,
     WriteFromReserve,

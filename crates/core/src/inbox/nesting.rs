@@ -25,7 +25,8 @@ const PROMPT_STEPS_MAX: u32 = 32;
 const LAPS_MAX: u8 = 2;
 
 impl Holder {
-    /// `hint` gives the address that a reference on this node names. One that has ended has none.
+    /// `hint` gives the address that a reference on this node names. One that has ended has none,
+    /// nor has a straggler.
     pub(super) fn readdress(
         &mut self,
         cx: &mut Context,
@@ -35,7 +36,12 @@ impl Holder {
         let is_at_rest = !self.replication.sequels().any(|it| matches!(it, Sequel::Custody(..)));
         let is_outdated = |half: &&Passed| match hint(half.reference) {
             Some(hint) => hint.rank() > half.hint.rank(),
-            None => is_at_rest && half.ending.is_none() && !self.ledger.has_granted(half.reference),
+            None => {
+                is_at_rest
+                    && half.ending.is_none()
+                    && !half.is_straggler
+                    && !self.ledger.has_granted(half.reference)
+            }
         };
         let outdated = self.ledger.parcels().flat_map(Parcel::halves).filter(is_outdated);
         let outdated: Vec<_> = outdated
@@ -88,7 +94,7 @@ impl Holder {
             cx.mark(Mark::CycleCollected);
             let lost = self.ledger.lost_latest_reader;
             for id in self.ledger.seats.keys() {
-                if self.ledger.seats.get(id).is_some_and(|seat| seat.reading().is_some()) {
+                if self.ledger.seats.get(id).is_some_and(|seat| seat.is_reader()) {
                     self.tell(cx, id, ToReference::Gone);
                     self.remove(cx, id, lost);
                 }

@@ -39,17 +39,40 @@ impl Holder {
     }
 
     pub(super) fn evict_all_on(&mut self, cx: &mut Context, node: NodeId) {
-        let lost = self.seats_on(node);
-        lost.iter().for_each(|&id| self.detach(id));
+        let mut lost = self.seats_on(node);
+        lost.retain(|&id| {
+            self.ledger.seats.get(id).is_some_and(|it| it.presence != Presence::Lost)
+        });
+        for &id in &lost {
+            cx.mark(Mark::SeatLost);
+            self.ledger.seats.get_mut(id).into_iter().for_each(|it| it.presence = Presence::Lost);
+        }
+        let has_crashed = cx.peers.has_crashed(node);
+        self.evict(cx, lost, has_crashed);
+    }
+
+    /// Takes the writers' seats away, and makes stragglers of the readers.
+    pub(super) fn evict(
+        &mut self,
+        cx: &mut Context,
+        lost: impl IntoIterator<Item = ReferenceId>,
+        has_crashed: bool,
+    ) {
         // One announcement for all, or each reader would be told once for every writer.
         let mut is_news = false;
         for id in lost {
-            cx.mark(Mark::SeatLost);
-            is_news |= self.unseat(cx, id, true);
+            let command = match self.ledger.seats.get(id).and_then(Seat::reading) {
+                Some(reading) if reading.lapsed_at.is_some() && !reading.has_bytes() => {
+                    continue;
+                }
+                Some(_) => Command::Lapse { reader: id },
+                None => Command::Remove { reference: id, lost: true },
+            };
+            is_news |= self.unseat(cx, id, command);
         }
         if is_news {
             // An ending would be told to the writers, and a standby that is back could not undo that.
-            let has_crashed = cx.peers.has_crashed(node) && self.ledger.ending().is_none();
+            let has_crashed = has_crashed && self.ledger.ending().is_none();
             self.replication.defer(Sequel::Vanished { has_crashed });
         }
     }
@@ -88,6 +111,36 @@ impl Holder {
         }
     }
 
+    /// Dismisses the stragglers that have nothing left to come back for, or whose nodes are dead.
+    pub(super) fn dismiss_stragglers(&mut self, cx: &mut Context) {
+        let is_dead = |seat: &Seat| seat.presence == Presence::Lost && cx.peers.is_dead(seat.node);
+        let done =
+            self.ledger.stragglers().filter(|&(id, it)| !self.ledger.owes(id) || is_dead(it));
+        for id in done.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.dismiss_straggler(cx, id);
+        }
+    }
+
+    pub(super) fn dismiss_straggler(&mut self, cx: &mut Context, id: ReferenceId) {
+        let seat = self.ledger.seats.get(id).filter(|seat| seat.is_attached());
+        let told = seat.map(|seat| (seat.node, Party { reference: id, epoch: seat.epoch }));
+        self.remove(cx, id, false);
+        if let Some((node, party)) = told {
+            self.replication.answer(cx, self.id, node, party, ToReference::Lost);
+        }
+    }
+
+    /// Has the stragglers asked after whose nodes may be back. They may not know where the inbox is.
+    pub(super) fn seek_stragglers(&mut self, cx: &Context) {
+        for seat in
+            self.ledger.seats.values_mut().filter(|it| it.is_straggler() && !it.is_attached())
+        {
+            if cx.roster.contains(seat.node) || cx.peers.is_answering(seat.node) {
+                seat.presence = Presence::Unasked;
+            }
+        }
+    }
+
     pub(super) fn detach(&mut self, id: ReferenceId) {
         if let Some(seat) = self.ledger.seats.get_mut(id) {
             seat.presence = Presence::Unasked;
@@ -110,7 +163,8 @@ impl Holder {
 
     /// Whether a reference and its inbox may both name one silent node, having left it at one time.
     pub(super) fn may_be_sought(&self, cx: &Context, seat: &Seat) -> bool {
-        !seat.is_attached() && seat.knows < self.address.rank() && cx.misses(seat.node)
+        let is_awaited = !seat.is_attached() && !seat.is_straggler();
+        is_awaited && seat.knows < self.address.rank() && cx.misses(seat.node)
     }
 
     /// Tells the directory, if a reference may have no other way to find the inbox.
@@ -123,8 +177,12 @@ impl Holder {
     /// Everyone who counts on this node for an answer.
     pub(super) fn parties(&self) -> Vec<(NodeId, Party)> {
         // Writers first: they hold the stream up, and may each need a new link.
-        let (writers, readers): (Vec<_>, Vec<_>) =
-            self.ledger.seats.iter().partition(|(_, seat)| seat.writing().is_some());
+        let (writers, readers): (Vec<_>, Vec<_>) = self
+            .ledger
+            .seats
+            .iter()
+            .filter(|(_, it)| it.presence != Presence::Lost)
+            .partition(|(_, seat)| seat.writing().is_some());
         let seats = writers.into_iter().chain(readers);
         let seated =
             seats.map(|(reference, seat)| (seat.node, Party { reference, epoch: seat.epoch }));

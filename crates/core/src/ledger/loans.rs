@@ -78,7 +78,7 @@ impl Ledger {
         // A grant that is not confirmed holds the same bytes, and is set aside in their place.
         let reading = self.seats.get(reader).and_then(Seat::reading);
         if reading.is_some_and(|reading| reading.unconfirmed.is_none()) {
-            self.take_back(Unconfirmed { grant, place: None }, true, after);
+            self.take_back(Unconfirmed { grant, place: None }, true, None, after);
         }
     }
 

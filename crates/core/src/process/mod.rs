@@ -245,7 +245,7 @@ impl Processes {
             _ => false,
         };
         self.get(id).is_some_and(|process| !process.calls.iter().any(is_asking))
-            && references.owned_by(id).all(|reference| reference.tether.is_sealable())
+            && references.owned_by(id).all(|reference| reference.is_sealable())
             && !listeners.has_claim_for(id)
     }
 

@@ -77,7 +77,7 @@ impl Forwards {
         let Some(forward) = self.0.get_mut(&to.reference) else { return };
         let answers = forward.told && forward.hint.node == from && forward.epoch == to.epoch;
         match *body {
-            ToReference::Gone if answers => drop(self.0.remove(&to.reference)),
+            ToReference::Gone | ToReference::Lost if answers => drop(self.0.remove(&to.reference)),
             ToReference::Redirect { address } if answers => forward.follow(cx, to, address),
             ToReference::Moved { address } if address.rank() > forward.hint.rank() => {
                 forward.follow(cx, to, address)

@@ -20,6 +20,7 @@ impl Reference {
     pub fn has_failed(&self) -> bool {
         let cut_short = |intake: &Intake| intake.is_at_end() && intake.losses().writers > 0;
         self.tether.ending() == Some(Ending::Lost)
+            || self.tether.is_straggler()
             || matches!(&self.side, Side::Reader(intake) if cut_short(intake))
     }
 

@@ -82,7 +82,16 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
 pub fn may_harm(model: &Model, hold: &Hold, at: Nanos) -> Span {
     // A write that was saved proves that the faults well before it did no harm.
     let saved = hold.last_saved.min(at).saturating_sub(PROMISED);
-    let sound = before_running(model, model.owner(hold), hold.last_sound.min(at), HARM_SHOWS);
+    // A sharer that gets bytes was sound when they were written, if no longer.
+    let served = hold.last_served.map_or(0, |(read, record)| {
+        let is_shared = model.streams[hold.stream].is_shared();
+        is_shared
+            .then(|| model.first_write_of(record))
+            .flatten()
+            .map_or(read, |(written, _)| written)
+    });
+    let sound = hold.last_sound.max(served).min(at);
+    let sound = before_running(model, model.owner(hold), sound, HARM_SHOWS);
     exposure(hold).within(span(saved.max(sound), at))
 }
 

@@ -5,10 +5,8 @@
 //! Each entry has a scenario of the same name in `crates/sim/tests/scenarios/known.rs`, which is
 //! asserted to fail in just this way. So an entry cannot outlive its defect.
 
-use super::causes::may_harm;
 use super::copies::holder_faults;
 use super::hindrances::stopped;
-use super::owed::{FOLLOWING, faults_while_away};
 use super::reach::maybe_cut_from;
 use super::stalls::awaiting_verdict;
 use super::watch::after_waking;
@@ -31,13 +29,6 @@ pub struct KnownFailure {
 }
 
 pub const KNOWN_FAILURES: &[KnownFailure] = &[
-    KnownFailure {
-        name: "a_last_reader_moves_away_from_both_copies",
-        defect: "A move waits only a second for its target to take a copy of a shared stream. If the last reader's \
-             new node is paused or cut off before it has one, the reader is given up, and its saved bytes with it.",
-        breaks: &[ErrorBeforeSaved],
-        fits: |it| it.was_struck_on_arrival(),
-    },
     KnownFailure {
         name: "a_forgotten_question_ends_the_wait_for_a_verdict",
         defect: "A holder that is parted from its standby waits for a verdict. If the arbiter has lost its memory \
@@ -102,21 +93,6 @@ impl Finding<'_> {
     pub fn known_as(&self) -> Option<&'static str> {
         let fits = |it: &&KnownFailure| it.breaks.contains(&self.breach.broken) && (it.fits)(self);
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
-    }
-
-    /// The reader that was told of the loss had only just moved, to a node with no copy, when a fault struck.
-    fn was_struck_on_arrival(&self) -> bool {
-        let Subject::Stream(stream) = self.subject else { return false };
-        let told = stream.reads.iter().find(|read| read.during.to == self.breach.at);
-        told.map(|read| &self.model.holds[read.hold]).is_some_and(|reader| {
-            let window = may_harm(self.model, reader, self.breach.at);
-            let moves = &self.model.processes;
-            faults_while_away(self.model, reader, window).any(|fault| {
-                let lately = Span::at(fault.from).widened(FOLLOWING, 0);
-                let mut moves = moves.attempts_in(self.model.owner(reader), lately);
-                moves.any(|it| it.running != NEVER && span(it.begun, it.running).meets(lately))
-            })
-        })
     }
 
     /// The stream waited for a verdict with those bytes, and the arbiter lost its memory then or just before.

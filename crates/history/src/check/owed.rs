@@ -19,7 +19,7 @@ use crate::report::Broken;
 use crate::span::{SECOND, Span, span};
 
 /// A queue has followed its last reader within this.
-pub const FOLLOWING: Nanos = SECOND;
+const FOLLOWING: Nanos = SECOND;
 
 pub fn check(case: &Case, delivery: &Delivery) -> Verdict {
     let mut told = FxHashSet::default();
@@ -100,7 +100,7 @@ fn attracting(model: &Model, reader: &Hold) -> Span {
 }
 
 /// The lasting faults that struck the reader while it was on a node that had no copy.
-pub fn faults_while_away(model: &Model, reader: &Hold, window: Span) -> impl Iterator<Item = Span> {
+fn faults_while_away(model: &Model, reader: &Hold, window: Span) -> impl Iterator<Item = Span> {
     let (stream, owner) = (&model.streams[reader.stream], model.owner(reader));
     let faults = copies::maybe_off_holder(model, stream, owner, window);
     let faults =

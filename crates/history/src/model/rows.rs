@@ -131,7 +131,13 @@ pub fn complete(
             (read.during.to, read.got) = (at, got);
             let takes_bytes = matches!(read.asks, Asks::Bytes(_));
             if takes_bytes {
-                note_soundness(&mut model.holds[read.hold], read.during, denies_loss);
+                let hold = &mut model.holds[read.hold];
+                let piece =
+                    if let Ok(Reply::Data { pieces, .. }) = answer { pieces.last() } else { None };
+                if let Some(piece) = piece.filter(|_| hold.told_lost.min(hold.closing) == NEVER) {
+                    hold.last_served = Some((read.during.from, piece.record));
+                }
+                note_soundness(hold, read.during, denies_loss && !matches!(got, Got::Data(_)));
             }
             lost &= takes_bytes || stream.kind == super::Kind::Listener;
         }
@@ -143,8 +149,12 @@ pub fn complete(
                 (Saw::Status(status), Direction::Write) => status.writing_lost,
                 _ => false,
             };
-            let denies_loss =
-                !lost && matches!(saw, Saw::Status(Status { broken: false, .. }) | Saw::NoLoss);
+            // A sharer that has been given up shows that as a lost writer, until it has had its bytes.
+            let may_be_lost = lost
+                || hold.direction == Direction::Read
+                    && matches!(saw, Saw::Status(Status { writers_lost: 1.., .. }));
+            let denies_loss = !may_be_lost
+                && matches!(saw, Saw::Status(Status { broken: false, .. }) | Saw::NoLoss);
             note_soundness(hold, hold.looks[row].during, denies_loss);
         }
         Row::Close { hold } if model.holds[hold].closing == NEVER => lost = false,

@@ -38,11 +38,14 @@ fn saved_records_vanish_after_a_sharers_crash_and_a_blink_elsewhere() {
 fn faults_that_a_reader_was_seen_to_outlive_excuse_nothing() {
     planted(ErrorWithoutCause, |s, bug| {
         let [writer, survivor, _] = shared(s);
+        // A sharer that has been given up still gets what was saved before, but nothing later.
         let record = s.write(writer);
         s.suffer(isolate(1), 2_000);
         s.wait(600_000);
+        s.read(survivor, &[record]);
         if bug {
-            s.read(survivor, &[record]);
+            let later = s.write(writer);
+            s.read(survivor, &[later]);
         }
         s.gets(survivor, Err(Failure::Lost));
     });

@@ -453,10 +453,22 @@ fn only_a_reader_that_is_itself_lost_may_have_lost_a_writer_that_goes_on() {
     planted(ErrorWithoutCause, |s, bug| {
         let (writer, reader) = s.pipe(0, 1);
         s.share(reader, 2);
-        s.suffer(isolate(1), 4_900);
+        s.suffer(isolate(if bug { 2 } else { 1 }), 4_900);
         s.wait(6_000);
         s.write(writer);
+        s.status(reader, Status { writers_lost: 1, ..Status::default() });
+    });
+    // Having shown that, it must not go on as if nothing had happened.
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        s.share(reader, 2);
+        s.suffer(isolate(1), 4_900);
+        s.wait(12_000);
+        let record = s.write(writer);
         s.status(reader, Status { writers_lost: 1, reading_lost: !bug, ..Status::default() });
+        if bug {
+            s.read(reader, &[record]);
+        }
     });
 }
 

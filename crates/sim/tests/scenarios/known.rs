@@ -11,7 +11,6 @@ use crate::support::*;
 type Story = fn() -> Scenario;
 
 const SCENARIOS: &[(&str, Story)] = &[
-    ("a_last_reader_moves_away_from_both_copies", a_last_reader_moves_away_from_both_copies),
     (
         "a_forgotten_question_ends_the_wait_for_a_verdict",
         a_forgotten_question_ends_the_wait_for_a_verdict,
@@ -47,23 +46,6 @@ fn no_known_failure_harms_a_byte_in_silence() {
     for known in KNOWN_FAILURES {
         assert!(known.breaks.iter().all(|broken| tolerable.contains(broken)), "{}", known.name);
     }
-}
-
-fn a_last_reader_moves_away_from_both_copies() -> Scenario {
-    let mut s = Scenario::new(4);
-    let (writer, reader) = s.pipe(1, 0);
-    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
-    s.write(writer, 24).unwrap();
-    s.run(2 * SECOND);
-    let target = s.other_than(&[0, 1, s.mirrors()[0]]);
-    // The move waits only a second for its target to take a copy.
-    s.lose(frames("offer"));
-    s.start_move(reader.process, target);
-    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
-    s.endure(isolation(target, 4), LONG);
-    s.release_and_reset();
-    _ = s.read(reader, 64);
-    s
 }
 
 /// The last reader is away from the holder, which so cannot go on without a verdict.

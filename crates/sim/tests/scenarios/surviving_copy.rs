@@ -560,9 +560,8 @@ fn a_second_standby_outlives_the_holder_and_the_standby_that_has_won() {
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
 }
 
-/// The inbox has had no time to follow its only reader, and only a move gives its target a copy first.
+/// Guarantee 1. The inbox has had no time to follow its only reader, and gives it up.
 #[test]
-#[should_panic(expected = "the saved bytes are gone")]
 fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off() {
     let mut s = Scenario::new(5);
     let (sender, receiver) = s.socket_pair(Framing::Messages, 0, 4);
@@ -585,9 +584,8 @@ fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cu
     assert_eq!(read, Ok(24), "the saved bytes are gone");
 }
 
-/// A sharer that has been given up cannot come back, not even when no other is left to read.
+/// Guarantee 1. The holder has given the sharer up by the time that it wakes.
 #[test]
-#[should_panic(expected = "the saved bytes are gone")]
 fn a_sharer_that_was_paused_gets_the_bytes_that_the_last_other_sharer_left() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();

@@ -1,0 +1,67 @@
+//! Readers that have been given up, and may still be alive.
+//!
+//! Nobody can tell a node that is dead from one that is paused or cut off. So a reader that is lost
+//! keeps its seat, as a *straggler*, for as long as bytes are unread that were saved before. It is no
+//! reader to the others: the stream ends for its writers without it, and none of them waits for it.
+
+use super::seat::Unconfirmed;
+use super::{Aftermath, Ledger, Seat, SetAside};
+use crate::id::ReferenceId;
+
+impl Ledger {
+    pub fn stragglers(&self) -> impl Iterator<Item = (ReferenceId, &Seat)> {
+        self.seats.iter().filter(|(_, seat)| seat.is_straggler())
+    }
+
+    /// Whether the straggler has anything to come back for. Once no reader is left, that is any byte.
+    pub fn owes(&self, straggler: ReferenceId) -> bool {
+        let Some(reading) = self.seats.get(straggler).and_then(Seat::reading) else { return false };
+        let later = self.appended_bytes.saturating_sub(reading.lapsed_at.unwrap_or(0));
+        reading.has_bytes()
+            || match self.ending {
+                Some(_) => !self.queue.is_empty() || self.may_reclaim(straggler),
+                None => self.queued_bytes > later,
+            }
+    }
+
+    /// Whether the straggler's last grant is still set aside.
+    pub fn may_reclaim(&self, straggler: ReferenceId) -> bool {
+        self.rare.iter().flat_map(|rare| &rare.set_aside).any(|it| it.is_of(straggler))
+    }
+
+    pub(super) fn lapse(&mut self, reader: ReferenceId, after: &mut Aftermath) {
+        self.write_off_loan(reader, true, after);
+        if let Some(unconfirmed) = self.take_unconfirmed(reader) {
+            self.take_back(*unconfirmed, true, Some(reader), after);
+        }
+        let reading = self.seats.get_mut(reader).and_then(Seat::reading_mut);
+        if let Some(reading) = reading.filter(|reading| reading.lapsed_at.is_none()) {
+            reading.lapsed_at = Some(self.appended_bytes);
+            self.miss_reader(true, after);
+        }
+    }
+
+    pub(super) fn reclaim(&mut self, straggler: ReferenceId) {
+        let reading = self.seats.get_mut(straggler).and_then(Seat::reading_mut);
+        if let Some(reading) = reading.filter(|reading| reading.unconfirmed.is_none())
+            && let Some(rare) = &mut self.rare
+            && let Some(at) = rare.set_aside.iter().rposition(|it| it.is_of(straggler))
+            && let Some(SetAside { mut grant, claimant }) = rare.set_aside.remove(at)
+        {
+            grant.parcels = claimant.map(|(_, parcels)| parcels).unwrap_or_default();
+            reading.unconfirmed = Some(Box::new(Unconfirmed { grant, place: None }));
+        }
+    }
+
+    /// The reader has been granted something later, so it had got what was set aside for it.
+    pub(super) fn disclaim(&mut self, reader: ReferenceId) {
+        let set_aside = self.rare.iter_mut().flat_map(|rare| &mut rare.set_aside);
+        set_aside.filter(|it| it.is_of(reader)).for_each(|it| it.claimant = None);
+    }
+}
+
+impl SetAside {
+    fn is_of(&self, straggler: ReferenceId) -> bool {
+        self.claimant.as_ref().is_some_and(|&(id, _)| id == straggler)
+    }
+}

@@ -1,0 +1,84 @@
+//! A reader that has been parted from its inbox, and has yet to tell its process so.
+//!
+//! An error is final, and the inbox may still have saved bytes that no other reader will take. So such
+//! a *straggler* ends only when a read fails. Until then it shows its writers as lost, goes back to the
+//! inbox if that asks after it, and looks for the inbox briefly whenever it has a read to answer.
+
+use super::hold::{Reference, Side};
+use crate::context::Context;
+use crate::stream::Ending;
+use crate::time::Time;
+use crate::timing::{PARTING_PATIENCE, STRAGGLER_PATIENCE, SWEEP};
+
+/// How a straggler stands that no holder has answered.
+#[derive(Debug)]
+pub(super) struct Search {
+    parted: Time,
+    /// When its reads fail, if it has any.
+    ends: Option<Time>,
+}
+
+impl Search {
+    pub fn is_on(&self) -> bool {
+        self.ends.is_some()
+    }
+}
+
+impl Reference {
+    /// It is a straggler, and no holder has answered it.
+    pub fn is_searching(&self) -> bool {
+        self.tether.is_straggler() && !self.tether.is_attached()
+    }
+
+    /// A search would begin anew on the target of a move, and put the read's error off.
+    pub fn is_sealable(&self) -> bool {
+        self.tether.is_sealable() && !self.search.as_ref().is_some_and(|search| search.is_on())
+    }
+
+    /// The node that it names is lost, or says that it has no seat there.
+    pub(super) fn part(&mut self, cx: &mut Context) {
+        let reads_on = matches!(&self.side, Side::Reader(intake) if !intake.is_at_end());
+        // A read that was waiting is due its error now. But a node that wakes has tried nobody yet.
+        let is_due = self.has_calls() && self.search.is_none() && !cx.peers.has_just_woken(cx.now);
+        if !reads_on || is_due || self.is_closing() || !self.tether.is_seated() {
+            return self.end(cx, Ending::Lost);
+        }
+        self.tether.drift(cx);
+    }
+
+    /// Begins to look for the inbox when there is a read to answer.
+    pub(super) fn search(&mut self, cx: &mut Context) {
+        if !self.is_searching() {
+            return self.search = None;
+        }
+        let has_calls = self.has_calls();
+        let search = self.search.get_or_insert(Box::new(Search { parted: cx.now, ends: None }));
+        if !has_calls {
+            search.ends = None;
+        } else if search.ends.is_none() {
+            let is_fresh = cx.now.since(search.parted) < SWEEP;
+            search.ends =
+                Some(cx.now + if is_fresh { PARTING_PATIENCE } else { STRAGGLER_PATIENCE });
+            self.tick_search(cx);
+        }
+    }
+
+    /// A node that is heard from will answer or be lost, so only silence ends the search.
+    pub(super) fn tick_search(&mut self, cx: &mut Context) {
+        let Some(ends) = self.search.as_ref().and_then(|search| search.ends) else { return };
+        if cx.now >= ends && !self.is_heard(cx) {
+            return self.abandon(cx);
+        }
+        cx.tick_soon();
+        if !self.is_heard(cx) {
+            self.tether.seek_standby(cx);
+        }
+        if self.tether.is_adrift() {
+            self.attach(cx);
+        }
+    }
+
+    pub(super) fn is_heard(&self, cx: &Context) -> bool {
+        self.tether.holder().is_some_and(|node| node == cx.id || cx.peers.is_answering(node))
+    }
+}

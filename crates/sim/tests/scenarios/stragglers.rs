@@ -1,0 +1,205 @@
+//! A reader that has been given up still gets the bytes that were saved before, and then its error.
+
+use crate::support::*;
+use crate::surviving_copy::{holds_for_every_seed, with_seed};
+
+const MACHINES: usize = 5;
+const FAULTS: [fn(Machine) -> Fault; 3] =
+    [Fault::Pause, |it| isolation(it, MACHINES), |it| Fault::Partition(vec![it])];
+
+/// A pipe with 24 saved bytes, a reader at its holder, and one on a node with no copy.
+fn two_sharers(seed: u64) -> (Scenario, SharedPipe, Machine) {
+    let mut s = with_seed(seed, MACHINES);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    s.run(SECOND);
+    let away = s.machine_of(pipe.elsewhere.process);
+    (s, pipe, away)
+}
+
+fn drains(mut s: Scenario, reader: End, expected: &str) -> Result<(), String> {
+    let got = s.drain(reader);
+    if got != expected {
+        return Err(got);
+    }
+    s.finish();
+    Ok(())
+}
+
+#[test]
+fn a_last_reader_moves_away_from_both_copies() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.write(writer, 24).unwrap();
+    s.run(2 * SECOND);
+    let target = s.other_than(&[0, 1, s.mirrors()[0]]);
+    s.lose(frames("offer"));
+    s.start_move(reader.process, target);
+    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+    s.endure(isolation(target, 4), LONG);
+    s.release_and_reset();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+/// The other sharer goes before the first is given up, after that, or once it is back.
+#[test]
+fn a_straggler_gets_what_a_sharer_has_left_that_closed_or_was_killed() {
+    for fault in FAULTS {
+        for goes_at in [SECOND, 6 * SECOND, 12 * SECOND] {
+            holds_for_every_seed(|seed| {
+                let (mut s, pipe, away) = two_sharers(seed);
+                let fault = s.strike(fault(away));
+                s.run(goes_at.min(LONG));
+                let go = |s: &mut Scenario| match seed % 2 {
+                    0 => _ = s.start_close(pipe.at_holder),
+                    _ => _ = s.strike(Fault::Kill(pipe.at_holder.process)),
+                };
+                if goes_at < LONG {
+                    go(&mut s);
+                    s.run(LONG - goes_at);
+                }
+                s.heal(fault);
+                s.run(goes_at.saturating_sub(LONG) + seed * 100 * MS);
+                if goes_at >= LONG {
+                    go(&mut s);
+                }
+                drains(s, pipe.elsewhere, "24 bytes, Lost")
+            });
+        }
+    }
+}
+
+#[test]
+fn a_straggler_gets_what_a_sharer_has_left_whose_node_died() {
+    for fault in FAULTS {
+        for dies_at in [0, 2 * SECOND, 4_500 * MS, 6 * SECOND] {
+            holds_for_every_seed(|seed| {
+                let (mut s, pipe, away) = two_sharers(seed);
+                let fault = s.strike(fault(away));
+                s.run(dies_at);
+                s.strike(if seed % 2 == 0 { Fault::PowerLoss(0) } else { Fault::Crash(0) });
+                s.run(2 * LONG - dies_at);
+                s.heal(fault);
+                s.run(seed / 2 * 300 * MS);
+                drains(s, pipe.elsewhere, "24 bytes, Lost").map_err(|it| format!("{dies_at}: {it}"))
+            });
+        }
+    }
+}
+
+/// The grant is set aside when its reader is given up, and that reader has never seen it.
+#[test]
+fn a_read_that_waits_through_a_pause_gets_the_grant_that_went_missing() {
+    holds_for_every_seed(|seed| {
+        let (mut s, pipe, away) = two_sharers(seed);
+        s.lose(frames("granted"));
+        let read = s.start_read(pipe.elsewhere, 8);
+        s.stop_after(frames("claim"));
+        s.run(PROMPT);
+        s.release_all();
+        let pause = s.strike(Fault::Pause(away));
+        s.close(pipe.at_holder).unwrap();
+        s.run(LONG);
+        s.heal(pause);
+        assert_eq!(bytes(s.result(read)), 8);
+        drains(s, pipe.elsewhere, "16 bytes, Lost")
+    });
+}
+
+#[test]
+fn a_straggler_does_not_get_a_grant_that_another_reader_has_recovered() {
+    let (mut s, pipe, away) = two_sharers(0);
+    s.lose(frames("granted"));
+    let read = s.start_read(pipe.elsewhere, 8);
+    s.stop_after(frames("claim"));
+    s.run(PROMPT);
+    s.release_all();
+    let pause = s.strike(Fault::Pause(away));
+    s.run(LONG);
+    let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
+    assert!(matches!(recovered, Ok(Reply::SetAside { maybe_delivered: true, .. })));
+    s.heal(pause);
+    assert_eq!(s.result(read), Err(CallError::Lost));
+    assert_eq!(s.read(pipe.at_holder, 64), Ok(16));
+    s.finish();
+}
+
+/// Guarantees 13 and 17. Nobody waits for the straggler, and its first error is its last word.
+#[test]
+fn a_straggler_holds_up_no_error() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let (loss, cut) = (s.watch_for_loss(pipe.writer), s.strike(isolation(away, MACHINES)));
+    let own_loss = s.watch_for_loss(pipe.elsewhere);
+    s.close(pipe.at_holder).unwrap();
+    s.within(PROMISED, loss).unwrap();
+    s.within(PROMPT * 5, own_loss).unwrap();
+    let read = s.start_read(pipe.elsewhere, 64);
+    assert_eq!(s.within(PROMPT * 4, read), Err(CallError::Lost));
+    s.heal(cut);
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::Lost));
+    assert!((0..MACHINES).all(|it| s.node(it).usage().buffered_bytes == 0));
+    s.finish();
+}
+
+/// It costs nothing once the bytes that it was owed have been read.
+#[test]
+fn a_straggler_is_forgotten_when_another_has_read_its_bytes() {
+    let (mut s, pipe, away) = two_sharers(0);
+    s.strike(Fault::PowerLoss(away));
+    s.run(LONG);
+    s.write(pipe.writer, 8).unwrap();
+    assert_eq!(s.holder().1.ends.len(), 3);
+    assert_eq!(s.read(pipe.at_holder, 24), Ok(24));
+    assert_eq!(s.holder().1.ends.len(), 2);
+    s.finish();
+}
+
+/// No timer frees the bytes. A restart of the straggler's node does.
+#[test]
+fn the_bytes_wait_until_the_stragglers_node_is_back_or_has_restarted() {
+    for restarts in [false, true] {
+        let (mut s, pipe, away) = two_sharers(0);
+        let fault = s.strike(if restarts { Fault::PowerLoss(away) } else { Fault::Pause(away) });
+        s.close(pipe.at_holder).unwrap();
+        s.run(900 * SECOND);
+        assert_eq!(s.holder().1.queued_bytes, 24);
+        s.heal(fault);
+        s.run(PROMISED);
+        if !restarts {
+            assert_eq!(s.drain(pipe.elsewhere), "24 bytes, Lost");
+        }
+        s.run(PROMISED);
+        assert!((0..MACHINES).all(|it| s.node(it).usage().buffered_bytes == 0));
+        s.finish();
+    }
+}
+
+/// The end lies in an unread message on the node that is cut off.
+#[test]
+fn a_reading_end_in_a_message_outlasts_a_fault_of_its_node() {
+    for fault in FAULTS {
+        holds_for_every_seed(|seed| {
+            let mut s = with_seed(seed, MACHINES);
+            let (sender, receiver) = s.socket_pair(Framing::Messages, 0, 4);
+            let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+                panic!("no pipe")
+            };
+            let writer = s.hand_over(End { descriptor: writer.descriptor, ..sender }, 1);
+            s.write(writer, 24).unwrap();
+            let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
+            s.result(sending).unwrap();
+            let fault = s.strike(fault(4));
+            s.close(End { descriptor: reader.descriptor, ..sender }).unwrap();
+            s.run(LONG);
+            s.heal(fault);
+            s.run(seed * 200 * MS);
+            let receiving = s.start_read(receiver, 8);
+            let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
+            drains(s, End { descriptor: passed[0].descriptor, ..receiver }, "24 bytes, Lost")
+        });
+    }
+}
