@@ -251,6 +251,8 @@ static void look(char *into) {
     sigaction(SIGTRAP, 0, &action), sigaltstack(0, &stack);
     into += sprintf(into, "%p %d %p\n", action.sa_handler, stack.ss_flags, stack.ss_sp);
     for (int number = 0; number < 64; number++) *into++ = fcntl(number, F_GETFD) < 0 ? '-' : '+';
+    extern unsigned char _init[];
+    for (int at = 0; at < 64; at++) into += sprintf(into, "%02x", _init[at]);
     FILE *maps = fopen("/proc/self/maps", "r");
     while (fgets(line, sizeof line, maps))
         if (strstr(line, " ---p ") || strstr(line, "CRIU")) into += sprintf(into, "\n%.30s", line);

@@ -153,8 +153,8 @@ pub(super) struct Tracks {
 }
 
 struct ProcessTracks {
-    /// CRIU makes its first system calls from the start of the process's code.
-    code: Option<(u64, [u64; 1])>,
+    /// CRIU makes its first system calls from the start of the process's code, and puts a name there.
+    code: Option<(u64, [u64; 8])>,
     descriptors: BTreeSet<u64>,
     /// CRIU makes these readable. Each has its access.
     unreadable: Vec<(Range<u64>, u64)>,
