@@ -7,6 +7,8 @@
 //! The child asks for itself, because to ask for it we would have to fork, and a fork costs as much
 //! as we are large: with thousands of nodes, or in the middle of a benchmark, that is too much.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
@@ -106,17 +108,11 @@ impl Child {
 
     /// Also those that have left its process group. Returns a pidfd for each.
     pub fn stop_descendants(&self) -> Vec<OwnedFd> {
-        let mut found = Vec::new();
-        let mut unvisited =
-            if self.reaped { Vec::new() } else { children_of(Pid::from_child(&self.process)) };
-        while let Some(pid) = unvisited.pop() {
-            if let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) {
-                let _ = pidfd_send_signal(&process, Signal::STOP);
-                unvisited.extend(children_of(pid));
-                found.push(process);
-            }
+        if self.reaped {
+            Vec::new()
+        } else {
+            stop_families(children_of(Pid::from_child(&self.process)))
         }
-        found
     }
 
     /// Sends SIGHUP to the process alone, since its descendants would die of it.
@@ -174,9 +170,24 @@ pub(crate) fn kill_and_await(pidfds: &[OwnedFd]) {
     }
 }
 
-/// A pidfd for each program that a node in this directory has started. One whose node has crashed is
-/// nobody's descendant any more, and is known only by the environment that the node gave it.
-pub(crate) fn started_in(dir: &Path) -> Vec<OwnedFd> {
+/// Stops these processes and their descendants, and returns a pidfd for each.
+fn stop_families(mut unvisited: Vec<Pid>) -> Vec<OwnedFd> {
+    let mut found = BTreeMap::new();
+    while let Some(pid) = unvisited.pop() {
+        if let Entry::Vacant(entry) = found.entry(pid.as_raw_pid())
+            && let Ok(process) = pidfd_open(pid, PidfdFlags::empty())
+        {
+            let _ = pidfd_send_signal(entry.insert(process), Signal::STOP);
+            unvisited.extend(children_of(pid).into_iter().filter(|&child| child != getpid()));
+        }
+    }
+    found.into_values().collect()
+}
+
+/// Stops each program that a node in this directory has started, with its descendants, and returns a
+/// pidfd for each. One whose node has crashed is nobody's descendant any more, and is known only by
+/// the environment that the node gave it.
+pub(crate) fn stop_started_in(dir: &Path) -> Vec<OwnedFd> {
     let is_ours = |pid: Pid| {
         let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
         let value = |name: &str| {
@@ -189,9 +200,10 @@ pub(crate) fn started_in(dir: &Path) -> Vec<OwnedFd> {
     };
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     let pids = entries.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
-    // The second look shows that the number has not passed to a stranger meanwhile.
-    let open = |pid| pidfd_open(pid, PidfdFlags::empty()).ok().filter(|_| is_ours(pid));
-    pids.filter(|&pid| pid != getpid() && is_ours(pid)).filter_map(open).collect()
+    // Each is stopped as soon as it is found, before its number can pass to a stranger.
+    pids.filter(|&pid| pid != getpid() && is_ours(pid))
+        .flat_map(|pid| stop_families(vec![pid]))
+        .collect()
 }
 
 fn children_of(process: Pid) -> Vec<Pid> {

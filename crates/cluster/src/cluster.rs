@@ -14,7 +14,7 @@ use driftline_pki::{CredentialPaths, Credentials};
 use rustix::process::{Resource, Rlimit, Signal};
 
 use crate::block::{Block, NODES_MAX};
-use crate::child::{Child, Launcher, cpu_time, family, kill_and_await, log_tail, started_in};
+use crate::child::{Child, Launcher, cpu_time, family, kill_and_await, log_tail, stop_started_in};
 use crate::dir::{ClusterDir, Tenancy};
 use crate::error::{ClusterError, Doing};
 use crate::network::{Cut, Impairment, Traffic, Wiring};
@@ -173,7 +173,7 @@ impl Cluster {
         self.machines.iter().for_each(|machine| lock(machine).signal(Signal::KILL));
         self.machines.iter().for_each(|machine| *lock(machine) = Machine::default());
         kill_and_await(&programs);
-        kill_and_await(&started_in(self.dir()));
+        kill_and_await(&stop_started_in(self.dir()));
     }
 
     /// Starts a killed node again, empty. Returns once it is in the cluster.

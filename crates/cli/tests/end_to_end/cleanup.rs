@@ -100,7 +100,8 @@ fn down_ends_those_of_a_node_that_has_crashed_too() {
 fn spawn_a_sleeper_and_go_down(meanwhile: impl FnOnce(&Sandbox)) {
     const SPAWNER: &str = "
 import driftline, sys
-sleeper = 'import driftline, time; node = driftline.connect(); open(\"up\", \"w\"); time.sleep(600)'
+child = 'subprocess.Popen([sys.executable, \"-c\", \"import time; time.sleep(600)\"], env={})'
+sleeper = f'import driftline, subprocess, sys, time; {child}; node = driftline.connect(); open(\"up\", \"w\"); time.sleep(600)'
 driftline.connect(name='n0').spawn([sys.executable, '-Bc', sleeper], on='n1')
 ";
     let sandbox = Sandbox::new();
