@@ -29,13 +29,16 @@ An error that leaves `main` cannot be seen by a drop, so `Node::require_close` m
 
 - An exception is in flight. Python hides that from a finalizer, but shows it to a trace function just afterwards, so a drop sets one for a single event.
 - The drop comes from the instruction that ends a handler. Then only the frames that the exception had ended still held the stream.
-- The pool's job or the task of asyncio that made the stream, or last wrote to it, has failed. That counts at the exit too.
+- The pool's job or the task of asyncio that made the stream, or last wrote to it, has failed or been cancelled. A failure counts at the exit too.
+
+The exit also loses a stream whose `with` block another thread is still in, since it cuts that thread short.
 
 A stream that `subprocess` is given as `stdout` does not end until the child's status is known, and any but zero is a loss, unless the program has seen it and writes on.
 
 **Still open.** An exception that the program stores and lets go later drops its frames' streams at a place like any other, and so does one in a cycle. To keep the writer's frame and
 look how it ended would keep all its other objects alive too. A marker on that frame cannot tell a failure from a frame that some handled exception still refers to, and would lose
 good streams. To lose every dropped stream would break programs that rely on the drop. Under a debugger or a coverage tool, which has the trace function, an exception in flight is not seen.
+Nor is it on Python 3.10, where tracing a frame keeps its variables alive and can undo another thread's assignment.
 A child or a file that has only the descriptor's number, and an `ssl` socket, close it in the same way whether they succeed or fail, and the library does not know who they are.
 `test_endings.py` has an expected failure for each of the two kinds.
 

@@ -40,10 +40,12 @@ class _Fate:
 
     #: An exception has ended it.
     has_failed = False
+    was_cancelled = False
 
     def on_done(self, future):
+        self.was_cancelled = future.cancelled()
         # To ask for the exception would keep asyncio from reporting one that the program never asks for.
-        self.has_failed = not future.cancelled() and is_failure(future._exception)
+        self.has_failed = not self.was_cancelled and is_failure(future._exception)
 
 
 class _Thread(threading.local):
@@ -148,6 +150,9 @@ def watch_unwinding(on_failure):
     Python hides that from a finalizer, but shows it to a trace function right afterwards. So one is set
     for a single event, unless a debugger or the like has its own.
     """
+    # Python 3.10 copies a traced frame's variables, keeps the copy, and writes it back over other threads' changes.
+    if sys.version_info < (3, 11):
+        return
     frame, unwinding = _program_frame(), sys.gettrace()
     if not frame or _is_collecting() or not isinstance(unwinding, (_Unwinding, type(None))):
         return

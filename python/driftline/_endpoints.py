@@ -12,6 +12,7 @@ import itertools
 import math
 from socket import SHUT_RD, SHUT_RDWR, SHUT_WR
 from sys import is_finalizing
+from threading import get_ident
 from typing import NamedTuple
 
 from . import _endings, _wire
@@ -75,6 +76,8 @@ class Endpoint:
     _descriptor = _fileno = None
     #: The fate of the task or the pool's job that made it or last wrote to it, if one did.
     _work = None
+    #: The thread that is in its `with` block.
+    _entered_by = None
 
     def __init__(self, session, descriptor, is_given=(True,)):
         self._session, self._descriptor = session, descriptor
@@ -129,9 +132,11 @@ class Endpoint:
             self._descriptor = None
 
     def __enter__(self):
+        self._entered_by = get_ident()
         return self
 
     def __exit__(self, _kind, error, _traceback):
+        self._entered_by = None
         if _endings.is_failure(error):
             self.abort()
         else:
@@ -148,7 +153,7 @@ class Endpoint:
             raise
 
     def __reduce_ex__(self, _protocol):
-        kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_born_in", "_work")}
+        kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_born_in", "_work", "_entered_by")}
         return _restored, (type(self),), kept
 
     def __setstate__(self, kept):
@@ -180,13 +185,15 @@ class Endpoint:
     def _drop(self):
         """It stays usable, as the collector may finalize it before the file that has yet to flush to it."""
         if not self.closed:
-            self._session.drop(self._identity(), self._born_in, self._is_cut_short())
+            work = self._work
+            self._session.drop(self._identity(), self._born_in, bool(work and (work.has_failed or work.was_cancelled)))
 
     def _note_work(self):
         self._work = None if self._session.epilogue else _endings.work_in_hand()
 
     def _is_cut_short(self):
-        return bool(self._work and self._work.has_failed)
+        """Whether the exit finds it unfinished. Background tasks are cancelled at every exit, which is no sign of that."""
+        return bool(self._work and self._work.has_failed) or self._entered_by not in (None, get_ident())
 
     def _check_may_have_fileno(self):
         self._number()

@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import enum
+import gc
 import io
 import os
 import socket
@@ -214,6 +215,8 @@ class Node:
 
         if _endings.has_crashed() or self._session.gone:
             return self.abort()
+        # What lies in a cycle has been dropped, and is to be judged as that.
+        gc.collect()
         libc, has_raised = _epilogue.find_libc(), _endings.has_main_raised()
         if libc and (not has_raised or hasattr(libc, "on_exit")):
             self._leave(exit)

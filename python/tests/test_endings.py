@@ -128,6 +128,10 @@ CLEAN = {
     "a pool's job": "in_a_pool(lambda: out().write(b'all')); linger()",
     "a write after a pool's job has failed": "s = out(); in_a_pool(lambda: s.writelines(failing(b'a'))); s.write(b'll')",
     "a child": "with out() as s: subprocess.Popen('printf all; exec >&-; sleep 0.1', shell=True, stdout=s)\nlinger()",
+    "a cancelled task that wrote to a stream of the program's": """
+        async def beat(): s.write(b'all'); await asyncio.sleep(60)
+        async def main(): asyncio.create_task(beat()); await asyncio.sleep(0)
+        s = out(); asyncio.run(main())""",
     "a child of asyncio": """
         async def main():
             with out() as s: child = await asyncio.create_subprocess_shell('printf all', stdout=s)
@@ -179,11 +183,6 @@ LOST = {
     "a caught exception": "try: fail_halfway()\nexcept ZeroDivisionError: node.sleep(0)\nnode.sleep(0); linger()",
     "a caught exception with a name": "try: fail_halfway()\nexcept ZeroDivisionError as error: pass\nnode.sleep(0); linger()",
     "a suppressed exception": "with contextlib.suppress(Exception): fail_halfway()",
-    "a caught exception's other temporary": "try: print(half(), 1 / 0)\nexcept ZeroDivisionError: pass",
-    "a temporary, caught by the caller": """
-        def work(): print(half(), node.pipe(), 1 / 0)
-        with contextlib.suppress(Exception): work()""",
-    "a temporary wrapper, caught": "with contextlib.suppress(Exception): out().makefile('w').writelines(failing('half'))",
     "a pool's job": "in_a_pool(fail_halfway); node.sleep(0); linger()",
     "a pool's job whose future is kept": "future = in_a_pool(fail_halfway)",
     "a pool's job that was given the stream": "s = out(); in_a_pool(lambda: s.writelines(failing(b'half'))); del s",
@@ -191,6 +190,15 @@ LOST = {
         async def produce(): fail_halfway()
         async def main(): await asyncio.gather(produce(), return_exceptions=True)
         asyncio.run(main())""",
+    "a task that is cancelled": """
+        async def produce(): s = half(); await asyncio.sleep(60)
+        async def main(): asyncio.create_task(produce()); await asyncio.sleep(0)
+        asyncio.run(main())""",
+    "a daemon thread's with": """
+        written = threading.Event()
+        def work():
+            with half(): written.set(); threading.Event().wait()
+        threading.Thread(target=work, daemon=True).start(); written.wait()""",
     "a child that is killed": "with out() as s: subprocess.Popen('printf half; kill -9 $$', shell=True, stdout=s)\nlinger()",
     "a child that closes and then fails": """
         with out() as s: subprocess.Popen('printf half; exec >&-; sleep 0.1; exit 1', shell=True, stdout=s)
@@ -206,6 +214,15 @@ LOST = {
             def __init__(self, node): pass
             def step(self, node): node.open(name, 'w').writelines(failing(b'half'))
         driftline.run(Program)""",
+}
+
+#: So must these, in which the exception is still in flight as it drops the stream.
+DROPPED_IN_FLIGHT = {
+    "a caught exception's other temporary": "try: print(half(), 1 / 0)\nexcept ZeroDivisionError: pass",
+    "a temporary, caught by the caller": """
+        def work(): print(half(), node.pipe(), 1 / 0)
+        with contextlib.suppress(Exception): work()""",
+    "a temporary wrapper, caught": "with contextlib.suppress(Exception): out().makefile('w').writelines(failing('half'))",
 }
 
 SIP = ["dd", "bs=4", "count=1", "status=none", "of=/dev/null"]
@@ -249,9 +266,10 @@ class Endings(unittest.TestCase):
     def test_every_other_end_is_a_loss(self):
         self.assert_all(LOST, (b"half", driftline.WriterLost))
 
+    @(unittest.expectedFailure if sys.version_info < (3, 11) else lambda test: test)
     def test_a_stream_that_a_caught_exception_has_dropped_is_lost(self):
         program = "with contextlib.suppress(Exception): out().writelines(failing(b'half'))\nnode.sleep(0); linger()"
-        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
+        self.assert_all({self.id(): program, **DROPPED_IN_FLIGHT}, (b"half", driftline.WriterLost))
 
     @unittest.expectedFailure
     def test_a_stream_that_a_stored_exception_drops_later_is_lost(self):

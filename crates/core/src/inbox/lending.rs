@@ -31,10 +31,15 @@ impl Holder {
         true
     }
 
-    /// A reference that attaches may have missed the recall, or left it on another node.
+    /// A reference that attaches may have missed the recall, or left it on another node. A loan that
+    /// is awaited no longer was recalled too, and can go back until a later byte is granted.
     pub(super) fn recall_again(&self, cx: &mut Context, reference: ReferenceId) {
-        if let Some(recall) = self.recall.as_ref().filter(|recall| recall.borrower == reference) {
-            self.tell(cx, reference, ToReference::Recall { number: recall.number });
+        let is_recalled = self.recall.is_some() || self.ledger.borrower() != Some(reference);
+        if let Some(number) = self.granted(reference)
+            && is_recalled
+            && self.ledger.has_loan(reference)
+        {
+            self.tell(cx, reference, ToReference::Recall { number });
         }
     }
 

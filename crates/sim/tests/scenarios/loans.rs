@@ -87,6 +87,22 @@ fn a_stalled_borrower_does_not_hide_the_loss_of_a_writer() {
 }
 
 #[test]
+fn a_borrower_that_moves_after_the_others_have_stopped_waiting_still_hears_of_the_recall() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let End { process, descriptor } = pipe.elsewhere;
+    s.write(pipe.writer, 24).unwrap();
+    s.call(process, Request::Borrow { from: descriptor, max: 64 }).unwrap();
+    let read = s.start_read(pipe.at_holder, 64);
+    s.assert_waits(PROMISED, read);
+    assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
+    let recalled = s.start(process, Request::Wait(vec![(descriptor, Interest::Recalled)]));
+    s.within(PROMPT, recalled).unwrap();
+    give_back(&mut s, pipe.elsewhere, 24);
+    assert_eq!(bytes(s.within(PROMPT, read)), 24);
+}
+
+#[test]
 fn no_more_goes_back_than_was_borrowed() {
     let mut s = Scenario::new(5);
     let pipe = lent(&mut s);

@@ -62,6 +62,10 @@ impl Loan {
         self.state == State::Recalled
     }
 
+    pub fn is_going_back(&self) -> bool {
+        matches!(self.state, State::GoingBack(_))
+    }
+
     /// Whether what is unused is to go back now.
     pub fn is_due(&self, is_leaving: bool) -> bool {
         self.is_recalled() || (is_leaving && self.state == State::Unwanted)
