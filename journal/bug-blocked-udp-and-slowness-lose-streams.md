@@ -1,12 +1,19 @@
-# Blocked UDP and slowness together lose streams
+# Blocked UDP and slowness together lost streams
 
-Status: open
+Status: fixed
 
-**How it shows.** UDP is blocked at one node, which alone does no harm. If that node is also starved, or behind a slow and lossy link, its peers lose it. In twelve simulated
-runs each, a pipe was lost in 11 with pauses of the main loop of up to 6 s, in 4 at 1 Mbit/s with 5% loss, and in none without either.
+**How it showed.** UDP was blocked at one node, which alone did no harm. If that node was also starved, or behind a slow and lossy link, its peers lost it. In twelve simulated
+runs each, a pipe was lost in 11 with pauses of the main loop of up to 6 s, and in 4 at 1 Mbit/s with 5% loss.
 
-**Cause.** Not traced. Heartbeats are datagrams, so such a node can probably prove that it lives only by its links, which wait for its main loop and behind its data.
+**Cause.** Such a node could prove that it lived only by probes over its links, which wait for two main loops and behind data. To its peers it looked just like a paused node.
+Those probes also went only with rounds, whose ration is enough for a few dozen peers.
 
-**What was tried.** Nothing, for lack of time.
+**Fix.** Heartbeat threads carry their datagrams over TCP connections of their own wherever UDP goes unanswered ([lifelines](../docs/mesh.md#lifelines)). So the node keeps its witnesses.
+At first any datagram by UDP counted as an answer, and a node that could receive but not send never dialled.
 
-**Test,** expected to fail: `outages::a_starved_node_whose_udp_is_blocked_keeps_its_streams`.
+**Tests.** `a_starved_node_whose_udp_is_blocked_keeps_its_streams`, `a_node_on_a_poor_link_whose_udp_is_blocked_keeps_its_streams`,
+`a_starved_node_whose_datagrams_are_blocked_loses_nobody_and_a_paused_one_is_lost`, `lifelines_end_once_datagrams_pass_again`, and those of `liveness::streams`.
+
+**Cost.** The protocol changes: the port of the links also takes connections without TLS, which carry only sealed datagrams. Nothing is sent while UDP is answered.
+A node tries up to five connections a second to nodes that are silent. Heartbeats can now cross one hop by UDP and the next by TCP, so two nodes of which one has no UDP and the other no TCP
+are a new case of [the idle path](bug-idle-path-goes-unnoticed.md).

@@ -1,14 +1,22 @@
 # A filter on a congested path is reported late
 
-Status: open
+Status: partly fixed
 
-**How it shows.** Heartbeats pass, TCP or large packets do not, and the path has a full queue at the same time. The error comes after up to 44 s, and a detour after about 10 s. A dead or wholly cut-off node is still reported in 5 s.
+**How it showed.** Heartbeats pass, TCP or large packets do not, and the path has a full queue at the same time, or only a round trip of over 220 ms that varies. The error came after up to 44 s.
 
-**Cause.** It is the price of [not losing healthy nodes to a full queue](bug-flooded-links-lost-healthy-nodes.md). Such a queue also lets small packets by and drops large ones, on some links for well over 5 s. In that time the two look the same from both ends,
-so any rule that reports one in time loses streams to the other. The streams were put first.
+**Cause.** It was the price of [not losing healthy nodes to a full queue](bug-flooded-links-lost-healthy-nodes.md), which slowed the clock on the evidence of round trips alone.
 
-A path with no queue counts as congested too if its round trip is over 220 ms and varies by 20 ms. To ask for more variation was considered and not done: probes begin only once frames are stuck,
-so the quickest of them may itself have stood in the queue, and the streams would be lost again. A bare TCP connect could tell a filter on TCP from a queue, though not a wrong MTU. There was no time to build it.
+**Fix,** for a filter on TCP. A node whose frames are stuck sends [knocks](../docs/mesh.md#knocks), directly and through relays. A queue lets some of those by and a filter none, so
+the loss comes 4.4 s after the last that passed. One that passes through a relay has that route tested at once.
 
-**Tests.** `a_filter_on_a_congested_path_is_reported_in_time` and `a_filter_on_a_long_and_jittery_path_is_reported_in_time` are expected to fail.
-`congestion_does_not_put_off_the_error_of_a_crash_or_a_cut` shows that no other fault is reported later. `a_filter_on_a_congested_path_is_found_out_in_the_end` holds the bound.
+**Still open: a wrong MTU on such a path.** Knocks of full size were tried as the evidence, on twelve real nodes at 1 Mbit/s behind queues of 9,000 and 12,500 bytes. There 18 in a row
+failed, over 3.4 s, while nearly every small probe was answered, and healthy streams were lost within 9 s. A queue that counts bytes and is kept full by small packets
+never has room for a large one. So for longer than the 5 s, both ends see just what a wrong MTU would show them, and any rule that reports the one in time loses streams to the other.
+The two tests below are the same run for their first 5 s. Only a path that is long and jittery with no queue could be told apart, by a round trip from before the stall, which the mesh does not have.
+
+**Tests.** `a_filter_on_a_congested_path_is_reported_in_time`, `a_filter_on_a_long_and_jittery_path_is_reported_in_time`, `a_filter_that_begins_in_a_long_congestion_is_reported_in_time`
+and `a_filter_on_a_congested_path_with_a_way_round_loses_nobody`. `a_wrong_mtu_on_a_congested_path_is_reported_in_time` is expected to fail, and `frames_that_wait_behind_a_full_queue_lose_nobody` must pass.
+`a_move_across_a_full_queue_is_only_delayed` used to stand for a queue by a filter on all TCP for 6 s, which is the fault that must be reported. It now drops large packets, and checks that the move's frame waits throughout.
+
+**Cost.** A new datagram, which changes the protocol. Nothing is sent until a link has been stuck for a second, and then at most 30 rounds of short connections a second for each node.
+A node with more than about 25 links stuck at once takes longer to show a filter on all of them.

@@ -11,10 +11,17 @@ A probe had at most 500 ms to be answered, which is less than two full queues ta
 A move does not doubt such a node unless it is suspected, suspicion allows three round trips, and a broken pipe is no reason for haste. The kernel no longer gives a link up by itself after 13 s of losses.
 The clock also stands still for a second after either main loop has lagged, since the moments in which a starved loop had caught up used to add up to a loss.
 
-**Not fixed.** A queue that overflows with a round trip of under 220 ms is not recognised. That has no test.
+**Short queues.** With a queue of 5,000 to 12,500 bytes, or of 20 packets, the same twelve nodes still lost streams within 5 s, since the round trip stayed under 220 ms.
+Now the links themselves tell: a node whose links together get their bytes through only by repeating over a tenth of their packets has overrun a queue, and says so in its answers.
+Counting repeats alone was too slow, because the kernel counts none where it is the machine's own queue that refuses a packet, so that counts too. All the node's links then give way to loss.
+Those queues now hold for the 30 or 40 s that they were run.
 
-**Tests.** `frames_that_wait_behind_a_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
+**Not fixed.** A queue of ten packets drops over half of everything, and in the first seconds every heartbeat and probe between two nodes, which then lose each other.
+To give way to loss sooner did not help. The data that still arrives is no proof of life, since a paused node's kernel sends as much.
+`a_tiny_queue_that_drops_most_packets_loses_nobody` is expected to fail.
+
+**Tests.** `frames_that_wait_behind_a_full_queue_lose_nobody`, `frames_that_wait_behind_a_short_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
 `a_move_across_a_full_queue_is_only_delayed` and `a_broken_pipe_does_not_make_a_move_impatient`, in the simulator.
 
-**Cost.** [A filter on a congested path is found late](bug-congestion-hides-a-filter.md). A dead node on a path of 200 ms is suspected after 850 ms, and not 450.
+**Cost.** [A wrong MTU on a congested path is found late](bug-congestion-hides-a-filter.md). A dead node on a path of 200 ms is suspected after 850 ms, and not 450.
 With round trips of 440 ms, a write waits up to 6.8 s for a shared stream's failover, where it waited 5.8 s.

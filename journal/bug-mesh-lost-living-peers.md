@@ -9,13 +9,14 @@ Status: partly fixed
 | A new watch did not find the one relay, or word of a loss took 5 s after a healing. | A last call tried three relays, and word to a silent node only the direct path. | It tries twelve, and every third word goes through a relay. | Seeds in `random_runs_keep_the_contract` |
 | A peer was lost 0.1 s after a pause. | A link that had just opened had used up the one reprieve. | A reprieve that puts no deadline off does not count. | `nor_does_a_link_that_opened_just_before_the_pause_use_that_chance_up` |
 | A peer that only an old roster still had was lost. | The witnesses' silence about it counted against it. | They say whom they have dropped. | `a_node_that_only_its_watchers_roster_still_has_is_not_taken_for_silent` |
+| The one relay among thirty was not found. | Relays were tried by a handshake, one every 200 ms. | [Knocks](../docs/mesh.md#knocks) search 32 at a time. | `the_one_relay_among_thirty_is_found`, `the_one_relay_among_hundreds_is_found` |
+| A node that lost over 900 peers at once reported the rest late. | Each must be asked first, and the ration had a fixed burst. | The burst is one for each member that the node knows. | `a_node_that_still_reaches_others_loses_over_a_thousand_peers_in_time` |
 
 A witness that took up gossiping also mistook its overdue first round for a pause of its own, and put its verdicts off by 250 ms. Only heartbeats and sweeps show a pause now (seed 8073 of the simulator showed it).
 
 Never to inherit the wait for a dial was considered. A dial that is stuck for 3 s and then meets a wrong MTU would be reported after 7.4 s.
 
-**Still open,** for lack of time: relays are tried one every 200 ms, so if heartbeats pass everywhere and only one node in more than about twenty can relay, it may not be found.
-`the_one_relay_among_thirty_is_found` is expected to fail.
-A node that loses more than about 900 peers at once also [reports the rest late](../docs/mesh.md#what-it-does-not-do). That has no test.
+**Still open.** A search has a ration of about 300 knocks before the deadline, so one relay among more than that may not be found. `the_one_relay_among_a_thousand_is_found` is expected to fail.
+Only trying a node shows whether it can relay. Without the ration, a filter between two zones of 700 nodes would have them open millions of connections within two seconds.
 
-**Cost.** One packet of padding on a link that opens after trouble, and a few more probes. Obituaries may now name listed nodes, which changes the protocol.
+**Cost.** One packet of padding on a link that opens after trouble, and a few more probes. Obituaries may now name listed nodes, which changes the protocol. A search costs up to 256 short connections.

@@ -3,6 +3,9 @@
 //! A queue that overflows drops most large packets and lets small ones by. For seconds on end that
 //! looks like a wrong MTU or a filter on TCP, and only the time that packets stand in the queue tells
 //! it from those. A path that is merely long takes as long, but takes the same time every time.
+//!
+//! A short queue adds too little time to be told by that alone. It shows when the links of either node
+//! get their bytes through only by repeating many packets, which no filter brings about.
 
 use std::time::Duration;
 
@@ -36,7 +39,7 @@ impl Congestion {
 
     /// One slow answer may be chance, and a peer that wakes from a pause gives many at once. So only
     /// a probe that was sent after a slow answer can show a queue.
-    pub fn on_answer(&mut self, now: Time, sent: Time, hops: Hops) {
+    pub fn on_answer(&mut self, now: Time, sent: Time, hops: Hops, is_overrun: bool) {
         let relays = match hops {
             Hops::None => 0,
             Hops::One(_) => 1,
@@ -44,9 +47,11 @@ impl Congestion {
         };
         let (round_trip, shortest) = (now.since(sent), &mut self.shortest[relays]);
         *shortest = round_trip.min(*shortest);
-        let is_slow = round_trip >= LONG_ROUND_TRIP * (relays as u32 + 1);
+        let is_queued = is_overrun && round_trip >= SHORT_QUEUE;
+        let is_slow = is_queued || round_trip >= LONG_ROUND_TRIP * (relays as u32 + 1);
         self.slow_since = self.slow_since.or(Some(now)).filter(|_| is_slow);
-        if self.slow_since.is_some_and(|since| sent >= since) && round_trip >= *shortest + JITTER {
+        let is_repeated = self.slow_since.is_some_and(|since| sent >= since);
+        if is_queued || is_repeated && round_trip >= *shortest + JITTER {
             self.confirmed = now;
         }
     }

@@ -46,11 +46,15 @@ pub(crate) enum Body {
     /// Asks the target for an answer, and tells it the origin's epoch. `stuck` says that the origin's
     /// frames for it are, though the path is not congested.
     Probe { path: Path, stamp: Time, epoch: Epoch, stuck: bool, tag: Tag },
-    /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop.
-    Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool, tag: Tag },
+    /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop, and
+    /// `overrun` that the target's links have lately overrun a queue.
+    Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool, overrun: bool, tag: Tag },
     /// The ages of nodes that have just died, for a node that has just started and may yet inherit
     /// their peers. It also answers a heartbeat that names an old roster, about those that have left.
     Obituaries { echo: Time, ages: Vec<(NodeId, u8)> },
+    /// Goes to the target by TCP, directly or through one relay, and back. Only one that is padded
+    /// needs TCP for the way back too, since a connection has shown that small packets pass both ways.
+    Knock { path: Path, stamp: Time, is_padded: bool, is_back: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +115,9 @@ impl Datagram {
         match &body {
             Body::Heartbeat { .. } | Body::Obituaries { .. } => {}
             Body::Evidence { ages, .. } | Body::Gossip { ages, .. } => ages.validate()?,
-            Body::Probe { path, .. } | Body::Answer { path, .. } => path.validate()?,
+            Body::Probe { path, .. } | Body::Answer { path, .. } | Body::Knock { path, .. } => {
+                path.validate()?
+            }
         }
         Ok(Self(body))
     }
@@ -144,6 +150,7 @@ impl Datagram {
             Body::Probe { .. } => "probe",
             Body::Answer { .. } => "answer",
             Body::Obituaries { .. } => "obituaries",
+            Body::Knock { .. } => "knock",
         }
     }
 }

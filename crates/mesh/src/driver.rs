@@ -5,7 +5,7 @@
 //! There is one [`Mesh`](crate::Mesh) for each node, behind a lock that no frame needs.
 //!
 //! - The **heartbeat thread** calls `set_lag`, `on_datagram` and `on_time`, and sends what
-//!   `poll_datagram` returns. When `has_orders`, it wakes the main loop.
+//!   `poll_datagram` returns, in the way that its [`Carriers`](crate::Carriers) choose. When `has_orders`, it wakes the main loop.
 //! - The **main loop** makes every other call, and carries out what `poll_order` returns. Its calls
 //!   send no datagram, except `on_carried` and `on_time`, but any may bring `next_deadline` forward.
 //!
@@ -13,6 +13,9 @@
 //! the core's effects, before it takes the next. It takes all orders before it gives the core a
 //! frame. If `next_deadline` is long past, the whole node may have been paused, so the main loop
 //! calls `on_time` itself before it gives the core a frame.
+//!
+//! Lifelines and knocks come to the port of the links, so the main loop accepts them. From then on
+//! they are the heartbeat thread's alone.
 //!
 //! # Links
 //!

@@ -21,7 +21,7 @@ pub(crate) struct Probes {
     /// What its latest answer said of its main loop.
     pub peer_lags: bool,
     /// How long that answer took.
-    round_trip: Duration,
+    pub round_trip: Duration,
     rounds: usize,
     /// When the ration last put a probe off, and whether that one is still waiting.
     denied: Time,

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use crate::driver::{Epoch, Route};
-use crate::limits::{CONGESTED_SLOWDOWN, LAGGING};
+use crate::limits::{CONGESTED_SLOWDOWN, KNOCKING_MAX, LAGGING, STALL_PATIENCE};
 use crate::time::Time;
 
 /// Frames are waiting, and none is known to have arrived.
 pub(crate) struct Stuck {
     pub since: Time,
-    /// How much of that time a slow main loop or a congested path may account for.
+    /// How much of that time a slow main loop or a full queue may account for.
     pub excused: Duration,
     pub looked_at: Time,
     /// The routes that have been dialled or tested.
@@ -48,6 +48,14 @@ impl Stuck {
             tried: Vec::new(),
             next_route,
             vouches: 0,
+        }
+    }
+
+    /// Packets of full size that were sent at that time have passed, so the link has only been unlucky.
+    pub fn set_back(&mut self, sent: Time) {
+        let unlucky = sent.since(self.since);
+        if (self.excused..KNOCKING_MAX).contains(&unlucky) {
+            (self.excused, self.next_route) = (unlucky, STALL_PATIENCE);
         }
     }
 

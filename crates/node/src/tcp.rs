@@ -1,18 +1,30 @@
 //! Non-blocking TCP, as links and doors both use it.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::sys;
+
 /// The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 8192;
 
 pub(crate) fn socket(address: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
+}
+
+/// Begins a connection from that address of this machine's.
+pub(crate) fn connect(socket: Socket, from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    sys::defer_port_choice(&socket)?;
+    socket.bind(&SocketAddr::new(from, 0).into())?;
+    match socket.connect(&to.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
 }
 
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use driftline_mesh::STALL;
 
+use super::congestion::Packets;
 use crate::sys;
 
 /// How often to ask about a socket that has bytes outstanding. It is also by how much the start of
@@ -17,6 +18,9 @@ use crate::sys;
 pub(super) const INSPECTION_GAP: Duration = Duration::from_millis(200);
 /// A long round trip adds to `STALL`, but must leave time to find another path.
 const STALL_MAX: Duration = Duration::from_secs(2);
+/// A link that this machine's own queue has had no room for between two inspections counts as having
+/// lost so many packets. The kernel counts none.
+const LOSSES_PER_REFUSAL: u32 = 6;
 /// `TCP_SYN_SENT` in the kernel's numbering of states.
 const CONNECTING: u8 = 2;
 
@@ -33,6 +37,11 @@ pub(super) enum Flow {
 #[derive(Default)]
 pub(super) struct Delivery {
     pub acknowledged_bytes: u64,
+    /// The counts of packets and of repeats, as of the latest progress. Repeats that never get through
+    /// say nothing of a queue.
+    counts: (u32, u32),
+    /// The losses that the machine's own queue stands for.
+    refusals: u32,
     /// Since when bytes have been outstanding and none has been acknowledged.
     waiting_since: Option<Instant>,
 }
@@ -65,9 +74,21 @@ impl Receipts {
 }
 
 impl Delivery {
+    pub fn packets(&self) -> Packets {
+        Packets::new(self.counts.0, self.counts.1.wrapping_add(self.refusals))
+    }
+
     pub fn inspect(&mut self, socket: &impl AsRawFd, now: Instant) -> Flow {
         let info = sys::tcp_info(socket);
         let acknowledged = std::mem::replace(&mut self.acknowledged_bytes, info.tcpi_bytes_acked);
+        if acknowledged != info.tcpi_bytes_acked {
+            self.counts = (info.tcpi_data_segs_out, info.tcpi_total_retrans);
+        } else if info.tcpi_unacked == 0
+            && info.tcpi_notsent_bytes > 0
+            && !waits_for_the_reader(&info)
+        {
+            self.refusals = self.refusals.wrapping_add(LOSSES_PER_REFUSAL);
+        }
         // The answer to one probe of a closed window or of an idle connection may be on its way.
         let answers = info.tcpi_probes < 2;
         let in_flight = info.tcpi_unacked > 0 || info.tcpi_state == CONNECTING;

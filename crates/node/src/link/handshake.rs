@@ -21,6 +21,7 @@ use super::delivery::Delivery;
 use super::fault::Fault;
 use super::greeting::Greeting;
 use super::session::{Received, Scratch, Tls};
+use crate::liveness::MARK;
 use crate::tcp;
 use crate::users::Owner;
 
@@ -81,9 +82,19 @@ pub(super) struct Handshake {
     /// Set if it was we who dialled.
     call: Option<Call>,
     stage: Stage,
-    delivery: Delivery,
+    delivery: Box<Delivery>,
     /// When it last had an answer, and how long that had taken.
     last_step: (Instant, Duration),
+    /// What a caller has come for, as far as its first byte has shown.
+    opening: Opening,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Opening {
+    Unknown,
+    Tls,
+    /// It is a lifeline or a knock, and so the heartbeat thread's.
+    Datagrams,
 }
 
 struct Call {
@@ -179,8 +190,29 @@ impl Handshake {
     }
 
     fn new(address: SocketAddr, call: Option<Call>, stage: Stage) -> Self {
-        let (began, delivery) = (Instant::now(), Delivery::default());
-        Self { began, address, call, stage, delivery, last_step: (began, Duration::ZERO) }
+        let (began, delivery) = (Instant::now(), Box::default());
+        let opening = if call.is_some() { Opening::Tls } else { Opening::Unknown };
+        Self { began, address, call, stage, delivery, last_step: (began, Duration::ZERO), opening }
+    }
+
+    /// Ask before `advance`, which takes any byte for TLS, and reports any error.
+    pub fn opening(&mut self) -> Opening {
+        if self.opening == Opening::Unknown {
+            let mut first = [0];
+            self.opening = match tcp::unless_blocked(self.socket().peek(&mut first)) {
+                Ok(None) => Opening::Unknown,
+                Ok(Some(_)) if first == [MARK] => Opening::Datagrams,
+                Ok(Some(_)) | Err(_) => Opening::Tls,
+            };
+        }
+        self.opening
+    }
+
+    pub fn into_socket(self) -> TcpStream {
+        match self.stage {
+            Stage::Connecting(socket) => socket,
+            Stage::Securing(connection) | Stage::Listening(connection) => connection.session.socket,
+        }
     }
 
     pub fn socket(&mut self) -> &mut TcpStream {

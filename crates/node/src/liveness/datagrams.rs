@@ -12,7 +12,7 @@ use crate::sys;
 
 /// Enough to spread the cost of a call, and few enough to stay in the cache.
 pub(super) const BATCH: usize = 16;
-const DATAGRAM_BYTES_MAX: usize = driftline_mesh::DATAGRAM_BYTES_MAX + OVERHEAD_BYTES;
+pub(super) const DATAGRAM_BYTES_MAX: usize = driftline_mesh::DATAGRAM_BYTES_MAX + OVERHEAD_BYTES;
 /// Room for a probe from each of thousands of peers. The kernel lowers it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 

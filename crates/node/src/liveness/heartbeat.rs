@@ -1,17 +1,19 @@
 //! The heartbeat thread: it gives the mesh its datagrams and its time, and sends what the mesh says.
 
+use std::io;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use driftline_core::NodeId;
-use driftline_mesh::{Datagram, Time};
+use driftline_mesh::{Carriage, Carriers, Datagram, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::debug;
 
 use super::datagrams::{BATCH, Batch, Buffers};
 use super::keys::Keys;
+use super::streams::Streams;
 use super::watchdog::{LOOK_GAP_MAX, Watchdog};
 use super::{Shared, from_mesh, to_mesh};
 use crate::sys;
@@ -28,6 +30,8 @@ const BURST: u32 = 8;
 pub(super) struct Heartbeat {
     shared: Arc<Shared>,
     socket: UdpSocket,
+    streams: Streams,
+    carriers: Carriers,
     keys: Keys,
     buffers: Buffers,
     batch: Batch,
@@ -37,9 +41,21 @@ pub(super) struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub fn new(shared: Arc<Shared>, socket: UdpSocket, keys: Keys) -> Self {
-        let (buffers, batch, received, to_send, watchdog) = Default::default();
-        Self { shared, socket, keys, buffers, batch, received, to_send, watchdog }
+    pub fn new(shared: Arc<Shared>, socket: UdpSocket, keys: Keys) -> io::Result<Self> {
+        let (carriers, buffers, batch, received, to_send, watchdog) = Default::default();
+        let streams = Streams::new(socket.local_addr()?.ip());
+        Ok(Self {
+            shared,
+            socket,
+            streams,
+            carriers,
+            keys,
+            buffers,
+            batch,
+            received,
+            to_send,
+            watchdog,
+        })
     }
 
     pub fn run(mut self) {
@@ -47,6 +63,7 @@ impl Heartbeat {
         let (mut has_datagrams, mut traffic) = (false, Traffic::default());
         loop {
             let count = if has_datagrams { self.receive() } else { 0 };
+            self.serve_streams();
             let Some(deadline) = self.step() else { return };
             let now = self.shared.now();
             let sleep = deadline.since(now).min(LOOK_GAP_MAX);
@@ -70,6 +87,7 @@ impl Heartbeat {
             return None;
         }
         let addresses = std::mem::take(&mut state.addresses);
+        let callers = std::mem::take(&mut state.callers);
         let (mesh, now) = (&mut state.mesh, self.shared.now());
         let had_orders = mesh.has_orders();
         mesh.set_lag(lag);
@@ -90,24 +108,55 @@ impl Heartbeat {
             self.shared.main_loop.wake();
         }
         addresses.into_iter().for_each(|(node, entry)| self.keys.update(node, entry));
+        callers.into_iter().for_each(|socket| self.streams.adopt(now, socket));
         self.shared.datagrams_sent.fetch_add(self.to_send.len() as u64, Relaxed);
-        for (to, mut datagram) in self.to_send.drain(..) {
-            self.keys.vouch_for(&mut datagram);
-            self.keys.seal(to, &mut self.batch, |into| datagram.encode(into));
-        }
+        let mut to_send = std::mem::take(&mut self.to_send);
+        to_send.drain(..).for_each(|(to, datagram)| self.send(now, to, datagram));
+        self.to_send = to_send;
         self.batch.send(&self.socket);
         Some(deadline)
     }
 
+    fn send(&mut self, now: Time, to: NodeId, mut datagram: Datagram) {
+        self.keys.vouch_for(&mut datagram);
+        let carriage = self.carriers.choose(now, to_mesh(to), &datagram);
+        if matches!(carriage, Carriage::Udp | Carriage::Lifeline { and_udp: true }) {
+            self.keys.seal(to, &mut self.batch, |into| datagram.encode(into));
+        }
+        if carriage != Carriage::Udp
+            && let Some((address, sealed)) = self.keys.seal_for_tcp(to, &datagram)
+        {
+            if let Carriage::Knock { is_padded } = carriage {
+                return self.streams.knock(now, address, is_padded, &sealed);
+            }
+            if !self.streams.has_lifeline(to) && self.carriers.may_dial(now, to_mesh(to)) {
+                self.streams.dial_lifeline(now, to, address);
+            }
+            self.streams.send(to, &sealed);
+        }
+    }
+
+    fn serve_streams(&mut self) {
+        let (now, first) = (self.shared.now(), self.received.len());
+        self.streams.serve(now, &mut self.keys, |from, carriage, body| {
+            if let Carriage::Lifeline { .. } = carriage {
+                self.carriers.on_lifeline(now, to_mesh(from));
+            }
+            self.received.extend(Datagram::decode(body).map(|datagram| (from, datagram)));
+        });
+        self.received[first..].iter_mut().for_each(|(from, it)| self.keys.verify(*from, it));
+    }
+
     /// Reads one batch, so that a flood cannot hold up our own heartbeats. Says how many came.
     fn receive(&mut self) -> usize {
-        let mut count = 0;
+        let (now, mut count) = (self.shared.now(), 0);
         for bytes in self.buffers.receive(&self.socket) {
             count += 1;
             if let Some((from, body)) = self.keys.open(bytes)
                 && let Ok(mut datagram) = Datagram::decode(body)
             {
                 self.keys.verify(from, &mut datagram);
+                self.carriers.on_udp(now, to_mesh(from), &datagram);
                 self.received.push((from, datagram));
             }
         }
@@ -116,10 +165,11 @@ impl Heartbeat {
 
     /// Says whether datagrams have come.
     fn sleep(&self, span: Duration) -> bool {
-        let mut sources = [
+        let mut sources = vec![
             PollFd::new(&self.socket, PollFlags::IN),
             PollFd::new(&self.shared.alarm, PollFlags::IN),
         ];
+        sources.extend(self.streams.sources());
         let polled = poll(&mut sources, Timespec::try_from(span).ok().as_ref());
         if !sources[1].revents().is_empty() {
             rustix::io::read(&self.shared.alarm, &mut [0; 8]).ok();

@@ -10,6 +10,7 @@
 //! key of its two ends. To replay it does no harm, since epochs only rise.
 
 use std::collections::hash_map;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use driftline_arbiter::Entry;
@@ -28,6 +29,10 @@ const TAG_BYTES: usize = 16;
 pub(super) const OVERHEAD_BYTES: usize = 3 * size_of::<u64>() + TAG_BYTES;
 /// A datagram that this many have overtaken cannot be told from a replay.
 const NUMBERS_KEPT: usize = 4;
+/// Set in the number of a datagram that goes by TCP. UDP overtakes those, and knocks overtake each
+/// other, so they are counted apart and more of them are kept.
+const BY_TCP: u64 = 1 << 63;
+const TCP_NUMBERS_KEPT: usize = 64;
 
 pub(crate) struct Keys {
     pub(super) me: NodeId,
@@ -43,6 +48,34 @@ struct Pair {
     entry: Arc<Entry>,
     /// The highest numbers that have been accepted.
     heard: [u64; NUMBERS_KEPT],
+    /// The same by TCP, which few pairs ever use.
+    heard_by_tcp: Vec<u64>,
+}
+
+impl Pair {
+    fn new(key: [u8; 16], entry: Arc<Entry>) -> Self {
+        Self { key, entry, heard: [0; NUMBERS_KEPT], heard_by_tcp: Vec::new() }
+    }
+
+    fn seal(&self, header: [u64; 3], bytes: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
+        let start = bytes.len();
+        bytes.extend(header.map(u64::to_le_bytes).as_flattened());
+        encode(bytes);
+        bytes.extend(tag(&self.key, &bytes[start..]));
+    }
+
+    /// Notes the number, unless it has been accepted before or may have been.
+    fn accept(&mut self, number: u64) -> Option<()> {
+        let heard = if number & BY_TCP == 0 {
+            &mut self.heard[..]
+        } else {
+            self.heard_by_tcp.resize(TCP_NUMBERS_KEPT, 0);
+            &mut self.heard_by_tcp[..]
+        };
+        let is_new = !heard.contains(&number);
+        *heard.iter_mut().min().filter(|lowest| is_new && **lowest < number)? = number;
+        Some(())
+    }
 }
 
 impl Keys {
@@ -77,14 +110,22 @@ impl Keys {
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         self.sent += 1;
-        let header = [self.me.0, to.0, self.sent].map(u64::to_le_bytes);
-        let Some(Pair { key, entry, .. }) = self.pair(to) else { return };
-        batch.push(entry.address, |bytes| {
-            let start = bytes.len();
-            bytes.extend(header.as_flattened());
-            encode(bytes);
-            bytes.extend(tag(key, &bytes[start..]));
-        });
+        let header = [self.me.0, to.0, self.sent];
+        let Some(pair) = self.pair(to) else { return };
+        batch.push(pair.entry.address, |bytes| pair.seal(header, bytes, encode));
+    }
+
+    /// The node's address, and the datagram as it is sent there by TCP.
+    pub(super) fn seal_for_tcp(
+        &mut self,
+        to: NodeId,
+        datagram: &Datagram,
+    ) -> Option<(SocketAddr, Vec<u8>)> {
+        self.sent += 1;
+        let (header, mut bytes) = ([self.me.0, to.0, self.sent | BY_TCP], Vec::new());
+        let pair = self.pair(to)?;
+        pair.seal(header, &mut bytes, |into| datagram.encode(into));
+        Some((pair.entry.address, bytes))
     }
 
     /// The sender and the body, if the datagram is genuine and new.
@@ -99,10 +140,10 @@ impl Keys {
         }
         let pair = self.pair(NodeId(from))?;
         let [ours, theirs] = [tag(&pair.key, signed), *their_tag].map(u128::from_le_bytes);
-        if !bool::from(ours.ct_eq(&theirs)) || pair.heard.contains(&number) {
+        if !bool::from(ours.ct_eq(&theirs)) {
             return None;
         }
-        *pair.heard.iter_mut().min().filter(|lowest| **lowest < number)? = number;
+        pair.accept(number)?;
         Some((NodeId(from), body))
     }
 
@@ -137,7 +178,7 @@ impl Keys {
                 let mut key = [0; 32];
                 let expanded = secret.expand(&[b"driftline heartbeats"], hkdf::HKDF_SHA256);
                 expanded.ok()?.fill(&mut key).ok()?;
-                vacant.insert(Pair { key: *key.first_chunk()?, entry, heard: [0; NUMBERS_KEPT] })
+                vacant.insert(Pair::new(*key.first_chunk()?, entry))
             }
         })
     }
@@ -160,7 +201,7 @@ pub fn datagram(bytes: &[u8]) {
     let (mut keys, peer) = (Keys::new(NodeId(0), [1; 32]), NodeId(1));
     let key = *b"a secret for two";
     let signed = [bytes, &tag(&key, bytes)].concat();
-    keys.pairs.insert(peer, Pair { key, entry: sample_entry(&keys), heard: [0; NUMBERS_KEPT] });
+    keys.pairs.insert(peer, Pair::new(key, sample_entry(&keys)));
     assert_eq!(keys.open(bytes), None);
     if let Some((from, body)) = keys.open(&signed) {
         assert_eq!(from, peer);
@@ -184,10 +225,10 @@ fn sample_entry(keys: &Keys) -> Arc<Entry> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn nodes() -> [Keys; 3] {
+    pub fn nodes() -> [Keys; 3] {
         let mut nodes = [1, 2, 3].map(|id| Keys::new(NodeId(id), [id as u8 * 8; 32]));
         for entry in nodes.each_ref().map(sample_entry) {
             nodes.iter_mut().for_each(|node| node.update(entry.id, Some(entry.clone())));
@@ -235,7 +276,7 @@ mod tests {
     }
 
     /// The probe with which node 1 tells node 2 that their link has ended.
-    fn news_of_a_reset() -> Datagram {
+    pub fn news_of_a_reset() -> Datagram {
         let [me, peer] = [1, 2].map(driftline_mesh::NodeId);
         let (now, roster) = (driftline_mesh::Time(0), driftline_mesh::Roster::new([]));
         let mut mesh = driftline_mesh::Mesh::new(now, me, roster.into());

@@ -7,6 +7,7 @@ mod datagrams;
 mod heartbeat;
 mod interrupter;
 mod keys;
+mod streams;
 mod watchdog;
 
 use std::io;
@@ -21,6 +22,7 @@ use std::time::{Duration, Instant};
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::{self as mesh, Mesh, Order, Time};
+use mio::net::TcpStream;
 use rustix::event::{EventfdFlags, eventfd};
 
 pub(crate) use self::datagrams::bind;
@@ -28,6 +30,7 @@ use self::heartbeat::Heartbeat;
 pub(crate) use self::interrupter::Interrupter;
 pub(crate) use self::keys::Keys;
 pub use self::keys::datagram;
+pub(crate) use self::streams::MARK;
 pub(crate) use self::watchdog::MainLoop;
 use crate::peers::Peers;
 
@@ -56,6 +59,8 @@ struct State {
     mesh: Mesh,
     /// Changes to the nodes that datagrams can be exchanged with. `None` forgets one.
     addresses: Vec<(NodeId, Option<Arc<Entry>>)>,
+    /// Lifelines and knocks that the main loop has accepted.
+    callers: Vec<TcpStream>,
     is_stopping: bool,
 }
 
@@ -70,7 +75,7 @@ impl Liveness {
             keys.update(node, entry);
         }
         let mesh = Mesh::new(Time(0), to_mesh(keys.me), Arc::new(peers.mesh_roster()));
-        let state = State { mesh, addresses: Vec::new(), is_stopping: false };
+        let state = State { mesh, addresses: Vec::new(), callers: Vec::new(), is_stopping: false };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             origin: Instant::now(),
@@ -80,7 +85,7 @@ impl Liveness {
             alarm: eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?,
             main_loop,
         });
-        let heartbeat = Heartbeat::new(shared.clone(), socket, keys);
+        let heartbeat = Heartbeat::new(shared.clone(), socket, keys)?;
         let thread = thread::Builder::new().name("heartbeat".into()).spawn(|| heartbeat.run())?;
         Ok(Self { shared, thread: Some(thread) })
     }
@@ -100,6 +105,12 @@ impl Liveness {
     /// Has the heartbeat thread look for datagrams to send.
     pub fn wake(&self) {
         rustix::io::write(&self.shared.alarm, &1u64.to_ne_bytes()).ok();
+    }
+
+    /// Gives the heartbeat thread a connection that has begun with `MARK`.
+    pub fn hand_over(&self, socket: TcpStream) {
+        self.shared.lock().callers.push(socket);
+        self.wake();
     }
 
     pub fn next_order(&self) -> Option<Order> {

@@ -82,6 +82,11 @@ impl Meshes {
         self.network.supersede(&mut self.env, machine, dead);
     }
 
+    /// Tells one machine that its links have overrun a queue, which this network does not model.
+    pub fn report_overrun(&mut self, machine: Machine) {
+        self.network.report_overrun(&mut self.env, machine);
+    }
+
     /// Tells one machine of a new roster.
     pub fn set_roster(&mut self, machine: Machine, roster: &Arc<Roster>) {
         if self.is_up(machine) {

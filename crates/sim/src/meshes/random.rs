@@ -242,14 +242,18 @@ impl Run {
                 hop(a, b, kind)
                     || self.meshes.machines().any(|it| hop(a, it, kind) && hop(it, b, kind))
             };
+            // Each hop of a heartbeat may be by UDP or by a lifeline.
+            let beats = |x, y| hop(x, y, kinds[0]) || hop(x, y, kinds[1]);
+            let near = || self.meshes.machines().any(|it| beats(a, it) && beats(it, b));
             // Where witnesses gossip, heartbeats can pass through two of them.
             let far = || {
-                let firsts = self.meshes.machines().filter(|&it| hop(a, it, kinds[0]));
+                let firsts = self.meshes.machines().filter(|&it| beats(a, it));
                 let mut middles = firsts.flat_map(|x| self.meshes.machines().map(move |y| (x, y)));
-                middles.any(|(x, y)| hop(x, y, kinds[0]) && hop(y, b, kinds[0]))
+                middles.any(|(x, y)| beats(x, y) && beats(y, b))
             };
             let (ways, record) = (kinds.map(way), self.records.entry([a, b]).or_default());
-            let is_cut_off = !(ways.contains(&true) || self.meshes.zones.len() > 9 && far());
+            let is_cut_off =
+                !(ways.contains(&true) || near() || self.meshes.zones.len() > 9 && far());
             // A paused peer has probes in its socket and answers in its kernel. When those get out,
             // it is as if a way had just worked.
             let held = env.stands_still(b).then(|| env.passes(b, a, kinds[1]));

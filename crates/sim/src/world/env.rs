@@ -3,7 +3,7 @@
 use driftline_core::{Input, NodeId, Query, QueryId};
 use fastrand::Rng;
 
-use super::network::Step;
+use super::network::{Lifelines, Step};
 use super::setup::Conditions;
 use crate::time::{Agenda, Micros, SECOND, spread};
 
@@ -102,6 +102,9 @@ pub(crate) enum Event {
 pub(crate) struct Env {
     pub now: Micros,
     pub rng: Rng,
+    /// See `aside`.
+    spare_rng: Rng,
+    pub lifelines: Lifelines,
     pub conditions: Conditions,
     pub agenda: Agenda<Event>,
     pub hosts: Vec<Presence>,
@@ -117,7 +120,20 @@ pub(crate) struct Env {
 impl Env {
     pub fn new(rng: Rng, conditions: Conditions, machines: usize) -> Self {
         let (agenda, (hosts, cuts, impairments, starved)) = (Agenda::new(), Default::default());
-        Self { now: 0, rng, conditions, agenda, hosts, machines, cuts, impairments, starved }
+        let (spare_rng, lifelines) = (rng.clone().fork(), Lifelines::default());
+        Self {
+            now: 0,
+            rng,
+            spare_rng,
+            lifelines,
+            conditions,
+            agenda,
+            hosts,
+            machines,
+            cuts,
+            impairments,
+            starved,
+        }
     }
 
     /// Adds a host that is up. With a `salt` of zero, the `n`th host has id `n`.
@@ -136,6 +152,14 @@ impl Env {
 
     pub fn after(&mut self, delay: Micros, event: Event) {
         self.agenda.plan(self.now + delay, event);
+    }
+
+    /// Does something with other dice, so that it changes a seed's run only by what comes of it.
+    pub fn aside<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        std::mem::swap(&mut self.rng, &mut self.spare_rng);
+        let result = work(self);
+        std::mem::swap(&mut self.rng, &mut self.spare_rng);
+        result
     }
 
     /// How long one packet takes.

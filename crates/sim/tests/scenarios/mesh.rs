@@ -529,6 +529,18 @@ fn a_node_that_is_cut_off_with_a_few_others_loses_hundreds_of_peers_in_time() {
 }
 
 #[test]
+fn a_node_that_still_reaches_others_loses_over_a_thousand_peers_in_time() {
+    let mut m = cluster(1_400);
+    let (few, rest): (Vec<_>, Vec<_>) = (0..1_400).partition(|it| it % 100 == 0);
+    (1..1_400).for_each(|peer| m.watch(0, peer).unwrap());
+    run(&mut m, SECOND);
+    rest.iter().for_each(|&it| _ = m.strike(Fault::PowerLoss(it)));
+    run(&mut m, 4_900 * MS);
+    assert_eq!(rest.iter().filter(|&&peer| !has_lost(&m, 0, peer)).count(), 0);
+    assert!(!few.iter().any(|&peer| has_lost(&m, 0, peer)));
+}
+
+#[test]
 fn nor_does_a_link_that_opened_just_before_the_pause_use_that_chance_up() {
     let mut m = cluster(8);
     m.watch(0, 1).unwrap();

@@ -372,9 +372,84 @@ fn a_filter_on_a_congested_path_is_found_out_in_the_end() {
     assert!(has_lost(&m, 0, 1));
 }
 
-/// An open defect, asserted to fail: nothing tells such a filter from the queue's own losses in time.
+/// An open defect, asserted to fail. Until it fails, this is `frames_that_wait_behind_a_full_queue_lose_nobody`.
 #[test]
 #[should_panic(expected = "the loss came late")]
+fn a_wrong_mtu_on_a_congested_path_is_reported_in_time() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    m.strike(confine(&m, 0, &[], Traffic::Large));
+    m.send(0, 1, LARGE).unwrap();
+    congest(&mut m, 5);
+    assert!(has_lost(&m, 0, 1), "the loss came late");
+}
+
+#[test]
+fn a_filter_that_begins_in_a_long_congestion_is_reported_in_time() {
+    for (sender, is_linked) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut m = cluster(8);
+        if is_linked {
+            link(&mut m, 0, 1);
+        }
+        m.send(sender, 1 - sender, LARGE).unwrap();
+        congest(&mut m, 8);
+        assert!(!has_lost(&m, sender, 1 - sender));
+        m.strike(confine(&m, 0, &[], Traffic::Links));
+        congest(&mut m, 5);
+        assert!(has_lost(&m, sender, 1 - sender), "from {sender}, linked: {is_linked}");
+    }
+}
+
+/// The handshakes of a detour take longer than the deadline here.
+#[test]
+fn a_filter_on_a_congested_path_with_a_way_round_loses_nobody() {
+    for (relay, sender) in (2..12).flat_map(|relay| [(relay, 0), (relay, 1)]) {
+        let mut m = cluster(12);
+        link(&mut m, 0, 1);
+        m.strike(confine(&m, 0, &[relay], Traffic::Links));
+        m.send(sender, 1 - sender, 8).unwrap();
+        congest(&mut m, 10);
+        run(&mut m, 5 * SECOND);
+        assert_eq!(m.waited(sender, 1 - sender), None);
+        assert!(!has_lost(&m, 0, 1) && !has_lost(&m, 1, 0), "from {sender} by {relay}");
+    }
+}
+
+/// Its round trip is 80 ms. Either node's links may be those that overrun it.
+#[test]
+fn frames_that_wait_behind_a_short_full_queue_lose_nobody() {
+    for sender in [0, 1] {
+        let mut m = cluster(8);
+        link(&mut m, 0, 1);
+        m.strike(Fault::Slow(0, Impairment { delay: 40 * MS, ..Impairment::default() }));
+        let overflow = m.strike(confine(&m, 0, &[], Traffic::Large));
+        m.send(sender, 1 - sender, LARGE).unwrap();
+        for _ in 0..5 {
+            m.report_overrun(0);
+            run(&mut m, 3 * SECOND);
+        }
+        m.heal(overflow);
+        run(&mut m, 5 * SECOND);
+        assert_eq!(m.waited(sender, 1 - sender), None);
+        assert!(!has_lost(&m, 0, 1) && !has_lost(&m, 1, 0));
+    }
+}
+
+/// An open defect, asserted to fail. The node's own links fill the queue, which drops its heartbeats too.
+#[test]
+#[should_panic(expected = "a node on a flooded link was lost")]
+fn a_tiny_queue_that_drops_most_packets_loses_nobody() {
+    let mut m = cluster(12);
+    (1..12).for_each(|peer| link(&mut m, 0, peer));
+    m.strike(Fault::Slow(0, Impairment { delay: 50 * MS, loss_percent: 80, bytes_per_second: 0 }));
+    for _ in 0..5 {
+        m.report_overrun(0);
+        run(&mut m, 3 * SECOND);
+    }
+    assert!(m.events.iter().all(|it| it.3 != Lost), "a node on a flooded link was lost");
+}
+
+#[test]
 fn a_filter_on_a_congested_path_is_reported_in_time() {
     let mut m = cluster(3);
     link(&mut m, 0, 1);
@@ -412,9 +487,80 @@ fn a_node_that_only_a_new_link_reaches_is_not_lost_just_as_that_opens() {
     }
 }
 
-/// An open defect, asserted to fail: only about twenty relays can be tried before the deadline.
+/// Whether a note gets from 0 to 1, when the only way for that traffic is through `relay`.
+fn finds(machines: usize, relay: Machine, traffic: Traffic) -> bool {
+    let mut m = cluster(machines);
+    m.strike(confine(&m, 0, &[relay], traffic));
+    m.send(0, 1, LARGE).unwrap();
+    run(&mut m, 6 * SECOND);
+    m.waited(0, 1).is_none() && !has_lost(&m, 0, 1)
+}
+
+#[test]
+fn the_one_relay_among_hundreds_is_found() {
+    for relay in (2..250).step_by(31) {
+        assert!(finds(250, relay, Traffic::Links) && finds(250, relay, Traffic::Large), "{relay}");
+    }
+}
+
+/// An open defect, asserted to fail: a search has a ration of about 300 knocks before the deadline.
 #[test]
 #[should_panic(expected = "a pair with a way round was lost")]
+fn the_one_relay_among_a_thousand_is_found() {
+    for relay in (2..1_000).step_by(100) {
+        assert!(finds(1_000, relay, Traffic::Links), "a pair with a way round was lost");
+    }
+}
+
+/// Nothing but its heartbeat thread can speak for it, and it has more peers than rounds could ask.
+#[test]
+fn a_starved_node_whose_datagrams_are_blocked_loses_nobody_and_a_paused_one_is_lost() {
+    let cuts = [(false, false), (true, false), (true, true)];
+    for (machines, (one_way, is_inbound)) in
+        [3, 100].into_iter().flat_map(|it| cuts.map(|cut| (it, cut)))
+    {
+        let mut m = cluster(machines);
+        (1..machines).for_each(|peer| m.send(0, peer, 8).unwrap());
+        run(&mut m, SECOND);
+        let (one, rest) = (vec![0], Vec::from_iter(1..machines));
+        let (from, to) = if is_inbound { (rest, one) } else { (one, rest) };
+        m.strike(Fault::Cut { from, to, one_way, traffic: Traffic::Datagrams });
+        let starvation = m.strike(Fault::Starve(0, 9 * SECOND));
+        run(&mut m, 40 * SECOND);
+        m.heal(starvation);
+        run(&mut m, 10 * SECOND);
+        assert_eq!(
+            m.events.iter().find(|it| it.3 == Lost),
+            None,
+            "{machines} {one_way} {is_inbound}"
+        );
+
+        m.strike(Fault::Pause(0));
+        run(&mut m, 5 * SECOND);
+        assert!((1..machines).all(|peer| has_lost(&m, peer, 0)));
+    }
+}
+
+#[test]
+fn lifelines_end_once_datagrams_pass_again() {
+    let mut m = cluster(8);
+    let rate = |m: &mut Meshes| {
+        let sent = |m: &Meshes| {
+            m.machines().map(|it| m.packets_sent(it)).map(|it| it.routine + it.probing).sum::<u64>()
+        };
+        let before = sent(m);
+        run(m, 5 * SECOND);
+        sent(m) - before
+    };
+    let calm = rate(&mut m);
+    let cut = m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+    run(&mut m, 10 * SECOND);
+    m.heal(cut);
+    run(&mut m, 10 * SECOND);
+    assert!(rate(&mut m) <= calm + calm / 50);
+}
+
+#[test]
 fn the_one_relay_among_thirty_is_found() {
     for relay in 2..32 {
         let mut m = cluster(32);

@@ -1,5 +1,7 @@
 //! What faults may cost: brief ones nothing, the arbiter's no open stream, a zone's no saved byte.
 
+use driftline_sim::Impairment;
+
 use crate::support::*;
 
 /// One stream of each kind, with every end on one of the first five machines.
@@ -188,20 +190,28 @@ fn a_zone_that_is_cut_off_from_many_others_mirrors_its_local_pipes_itself() {
     s.finish();
 }
 
-/// An open defect, asserted to fail. Without the starvation the stream goes on.
-#[test]
-#[should_panic(expected = "a node that is only slow was given up")]
-fn a_starved_node_whose_udp_is_blocked_keeps_its_streams() {
+fn keeps_its_streams_without_udp(slowness: Fault) {
     for seed in 0..12 {
         let mut s = Scenario::with(Setup { seed, ..Setup::plain(4) });
         let (writer, reader) = s.pipe(0, 1);
         let (from, to) = (vec![1], vec![0, 2, 3]);
         s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Datagrams });
-        s.strike(Fault::Starve(1, 6 * SECOND));
+        s.strike(slowness.clone());
         for _ in 0..8 {
             let flows = s.write(writer, 128 << 10).is_ok() && s.read(reader, 1 << 20).is_ok();
             assert!(flows, "a node that is only slow was given up");
             s.run(2 * SECOND);
         }
     }
+}
+
+#[test]
+fn a_starved_node_whose_udp_is_blocked_keeps_its_streams() {
+    keeps_its_streams_without_udp(Fault::Starve(1, 6 * SECOND));
+}
+
+#[test]
+fn a_node_on_a_poor_link_whose_udp_is_blocked_keeps_its_streams() {
+    let poor = Impairment { delay: 100 * MS, loss_percent: 5, bytes_per_second: 125_000 };
+    keeps_its_streams_without_udp(Fault::Slow(1, poor));
 }

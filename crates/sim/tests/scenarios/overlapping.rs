@@ -149,23 +149,32 @@ fn a_link_that_has_carried_frames_does_not_inherit_the_wait_for_its_dial() {
     assert_eq!(s.read(far, 64), Ok(48));
 }
 
-/// Every packet stands in a queue for a time that varies, and those of links are dropped for a while.
+/// Every packet stands in a queue for a time that varies, and large ones are dropped for a while. A
+/// write of that size holds up the move's frame behind it.
 #[test]
 fn a_move_across_a_full_queue_is_only_delayed() {
-    for frame in ["reserve", "state", "seal"] {
+    for (cause, frame) in [(None, "reserve"), (Some("ticket"), "state"), (Some("ready"), "seal")] {
         let mut s = Scenario::new(3);
-        let process = s.spawn(0);
+        let (process, (writer, _)) = (s.spawn(0), s.pipe(0, 1));
         s.run(2 * SECOND);
-        let moving = s.start_move(process, 1);
-        s.stop_before(frames(frame));
-        s.release_all();
-        let traffic = Traffic::Links;
+        let earlier = s.delivered(frames(frame));
+        let moving = cause.map(|cause| {
+            let moving = s.start_move(process, 1);
+            s.stop_before(frames(cause));
+            moving
+        });
+        let traffic = Traffic::Large;
         let overflow =
             s.strike(Fault::Cut { from: vec![0], to: vec![1, 2], one_way: false, traffic });
+        s.start_write(writer, 4_000);
+        s.run(10 * MS);
+        s.release_all();
+        let moving = moving.unwrap_or_else(|| s.start_move(process, 1));
         for delay in [180, 250, 210, 240].into_iter().cycle().take(24) {
             let queue = Impairment { delay: delay * MS, ..Impairment::default() };
             s.endure(Fault::Slow(0, queue), 250 * MS);
         }
+        assert_eq!(s.delivered(frames(frame)), earlier, "{frame}");
         s.heal(overflow);
         assert_eq!(s.outcome(moving), MoveOutcome::Completed, "{frame}");
     }
@@ -268,9 +277,7 @@ fn congestion_does_not_put_off_the_error_of_a_crash_or_a_cut() {
     }
 }
 
-/// An open defect, asserted to fail: a long path whose delay varies cannot be told from a full queue.
 #[test]
-#[should_panic(expected = "the loss came late")]
 fn a_filter_on_a_long_and_jittery_path_is_reported_in_time() {
     let mut s = jittery(0);
     let (writer, _) = s.pipe(1, 0);

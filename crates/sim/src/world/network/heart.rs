@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftline_mesh::{Datagram, Mesh, NodeId, Roster, Time};
+use driftline_mesh::{Carriage, Carriers, Datagram, Mesh, NodeId, Roster, Time};
 
-use super::Step;
+use super::{Step, lifelines};
 use crate::time::{Micros, SECOND};
 use crate::world::env::{Env, HostId, Life, Packet};
 
@@ -15,9 +15,10 @@ const SOCKET_DATAGRAMS_MAX: usize = 256;
 pub(super) struct Heart {
     host: HostId,
     pub mesh: Mesh,
+    carriers: Carriers,
     /// When `Step::Beat` comes next.
     beat: Micros,
-    socket: Vec<(HostId, Datagram)>,
+    socket: Vec<(HostId, Carriage, Datagram)>,
     /// The main loop has been woken for orders, and has yet to take them.
     pub is_ringing: bool,
     pub sent: Packets,
@@ -38,6 +39,7 @@ impl Heart {
         let mut heart = Self {
             host,
             mesh,
+            carriers: Carriers::default(),
             beat: Micros::MAX,
             socket: Vec::new(),
             is_ringing: false,
@@ -55,12 +57,18 @@ impl Heart {
         }
     }
 
-    pub fn on_datagram(&mut self, env: &mut Env, from: HostId, datagram: Datagram) {
+    pub fn on_datagram(
+        &mut self,
+        env: &mut Env,
+        from: HostId,
+        carriage: Carriage,
+        datagram: Datagram,
+    ) {
         if self.runs(env) {
-            self.mesh.on_datagram(time(env, self.host), id(env, from), datagram);
+            self.receive(env, from, carriage, datagram);
             self.follow_up(env);
         } else if self.socket.len() < SOCKET_DATAGRAMS_MAX {
-            self.socket.push((from, datagram));
+            self.socket.push((from, carriage, datagram));
         }
     }
 
@@ -71,8 +79,8 @@ impl Heart {
         if env.rng.bool() {
             self.mesh.on_time(time(env, self.host));
         }
-        for (from, datagram) in std::mem::take(&mut self.socket) {
-            self.mesh.on_datagram(time(env, self.host), id(env, from), datagram);
+        for (from, carriage, datagram) in std::mem::take(&mut self.socket) {
+            self.receive(env, from, carriage, datagram);
         }
         self.mesh.on_time(time(env, self.host));
         self.is_ringing = false;
@@ -109,14 +117,37 @@ impl Heart {
         true
     }
 
-    fn send(&mut self, env: &mut Env, to: NodeId, mut datagram: Datagram) {
-        let is_probing = matches!(datagram.kind(), "probe" | "answer");
+    fn receive(&mut self, env: &Env, from: HostId, carriage: Carriage, datagram: Datagram) {
+        let (now, from) = (time(env, self.host), id(env, from));
+        match carriage {
+            Carriage::Udp => self.carriers.on_udp(now, from, &datagram),
+            Carriage::Lifeline { .. } => self.carriers.on_lifeline(now, from),
+            Carriage::Knock { .. } => {}
+        }
+        self.mesh.on_datagram(now, from, datagram);
+    }
+
+    fn send(&mut self, env: &mut Env, node: NodeId, mut datagram: Datagram) {
+        let is_probing = matches!(datagram.kind(), "probe" | "answer" | "knock");
         *if is_probing { &mut self.sent.probing } else { &mut self.sent.routine } += 1;
-        let (from, to) = (self.host, host_of(env, to));
+        let (from, to) = (self.host, host_of(env, node));
         if env.conditions.encode {
             let mut bytes = Vec::new();
             datagram.encode(&mut bytes);
             datagram = Datagram::decode(&bytes).expect("a datagram decodes");
+        }
+        let now = time(env, from);
+        let carriage = self.carriers.choose(now, node, &datagram);
+        if carriage != Carriage::Udp {
+            let may_dial = || {
+                let is_allowed = self.carriers.may_dial(now, node);
+                self.sent.probing += u64::from(is_allowed);
+                is_allowed
+            };
+            env.aside(|env| lifelines::send(env, from, to, carriage, datagram.clone(), may_dial));
+            if carriage != (Carriage::Lifeline { and_udp: true }) {
+                return;
+            }
         }
         let is_lost =
             env.conditions.datagram_loss > 0.0 && env.rng.f32() < env.conditions.datagram_loss;

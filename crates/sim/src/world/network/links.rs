@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use driftline_mesh::{Greeting, Order, PeerEvent, Route};
+use driftline_mesh::{Greeting, Mesh, Order, PeerEvent, Route};
 
 use super::connection::{Connection, Finding, Purpose, Side};
 use super::heart::{host_of, id};
@@ -14,7 +14,7 @@ use crate::world::env::{Env, HostId, Life};
 
 const REDIAL: RangeInclusive<Micros> = 50 * MS..=SECOND;
 /// How soon to look again at something that waits for a main loop which stands still.
-const RECHECK: Micros = 20 * MS;
+pub(super) const RECHECK: Micros = 20 * MS;
 
 impl<F: Payload> Network<F> {
     /// Returns what the order has for the core.
@@ -121,6 +121,9 @@ impl<F: Payload> Network<F> {
         if sides[side] != Side::Closed && env.stands_still(hosts[side]) {
             env.plan(env.now + RECHECK, Step::Reset { connection: id, side });
             return None;
+        }
+        if side == 0 && sides[0] == Side::Greeting && sides[1] == Side::Closed {
+            self.tell(env, hosts[0], hosts[1], Mesh::on_dial_refused);
         }
         self.hang_up(env, id, side);
         let (Side::Open, Purpose::Link { epoch, .. }) = (sides[side], purpose) else { return None };

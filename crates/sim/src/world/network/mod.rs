@@ -5,6 +5,7 @@
 mod connection;
 mod filters;
 mod heart;
+mod lifelines;
 mod links;
 mod wire;
 
@@ -12,13 +13,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use driftline_core::Relaying;
-use driftline_mesh::{Datagram, Mesh, NodeId, PeerEvent, Roster, Time};
+use driftline_mesh::{Carriage, Datagram, Mesh, NodeId, PeerEvent, Roster, Time};
 
 use self::connection::{Connection, Side};
 pub use self::filters::Frames;
 pub(crate) use self::filters::Treatment;
 pub use self::heart::Packets;
 use self::heart::{Heart, id, time};
+pub(crate) use self::lifelines::Lifelines;
+use self::lifelines::Segment;
 use self::wire::Item;
 use super::env::{Env, HostId, Life};
 use crate::time::MS;
@@ -50,6 +53,8 @@ pub(crate) enum Step {
         to: HostId,
         datagram: Datagram,
     },
+    /// The datagram of a lifeline or a knock may have got one step further.
+    Segment(Box<Segment>),
     /// The heartbeat thread wakes the main loop for orders.
     Ring(HostId),
     Connect(usize),
@@ -130,6 +135,10 @@ impl<F: Payload> Network<F> {
         self.tell(env, host, peer, Mesh::on_superseded);
     }
 
+    pub fn report_overrun(&mut self, env: &mut Env, host: HostId) {
+        self.tell(env, host, host, |mesh, now, _| mesh.on_overrun(now));
+    }
+
     pub fn watch(&mut self, env: &mut Env, host: HostId, peer: HostId) {
         self.tell(env, host, peer, Mesh::watch);
     }
@@ -156,8 +165,13 @@ impl<F: Payload> Network<F> {
         match step {
             Step::Beat(host) => self.hearts[host].on_beat(env),
             Step::Datagram { from, to, datagram } => {
-                self.hearts[to].on_datagram(env, from, datagram)
+                self.hearts[to].on_datagram(env, from, Carriage::Udp, datagram)
             }
+            Step::Segment(segment) => env.aside(|env| {
+                if let Some(Segment { from, to, carriage, datagram, .. }) = segment.advance(env) {
+                    self.hearts[to].on_datagram(env, from, carriage, datagram);
+                }
+            }),
             Step::Ring(host) if env.hosts[host].life == Life::Up => {
                 self.hearts[host].is_ringing = false;
                 return Some(host);

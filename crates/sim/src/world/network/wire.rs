@@ -8,8 +8,8 @@ use super::Payload;
 use crate::time::{MS, Micros};
 
 /// TCP's least wait before it sends a lost packet again. Each later wait is twice the last.
-const RETRANSMIT: Micros = 200 * MS;
-const PACKET_BYTES: usize = 1_400;
+pub(super) const RETRANSMIT: Micros = 200 * MS;
+pub(super) const PACKET_BYTES: usize = 1_400;
 /// The lane of the mesh's own datagrams, which no frame holds up.
 const CARRIED: u64 = u64::MAX;
 

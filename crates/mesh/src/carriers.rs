@@ -1,0 +1,131 @@
+//! How each datagram travels: by UDP, by a lifeline where that is blocked, or as a knock.
+//!
+//! A *lifeline* is a TCP connection between two heartbeat threads that carries datagrams. A link
+//! could not take its place: it waits for two main loops and behind their data, so a node that had
+//! only that would look paused whenever it was starved or its link was slow.
+
+use crate::Table;
+use crate::datagram::{Body, Datagram, Hops};
+use crate::driver::NodeId;
+use crate::limits::*;
+use crate::rations::Bucket;
+use crate::time::Time;
+
+/// The heartbeat thread's record of which nodes answer by UDP. It needs no lock.
+pub struct Carriers {
+    nodes: Table<Exchange>,
+    pruned: Time,
+    dials: Bucket,
+}
+
+/// How to send one datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carriage {
+    Udp,
+    /// By a lifeline that either side has dialled, if there is one, and perhaps by UDP as well.
+    Lifeline {
+        and_udp: bool,
+    },
+    /// By a connection of its own, behind a packet's worth of padding if `is_padded`.
+    Knock {
+        is_padded: bool,
+    },
+}
+
+#[derive(Clone, Copy)]
+struct Exchange {
+    /// When the first question was sent that no answer has followed by UDP, and when the latest was.
+    unanswered_since: Time,
+    asked: Time,
+    /// When a datagram last came by UDP, and by a lifeline.
+    heard: Time,
+    called: Time,
+    dialled: Time,
+}
+
+impl Default for Carriers {
+    fn default() -> Self {
+        Self { nodes: Table::default(), pruned: Time::LONG_AGO, dials: Bucket::FULL }
+    }
+}
+
+impl Carriers {
+    /// A genuine datagram has come by UDP.
+    pub fn on_udp(&mut self, now: Time, from: NodeId, datagram: &Datagram) {
+        let Some(exchange) = self.nodes.get_mut(&from) else { return };
+        exchange.heard = now;
+        // Any other datagram comes also from a node that this one's do not reach.
+        let is_answer = match datagram.0 {
+            Body::Evidence { .. } | Body::Gossip { echo: Some(_), .. } => true,
+            Body::Answer { path, .. } => path.hops == Hops::None,
+            _ => false,
+        };
+        if is_answer {
+            exchange.unanswered_since = Time::NEVER;
+        }
+    }
+
+    /// One has come by a lifeline.
+    pub fn on_lifeline(&mut self, now: Time, from: NodeId) {
+        self.nodes.entry(from).or_insert(Exchange::NONE).called = now;
+    }
+
+    /// Call it once for each datagram that the mesh has for another node.
+    pub fn choose(&mut self, now: Time, to: NodeId, datagram: &Datagram) -> Carriage {
+        if now.since(self.pruned) >= LIFELINE_IDLE {
+            self.nodes.retain(|_, it| now.since(it.asked.max(it.called)) < LIFELINE_IDLE);
+            self.pruned = now;
+        }
+        let is_question = match datagram.0 {
+            Body::Knock { is_padded, is_back, .. } if is_padded || !is_back => {
+                return Carriage::Knock { is_padded };
+            }
+            Body::Heartbeat { .. } | Body::Gossip { wanted: true, .. } => true,
+            Body::Probe { path, .. } => path.hops == Hops::None && path.target == to,
+            _ => false,
+        };
+        if is_question {
+            self.nodes.entry(to).or_insert(Exchange::NONE).ask(now);
+        }
+        let Some(exchange) = self.nodes.get(&to) else { return Carriage::Udp };
+        let is_called = now.since(exchange.called) < ECHO_AGE_MAX;
+        // An answer by UDP would tell a node whose own UDP does not arrive that it needs no lifeline.
+        let is_unheard = is_called && now.since(exchange.heard) >= ECHO_AGE_MAX;
+        if exchange.is_ignored(now) || is_unheard || is_called && !is_question {
+            Carriage::Lifeline { and_udp: is_question || !is_unheard }
+        } else {
+            Carriage::Udp
+        }
+    }
+
+    /// Whether to dial the lifeline that a datagram lacks. The dial is then counted.
+    pub fn may_dial(&mut self, now: Time, to: NodeId) -> bool {
+        let is_due = |it: &&mut Exchange| {
+            it.asked == now && it.is_ignored(now) && now.since(it.dialled) >= PROBE
+        };
+        let Some(exchange) = self.nodes.get_mut(&to).filter(is_due) else { return false };
+        let is_allowed = self.dials.take(now, LIFELINE_DIALS, 1);
+        if is_allowed {
+            exchange.dialled = now;
+        }
+        is_allowed
+    }
+}
+
+impl Exchange {
+    const NONE: Self = Self {
+        unanswered_since: Time::NEVER,
+        asked: Time::LONG_AGO,
+        heard: Time::LONG_AGO,
+        called: Time::LONG_AGO,
+        dialled: Time::LONG_AGO,
+    };
+
+    fn ask(&mut self, now: Time) {
+        (self.unanswered_since, self.asked) = (self.unanswered_since.min(now), now);
+    }
+
+    fn is_ignored(&self, now: Time) -> bool {
+        now.since(self.unanswered_since) >= UDP_PATIENCE
+    }
+}

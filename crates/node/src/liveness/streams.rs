@@ -1,0 +1,247 @@
+//! Datagrams over TCP: the lifelines and the knocks that the mesh's `Carriers` ask for.
+//!
+//! A connection begins with `MARK`, which no TLS record does, and a byte that says which it is. Then
+//! come records: a length of two bytes, and a datagram that is sealed as for UDP. Empty ones are padding.
+//! A caller is nobody until its first genuine datagram, and has little room and time until then.
+
+use std::io::{self, Read};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use driftline_core::NodeId;
+use driftline_mesh::{Carriage, LIFELINE_IDLE, Time};
+use mio::net::TcpStream;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::SockRef;
+
+use super::datagrams::DATAGRAM_BYTES_MAX;
+use super::keys::Keys;
+use crate::{sys, tcp};
+
+pub(crate) const MARK: u8 = 0xD7;
+const KNOCK: u8 = 0;
+const LIFELINE: u8 = 1;
+
+/// Of the knocks that this node has under way, and of the callers that have not shown who they are.
+/// Past this many the oldest makes way.
+const UNPROVEN_MAX: usize = 512;
+const PADDING_BYTES_MAX: usize = 64 << 10;
+/// A lifeline that is so far behind drops datagrams, as a full queue would.
+const UNSENT_BYTES_MAX: usize = 8 << 10;
+const READ_BYTES: usize = 16 << 10;
+/// Any path carries this, so a wrong MTU does not stop a lifeline.
+const LIFELINE_SEGMENT_BYTES: u32 = 1_100;
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
+
+pub(super) struct Streams {
+    own_address: IpAddr,
+    /// Oldest first.
+    all: Vec<Stream>,
+}
+
+struct Stream {
+    socket: TcpStream,
+    role: Role,
+    /// When a genuine datagram last came, or else when it began.
+    used: Time,
+    /// Whether one has.
+    is_proven: bool,
+    unsent: Vec<u8>,
+    unread: Vec<u8>,
+    /// How much more may come before a genuine datagram must.
+    credit_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    OwnKnock,
+    OwnLifeline(NodeId),
+    /// Its first two bytes have not been read.
+    Caller,
+    TheirKnock,
+    TheirLifeline(Option<NodeId>),
+}
+
+impl Streams {
+    pub fn new(own_address: IpAddr) -> Self {
+        Self { own_address, all: Vec::new() }
+    }
+
+    /// Takes a connection that the main loop has accepted.
+    pub fn adopt(&mut self, now: Time, socket: TcpStream) {
+        self.add(Stream::new(now, socket, Role::Caller, Vec::new()));
+    }
+
+    pub fn knock(&mut self, now: Time, address: SocketAddr, is_padded: bool, sealed: &[u8]) {
+        let Ok(socket) = self.connect(address, None) else { return };
+        let packet_bytes = (sys::tcp_info(&socket).tcpi_pmtu as usize).min(PADDING_BYTES_MAX);
+        let mut bytes = vec![MARK, KNOCK];
+        bytes.resize(2 + usize::from(is_padded) * packet_bytes.next_multiple_of(2), 0);
+        put_record(&mut bytes, sealed);
+        self.add(Stream::new(now, socket, Role::OwnKnock, bytes));
+    }
+
+    pub fn has_lifeline(&self, to: NodeId) -> bool {
+        self.all.iter().any(|it| it.is_lifeline_to(to))
+    }
+
+    pub fn dial_lifeline(&mut self, now: Time, to: NodeId, address: SocketAddr) {
+        if let Ok(socket) = self.connect(address, Some(LIFELINE_SEGMENT_BYTES)) {
+            self.add(Stream::new(now, socket, Role::OwnLifeline(to), vec![MARK, LIFELINE]));
+        }
+    }
+
+    /// Sends by the lifeline that has last shown that it works.
+    pub fn send(&mut self, to: NodeId, sealed: &[u8]) {
+        let lifelines = self.all.iter_mut().filter(|it| it.is_lifeline_to(to));
+        if let Some(stream) = lifelines.max_by_key(|it| (it.is_proven, it.used))
+            && stream.unsent.len() < UNSENT_BYTES_MAX
+        {
+            put_record(&mut stream.unsent, sealed);
+        }
+    }
+
+    /// What to wait for.
+    pub fn sources(&self) -> impl Iterator<Item = PollFd<'_>> {
+        self.all.iter().map(|stream| {
+            let writes = if stream.unsent.is_empty() { PollFlags::empty() } else { PollFlags::OUT };
+            PollFd::new(&stream.socket, PollFlags::IN | writes)
+        })
+    }
+
+    /// Reads and writes once where that is possible, and shows `deliver` each genuine datagram.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        keys: &mut Keys,
+        mut deliver: impl FnMut(NodeId, Carriage, &[u8]),
+    ) {
+        if self.all.is_empty() {
+            return;
+        }
+        let mut sources: Vec<_> = self.sources().collect();
+        poll(&mut sources, Some(&Timespec::default())).ok();
+        let are_ready: Vec<_> = sources.iter().map(|it| !it.revents().is_empty()).collect();
+        let (mut are_ready, mut callers) = (are_ready.into_iter(), Vec::new());
+        self.all.retain_mut(|stream| {
+            let (is_ready, before) = (are_ready.next() == Some(true), stream.role);
+            let goes_on = !is_ready || stream.serve(now, keys, &mut deliver).unwrap_or(false);
+            if goes_on && stream.role != before && stream.is_proven {
+                callers.push(stream.role);
+            }
+            goes_on && now.since(stream.used) < LIFELINE_IDLE
+        });
+        // A node dials again only once it has given its last lifeline up.
+        for role in callers {
+            let latest = self.all.iter().rposition(|it| it.role == role).unwrap_or(0);
+            self.all.extract_if(..latest, |it| it.role == role).for_each(drop);
+        }
+    }
+
+    fn add(&mut self, stream: Stream) {
+        let is_caller = |it: &Stream| !matches!(it.role, Role::OwnKnock | Role::OwnLifeline(_));
+        let is_rival = |it: &Stream| !it.is_proven && is_caller(it) == is_caller(&stream);
+        if self.all.iter().filter(|it| is_rival(it)).count() >= UNPROVEN_MAX {
+            self.all.extract_if(.., |it| is_rival(it)).next();
+        }
+        self.all.push(stream);
+    }
+
+    fn connect(&self, to: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
+        let socket = tcp::socket(to)?;
+        segment_bytes.map_or(Ok(()), |bytes| socket.set_tcp_mss(bytes))?;
+        tcp::connect(socket, self.own_address, to)
+    }
+}
+
+impl Stream {
+    fn new(now: Time, socket: TcpStream, role: Role, unsent: Vec<u8>) -> Self {
+        // Each of these only saves time or packets.
+        socket.set_nodelay(true).ok();
+        sys::limit_backoff(&socket, BACKOFF_MAX).ok();
+        tcp::set_reset_on_close(&socket, true).ok();
+        let (unread, credit_bytes) = (Vec::new(), 2 * PADDING_BYTES_MAX);
+        Self { socket, role, used: now, is_proven: false, unsent, unread, credit_bytes }
+    }
+
+    fn is_lifeline_to(&self, node: NodeId) -> bool {
+        self.role == Role::OwnLifeline(node) || self.role == Role::TheirLifeline(Some(node))
+    }
+
+    /// Says whether the connection is still of use.
+    fn serve(
+        &mut self,
+        now: Time,
+        keys: &mut Keys,
+        deliver: &mut impl FnMut(NodeId, Carriage, &[u8]),
+    ) -> io::Result<bool> {
+        if !self.unsent.is_empty() {
+            let sent =
+                SockRef::from(&self.socket).send_with_flags(&self.unsent, libc::MSG_NOSIGNAL);
+            self.unsent.drain(..tcp::unless_blocked(sent)?.unwrap_or(0));
+        }
+        let mut buffer = [0; READ_BYTES];
+        let count = match tcp::unless_blocked(self.socket.read(&mut buffer))? {
+            None => return Ok(true),
+            Some(count) if count == 0 || count > self.credit_bytes => return Ok(false),
+            Some(count) => count,
+        };
+        self.credit_bytes -= count;
+        let mut bytes = std::mem::take(&mut self.unread);
+        bytes.extend(&buffer[..count]);
+        let mut rest = &bytes[..];
+        while let Some((&head, after)) = rest.split_first_chunk() {
+            let length = usize::from(u16::from_le_bytes(head));
+            rest = match (self.role, head) {
+                (Role::Caller, [MARK, kind @ (KNOCK | LIFELINE)]) => {
+                    self.role =
+                        if kind == KNOCK { Role::TheirKnock } else { Role::TheirLifeline(None) };
+                    after
+                }
+                (Role::Caller | Role::OwnKnock, _) => return Ok(false),
+                _ if length > DATAGRAM_BYTES_MAX => return Ok(false),
+                _ if length == 0 => after,
+                _ => {
+                    let Some((sealed, after)) = after.split_at_checked(length) else { break };
+                    if !self.on_record(now, keys.open(sealed), deliver) {
+                        return Ok(false);
+                    }
+                    after
+                }
+            };
+        }
+        self.unread = rest.to_vec();
+        Ok(true)
+    }
+
+    /// Says whether more may follow.
+    fn on_record(
+        &mut self,
+        now: Time,
+        opened: Option<(NodeId, &[u8])>,
+        deliver: &mut impl FnMut(NodeId, Carriage, &[u8]),
+    ) -> bool {
+        // A genuine one that knocks have overtaken is refused too.
+        let Some((from, body)) = opened else { return self.is_proven };
+        match self.role {
+            Role::TheirKnock => {
+                deliver(from, Carriage::Knock { is_padded: false }, body);
+                return false;
+            }
+            Role::TheirLifeline(None) => self.role = Role::TheirLifeline(Some(from)),
+            _ if !self.is_lifeline_to(from) => return false,
+            _ => {}
+        }
+        (self.used, self.is_proven, self.credit_bytes) = (now, true, 2 * PADDING_BYTES_MAX);
+        deliver(from, Carriage::Lifeline { and_udp: false }, body);
+        true
+    }
+}
+
+fn put_record(into: &mut Vec<u8>, sealed: &[u8]) {
+    into.extend((sealed.len() as u16).to_le_bytes());
+    into.extend(sealed);
+}
+
+#[cfg(test)]
+mod tests;

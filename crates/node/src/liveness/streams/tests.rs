@@ -1,0 +1,111 @@
+//! Two heartbeat threads' streams, with the test in place of their main loops.
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::time::Instant;
+
+use driftline_mesh::Datagram;
+
+use super::*;
+use crate::liveness::keys::tests::{news_of_a_reset, nodes};
+
+const NOW: Time = Time(0);
+
+struct Side {
+    keys: Keys,
+    streams: Streams,
+    listener: TcpListener,
+    heard: Vec<(NodeId, Carriage, Datagram)>,
+}
+
+impl Side {
+    fn all() -> [Self; 3] {
+        nodes().map(|keys| {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let streams = Streams::new([127, 0, 0, 1].into());
+            Self { keys, streams, listener, heard: Vec::new() }
+        })
+    }
+
+    fn address(&self) -> SocketAddr {
+        self.listener.local_addr().unwrap()
+    }
+
+    fn seal_for(&mut self, other: &Self) -> Vec<u8> {
+        self.keys.seal_for_tcp(other.keys.me, &news_of_a_reset()).unwrap().1
+    }
+
+    fn accept(&mut self) {
+        let (socket, _) = self.listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        self.streams.adopt(NOW, TcpStream::from_std(socket));
+    }
+
+    fn serve(&mut self, now: Time) {
+        self.streams.serve(now, &mut self.keys, |from, carriage, body| {
+            self.heard.push((from, carriage, Datagram::decode(body).unwrap()));
+        });
+    }
+}
+
+#[track_caller]
+fn serve_until(a: &mut Side, b: &mut Side, is_done: impl Fn(&Side, &Side) -> bool) {
+    let began = Instant::now();
+    while !is_done(a, b) {
+        assert!(began.elapsed().as_secs() < 30, "it never happened");
+        a.serve(NOW);
+        b.serve(NOW);
+    }
+}
+
+#[test]
+fn a_knock_is_heard_once_and_leaves_nothing_open() {
+    for is_padded in [false, true] {
+        let [mut a, mut b, _] = Side::all();
+        let sealed = a.seal_for(&b);
+        for _ in 0..2 {
+            a.streams.knock(NOW, b.address(), is_padded, &sealed);
+            b.accept();
+            serve_until(&mut a, &mut b, |a, b| {
+                a.streams.all.is_empty() && b.streams.all.is_empty()
+            });
+        }
+        assert!(matches!(b.heard[..], [(NodeId(1), Carriage::Knock { .. }, _)]));
+    }
+}
+
+#[test]
+fn a_lifeline_carries_both_ways_until_it_is_idle() {
+    let [mut a, mut b, _] = Side::all();
+    a.streams.dial_lifeline(NOW, b.keys.me, b.address());
+    b.accept();
+    let (there, back) = (a.seal_for(&b), b.seal_for(&a));
+    a.streams.send(b.keys.me, &there);
+    serve_until(&mut a, &mut b, |_, b| !b.heard.is_empty());
+    b.streams.send(a.keys.me, &back);
+    serve_until(&mut a, &mut b, |a, _| !a.heard.is_empty());
+    assert_eq!(a.heard, [(b.keys.me, Carriage::Lifeline { and_udp: false }, news_of_a_reset())]);
+
+    b.serve(NOW + LIFELINE_IDLE);
+    assert!(!b.streams.has_lifeline(a.keys.me));
+}
+
+#[test]
+fn a_caller_without_a_genuine_datagram_is_dropped_unheard() {
+    let [mut a, mut b, c] = Side::all();
+    let record = |sealed: &[u8]| {
+        let mut bytes = Vec::new();
+        put_record(&mut bytes, sealed);
+        bytes
+    };
+    let (for_another, endless) = (record(&a.seal_for(&c)), vec![0; 2 * PADDING_BYTES_MAX]);
+    for bytes in [for_another, record(&[7; 60]), vec![0xff; 2], endless] {
+        let mut caller = std::net::TcpStream::connect(b.address()).unwrap();
+        b.accept();
+        std::thread::scope(|scope| {
+            scope.spawn(|| caller.write_all(&[&[MARK, LIFELINE], &bytes[..]].concat()).ok());
+            serve_until(&mut a, &mut b, |_, b| b.streams.all.is_empty());
+        });
+    }
+    assert_eq!(b.heard, []);
+}
