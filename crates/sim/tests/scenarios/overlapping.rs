@@ -312,11 +312,17 @@ fn two_resets_and_a_partition_end_no_read_before_its_saved_bytes() {
 #[test]
 #[should_panic(expected = "an end lost a stream that had a healthy copy")]
 fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu() {
-    let mut s = Scenario::new(5);
-    let pipe = s.shared_pipe();
-    s.strike(Fault::Starve(pipe.standby, 2 * SECOND));
-    s.strike(all_but(0, 5, false, Traffic::Large));
-    assert_eq!(s.write(pipe.writer, 4_000), Ok(()), "an end lost a stream that had a healthy copy");
+    for seed in 0..12 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
+        let pipe = s.shared_pipe();
+        s.strike(Fault::Starve(pipe.standby, 2 * SECOND));
+        s.strike(all_but(0, 5, false, Traffic::Large));
+        assert_eq!(
+            s.write(pipe.writer, 4_000),
+            Ok(()),
+            "an end lost a stream that had a healthy copy"
+        );
+    }
 }
 
 /// An open defect, asserted to fail: only the main loop can end a call.
