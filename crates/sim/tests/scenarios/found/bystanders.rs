@@ -212,3 +212,38 @@ fn a_lost_standby_that_is_seeded_after_a_reset_misses_no_command() {
     assert_eq!(s.read(first, 64), Ok(24));
     s.finish();
 }
+
+#[test]
+fn a_mirror_behind_a_filter_is_replaced_before_its_node_is_lost() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    s.run(4 * SECOND);
+    s.strike(cut_from_all(&s, s.mirrors()[0], false, Traffic::Links));
+    let write = s.start_write(writer, 24);
+    s.within(3 * SECOND, write).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(48));
+    s.finish();
+}
+
+#[test]
+fn a_standby_that_has_missed_its_dismissal_keeps_the_name_until_its_holder_is_counted() {
+    let mut s = Scenario::new(3);
+    s.strike(Fault::ArbiterCut(1));
+    s.strike(Fault::ArbiterCut(2));
+    let reader = s.open(0, fifo(Direction::Read));
+    assert_eq!(s.move_to(reader.process, 1), MoveOutcome::Completed);
+    s.run(PROMPT);
+    s.lose(frames("dismiss"));
+    s.lose(frames("pong").from(0));
+    s.until("the standby is dropped", |s| !s.mirrors().contains(&0));
+    s.lose(frames("offer").to(0));
+    s.strike(Fault::BreakLink(0, 1));
+    s.stop_after(frames("vacant").to(0));
+    s.run(SECOND);
+    s.release_and_reset();
+    let writer = s.open(0, fifo(Direction::Write));
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}

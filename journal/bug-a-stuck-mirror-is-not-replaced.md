@@ -1,0 +1,13 @@
+# A mirror behind a filter was not replaced
+
+Status: fixed
+
+**How it showed.** Writes to a local pipe waited 4.4 s for a mirror whose node had a wrong MTU, though other nodes were well. If the reader had closed meanwhile, they ended as `Unknown`.
+
+**Cause.** A plain mirror was replaced only when its node was suspected, and one whose heartbeats pass never is.
+
+**Fix.** It is also replaced when it is behind and the mesh says that its frames are stuck.
+
+**Test.** `found::bystanders::a_mirror_behind_a_filter_is_replaced_before_its_node_is_lost`.
+
+**Cost.** A busy mirror may be replaced needlessly in the 2.6 s after its node has recovered from a fault.
