@@ -1,6 +1,6 @@
 # A copy that could get no verdict gave the saved bytes up
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** One copy of a shared stream failed while the arbiter was away. The other, with its reader, dropped the queue 200 ms after it had lost its rival.
 
@@ -10,9 +10,11 @@ Status: partly fixed
 The wait ends by a verdict, when the two copies meet again, or when the rival yields. A standby that waits with a reader refuses the seed of a holder that has lost every reader: at first that emptied it.
 A stream whose readers are all with the holder needs no verdict at all.
 
-**Left.** If the arbiter has forgotten the question and a later run of the other copy's node has joined, nobody can ever know what that copy granted. The stream then ends with `Lost`.
-Its bytes should be offered to `recover` as maybe delivered. That was not tried, for lack of time: a reference would have to recover after it has ended.
+**A forgotten verdict.** If the arbiter has forgotten the question and the other copy is dead, nobody can ever know what that copy granted. The survivor used to drop its bytes then, and an audit lost 6,144 so.
+Now it sets them aside in a *salvage*, a new inbox with no writer. The readers get `Lost` from `read`, and `recover` gives each write to one of them, as maybe delivered. A salvage is copied, moves and is freed like any inbox.
+It has an identity of its own, since a successor of the dead copy may be serving the old one, and only a reader that names the survivor's node turns to it. Writes that the dead copy lacked are left out, since it may have refused them.
+A copy that is told that the inbox has gone on without it makes no salvage. The ends that lay in the messages are lost, and a duplicate that is made of a lost reader cannot recover.
 
-**Test.** The scenarios in `no_verdict.rs`. `saved_bytes_can_be_recovered_when_the_verdict_is_forgotten_and_the_other_copy_is_dead` is expected to fail.
+**Test.** The scenarios in `no_verdict.rs`, and the checker's rule that such bytes can be recovered (`check/owed.rs`), which every simulated run now tries.
 
 **Cost.** The protocol has changed. Such a stream now waits for as long as the arbiter is away, as limit C says. A read with an open claim, a write that was sent, and a close wait with it.

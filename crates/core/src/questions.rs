@@ -22,6 +22,8 @@ pub(crate) struct Question {
     pub party: Party,
     /// The asker's.
     pub address: Address,
+    /// The inbox of which the asker is the salvage.
+    pub salvages: Option<InboxId>,
     /// A serial number from when it came.
     pub serial: u64,
 }
@@ -38,12 +40,16 @@ impl Questions {
         moves: &Moves,
         question: Question,
     ) {
-        let Question { inbox, party, address, serial } = question;
+        let Question { inbox, party, address, salvages, serial } = question;
+        let is_undecided = salvages.and_then(|lost| {
+            let references = &mut endpoints.references;
+            references.update(cx, party.reference, |it, cx| it.on_salvage(cx, lost, inbox, address))
+        });
         // It has gone to a standby that may never have won. If it ends there, the asker must hear so.
         let is_astray = endpoints.references.get(party.reference).is_some_and(|it| {
             it.tether.can_send() && !it.tether.is_attached() && it.tether.hint().term > address.term
         });
-        if is_astray {
+        if is_astray || is_undecided == Some(true) {
             return self.0.push(question);
         }
         if endpoints.references.on_question(cx, inbox, party, address) {

@@ -31,6 +31,8 @@ enum Phase {
 struct Finale {
     /// Descriptors that will give nothing more.
     spent: BTreeSet<(ProcessId, Descriptor)>,
+    /// Those whose stream is lost, and that may have bytes to recover.
+    lost: BTreeSet<(ProcessId, Descriptor)>,
     named: BTreeSet<InboxId>,
     cancelled: BTreeSet<CallId>,
 }
@@ -154,6 +156,12 @@ impl Finale {
         result: &Result<Reply, CallError>,
     ) -> Option<ProcessId> {
         match (request, result) {
+            (Request::Read { from, .. }, Err(CallError::Lost)) => {
+                self.lost.insert((process, *from));
+            }
+            (Request::Recover(from), Err(_)) if self.lost.contains(&(process, *from)) => {
+                self.spent.insert((process, *from));
+            }
             (
                 Request::Read { from, .. } | Request::Accept(from),
                 Ok(Reply::End) | Err(CallError::Lost | CallError::Overloaded),
@@ -188,6 +196,13 @@ impl Finale {
                 }
                 Endpoint::Listener(_) if spent => Some(Request::Close(descriptor)),
                 Endpoint::Listener(_) if !taking => Some(Request::Accept(descriptor)),
+                Endpoint::Stream { reads: Some(_), .. }
+                    if self.lost.contains(&(id, descriptor)) =>
+                {
+                    let is_recovery = |call: &Call| call.request == Request::Recover(descriptor);
+                    let is_busy = process.calls.values().any(is_recovery);
+                    (!is_busy).then_some(Request::Recover(descriptor))
+                }
                 Endpoint::Stream { reads: Some(_), .. } if !taking => {
                     Some(Request::Read { from: descriptor, max: 1 << 20 })
                 }

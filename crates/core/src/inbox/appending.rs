@@ -55,7 +55,11 @@ impl Holder {
         if !is_close && item.cost() > cx.budget.free_bytes(self.ledger.account) {
             cx.mark(Mark::WriteFromReserve);
         }
+        let (size, queued) = (item.len(), self.ledger.queued());
         self.apply(cx, Command::Append { writer, item });
+        if self.shared && self.ledger.queued() > queued {
+            self.replication.note_append(size);
+        }
         self.acknowledge(cx, writer, number, is_close);
     }
 

@@ -23,10 +23,11 @@ impl Holder {
     ///
     /// After a move or a swap this waits for a tick, by when the old node's push has brought most.
     pub(super) fn ask_seats(&mut self, cx: &mut Context) {
+        let salvages = self.ledger.salvages();
         for (reference, seat) in self.ledger.seats.iter_mut() {
             if seat.presence == Presence::Unasked {
                 seat.presence = Presence::Asked;
-                let body = ToReference::Ask { address: self.address };
+                let body = ToReference::Ask { address: self.address, salvages };
                 cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
             }
         }
@@ -146,6 +147,17 @@ impl Holder {
             seat.presence = Presence::Unasked;
             self.turned_down.remove(id);
         }
+    }
+
+    /// A reader has been heard from on `node`, though not by an attach here. Returns whether it has a
+    /// seat. The node that it has left may have forgotten it, and would say that it is gone.
+    pub(super) fn locate(&mut self, cx: &mut Context, node: NodeId, party: Party) -> bool {
+        let Some(seat) = self.ledger.seats.get(party.reference) else { return false };
+        if party.epoch > seat.epoch && node != seat.node {
+            self.apply(cx, Command::Attach { party, node, knows: 0 });
+            self.detach(party.reference);
+        }
+        true
     }
 
     /// The answer frees the sender, which may forget the reference once no copy of the ledger names it.

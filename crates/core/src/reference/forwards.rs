@@ -61,12 +61,23 @@ impl Forwards {
     }
 
     /// Answers the holder at `address`. Returns false if nothing is known of that reference.
-    pub fn on_question(&mut self, cx: &mut Context, party: Party, address: Address) -> bool {
+    pub fn on_question(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        party: Party,
+        address: Address,
+    ) -> bool {
         let forward = self.0.get_mut(&party.reference);
         let Some(forward) = forward.filter(|forward| forward.epoch >= party.epoch) else {
             return false;
         };
-        if address.rank() >= forward.hint.rank() {
+        if inbox != forward.inbox {
+            // A salvage asks. The reference's own inbox may live on, and must still be told.
+            let from = Party { epoch: forward.epoch, ..party };
+            let body = ToInbox::Left(forward.successor);
+            cx.send(address.node, Message::ToInbox { inbox, from, body });
+        } else if address.rank() >= forward.hint.rank() {
             forward.hint = address;
             forward.tell(cx, party.reference);
         }

@@ -13,13 +13,13 @@ impl Reference {
     pub fn losses(&self) -> u64 {
         let mut status = Status::default();
         self.add_status(&mut status);
-        u64::from(status.writers_lost) + u64::from(self.tether.ending() == Some(Ending::Lost))
+        u64::from(status.writers_lost) + u64::from(self.tether.outcome() == Some(Ending::Lost))
     }
 
     /// A loss has ended its stream.
     pub fn has_failed(&self) -> bool {
         let cut_short = |intake: &Intake| intake.is_at_end() && intake.losses().writers > 0;
-        self.tether.ending() == Some(Ending::Lost)
+        self.tether.outcome() == Some(Ending::Lost)
             || self.tether.is_straggler()
             || matches!(&self.side, Side::Reader(intake) if cut_short(intake))
     }

@@ -9,6 +9,7 @@ use super::PROMISED;
 use super::dependencies::LINGER;
 use super::reach::{lasts, maybe_cut_from};
 use super::stalls::awaiting_verdict;
+use crate::event::Fault;
 use crate::id::{Nanos, Node};
 use crate::model::{Duty, Model, Process, SHORT_FAULT, Stream, Strike, Tenure};
 use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
@@ -93,28 +94,54 @@ pub fn may_have_failed(model: &Model, stream: &Stream, user: &Process, window: S
 }
 
 /// Whether the stream waited in `window` for a verdict that the arbiter may have forgotten.
-fn has_lost_verdict(model: &Model, stream: &Stream, window: Span) -> bool {
+pub fn has_lost_verdict(model: &Model, stream: &Stream, window: Span) -> bool {
     let waits = awaiting_verdict(model, stream, span(0, window.to));
     waits.meeting(window).any(|wait| model.faults.arbiter_forgot(wait.widened(PROMISED, 0)))
 }
 
 /// Whether the saved bytes may be gone by the end of `window`. That takes the death of every node
-/// with a copy, or of one of them together with the loss of a verdict that the other needed.
-pub fn may_have_died(model: &Model, stream: &Stream, user: &Process, window: Span) -> bool {
+/// with a copy, or of one of them together with the loss of a verdict that the other needed. In that
+/// case they must be offered for recovery, so it counts only if they `may_be_offered`.
+pub fn may_have_died(
+    model: &Model,
+    stream: &Stream,
+    user: &Process,
+    window: Span,
+    may_be_offered: bool,
+) -> bool {
     let faults = &model.faults;
     let copies = stream.tenures.iter().filter(|it| matches!(it.duty, Duty::Holder | Duty::Standby));
     let death = |copy: &Tenure| {
         let crash = faults.crash(copy.node, copy.during.from)?.maybe.from;
         (crash <= window.to && crash <= copy.during.to + COPY_SETTLES).then_some(crash)
     };
+    // One that gave up out of the other's reach, and died or was drained before it could say so, is as good as dead.
+    let died_unheard = |copy: &Tenure| {
+        let is_end = |it: &&Strike| it.is_crash() || it.fault == Fault::Drained(copy.node);
+        let ends = faults.of(copy.node, span(copy.during.to, NEVER)).filter(is_end);
+        let crash = ends.map(|it| it.maybe.from).filter(|&at| at >= copy.during.to).min()?;
+        let unheard = span(copy.during.to, crash.saturating_sub(PROMISED).max(copy.during.to) + 1);
+        let is_parted = |other: &Tenure| {
+            let pauses = faults.pauses(other.node, unheard).map(|pause| pause.maybe).collect();
+            let apart = faults.maybe_cut_off(copy.node, other.node, unheard).or(&pauses);
+            other.node != copy.node && other.during.meets(unheard) && apart.gaps(unheard).is_empty()
+        };
+        (crash <= window.to && copies.clone().any(is_parted)).then_some(crash)
+    };
+    let is_forgotten = |copy: &Tenure| {
+        let died = death(copy).or_else(|| died_unheard(copy));
+        died.is_some_and(|at| has_lost_verdict(model, stream, span(at, window.to).within(window)))
+    };
+    if may_be_offered && copies.clone().any(is_forgotten) {
+        return true;
+    }
     let deaths = copies.clone().filter_map(death);
     let Some(last) = deaths.filter(|&at| at + PROMISED >= window.from).max() else { return false };
     let outlives = |copy: &Tenure| {
         copy.during.covers(span(last.saturating_sub(COPY_SETTLES), last))
             && faults.crash(copy.node, last - 1).is_none_or(|it| it.maybe.from > window.to)
     };
-    let is_forgotten = has_lost_verdict(model, stream, span(last, window.to));
-    (is_forgotten || !copies.clone().any(outlives)) && may_have_failed(model, stream, user, window)
+    !copies.clone().any(outlives) && may_have_failed(model, stream, user, window)
 }
 
 impl Failure<'_> {

@@ -8,7 +8,6 @@
 use super::copies::holder_faults;
 use super::hindrances::stopped;
 use super::reach::maybe_cut_from;
-use super::stalls::awaiting_verdict;
 use super::watch::after_waking;
 use super::{Breach, Lateness, PROMISED};
 use crate::id::{Nanos, Node};
@@ -29,13 +28,6 @@ pub struct KnownFailure {
 }
 
 pub const KNOWN_FAILURES: &[KnownFailure] = &[
-    KnownFailure {
-        name: "a_forgotten_question_ends_the_wait_for_a_verdict",
-        defect: "A holder that is parted from its standby waits for a verdict. If the arbiter has lost its memory \
-             and refuses the question, the holder gives the saved bytes up, though both copies live.",
-        breaks: &[ErrorBeforeSaved],
-        fits: |it| it.awaited_a_forgotten_verdict(),
-    },
     KnownFailure {
         name: "a_loss_waits_for_a_holder_that_fails",
         defect: "Only the holder knows whether saved bytes are left, so only it ends a read or a write. If it \
@@ -93,14 +85,6 @@ impl Finding<'_> {
     pub fn known_as(&self) -> Option<&'static str> {
         let fits = |it: &&KnownFailure| it.breaks.contains(&self.breach.broken) && (it.fits)(self);
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
-    }
-
-    /// The stream waited for a verdict with those bytes, and the arbiter lost its memory then or just before.
-    fn awaited_a_forgotten_verdict(&self) -> bool {
-        let Subject::Stream(stream) = self.subject else { return false };
-        let since = self.breach.written.unwrap_or(NEVER);
-        let waits = awaiting_verdict(self.model, stream, span(since, self.breach.at));
-        waits.iter().any(|wait| self.model.faults.arbiter_forgot(wait.widened(PROMISED, 0)))
     }
 
     /// Whether the error was put off by one of these further faults, and by no more than it and the

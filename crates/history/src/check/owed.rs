@@ -7,6 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::causes::{exposure, hit_adrift, may_harm};
 use super::delivery::Delivery;
+use super::dependencies::Dependencies;
 use super::hindrances::{alone, pauses};
 use super::limits::{Case, Limit};
 use super::reach::{lasts, maybe_apart};
@@ -14,7 +15,7 @@ use super::verdicts::in_doubt;
 use super::{Breach, PROMISED, Verdict, copies};
 use crate::call::Failure;
 use crate::id::Nanos;
-use crate::model::{Asks, Duty, Got, Hold, Model, Read, Write};
+use crate::model::{Asks, Duty, Got, Hold, Model, Read, Strike, Write};
 use crate::report::Broken;
 use crate::span::{SECOND, Span, span};
 
@@ -29,7 +30,7 @@ pub fn check(case: &Case, delivery: &Delivery) -> Verdict {
     for read in delivery.stream.reads.iter().filter(is_loss).filter(|it| told.insert(it.hold)) {
         let (reader, at) = (&case.holds[read.hold], read.during.to);
         let Some(write) = last_unread(delivery, read) else { continue };
-        if reader.closing > at && !may_be_withheld(case, reader, write, at) {
+        if reader.closing > at && !may_be_withheld(case, delivery, read, write) {
             return Err(Breach {
                 broken: Broken::ErrorBeforeSaved,
                 at,
@@ -57,7 +58,30 @@ fn last_unread<'a>(delivery: &Delivery<'a>, read: &Read) -> Option<&'a Write> {
     writes.last().map(|(write, _)| write)
 }
 
-fn may_be_withheld(case: &Case, reader: &Hold, write: &Write, at: Nanos) -> bool {
+/// Whether the reader that `loss` was told to could not recover the write, with no further fault to
+/// explain that, and nobody else did.
+fn is_denied_recovery(delivery: &Delivery, loss: &Read, write: &Write) -> bool {
+    let Delivery { model, stream, .. } = delivery;
+    let is_denial = |read: &&Read| {
+        (read.hold, read.asks) == (loss.hold, Asks::SetAside)
+            && read.during.from >= loss.during.to
+            && matches!(read.got, Got::Failed(Failure::Lost | Failure::WouldBlock))
+    };
+    let Some(denial) = stream.reads.iter().find(is_denial) else { return false };
+    let ends = stream.tenures.iter().map(|tenure| tenure.during.to);
+    let given_up = ends.filter(|&end| end <= loss.during.to).max().unwrap_or(loss.during.to);
+    let reader = &model.holds[loss.hold];
+    let since = span(given_up.saturating_sub(PROMISED), denial.during.to);
+    let needs = Dependencies::new(model, since).process(model.owner(reader)).stream(stream);
+    let is_further = |strike: &Strike| !strike.is_crash() || strike.maybe.from >= given_up;
+    // A copy that is made of a lost descriptor has nothing to recover.
+    reader.opened < given_up
+        && !delivery.is_recovered(write)
+        && !needs.troubles().iter().any(|trouble| is_further(trouble.strike))
+}
+
+fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write) -> bool {
+    let (reader, at) = (&case.holds[loss.hold], loss.during.to);
     let (stream, owner) = (&case.streams[reader.stream], case.owner(reader));
     if reader.outside {
         return owner.dying <= at && case.allows(Limit::DoorDied);
@@ -78,7 +102,13 @@ fn may_be_withheld(case: &Case, reader: &Hold, write: &Write, at: Nanos) -> bool
             && readers.clone().any(was_sharer)
         || readers.any(|hold| hit_adrift(case, hold, lately))
         || lasts(&in_doubt(case, owner, lately))
-        || copies::may_have_died(case, stream, owner, lately) && case.allows(Limit::CopiesFailed)
+        || copies::may_have_died(
+            case,
+            stream,
+            owner,
+            lately,
+            !is_denied_recovery(delivery, loss, write),
+        ) && case.allows(Limit::CopiesFailed)
 }
 
 /// Whether the queue may have stayed with `other`, on the far side of a fault.

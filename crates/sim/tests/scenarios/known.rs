@@ -11,10 +11,6 @@ use crate::support::*;
 type Story = fn() -> Scenario;
 
 const SCENARIOS: &[(&str, Story)] = &[
-    (
-        "a_forgotten_question_ends_the_wait_for_a_verdict",
-        a_forgotten_question_ends_the_wait_for_a_verdict,
-    ),
     ("a_loss_waits_for_a_holder_that_fails", a_loss_waits_for_a_holder_that_fails),
     (
         "an_idle_path_that_passes_only_heartbeats_goes_unnoticed",
@@ -46,22 +42,6 @@ fn no_known_failure_harms_a_byte_in_silence() {
     for known in KNOWN_FAILURES {
         assert!(known.breaks.iter().all(|broken| tolerable.contains(broken)), "{}", known.name);
     }
-}
-
-/// The last reader is away from the holder, which so cannot go on without a verdict.
-fn a_forgotten_question_ends_the_wait_for_a_verdict() -> Scenario {
-    let mut s = Scenario::new(4);
-    let (writer, reader) = s.pipe(1, 0);
-    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
-    s.write(writer, 24).unwrap();
-    s.run(2 * SECOND);
-    s.start_move(reader.process, s.other_than(&[0, 1, s.mirrors()[0]]));
-    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
-    s.strike(Fault::ArbiterForgets);
-    s.endure(Fault::Partition(vec![0]), LONG);
-    s.run(PROMISED);
-    _ = s.read(reader, 64);
-    s
 }
 
 /// On a quick network the failover leaves just enough of the five seconds.

@@ -176,19 +176,204 @@ fn a_holder_that_has_given_up_leaves_the_inbox_to_its_standby_when_it_is_back() 
     s.finish();
 }
 
-/// The other copy may have gone on and granted the bytes, so they cannot be read. But they are not
-/// offered to `recover` either.
+/// A holder with two standbys and no reader. Its last reader has just come to the node of one of them.
+fn with_two_standbys(seed: u64) -> (Scenario, End, Machine) {
+    let mut s = with_seed(seed, 4);
+    let (writer, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.write(writer, 24).unwrap();
+    s.run(2 * SECOND);
+    let other = s.mirrors()[0];
+    s.start_move(reader.process, s.other_than(&[0, 1, other]));
+    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+    assert_eq!(s.mirrors().len(), 2);
+    (s, reader, other)
+}
+
 #[test]
-#[should_panic(expected = "the saved bytes are gone")]
+fn a_holder_that_has_given_up_leaves_the_inbox_to_one_of_two_standbys() {
+    for seed in 0..10 {
+        let (mut s, reader, _) = with_two_standbys(seed);
+        s.strike(Fault::ArbiterForgets);
+        s.endure(Fault::Partition(vec![0]), LONG);
+        s.run(PROMISED);
+        assert_eq!(s.read(reader, 64), Ok(24), "seed {seed}");
+        s.finish();
+    }
+}
+
+/// The other standby may have won before the arbiter forgot, so the bytes wait for its word.
+#[test]
+fn no_standby_inherits_while_another_is_out_of_reach() {
+    let (mut s, reader, other) = with_two_standbys(0);
+    s.strike(Fault::ArbiterForgets);
+    let away = s.strike(Fault::Partition(vec![other]));
+    s.endure(Fault::Partition(vec![0]), LONG);
+    s.run(MINUTE);
+    assert_eq!(s.read(reader, 64), Err(CallError::ArbiterUnavailable));
+    s.heal(away);
+    s.run(PROMISED);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+/// One copy gives up during the cut. By the time that it can say so, the arbiter has forgotten the question.
+#[test]
+fn a_copy_that_has_given_up_says_so_after_a_cut_of_any_length() {
+    for reader_stays in [true, false] {
+        let mut s = Scenario::new(5);
+        let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+        s.write(writer, 24).unwrap();
+        if reader_stays {
+            s.share(reader, s.machine_of(writer.process));
+        } else {
+            s.start_move(reader.process, standby);
+            s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+        }
+        let outage = s.strike(Fault::ArbiterDown);
+        let copies = [0].into_iter().chain(s.mirrors());
+        let without_reader = copies.filter(|&it| it != s.machine_of(reader.process)).collect();
+        s.endure(Fault::Partition(without_reader), 20 * MINUTE);
+        s.strike(Fault::ArbiterForgets);
+        s.heal(outage);
+        s.run(PROMISED);
+        assert_eq!(s.read(reader, 64), Ok(24), "the reader stays: {reader_stays}");
+        s.finish();
+    }
+}
+
+/// The holder counts on a standby whose seed never came, and whose node has given the ticket up since.
+#[test]
+fn a_standby_that_was_never_seeded_yields() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    s.start(reader.process, Request::Duplicate(reader.descriptor));
+    s.stop_after(frames("mirror-ticket"));
+    s.strike(Fault::ArbiterForgets);
+    s.endure(Fault::Partition(vec![0]), LONG);
+    s.run(PROMISED);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+/// The length of what is recovered, which must be marked as maybe delivered.
+#[track_caller]
+fn recover(s: &mut Scenario, reader: End) -> Result<usize, CallError> {
+    let reply = s.call(reader.process, Request::Recover(reader.descriptor))?;
+    let Reply::SetAside { chunks, maybe_delivered: true } = reply else { panic!("got {reply:?}") };
+    Ok(chunks.iter().map(|chunk| chunk.len()).sum())
+}
+
+/// A shared pipe with saved writes of 24, 16 and 8 bytes, of which one copy has died as the arbiter forgot.
+fn forgotten(holder_dies: bool) -> (Scenario, SharedPipe, End) {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    [24, 16, 8].into_iter().for_each(|len| s.write(pipe.writer, len).unwrap());
+    s.strike(Fault::ArbiterForgets);
+    s.endure(Fault::PowerLoss(if holder_dies { 0 } else { pipe.standby }), LONG);
+    s.run(LONG);
+    let beside_copy = if holder_dies { pipe.at_standby } else { pipe.at_holder };
+    (s, pipe, beside_copy)
+}
+
+/// The other copy may have gone on and granted the bytes, so they cannot be read.
+#[test]
 fn saved_bytes_can_be_recovered_when_the_verdict_is_forgotten_and_the_other_copy_is_dead() {
+    for holder_dies in [false, true] {
+        let (mut s, pipe, beside_copy) = forgotten(holder_dies);
+        for reader in [beside_copy, pipe.elsewhere] {
+            assert_eq!(s.read(reader, 64), Err(CallError::Lost));
+            let Status { reading_lost, set_aside, .. } = s.status(reader);
+            assert_eq!((reading_lost, set_aside), (true, 3));
+        }
+        assert_eq!(s.write(pipe.writer, 8), Err(CallError::Lost));
+        let takers = [beside_copy, pipe.elsewhere, beside_copy, pipe.elsewhere];
+        let recovered = takers.map(|reader| recover(&mut s, reader));
+        assert_eq!(recovered, [Ok(24), Ok(16), Ok(8), Err(CallError::WouldBlock)]);
+        assert_eq!(s.read(beside_copy, 64), Err(CallError::Lost));
+        s.finish();
+    }
+}
+
+#[test]
+fn bytes_that_wait_to_be_recovered_outlive_a_move_and_the_node_that_kept_them() {
+    let (mut s, pipe, _) = forgotten(false);
+    assert_eq!(s.move_to(pipe.elsewhere.process, 1), MoveOutcome::Completed);
+    s.strike(Fault::PowerLoss(0));
+    assert_eq!(recover(&mut s, pipe.elsewhere), Ok(24));
+    assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::Lost));
+}
+
+#[test]
+fn more_writes_can_be_recovered_than_lost_sharers_could_leave() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    (0..300).for_each(|_| s.write(pipe.writer, 8).unwrap());
+    s.strike(Fault::ArbiterForgets);
+    s.endure(Fault::PowerLoss(0), LONG);
+    s.run(LONG);
+    (0..300).for_each(|_| assert_eq!(recover(&mut s, pipe.elsewhere), Ok(8)));
+    s.finish();
+}
+
+/// The dead standby never had the last write, and could have refused it. A claim has split it.
+#[test]
+fn a_write_that_the_other_copy_lacked_is_not_offered_for_recovery() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
     s.write(pipe.writer, 24).unwrap();
     s.strike(Fault::ArbiterForgets);
-    s.endure(Fault::PowerLoss(pipe.standby), LONG);
+    let death = s.strike(Fault::PowerLoss(pipe.standby));
+    let write = s.start_write(pipe.writer, 16);
+    s.run(PROMPT);
+    let read = s.start_read(pipe.elsewhere, 32);
     s.run(LONG);
-    let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
-    assert!(matches!(recovered, Ok(Reply::SetAside { .. })), "the saved bytes are gone");
+    s.heal(death);
+    assert_eq!((s.result(write), s.result(read)), (Err(CallError::Unknown), Err(CallError::Lost)));
+    let recovered = [(); 2].map(|()| recover(&mut s, pipe.elsewhere));
+    assert_eq!(recovered, [Ok(24), Err(CallError::WouldBlock)]);
+    s.finish();
+}
+
+/// The holder has gone on without the standby, which learns so only after the arbiter has forgotten.
+#[test]
+fn a_standby_that_was_left_behind_takes_no_reader_from_a_healthy_holder() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.close(pipe.at_standby).unwrap();
+    s.write(pipe.writer, 24).unwrap();
+    s.run(SECOND);
+    let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+    let cut = s.strike(Fault::Partition(vec![standby]));
+    s.lose(frames("dismiss"));
+    s.stop_on(Mark::HolderWon);
+    s.strike(Fault::ArbiterForgets);
+    s.heal(cut);
+    s.run(MINUTE);
+    assert!(!s.status(pipe.elsewhere).shows_loss());
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.release_and_reset();
+    s.finish();
+}
+
+/// It wakes with a win of long ago. The old holder has had the second round since, and has gone on.
+#[test]
+fn a_winner_whose_second_round_is_long_over_does_not_wait_for_ever() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let holders_pause = s.strike(Fault::Pause(0));
+    s.stop_when_asked_by(pipe.standby);
+    let pause = s.strike(Fault::Pause(pipe.standby));
+    s.heal(holders_pause);
+    s.run(12 * MINUTE);
+    s.heal(pause);
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.at_holder, 64), Ok(24));
+    assert_eq!(s.read(pipe.at_standby, 64), Err(CallError::Lost));
+    assert_eq!(recover(&mut s, pipe.at_standby), Err(CallError::Lost));
+    s.finish();
 }
 
 /// The holder wakes to find its last reader's node lost, and so has dropped its own copy.

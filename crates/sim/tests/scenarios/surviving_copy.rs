@@ -539,9 +539,8 @@ fn a_reader_that_wakes_beside_the_only_copy_gets_its_bytes() {
     });
 }
 
-/// Only the old holder takes part in a second round, so a standby that loses must drop its copy.
+/// Guarantee 1. A standby that loses to another stays for the second round, as the old holder does.
 #[test]
-#[should_panic(expected = "the saved bytes are gone")]
 fn a_second_standby_outlives_the_holder_and_the_standby_that_has_won() {
     let mut s = Scenario::new(6);
     let pipe = s.shared_pipe();

@@ -1,0 +1,175 @@
+//! What is remembered of a holder that has stopped, so that one of its standbys can go on without
+//! a verdict.
+//!
+//! Such a holder never went on alone, and never will. But any of its standbys might, so it gives way
+//! to one of them only once each of the others has *yielded*: it never took over, and never will.
+
+use std::collections::BTreeMap;
+
+use super::holder::Holder;
+use super::replication::Health;
+use crate::context::Context;
+use crate::id::{InboxId, NodeId};
+use crate::stream::Address;
+use crate::time::Time;
+use crate::timing::YIELD_LIFE;
+use crate::wire::{Message, Ticket, ToMirror, Vacancy};
+
+/// Beyond so many a holder is not remembered, and its standbys need a verdict instead.
+const ESTATES_MAX: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Estates(BTreeMap<InboxId, Estate>);
+
+struct Estate {
+    address: Address,
+    /// Those that have not yielded.
+    standbys: Vec<Standby>,
+    /// The holder knew of no winner, so a standby that has won nothing may inherit.
+    is_unclaimed: bool,
+    /// The first standby to have asked for it. Were that to change, all might be told to resign.
+    heir: Option<NodeId>,
+    since: Time,
+}
+
+struct Standby {
+    node: NodeId,
+    ticket: Ticket,
+    /// It is dead, or does not remember yielding. So it may have taken over.
+    is_past_asking: bool,
+    /// It was out of reach when the holder stopped, and so may ask after any time.
+    was_lost: bool,
+}
+
+/// Whether a standby may go on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Consent {
+    Given,
+    /// Other standbys have yet to yield.
+    Pending,
+    /// Only a verdict will do.
+    Withheld,
+}
+
+impl Estates {
+    pub fn open(&mut self, now: Time, holder: &Holder, is_unclaimed: bool) {
+        let standbys = holder.replication.standbys().map(|member| Standby {
+            node: member.node,
+            ticket: member.ticket,
+            is_past_asking: member.is_dead,
+            was_lost: matches!(member.health, Health::Lost(_)),
+        });
+        let (address, standbys) = (holder.address, standbys.collect());
+        if self.0.len() < ESTATES_MAX {
+            let estate = Estate { address, standbys, is_unclaimed, heir: None, since: now };
+            self.0.insert(holder.id, estate);
+        }
+    }
+
+    /// This node holds the inbox again.
+    pub fn close(&mut self, inbox: InboxId) {
+        self.0.remove(&inbox);
+    }
+
+    /// One whose holder was outbid and `keeps_copy` stays for as long as that does.
+    pub fn sweep(&mut self, now: Time, keeps_copy: impl Fn(InboxId) -> bool) {
+        let has_room = self.0.len() < ESTATES_MAX;
+        self.0.retain(|&inbox, estate| {
+            let is_awaited = estate.standbys.iter().any(|it| it.was_lost && !it.is_past_asking);
+            now.since(estate.since) < YIELD_LIFE || has_room && is_awaited || keeps_copy(inbox)
+        });
+    }
+
+    /// The ticket and the next address of the standby on `node`, if it may yet inherit.
+    pub fn left_to(&self, inbox: InboxId, node: NodeId) -> Option<(Ticket, Address)> {
+        let estate = self.0.get(&inbox)?;
+        let ticket = estate.standbys.iter().find(|standby| standby.node == node)?.ticket;
+        (estate.consent_to_inherit(node, ticket) != Consent::Withheld)
+            .then(|| (ticket, estate.address.next_term(node)))
+    }
+
+    /// What the mirror on `node` is to be told, which no holder here counts on.
+    pub fn last_word(&self, inbox: InboxId, node: NodeId, ticket: Ticket) -> ToMirror {
+        match self.0.get(&inbox).map(|estate| estate.consent_to_inherit(node, ticket)) {
+            Some(Consent::Given) => ToMirror::Abdicate,
+            Some(Consent::Pending) => ToMirror::Vacant(Vacancy::Unclaimed),
+            Some(Consent::Withheld) | None => ToMirror::Vacant(Vacancy::Unknown),
+        }
+    }
+
+    /// A standby that can get no verdict asks to inherit.
+    pub fn on_petition(&mut self, cx: &mut Context, inbox: InboxId, node: NodeId, ticket: Ticket) {
+        if let Some(estate) = self.0.get_mut(&inbox)
+            && estate.consent_to_inherit(node, ticket) == Consent::Pending
+        {
+            if *estate.heir.get_or_insert(node) == node {
+                estate.ask_others_to_resign(cx, inbox, node);
+            }
+            return;
+        }
+        let body = self.last_word(inbox, node, ticket);
+        cx.send(node, Message::ToMirror { inbox, ticket, body });
+    }
+
+    /// A standby has won one round, at the address `winner`, and can get no second verdict.
+    pub fn on_succeeded(&self, cx: &mut Context, inbox: InboxId, winner: Address) -> Consent {
+        let estate = self.0.get(&inbox).filter(|it| it.address.next_term(winner.node) == winner);
+        let Some(estate) = estate else { return Consent::Withheld };
+        estate.ask_others_to_resign(cx, inbox, winner.node);
+        // A holder that this one had outbid has lost to the winner as well, and drops its copy for that.
+        consent_of(estate.others(winner.node).filter(|standby| standby.ticket != Ticket::NONE))
+    }
+
+    pub fn on_yield(&mut self, inbox: InboxId, node: NodeId, ticket: Ticket) {
+        let Some(estate) = self.0.get_mut(&inbox) else { return };
+        estate.standbys.retain(|standby| (standby.node, standby.ticket) != (node, ticket));
+        estate.heir.take_if(|&mut heir| estate.standbys.iter().all(|it| it.node != heir));
+    }
+
+    pub fn on_gone(&mut self, inbox: InboxId, node: NodeId, ticket: Ticket) {
+        for standby in self.0.get_mut(&inbox).into_iter().flat_map(|it| &mut it.standbys) {
+            standby.is_past_asking |= (standby.node, standby.ticket) == (node, ticket);
+        }
+    }
+
+    pub fn on_superseded(&mut self, node: NodeId) {
+        for standby in self.0.values_mut().flat_map(|estate| &mut estate.standbys) {
+            standby.is_past_asking |= standby.node == node;
+        }
+    }
+}
+
+impl Estate {
+    fn consent_to_inherit(&self, node: NodeId, ticket: Ticket) -> Consent {
+        let is_standby = self.standbys.iter().any(|it| (it.node, it.ticket) == (node, ticket));
+        match self.is_unclaimed && is_standby && ticket != Ticket::NONE {
+            true => consent_of(self.others(node)),
+            false => Consent::Withheld,
+        }
+    }
+
+    fn others(&self, node: NodeId) -> impl Iterator<Item = &Standby> {
+        self.standbys.iter().filter(move |standby| standby.node != node)
+    }
+
+    fn ask_others_to_resign(&self, cx: &mut Context, inbox: InboxId, node: NodeId) {
+        let heir = self.address.next_term(node);
+        for &Standby { node, ticket, .. } in self.others(node) {
+            if ticket != Ticket::NONE {
+                cx.send(node, Message::ToMirror { inbox, ticket, body: ToMirror::Resign(heir) });
+            }
+        }
+    }
+}
+
+/// A holder that was outbid has no ticket, and so cannot be asked to resign.
+fn consent_of<'a>(rivals: impl Iterator<Item = &'a Standby>) -> Consent {
+    rivals.fold(Consent::Given, |consent, rival| {
+        let is_hopeless = rival.is_past_asking || rival.ticket == Ticket::NONE;
+        if is_hopeless || consent == Consent::Withheld {
+            Consent::Withheld
+        } else {
+            Consent::Pending
+        }
+    })
+}

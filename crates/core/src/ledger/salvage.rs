@@ -1,0 +1,71 @@
+//! The ledger in which the saved bytes of a lost inbox are kept for `Recover`.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use super::{Aftermath, Ledger, Rare, Seat, SetAside};
+use crate::call::Direction;
+use crate::id::InboxId;
+use crate::stream::Grant;
+
+impl Ledger {
+    pub fn salvages(&self) -> Option<InboxId> {
+        self.rare.as_ref()?.salvages
+    }
+
+    /// Whether it has bytes, and a reader for them.
+    pub fn is_owed(&self) -> bool {
+        self.bytes > 0 && self.readers().next().is_some()
+    }
+
+    /// Keeps only its readers and their bytes, all set aside in order, but for its last writes, which
+    /// have the sizes `unwanted`. The ends in its messages are left to be lost with the inbox `lost`.
+    pub fn into_salvage(
+        mut self,
+        lost: InboxId,
+        unwanted: impl DoubleEndedIterator<Item = usize>,
+    ) -> Self {
+        let readers = self.seats.iter().filter(|(_, seat)| seat.reading().is_some());
+        let readers: Vec<_> = readers.map(|(id, seat)| (id, seat.epoch, seat.node)).collect();
+        // No bound is to drop what the loans add.
+        self.rare.get_or_insert_default().salvages = Some(lost);
+        readers.iter().for_each(|it| self.write_off_loan(it.0, true, &mut Aftermath::default()));
+        let mut open: Vec<_> =
+            readers.iter().filter_map(|it| self.take_unconfirmed(it.0)).collect();
+        open.sort_by_key(|unconfirmed| Reverse(unconfirmed.place));
+        let mut earlier = VecDeque::new();
+        for unconfirmed in open {
+            match unconfirmed.place == Some(self.grants) {
+                true => self.take_back(*unconfirmed, false, None, &mut Aftermath::default()),
+                false => earlier.push_front(unconfirmed.grant.chunks),
+            }
+        }
+        for mut size in unwanted.rev() {
+            // A write that was partly granted has come back in pieces.
+            while let Some(entry) = self.queue.pop_back() {
+                size = size.saturating_sub(entry.bytes.len());
+                if size == 0 {
+                    break;
+                }
+            }
+        }
+
+        let set_aside =
+            self.rare.into_iter().flat_map(|rare| rare.set_aside).map(|it| it.grant.chunks);
+        let added = earlier.len() + self.queue.len();
+        let queued = self.queue.into_iter().map(|entry| vec![entry.bytes]);
+        let set_aside: VecDeque<_> = (set_aside.chain(earlier).chain(queued))
+            .map(|chunks| Grant { chunks, parcels: Vec::new(), maybe_delivered: true })
+            .map(|grant| SetAside { grant, claimant: None })
+            .collect();
+
+        let mut salvage = Self::new(self.account, self.framing, None);
+        for (id, epoch, node) in readers {
+            salvage.seats.insert(id, Seat { epoch, ..Seat::new(Direction::Read, node, 0) });
+        }
+        salvage.hold(set_aside.iter().map(|it| it.grant.len() as u64).sum(), false);
+        salvage.losses.set_aside = self.losses.set_aside.saturating_add(added as u32);
+        salvage.rare = Some(Box::new(Rare { set_aside, salvages: Some(lost), ..Rare::default() }));
+        salvage
+    }
+}
