@@ -6,6 +6,9 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::Error;
 
+/// Ahead of nodes' heartbeats too, which on a full machine would otherwise crowd the arbiter out.
+pub const NICENESS: i32 = -20;
+
 /// Dropping it waits for the future to end, so its owner must first tell the future to.
 pub struct Background(Option<JoinHandle<()>>);
 
@@ -15,7 +18,11 @@ impl Background {
         F: Future<Output = ()> + Send + 'static,
     {
         let thread = thread::Builder::new().name(name.to_owned());
-        let thread = thread.spawn(move || runtime.block_on(future)).map_err(Error::Thread)?;
+        let run = move || {
+            raise_priority();
+            runtime.block_on(future)
+        };
+        let thread = thread.spawn(run).map_err(Error::Thread)?;
         Ok(Self(Some(thread)))
     }
 
@@ -42,5 +49,33 @@ pub fn client_runtime() -> Result<Runtime, Error> {
 /// A few workers, so that a crowd of handshakes does not hold up a verdict.
 pub fn server_runtime() -> Result<Runtime, Error> {
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(3).thread_name("arbiter").enable_all().build().map_err(Error::Thread)
+    builder.worker_threads(3).thread_name("arbiter").on_thread_start(raise_priority);
+    builder.enable_all().build().map_err(Error::Thread)
+}
+
+/// Renewals cost little, but on a full machine they would wait past their deadlines. Every node would
+/// then dial again and again, and the arbiter would do nothing but greet callers who have left.
+/// It takes `CAP_SYS_NICE` or a suitable `RLIMIT_NICE`.
+fn raise_priority() {
+    if let Err(error) = rustix::process::setpriority_process(None, NICENESS) {
+        tracing::debug!("the arbiter's threads keep the daemon's own priority: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[test]
+    fn clients_and_servers_run_ahead_of_ordinary_work() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (sender, receiver) = channel();
+        let report = async move { sender.send(niceness()).unwrap() };
+        let _client = Background::spawn("test", client_runtime().unwrap(), report).unwrap();
+        let server = server_runtime().unwrap();
+        let of_server = server.block_on(server.spawn(async move { niceness() })).unwrap();
+        assert_eq!([receiver.recv().unwrap(), of_server], [NICENESS; 2], "it needs CAP_SYS_NICE");
+    }
 }

@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{
+    Signal, getpid, getppid, set_parent_process_death_signal, setpriority_process,
+};
 
 use crate::Error;
 use crate::channel::REQUEST_BYTES_MAX;
@@ -125,11 +127,14 @@ impl Installation {
         ]);
         let parent = getpid();
         let die_with_parent = move || {
+            // Every verdict waits for it, and on a full machine it would even lose its leader. Where
+            // this is not allowed, it keeps the member's own priority.
+            let _ = setpriority_process(None, crate::background::NICENESS);
             set_parent_process_death_signal(Some(Signal::KILL))?;
             // The parent may have died before the line above.
             if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Other.into()) }
         };
-        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        // SAFETY: the closure makes three system calls, none of which allocates or takes a lock.
         unsafe { command.pre_exec(die_with_parent) };
         let child = command.spawn();
         child.map(Etcd).map_err(|source| Error::Etcd { program: self.program.clone(), source })

@@ -9,10 +9,11 @@ use std::time::Duration;
 use driftline_core::NodeId;
 use driftline_mesh::{Carriage, Carriers, Datagram, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::datagrams::{BATCH, Batch, Buffers};
 use super::keys::Keys;
+use super::lender::Lender;
 use super::streams::Streams;
 use super::watchdog::{LOOK_GAP_MAX, Watchdog};
 use super::{Shared, from_mesh, to_mesh};
@@ -60,6 +61,9 @@ impl Heartbeat {
 
     pub fn run(mut self) {
         raise_priority();
+        let mut lender = Lender::start(self.shared.main_loop.thread)
+            .inspect_err(|error| warn!("a starved main loop may hold heartbeats up: {error}"))
+            .ok();
         let (mut has_datagrams, mut traffic) = (false, Traffic::default());
         loop {
             let count = if has_datagrams { self.receive() } else { 0 };
@@ -67,6 +71,7 @@ impl Heartbeat {
             let Some(deadline) = self.step() else { return };
             let now = self.shared.now();
             let sleep = deadline.since(now).min(LOOK_GAP_MAX);
+            lender.iter_mut().for_each(|lender| lender.expect_within(sleep));
             let is_heavy = traffic.is_heavy(now, count);
             has_datagrams = if count == BATCH {
                 true

@@ -7,6 +7,7 @@ mod datagrams;
 mod heartbeat;
 mod interrupter;
 mod keys;
+mod lender;
 mod streams;
 mod watchdog;
 

@@ -19,6 +19,7 @@ use driftline_mesh::Time;
 use mio::{Poll, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::param::clock_ticks_per_second;
+use rustix::process::Pid;
 use tracing::error;
 
 use super::interrupter::Interrupter;
@@ -31,6 +32,7 @@ const LOOK_GAP_MIN: Duration = Duration::from_millis(100);
 const ASLEEP: i64 = i64::MAX;
 
 pub(crate) struct MainLoop {
+    pub(super) thread: Pid,
     turns: AtomicU64,
     /// Since when its oldest input has waited, or `ASLEEP`.
     waiting_since: AtomicI64,
@@ -80,6 +82,7 @@ impl MainLoop {
             ["stat", "schedstat"].map(|it| File::open(format!("/proc/thread-self/{it}")).ok());
         let interrupter = Interrupter::start()?;
         Ok(Self {
+            thread: rustix::thread::gettid(),
             turns: 0.into(),
             waiting_since: ASLEEP.into(),
             events,
