@@ -249,10 +249,16 @@ impl Bridge {
             Inward::Waiting(_, at) if Instant::now() < *at => {}
             Inward::Waiting(data, _) => self.write_inward(cx, data.clone()),
             Inward::Ended | Inward::Refused(_) => {
-                if self.outside_failed || self.socket.take_error()?.is_some() {
+                if self.outside_failed {
                     return failed();
-                }
-                if self.discard()? && !self.has_delivered_all() {
+                } else if self.socket.take_error()?.is_some() {
+                    if !matches!(self.inward, Inward::Ended) || !self.has_delivered_all() {
+                        return failed();
+                    }
+                    // It has closed in good order, and has been sent nothing in vain. Its kernel has
+                    // merely forgotten the connection, so the inside gets a broken pipe and no loss.
+                    self.outward = Outward::Ended;
+                } else if self.discard()? && !self.has_delivered_all() {
                     return failed();
                 }
             }

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use driftline_core::{CallError, Direction, Framing, MoveOutcome, MoveRefusal, Request as Call};
+use driftline_core::{
+    CallError, Direction, Framing, MoveOutcome, MoveRefusal, Reply, Request as Call,
+};
 use driftline_node::control::{Request, Response};
 use driftline_node::door::{Destination, dial_request, dial_result};
 use socket2::SockRef;
@@ -378,4 +380,18 @@ fn an_unreachable_server_gives_the_error_that_connect_would() {
     bound.listen(0).unwrap();
     let _filler = TcpStream::connect(address).unwrap();
     assert_eq!(error(&dial_request(address)), Some(ErrorKind::TimedOut));
+}
+
+/// A kernel does that when it answers a keepalive, a minute after its client has closed.
+#[test]
+fn a_reset_after_a_clean_close_with_nothing_in_flight_is_no_loss() {
+    through_both_doors(|cluster, outside, inside| {
+        outside.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(cluster.call(inside.0, Call::Read { from: inside.1, max: 1 }), Ok(Reply::End));
+        SockRef::from(&outside).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(outside);
+        assert_only_the_door_is_left(cluster);
+        assert_eq!(cluster.write(inside, b"late"), Err(CallError::BrokenPipe));
+        assert_eq!(cluster.call(inside.0, Call::Close(inside.1)), Ok(Reply::Done));
+    });
 }
