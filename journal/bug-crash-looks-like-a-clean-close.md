@@ -29,8 +29,9 @@ An error that leaves `main` cannot be seen by a drop, so `Node::require_close` m
 
 - An exception is in flight. Python hides that from a finalizer, but shows it to a trace function just afterwards, so a drop sets one for a single event.
 - The drop comes from the instruction that ends a handler. Then only the frames that the exception had ended still held the stream.
-- The pool's job or the task of asyncio that made the stream, or last wrote to it, has failed or been cancelled. A failure counts at the exit too.
+- The thread, the pool's job or the task of asyncio that made the stream, or last wrote to it, has failed or been cancelled. A failure counts at the exit too.
 
+A read that failed left its exception in a cycle, which kept the caller's dropped streams open until the collector ran. It no longer does.
 The exit also loses a stream whose `with` block another thread is still in, since it cuts that thread short.
 
 A stream that `subprocess` is given as `stdout` does not end until the child's status is known, and any but zero is a loss, unless the program has seen it and writes on.

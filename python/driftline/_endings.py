@@ -127,7 +127,7 @@ def drop(born_in, is_lost=False):
 
 
 def work_in_hand():
-    """The fate of the task or the pool's job that is running, since either keeps its exception to itself."""
+    """The fate of the task or the pool's job that is running, or else of this thread."""
     future = None
     if (asyncio := sys.modules.get("asyncio")) and (loop := asyncio._get_running_loop()):
         future = asyncio.current_task(loop)
@@ -141,7 +141,7 @@ def work_in_hand():
     if future is not None and future not in _fates:
         _fates[future] = _Fate()
         future.add_done_callback(_fates[future].on_done)
-    return None if future is None else _fates[future]
+    return this_thread.fate if future is None else _fates[future]
 
 
 def watch_unwinding(on_failure):
@@ -209,6 +209,9 @@ def _is_ending_a_handler():
     """Whether the finalizer runs as a caught exception is let go, and with it the frames that it has ended."""
     frame = _program_frame()
     if not frame or _is_collecting():
+        return False
+    # The exception may have been a successful exit. The ends of threads and children are judged by other signs.
+    if "SystemExit" in frame.f_code.co_names or _place(frame)[0] == "threading":
         return False
     steps = frame.f_code.co_code[::2]
     at = frame.f_lasti // 2

@@ -74,7 +74,7 @@ class Endpoint:
     #: Holds `True` once the program has been given it. Until then, dropping it closes nothing.
     _is_given = (False,)
     _descriptor = _fileno = None
-    #: The fate of the task or the pool's job that made it or last wrote to it, if one did.
+    #: The fate of the thread, the task or the pool's job that made it or last wrote to it.
     _work = None
     #: The thread that is in its `with` block.
     _entered_by = None
@@ -214,10 +214,13 @@ class Endpoint:
         if not reply.cause:
             return reply if reply.kind != Kind.DONE else None
         error = reply.error()
-        if reply.cause in EXPIRED:
-            self._asked[kind] = count
-            raise error
-        if taken[kind] == count: taken[kind] = count + 1; raise error  # fmt: skip
+        try:
+            if reply.cause in EXPIRED:
+                self._asked[kind] = count
+                raise error
+            if taken[kind] == count: taken[kind] = count + 1; raise error  # fmt: skip
+        finally:
+            error = None  # In a cycle with this frame, it would keep the callers' streams open.
 
     def _take(self, kind, shape, numbers=()):
         """If this is interrupted, say by Ctrl-C, the next one gets what it would have."""

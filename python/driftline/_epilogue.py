@@ -82,6 +82,9 @@ class Epilogue:
         try:
             if action == "write":
                 return self._write(*arguments)
+            if action == "write_now":
+                reply = self._write(arguments[0], (_wire.NO_TIMEOUT,), False, arguments[1])
+                return reply if reply.cause else _wire.Reply(Kind.DONE, (len(arguments[1]),))
             if action == "stop_writing":
                 return self._call(Kind.SHUTDOWN, (*arguments, 1))
             if action in ("abort", "spoil"):

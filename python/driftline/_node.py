@@ -9,12 +9,12 @@ import os
 import socket
 
 from . import _endings, _epilogue, _wire
-from ._endpoints import Endpoint, Listener, Stream
+from ._endpoints import Endpoint, Listener, Stream, _View
 from ._errors import Cause, failure
 from ._session import Session
 from ._wire import Kind
 
-_BUFFERS = (io.TextIOWrapper, io.BufferedWriter, io.BufferedReader)
+_BUFFERS = (io.TextIOWrapper, io.BufferedWriter, io.BufferedReader, _View)
 _connected = set()
 
 

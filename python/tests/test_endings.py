@@ -132,6 +132,15 @@ CLEAN = {
         async def beat(): s.write(b'all'); await asyncio.sleep(60)
         async def main(): asyncio.create_task(beat()); await asyncio.sleep(0)
         s = out(); asyncio.run(main())""",
+    "sys.exit(0) in a thread": "def work(): s = out(); s.write(b'all'); sys.exit(0)\nin_a_thread(work)",
+    "sys.exit(0) in a child of multiprocessing": "def work(): s = out(); s.write(b'all'); sys.exit(0)\nin_a_child(work)",
+    "a drop after a read has run out of time": """
+        def work():
+            s, (source, sink) = out(), node.pipe()
+            source.settimeout(0)
+            with contextlib.suppress(BlockingIOError): source.recv(1)
+            s.write(b'all')
+        gc.disable(); work(); node.sleep(0); linger()""",
     "a child of asyncio": """
         async def main():
             with out() as s: child = await asyncio.create_subprocess_shell('printf all', stdout=s)
@@ -194,6 +203,7 @@ LOST = {
         async def produce(): s = half(); await asyncio.sleep(60)
         async def main(): asyncio.create_task(produce()); await asyncio.sleep(0)
         asyncio.run(main())""",
+    "a thread that was given the stream": "s = out(); in_a_thread(lambda: s.writelines(failing(b'half')))",
     "a daemon thread's with": """
         written = threading.Event()
         def work():
@@ -315,6 +325,7 @@ class Endings(unittest.TestCase):
             "a shutdown": reporting(f"{rest}; self.stream.shutdown(1)"),
             "sys.exit(0)": reporting(rest, "sys.exit(0)"),
             "an object of an early module": reporting(rest, owner="sys.modules['struct']"),
+            "a wrapper": reporting("self.text.write(' and the rest')", "it.text = it.stream.makefile('w')"),
             "after fileno": reporting(rest, "it.stream.fileno()"),
         }
         self.assert_all(whole, (b"half and the rest", None))
@@ -362,6 +373,15 @@ class Endings(unittest.TestCase):
             server.stdout.readline()
             connection = self.node.connect(self.id())
         self.assertEqual(self.drain(connection), (b"", driftline.WriterLost))
+
+    @unittest.expectedFailure
+    def test_fileno_takes_no_connection_from_other_sharers(self):
+        with self.node.listen(self.id()) as selecting, selecting.dup() as accepting:
+            connecting = self.pool.submit(self.node.connect, self.id())
+            select.select([selecting], [], [])
+            accepting.settimeout(1)
+            accepting.accept()
+            connecting.result()
 
     def test_what_a_sharer_read_ahead_and_never_used_is_not_hidden_behind_a_clean_end(self):
         def sip_detached(stream):
