@@ -27,8 +27,6 @@ pub(super) struct Backlog {
     turn: usize,
     /// When a live sharer was last heard of.
     hope: u64,
-    /// Every sharer that a desk has named is on a node that is suspected.
-    sharers_are_silent: bool,
     /// When each node was last found lost, while a connection that is older waits.
     lost: VecMap<NodeId, u64>,
     /// When every desk was last asked.
@@ -39,6 +37,9 @@ pub(super) struct Backlog {
 struct Waiting {
     caller: Caller,
     account: Account,
+    /// When the call was made, on whichever node.
+    started: Time,
+    /// When it came into this backlog.
     since: Time,
     serial: u64,
     /// The listener was remembered, and may have lost its name since.
@@ -72,7 +73,6 @@ impl Backlog {
             desks: Vec::new(),
             turn: cx.id.0 as usize % DESKS,
             hope: 0,
-            sharers_are_silent: false,
             lost: VecMap::default(),
             canvassed: Time::LONG_AGO,
             last_arrival: cx.now,
@@ -98,6 +98,7 @@ impl Backlog {
         &mut self,
         cx: &mut Context,
         (caller, account): (Caller, Account),
+        started: Time,
         doubtful: bool,
     ) -> Result<(), CallError> {
         if self.waiting.len() >= self.listener.backlog.max(1) as usize {
@@ -106,6 +107,7 @@ impl Backlog {
         self.waiting.push_back(Waiting {
             caller,
             account,
+            started,
             since: cx.now,
             serial: cx.mint.serial(),
             doubtful,
@@ -131,8 +133,13 @@ impl Backlog {
     }
 
     /// Whether the connection knows of no live sharer, and so may be about to be refused.
-    pub fn is_in_doubt(&self, caller: Caller) -> bool {
-        let is_hopeless = |waiting: &Waiting| self.hope < waiting.serial || self.sharers_are_silent;
+    pub fn is_in_doubt(&self, cx: &Context, caller: Caller) -> bool {
+        let gives_hope = |desk: &DeskView| match desk.word.map(|word| word.sharers) {
+            Some(Sharers::On(node)) => seems_alive(cx, node) && seems_alive(cx, desk.node),
+            Some(Sharers::Nobody(_)) | None => false,
+        };
+        let is_hopeless =
+            |waiting: &Waiting| self.hope < waiting.serial || !self.desks.iter().any(gives_hope);
         self.waiting.iter().any(|waiting| waiting.caller == caller && is_hopeless(waiting))
     }
 
@@ -174,8 +181,7 @@ impl Backlog {
         self.lost.remove(from);
         if let Sharers::On(node) = sharers {
             desk.named = Some(node);
-            // The mesh has had no time to suspect a node that it was not watching.
-            if node == cx.id || cx.peers.is_watched(node) && !cx.suspects(node) {
+            if seems_alive(cx, node) {
                 self.hope = now;
             }
             cx.watch(node);
@@ -199,8 +205,6 @@ impl Backlog {
 
     /// Returns false once it is not needed.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        let mut named = self.desks.iter().filter_map(|desk| desk.named).peekable();
-        self.sharers_are_silent = named.peek().is_some() && named.all(|node| cx.suspects(node));
         let hope = self.hope;
         self.waiting.retain(|&Waiting { caller, since, serial, doubtful, .. }| {
             let outdated = doubtful && hope < serial && cx.now.since(since) >= REMEMBERED_PATIENCE;
@@ -223,7 +227,7 @@ impl Backlog {
     /// Each desk's latest word alone proves nothing, because a sharer that moves changes desks. There
     /// must have been one instant, since the connection came, at which they all knew of none.
     fn refuse_hopeless(&mut self, cx: &mut Context) {
-        while let Some(&Waiting { caller, since, serial, doubtful, .. }) = self.waiting.front()
+        while let Some(&Waiting { caller, started, serial, doubtful, .. }) = self.waiting.front()
             && let Some((from, to)) = self.denial(cx, serial)
         {
             let from = from.max(serial);
@@ -234,7 +238,7 @@ impl Backlog {
             cx.mark(Mark::ConnectionRefused);
             // The sharer that gave it hope may have been a desk's stale word.
             let doubtful =
-                doubtful && (self.hope < serial || cx.now.since(since) < OPENING_PATIENCE);
+                doubtful && (self.hope < serial || cx.now.since(started) < OPENING_PATIENCE);
             cx.raise(Event::ConnectionRefused { caller, doubtful });
             self.waiting.pop_front();
         }
@@ -249,8 +253,9 @@ impl Backlog {
         let is_due = self.desks.iter().any(|desk| desk.named.is_some_and(is_lost));
         // Nor may desks that die in turn each have their whole deadline. A sharer that was signed in
         // at the first has long had another.
-        let has_waited = self.waiting.front().is_some_and(|it| cx.now.since(it.since) >= LAST_TRY)
-            && self.lost.values().any(|&lost| lost > serial);
+        let has_waited =
+            self.waiting.front().is_some_and(|it| cx.now.since(it.started) >= LAST_TRY)
+                && self.lost.values().any(|&lost| lost > serial);
         let mut span = (0, u64::MAX);
         for desk in self.desks.iter().filter(|desk| !is_lost(desk.node)) {
             let is_late = desk.unanswered.is_some_and(|(_, at)| cx.now.since(at) >= OFFER_PATIENCE);
@@ -295,4 +300,9 @@ impl DeskView {
     fn may_be_staffed(&self) -> bool {
         self.word.is_none_or(|word| matches!(word.sharers, Sharers::On(_)))
     }
+}
+
+/// The mesh has had no time to suspect a node that it was not watching, and watches none that it has lost.
+fn seems_alive(cx: &Context, node: NodeId) -> bool {
+    node == cx.id || cx.peers.is_watched(node) && !cx.suspects(node)
 }

@@ -21,6 +21,7 @@ use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, ListenerId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::stream::Listener;
+use crate::time::Time;
 use crate::wire::{Matching, Message, ToDesk, ToStation};
 
 #[derive(Default)]
@@ -134,12 +135,13 @@ impl Listeners {
         cx: &mut Context,
         listener: Listener,
         caller: (Caller, Account),
+        started: Time,
         doubtful: bool,
     ) -> Result<(), CallError> {
         self.backlogs
             .entry(listener.id)
             .or_insert_with(|| Backlog::new(cx, listener))
-            .connect(cx, caller, doubtful)
+            .connect(cx, caller, started, doubtful)
     }
 
     pub fn withdraw_connect(&mut self, id: ListenerId, caller: Caller) {
@@ -147,8 +149,8 @@ impl Listeners {
     }
 
     /// See `Backlog::is_in_doubt`.
-    pub fn is_in_doubt(&self, id: ListenerId, caller: Caller) -> bool {
-        self.backlogs.get(&id).is_some_and(|backlog| backlog.is_in_doubt(caller))
+    pub fn is_in_doubt(&self, cx: &Context, id: ListenerId, caller: Caller) -> bool {
+        self.backlogs.get(&id).is_some_and(|backlog| backlog.is_in_doubt(cx, caller))
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, id: ListenerId, body: Matching) {

@@ -231,14 +231,14 @@ impl Processes {
         });
     }
 
-    pub fn is_quiet(&self, id: ProcessId) -> bool {
+    pub fn is_quiet(&self, cx: &Context, id: ProcessId) -> bool {
         let Endpoints { references, listeners, .. } = &self.endpoints;
         let is_asking = |(call, pending): (CallId, &Pending)| match pending.task {
             Task::Opening(ref opening) => match opening.stage {
                 Stage::Asking(_) | Stage::Joining(_) => true,
                 // Or a caller that kept moving would never be refused.
                 Stage::Connecting(listener) => {
-                    listeners.is_in_doubt(listener, Caller { process: id, call })
+                    listeners.is_in_doubt(cx, listener, Caller { process: id, call })
                 }
                 Stage::Due(_) => false,
             },

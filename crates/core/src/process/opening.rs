@@ -188,16 +188,16 @@ pub(super) fn on_refused(calls: &mut Calls, call: CallId, doubtful: bool) {
 /// Whether it is a connection that waits, and has yet to hear of a live sharer.
 pub(super) fn is_in_doubt(calls: &mut Calls, call: CallId) -> bool {
     matches!(opening(calls, call).map(|opening| opening.stage), Some(Stage::Connecting(listener))
-        if calls.endpoints.listeners.is_in_doubt(listener, calls.caller(call)))
+        if calls.endpoints.listeners.is_in_doubt(calls.cx, listener, calls.caller(call)))
 }
 
-/// Takes a connection out of its backlog. It starts over when next pursued.
+/// Takes a connection out of its backlog. It starts over when next pursued, and keeps its age.
 pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
     let (caller, now) = (calls.caller(call), calls.cx.now);
     if let Some(opening) = opening(calls, call)
         && let Stage::Connecting(listener) = opening.stage
     {
-        (opening.stage, opening.started) = (Stage::Due(now), now);
+        opening.stage = Stage::Due(now);
         calls.endpoints.listeners.withdraw_connect(listener, caller);
     }
 }
@@ -383,12 +383,15 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
 }
 
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {
-    opening(calls, call).into_iter().for_each(|opening| opening.known = Some(listener.clone()));
+    let Some(opening) = opening(calls, call) else { return };
+    opening.known = Some(listener.clone());
+    let started = opening.started;
     let (stage, caller) = (Stage::Connecting(listener.id), calls.caller(call));
     match calls.endpoints.listeners.connect(
         calls.cx,
         listener,
         (caller, calls.process.account),
+        started,
         doubtful,
     ) {
         Ok(()) => advance(calls, call, stage),

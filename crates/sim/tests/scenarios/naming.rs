@@ -311,3 +311,47 @@ fn a_move_does_not_put_off_the_refusal_of_a_connection_whose_listener_is_silent(
     s.within(PROMISED - 4 * SECOND, connect).unwrap_err();
     s.finish();
 }
+
+/// A connection waits at a busy worker, whose last chance `ends`. The arbiter and two desks fail then
+/// too. Its caller is moved at some moment, and then for as long as it can be.
+fn is_refused_in_time_however_it_moves(ends: impl Fn(&mut Scenario, End)) {
+    for (seed, moment) in (0..).zip((0..4_700).step_by(25).map(|millis| millis * MS)) {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(7) });
+        let worker = s.listen(0, 8);
+        s.run(SECOND + seed % 5 * PROMPT);
+        let (caller, connect) = s.start_connect(1);
+        s.run(PROMPT);
+        ends(&mut s, worker);
+        let limit = s.now() + PROMISED;
+        for fault in [Fault::ArbiterMute, Fault::PowerLoss(4), Fault::PowerLoss(5)] {
+            s.strike(fault);
+        }
+        s.run(moment);
+        while s.poll(connect).is_none() && s.now() < limit {
+            let target = if s.machine_of(caller) == 1 { 2 } else { 1 };
+            s.start_move(caller, target);
+            s.run(PROMPT);
+        }
+        assert!(matches!(s.poll(connect), Some(Err(_))), "a move at {moment} put the refusal off");
+    }
+}
+
+#[test]
+fn no_move_puts_off_the_refusal_of_a_connection_whose_listener_has_died() {
+    is_refused_in_time_however_it_moves(|s, _| _ = s.strike(Fault::PowerLoss(0)));
+}
+
+/// The desks on the first node have named a sharer there, and that node lives.
+#[test]
+fn no_move_puts_off_the_refusal_of_a_connection_whose_listener_has_moved_and_died() {
+    is_refused_in_time_however_it_moves(|s, worker| {
+        assert_eq!(s.move_to(worker.process, 3), MoveOutcome::Completed);
+        s.run(SECOND / 2);
+        s.strike(Fault::PowerLoss(3));
+    });
+}
+
+#[test]
+fn no_move_puts_off_the_refusal_of_a_connection_whose_listener_has_closed() {
+    is_refused_in_time_however_it_moves(|s, worker| s.close(worker).unwrap());
+}
