@@ -139,6 +139,8 @@ pub(crate) enum Stage {
     Joining(Descriptor),
     /// Waits in a listener's backlog.
     Connecting(ListenerId),
+    /// Has been granted to a sharer, whose node has the last word.
+    Granted(Descriptor),
 }
 
 impl Process {

@@ -171,10 +171,17 @@ impl Listeners {
                         reply(Matching::Desk(ToDesk::Engaged { connector }));
                     }
                     ToStation::HandedOn => reply(Matching::Station(ToStation::TakenOver)),
-                    ToStation::Answer { .. } | ToStation::TakenOver => {}
+                    ToStation::Answer { .. }
+                    | ToStation::Withdrawn { .. }
+                    | ToStation::TakenOver => {}
                 }
             }
             Matching::Claim { inbox } => self.on_claim(cx, from, id, inbox),
+            Matching::Withdraw { inbox } => {
+                cx.raise(Event::Declined(inbox));
+                let body = Matching::Station(ToStation::Withdrawn { claim: inbox });
+                cx.send(from, Message::Listener { id, body });
+            }
             Matching::Report(report) => {
                 self.backlogs
                     .get_mut(&id)

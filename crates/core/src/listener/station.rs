@@ -35,7 +35,8 @@ pub(super) struct Station {
 }
 
 struct Claim {
-    caller: Caller,
+    /// `None` once it has been taken back.
+    caller: Option<Caller>,
     connector: NodeId,
 }
 
@@ -99,7 +100,7 @@ impl Station {
     /// Returns false if a claim is open for it, which must be answered first.
     pub fn withdraw(&mut self, caller: Caller) -> bool {
         self.idle.retain(|&idle| idle != caller);
-        self.claims.values().all(|claim| claim.caller != caller)
+        self.claims.values().all(|claim| claim.caller != Some(caller))
     }
 
     pub fn has_claim_at(&self, connector: NodeId, before: u64) -> bool {
@@ -111,7 +112,7 @@ impl Station {
     }
 
     pub fn has_claim_for(&self, process: ProcessId) -> bool {
-        self.claims.values().any(|claim| claim.caller.process == process)
+        self.claims.values().any(|claim| claim.caller.is_some_and(|it| it.process == process))
     }
 
     /// Whether a connection seems to wait. If not, `process` is stirred when one does.
@@ -125,7 +126,7 @@ impl Station {
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, body: ToStation) {
         match body {
             ToStation::SignedIn => self.sign_ins.on_signed_in(cx, from),
-            // A claim there could hold an accept up until that node is lost.
+            // A claim there would only have to be taken back.
             ToStation::Wake { connector } if cx.suspects(connector) => {}
             ToStation::Wake { connector } => {
                 if let Some(caller) = self.idle.pop_front() {
@@ -135,7 +136,8 @@ impl Station {
                 self.sign_ins.engaged(cx, from, connector);
             }
             ToStation::Answer { claim: reads, granted, more } => {
-                let Some(Claim { caller, .. }) = self.claims.remove(reads) else { return };
+                let Some(caller) = self.claims.get(reads).and_then(|it| it.caller) else { return };
+                self.claims.remove(reads);
                 let framing = self.listener.framing;
                 cx.raise(match granted {
                     Some((writes, connector)) => {
@@ -145,6 +147,11 @@ impl Station {
                 });
                 if more {
                     self.note_lead(cx, from);
+                }
+            }
+            ToStation::Withdrawn { claim } => {
+                if self.claims.get(claim).is_some_and(|it| it.caller.is_none()) {
+                    self.claims.remove(claim);
                 }
             }
             ToStation::HandedOn => self.predecessors.push(from),
@@ -159,8 +166,12 @@ impl Station {
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
         self.leads.retain(|&(connector, _)| connector != node);
         self.sign_ins.on_reset(cx, node);
-        for (inbox, _) in self.claims.iter().filter(|(_, claim)| claim.connector == node) {
-            self.send(cx, node, Matching::Claim { inbox });
+        for (inbox, claim) in self.claims.iter().filter(|(_, claim)| claim.connector == node) {
+            let body = match claim.caller {
+                Some(_) => Matching::Claim { inbox },
+                None => Matching::Withdraw { inbox },
+            };
+            self.send(cx, node, body);
         }
         for _ in self.successors.iter().filter(|&&successor| successor == node) {
             self.send(cx, node, Matching::Station(ToStation::HandedOn));
@@ -173,12 +184,21 @@ impl Station {
         self.sign_ins.on_lost(node);
         self.successors.retain(|&successor| successor != node);
         let lost = self.claims.values().filter(|claim| claim.connector == node);
-        cx.events.extend(lost.map(|claim| Event::Unclaimed(claim.caller)));
+        cx.events.extend(lost.filter_map(|claim| claim.caller).map(Event::Unclaimed));
         self.claims.retain(|claim| claim.connector != node);
     }
 
-    pub fn tick(&mut self, cx: &Context) {
+    /// Frees the accepts that wait for a suspected node. Its caller has not been told that it is
+    /// connected, and goes back to the backlog if it lives.
+    pub fn tick(&mut self, cx: &mut Context) {
         self.leads.retain(|&(node, _)| !cx.suspects(node));
+        for (inbox, claim) in self.claims.iter_mut() {
+            if let Some(caller) = claim.caller.take_if(|_| cx.suspects(claim.connector)) {
+                cx.raise(Event::Unclaimed(caller));
+                let body = Matching::Withdraw { inbox };
+                cx.send(claim.connector, Message::Listener { id: self.listener.id, body });
+            }
+        }
     }
 
     /// For an accept that will wait. It hears of such a connection anew, and so need not risk a
@@ -210,7 +230,7 @@ impl Station {
 
     fn claim(&mut self, cx: &mut Context, caller: Caller, connector: NodeId) {
         let inbox = cx.mint.inbox();
-        self.claims.insert(inbox, Claim { caller, connector });
+        self.claims.insert(inbox, Claim { caller: Some(caller), connector });
         self.send(cx, connector, Matching::Claim { inbox });
     }
 

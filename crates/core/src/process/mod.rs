@@ -114,14 +114,20 @@ impl Processes {
         }
         self.with(cx, caller.process, |calls| {
             let task = calls.process.calls.get(caller.call).map(|pending| &pending.task);
-            if let (Some(Task::Opening(_)), Some(writer)) = (task, socket.half(Direction::Write)) {
-                let references = &mut calls.endpoints.references;
-                references.update(calls.cx, writer, |writer, _| writer.tether.premature = true);
+            if let Some(Task::Opening(_)) = task {
+                return opening::on_granted(calls, caller.call, socket);
             }
             let opened = calls.open(socket);
             calls.complete(caller.call, Ok(Reply::Opened(opened)));
             calls.close_if_exiting(opened.descriptor);
         });
+    }
+
+    pub fn on_declined(&mut self, cx: &mut Context, writes: InboxId) {
+        let writer = writes.first_reference(Direction::Write);
+        if let Some(owner) = self.endpoints.references.get(writer).and_then(|it| it.owner) {
+            self.with(cx, owner, |calls| opening::on_declined(calls, writer));
+        }
     }
 
     pub fn on_unclaimed(&mut self, cx: &mut Context, caller: Caller) {
@@ -235,7 +241,7 @@ impl Processes {
         let Endpoints { references, listeners, .. } = &self.endpoints;
         let is_asking = |(call, pending): (CallId, &Pending)| match pending.task {
             Task::Opening(ref opening) => match opening.stage {
-                Stage::Asking(_) | Stage::Joining(_) => true,
+                Stage::Asking(_) | Stage::Joining(_) | Stage::Granted(_) => true,
                 // Or a caller that kept moving would never be refused.
                 Stage::Connecting(listener) => {
                     listeners.is_in_doubt(cx, listener, Caller { process: id, call })

@@ -7,10 +7,10 @@ use crate::arbiter::{Answer, Binding, Name, Query, QueryId};
 use crate::call::{CallError, CallId, Descriptor, Direction, Framing, Reply, Request};
 use crate::context::Asker;
 use crate::endpoints::Endpoints;
-use crate::id::{InboxId, NodeId};
+use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::limits::NAME_BYTES_MAX;
-use crate::process_record::{Description, Hold, Opening, Stage, Task};
+use crate::process_record::{Description, Hold, Opening, Process, Stage, Task};
 use crate::reference::{Reference, Tether};
 use crate::stream::{Address, Keeper, Listener};
 use crate::timing::*;
@@ -48,6 +48,9 @@ impl Calls<'_> {
                 on_joined(self, call, &request, descriptor)
             }
             Stage::Joining(descriptor) => watch_join(self, call, descriptor),
+            Stage::Granted(descriptor) if self.is_seated(descriptor) => {
+                self.complete(call, self.opened(descriptor).map(Reply::Opened))
+            }
             _ => {}
         }
     }
@@ -55,7 +58,7 @@ impl Calls<'_> {
     pub(super) fn expire_opening(&mut self, call: CallId, error: CallError) {
         match opening(self, call).map(|opening| (&opening.request, opening.stage)) {
             // It may have a seat by now. If it turns out to have none, it does not start again.
-            Some((Request::Connect { .. }, Stage::Joining(_))) => {
+            Some((Request::Connect { .. }, Stage::Joining(_) | Stage::Granted(_))) => {
                 if let Some(pending) = self.process.calls.get_mut(call) {
                     pending.expiry.get_or_insert(Box::new(error));
                 }
@@ -71,7 +74,9 @@ impl Calls<'_> {
     /// Gives an opening up for good. The process never got its descriptor, so nobody hears how that ends.
     pub(super) fn abandon_opening(&mut self, call: CallId) {
         withdraw(self, call);
-        if let Some(Stage::Joining(descriptor)) = opening(self, call).map(|opening| opening.stage) {
+        if let Some(Stage::Joining(descriptor) | Stage::Granted(descriptor)) =
+            opening(self, call).map(|opening| opening.stage)
+        {
             discard(self, descriptor);
         }
     }
@@ -168,6 +173,35 @@ pub(super) fn on_answer(
             connect(calls, call, listener, false);
         }
         _ => calls.complete(call, Err(CallError::WrongKind(name.text))),
+    }
+}
+
+/// The call returns once the sharer's node has answered the socket's first attach, or is lost. Until
+/// then that node may take its claim back.
+pub(super) fn on_granted(calls: &mut Calls, call: CallId, socket: Description) {
+    if let Some(writer) = socket.half(Direction::Write) {
+        calls.endpoints.references.update(calls.cx, writer, |it, _| it.tether.premature = true);
+    }
+    let descriptor = calls.process.add(socket);
+    advance(calls, call, Stage::Granted(descriptor));
+}
+
+/// No sharer ever had the other end of the socket with this `writer`, so the connection waits anew.
+pub(super) fn on_declined(calls: &mut Calls, writer: ReferenceId) {
+    let Process { calls: pending, descriptors, .. } = &*calls.process;
+    let granted = pending.iter().find_map(|(call, pending)| {
+        let Task::Opening(opening) = &pending.task else { return None };
+        let Stage::Granted(descriptor) = opening.stage else { return None };
+        let is_its_own = descriptors.get(descriptor)?.half(Direction::Write) == Some(writer);
+        is_its_own.then(|| (call, descriptor, pending.expiry.clone()))
+    });
+    let Some((call, descriptor, expiry)) = granted else { return };
+    for half in calls.process.descriptors.remove(descriptor).iter().flat_map(Description::halves) {
+        calls.endpoints.references.update(calls.cx, half, |it, cx| it.disown(cx));
+    }
+    match expiry {
+        Some(error) => calls.complete(call, Err(*error)),
+        None => advance(calls, call, Stage::Due(calls.cx.now)),
     }
 }
 

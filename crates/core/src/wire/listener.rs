@@ -13,6 +13,10 @@ pub(crate) enum Matching {
     Claim {
         inbox: InboxId,
     },
+    /// The claimant takes its claim back, and will never make that inbox. Answered by `Withdrawn`.
+    Withdraw {
+        inbox: InboxId,
+    },
     Report(Report),
 }
 
@@ -47,6 +51,9 @@ pub(crate) enum ToStation {
         granted: Option<(InboxId, Account)>,
         /// More connections wait.
         more: bool,
+    },
+    Withdrawn {
+        claim: InboxId,
     },
     /// A sharer has left the sender for the receiver. The sender stays signed in until `TakenOver`.
     HandedOn,
@@ -83,6 +90,8 @@ impl Matching {
             Self::Station(ToStation::TakenOver) => "taken-over",
             Self::Station(ToStation::Answer { .. }) => "connection-answer",
             Self::Claim { .. } => "connection-claim",
+            Self::Withdraw { .. } => "connection-withdraw",
+            Self::Station(ToStation::Withdrawn { .. }) => "connection-withdrawn",
             Self::Report(_) => "report",
         }
     }

@@ -237,19 +237,8 @@ fn a_descriptor_whose_message_may_have_arrived_is_lost_with_the_receiver() {
     assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
 }
 
-/// An open defect, asserted to fail: a claim waits for its caller's loss, and other callers with it.
 #[test]
-#[should_panic(expected = "did not end within 3000000 us")]
 fn a_caller_that_its_worker_cannot_reach_keeps_no_other_waiting() {
-    connect_behind_an_unreachable_caller_within(3 * SECOND);
-}
-
-#[test]
-fn a_caller_that_its_worker_cannot_reach_keeps_another_waiting_only_until_it_is_lost() {
-    connect_behind_an_unreachable_caller_within(PROMISED);
-}
-
-fn connect_behind_an_unreachable_caller_within(limit: Micros) {
     let mut s = Scenario::new(4);
     let worker = s.listen(0, 8);
     let accept = s.start_accept(worker);
@@ -259,9 +248,41 @@ fn connect_behind_an_unreachable_caller_within(limit: Micros) {
     s.strike(isolation(1, 4));
     s.release_all();
     let (_, connect) = s.start_connect(2);
-    s.within(limit, connect).unwrap();
+    s.within(3 * SECOND, connect).unwrap();
     s.result(accept).unwrap();
     s.finish();
+}
+
+/// The worker has turned to another caller by the time that the first is back.
+#[test]
+fn a_caller_whose_claim_was_taken_back_gets_the_next_accept() {
+    for (frame, breaks) in
+        ["connection-claim", "connection-answer"].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let mut s = lossless(4);
+        let worker = s.listen(0, 8);
+        let accept = s.start_accept(worker);
+        s.run(PROMPT);
+        let (caller, first) = s.start_connect(1);
+        s.stop_before(frames(frame));
+        let pause = s.strike(Fault::Pause(1));
+        s.hold(frames("connection-answer").from(1));
+        s.release(frames(frame));
+        let (_, second) = s.start_connect(2);
+        s.within(3 * SECOND, second).unwrap();
+        s.result(accept).unwrap();
+        s.heal(pause);
+        if breaks {
+            s.strike(Fault::BreakLink(0, 1));
+        }
+        s.release_all();
+        s.assert_waits(SECOND, first);
+        let accept = s.start_accept(worker);
+        let (near, far) = (s.opened(caller, first), s.opened(worker.process, accept));
+        s.write(near, 24).unwrap();
+        assert_eq!(s.read(far, 64), Ok(24));
+        s.finish();
+    }
 }
 
 #[test]

@@ -121,10 +121,12 @@ fn a_connection_is_not_lost_when_its_first_frames_overtake_its_grant() {
     let accept = s.start_accept(worker);
     s.lose(frames("connection-answer"));
     let (client, connect) = s.start_connect(1);
-    let near = s.opened(client, connect);
-    let write = s.start_write(near, 24);
+    s.stop_after(frames("attach").from(1).to(0));
     s.run(PROMPT);
     s.release_and_reset();
+    s.within(SECOND, connect).unwrap();
+    let near = s.opened(client, connect);
+    let write = s.start_write(near, 24);
     s.within(SECOND, write).unwrap();
     let far = s.opened(worker.process, accept);
     assert_eq!(s.read(far, 64), Ok(24));

@@ -144,9 +144,8 @@ fn a_claim_that_comes_again_however_late_takes_no_second_connection() {
     let mut s = lossless(2);
     let listener = s.listen(0, 8);
     let accept = s.start_accept(listener);
-    s.hold(frames("connection-answer"));
     let (client, connect) = s.start_connect(1);
-    s.opened(client, connect);
+    s.stop_before(frames("connection-answer"));
     s.run(PROMPT);
     s.strike(Fault::BreakLink(0, 1));
     s.release_all();
@@ -156,6 +155,7 @@ fn a_claim_that_comes_again_however_late_takes_no_second_connection() {
     s.run(PROMPT);
     s.release_all();
     s.within(PROMPT, accept).unwrap();
+    s.opened(client, connect);
     s.assert_waits(SECOND, second);
     s.finish();
 }

@@ -228,13 +228,13 @@ fn a_connector_does_not_leave_before_its_sharer_has_heard_of_the_grant() {
     let (client, connect) = s.start_connect(1);
     s.stop_after(frames("connection-claim"));
     s.hold(frames("connection-answer"));
-    let socket = s.opened(client, connect);
     let tag = s.start_move(client, 2);
     s.run(3 * SECOND);
     // Were machine 1 to fail now, the connector would be lost to a fault that it had left behind.
     assert_eq!(s.machine_of(client), 1);
     s.release_all();
     assert_eq!(s.outcome(tag), MoveOutcome::Completed);
+    let socket = s.opened(client, connect);
     s.write(socket, 24).unwrap();
     s.finish();
 }
