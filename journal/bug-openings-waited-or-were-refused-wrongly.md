@@ -1,6 +1,6 @@
 # Openings by name waited too long, or were refused for the wrong reason
 
-Status: partly fixed
+Status: fixed
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -10,9 +10,10 @@ Status: partly fixed
 | A living FIFO was opened as `Lost`. | The arbiter named a keeper that the inbox had left. | That keeper says where it went. | `naming::a_standby_that_is_demoted_keeps_the_name_until_its_holder_is_counted` |
 | A closed FIFO was opened as `Lost` over a slow link. | The wait for a slow keeper counted against the opening, if that keeper sent it back to its own node. | It does not count. | `naming::a_fifo_is_opened_anew_though_its_last_keeper_is_slow_to_answer` |
 | A move that its source's pause had held up was refused as too slow to save. | The pause counted as copying. | A node that has just woken first hears whom it has lost. | The seeds from 4,000,000,000 on |
+| A closed FIFO was opened as `Lost` for up to 10 s. | Its last keeper lived, but could not tell the arbiter. | That fails as `ArbiterUnavailable`, which is worth retrying. | `naming::a_closed_fifo_is_not_reported_lost_while_its_last_keeper_misses_the_arbiter` |
+| A move was refused if two openings in a row met dead nodes. | It waited for each to get its seat. | A reference that has asked for a seat moves with its opening, and asks again from the target. | `naming::a_move_does_not_wait_for_the_openings_of_its_process`, `an_opening_that_moves_gets_one_seat` |
+| An opening failed after 7.6 s. | A cut had held its answer up, which counted as slowness, and it began anew. | After a fault it has time for a few more tries only. | `naming::an_opening_does_not_start_its_patience_anew_after_a_cut` |
 
-**Left.** An opening still has a deadline of its own, and a move still waits for its process's openings. In 66,000 fresh seeds, two openings failed after 5.0 s and 5.1 s, each behind
-two dead nodes, and one move settled after 9 s among four. No fix was tried for these, for lack of time: an opening would have to travel with its process.
-Expected to fail: `naming::a_closed_fifo_is_not_reported_lost_while_its_last_keeper_misses_the_arbiter`, `naming::a_move_does_not_wait_for_the_openings_of_its_process`.
+An opening keeps one deadline, since no node can answer for a name that the arbiter goes on giving to a dead keeper. It ends only a wait for a node that is suspected and silent, so slowness refuses nothing.
 
-**Cost.** A node that stands still for 5 s, and not only for 10 s, can [lose a name](bug-a-name-had-two-owners.md) to another that wants it.
+**Cost.** A node that stands still for 5 s, and not only for 10 s, can [lose a name](bug-a-name-had-two-owners.md) to another that wants it. A sealed reference has one more field.

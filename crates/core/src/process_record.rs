@@ -179,8 +179,10 @@ impl Process {
         for pending in self.calls.values_mut() {
             pending.deadline.iter_mut().for_each(|(time, _)| *time = time.rebased(from, to));
             if let Task::Opening(opening) = &mut pending.task {
-                (opening.stage, opening.started) =
-                    (Stage::Due(to), opening.started.rebased(from, to));
+                opening.started = opening.started.rebased(from, to);
+                if !matches!(opening.stage, Stage::Joining(_)) {
+                    opening.stage = Stage::Due(to);
+                }
             }
         }
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use self::calls::{Calls, Shared};
 use crate::arbiter::{Answer, Binding, Name, QueryId};
 use crate::budget::{Account, Held};
-use crate::call::{Call, CallError, CallId, Direction, Framing, Reply};
+use crate::call::{Call, CallError, CallId, Direction, Framing, Reply, Request};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
@@ -241,7 +241,11 @@ impl Processes {
         let Endpoints { references, listeners, .. } = &self.endpoints;
         let is_asking = |(call, pending): (CallId, &Pending)| match pending.task {
             Task::Opening(ref opening) => match opening.stage {
-                Stage::Asking(_) | Stage::Joining(_) | Stage::Granted(_) => true,
+                Stage::Asking(_) | Stage::Granted(_) => true,
+                // A reference that waits for its seat goes along.
+                Stage::Joining(_) => {
+                    matches!(opening.request, Request::Listen { .. } | Request::JoinListener { .. })
+                }
                 // Or a caller that kept moving would never be refused.
                 Stage::Connecting(listener) => {
                     listeners.is_in_doubt(cx, listener, Caller { process: id, call })

@@ -381,21 +381,22 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     // A long wait for a node that has answered in the end does not count against the opening,
     // unless that node was waiting for a loss too. The next try may lead to the node that was lost.
     let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
-    let has_answered = description
-        .into_iter()
-        .flat_map(|it| calls.endpoints.halves(it))
-        .map(|half| half.tether.hint().node)
-        .all(|node| node == calls.cx.id || calls.cx.peers.is_answering(node));
-    let was_only_slow = has_answered && !calls.cx.peers.has_just_lost_any(now);
-    if let Some(opening) = opening(calls, call).filter(|_| was_only_slow) {
-        let waited = now.since(opening.asked.unwrap_or(now));
-        opening.started = opening.started + waited.saturating_sub(SWEEP / 2);
-    }
-    let description = calls.process.descriptors.get(descriptor);
     let half = description.and_then(|it| calls.endpoints.halves(it).next());
     let is_stalled = half.is_some_and(|half| half.tether.is_stalled);
+    let keeper = half.map(|half| half.tether.hint().node).filter(|&node| node != calls.cx.id);
+    let has_answered = keeper.is_none_or(|node| calls.cx.peers.is_answering(node));
+    let was_away = keeper.is_some_and(|node| !calls.cx.peers.is_in_step(node));
+    let was_only_slow = has_answered && !calls.cx.peers.has_just_lost_any(now);
+    if let Some(opening) = opening(calls, call).filter(|_| was_only_slow) {
+        let mut waited = now.since(opening.asked.unwrap_or(now)).saturating_sub(SWEEP / 2);
+        // An answer that a fault has held up leaves time for a few more tries, and no more.
+        if was_away {
+            waited = waited.min((now.since(opening.started) + RETRY).saturating_sub(LAST_TRY));
+        }
+        opening.started = opening.started + waited;
+    }
     // A dead keeper would hold the name until its lease ran out.
-    if let Some(keeper) = half.map(|half| half.tether.hint().node).filter(|_| !has_answered) {
+    if let Some(keeper) = keeper.filter(|_| !has_answered) {
         calls.cx.ask(Asker::Eviction, Query::Evict(keeper));
     }
     discard(calls, descriptor);
@@ -410,6 +411,9 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
         CallError::ArbiterUnavailable
     } else if let Request::Connect { .. } = request {
         CallError::ConnectionRefused
+    } else if has_answered {
+        // The keeper lives, and has yet to get its release through to the arbiter.
+        CallError::ArbiterUnavailable
     } else {
         CallError::Lost
     };

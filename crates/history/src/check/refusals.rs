@@ -77,6 +77,7 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
         }
         Failure::ArbiterUnavailable => {
             shaken()
+                || matches!(call.request, Request::OpenFifo { .. }) && may_be_stale(case, call)
                 || !own().call(call).stalls().is_empty()
                 || own().is_strained()
                 || case.faults.is_arbiter_strained(lately)

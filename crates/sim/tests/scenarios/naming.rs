@@ -262,24 +262,23 @@ fn a_fifo_is_opened_anew_though_its_last_keeper_is_slow_to_answer() {
     s.within(SECOND, open).unwrap();
 }
 
-/// An open defect, asserted to fail: the opening gives up before the keeper's lease ends.
 #[test]
-#[should_panic(expected = "nothing was lost")]
 fn a_closed_fifo_is_not_reported_lost_while_its_last_keeper_misses_the_arbiter() {
     let mut s = Scenario::new(3);
     let reader = s.open(0, fifo(Direction::Read));
     s.run(SECOND);
     let process = s.spawn(s.other_than(&[0, s.mirrors()[0]]));
-    s.strike(Fault::ArbiterCut(0));
+    let cut = s.strike(Fault::ArbiterCut(0));
     s.close(reader).unwrap();
     s.run(SECOND);
-    assert!(s.call(process, fifo(Direction::Read)) != Err(CallError::Lost), "nothing was lost");
+    assert_eq!(s.call(process, fifo(Direction::Read)), Err(CallError::ArbiterUnavailable));
+    s.heal(cut);
+    s.call(process, fifo(Direction::Read)).unwrap();
+    s.finish();
 }
 
-/// An open defect, asserted to fail. Neither node of the move fails, but each of two openings in
-/// a row waits for a node that has just died.
+/// Neither node of the move fails, but each of two openings in a row waits for a node that has just died.
 #[test]
-#[should_panic(expected = "the move was refused")]
 fn a_move_does_not_wait_for_the_openings_of_its_process() {
     let mut s = Scenario::new(8);
     let process = s.spawn(0);
@@ -292,7 +291,57 @@ fn a_move_does_not_wait_for_the_openings_of_its_process() {
         s.run(3 * SECOND);
     }
     let outcome = s.outcome(tag.unwrap());
-    assert!(outcome != MoveOutcome::Refused(MoveRefusal::NotQuiet), "the move was refused");
+    assert_eq!(outcome, MoveOutcome::Completed);
+    s.finish();
+}
+
+/// The attach from the source may come before the target's or after, or its answer be on the way.
+#[test]
+fn an_opening_that_moves_gets_one_seat() {
+    for kind in ["attach", "attached"] {
+        for end in [Direction::Read, Direction::Write] {
+            let mut s = lossless(5);
+            let other = if end == Direction::Read { Direction::Write } else { Direction::Read };
+            // With a reader there, the inbox stays on machine 0.
+            let [peer, twin] = [other, end].map(|end| s.open(0, fifo(end)));
+            s.run(SECOND);
+            let standby = s.mirrors()[0];
+            let source = s.other_than(&[0, standby]);
+            let process = s.spawn(source);
+            let call = s.start(process, fifo(end));
+            s.stop_before(match kind {
+                "attach" => frames(kind).from(source).to(0),
+                _ => frames(kind).to(source),
+            });
+            s.start_move(process, s.other_than(&[0, standby, source]));
+            s.within(2 * SECOND, call).unwrap();
+            let opened = s.opened(process, call);
+            s.release_all();
+            s.run(SECOND);
+            s.close(twin).unwrap();
+            let (writer, reader) =
+                if end == Direction::Read { (peer, opened) } else { (opened, peer) };
+            s.write(writer, 24).unwrap();
+            s.close(writer).unwrap();
+            assert_eq!(s.drain(reader), "24 bytes, end");
+            s.finish();
+        }
+    }
+}
+
+/// The keeper cannot release the name, and its first answer is held up by a cut.
+#[test]
+fn an_opening_does_not_start_its_patience_anew_after_a_cut() {
+    let mut s = Scenario::new(3);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.run(SECOND);
+    let process = s.spawn(s.other_than(&[0, s.mirrors()[0]]));
+    s.strike(Fault::ArbiterCut(0));
+    s.close(reader).unwrap();
+    s.run(SECOND);
+    let open = s.start(process, fifo(Direction::Read));
+    s.endure(isolation(0, 3), 3 * SECOND);
+    assert_eq!(s.within(2 * SECOND, open), Err(CallError::ArbiterUnavailable));
 }
 
 #[test]
