@@ -172,6 +172,30 @@ fn a_warning_travels_with_a_sharer_that_moves() {
     }
 }
 
+/// The writer's node is in no roster that the newcomer has seen, so no witness knows its age.
+#[test]
+fn an_inbox_that_is_swapped_to_a_new_node_keeps_the_age_of_a_silence() {
+    let mut s = Scenario::new(5);
+    let (writer, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    let target = s.other_than(&[0, 1, s.mirrors()[0]]);
+    let off = s.strike(Fault::Crash(target));
+    s.run(3 * PROMISED);
+    s.write(writer, 24).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(24));
+    let read = s.start_read(reader, 64);
+    s.strike(Fault::Crash(1));
+    let limit = s.now() + PROMISED;
+    s.strike(Fault::ArbiterForgets);
+    s.run(SECOND / 2);
+    s.heal(off);
+    s.run(SECOND / 2);
+    s.start_move(reader.process, target);
+    s.until("the swap", |s| !s.node(target).inboxes().is_empty());
+    assert_eq!(s.within(limit - s.now(), read), Err(CallError::WriterLost));
+    s.finish();
+}
+
 #[test]
 fn a_warning_that_was_taken_back_loses_no_writer() {
     let mut s = Scenario::new(5);
