@@ -12,7 +12,7 @@ Those probes also went only with rounds, whose ration is enough for a few dozen 
 At first any datagram by UDP counted as an answer, and a node that could receive but not send never dialled.
 
 **Tests.** `a_starved_node_whose_udp_is_blocked_keeps_its_streams`, `a_node_on_a_poor_link_whose_udp_is_blocked_keeps_its_streams`,
-`a_starved_node_whose_datagrams_are_blocked_loses_nobody_and_a_paused_one_is_lost`, `lifelines_end_once_datagrams_pass_again`, and those of `liveness::streams`.
+`a_starved_node_whose_datagrams_are_blocked_loses_nobody_and_a_paused_one_is_lost`, `lifelines_end_once_datagrams_pass_again`, and on real nodes `a_main_loop_may_stand_still_where_no_datagram_passes`.
 
 **Cost.** The protocol changes: the port of the links also takes connections without TLS, which carry only sealed datagrams. Nothing is sent while UDP is answered.
 A node tries up to five connections a second to nodes that are silent. Heartbeats can now cross one hop by UDP and the next by TCP, so two nodes of which one has no UDP and the other no TCP

@@ -8,6 +8,9 @@ Status: partly fixed
 
 **Fix,** for a filter on TCP. A node whose frames are stuck sends [knocks](../docs/mesh.md#knocks), directly and through relays. A queue lets some of those by and a filter none, so
 the loss comes 4.4 s after the last that passed. One that passes through a relay has that route tested at once.
+On twelve flooded real nodes at 1 Mbit/s, all 44 ends of a filtered node's streams got their errors within 4.9 s.
+At first the verdict did not wait for knocks to return, and lost healthy peers behind a queue of 800 ms each way (`frames_that_wait_behind_a_deep_queue_lose_nobody`).
+It now allows them four round trips, so where those take over 600 ms each, the error is late by the difference.
 
 **Still open: a wrong MTU on such a path.** Knocks of full size were tried as the evidence, on twelve real nodes at 1 Mbit/s behind queues of 9,000 and 12,500 bytes. There 18 in a row
 failed, over 3.4 s, while nearly every small probe was answered, and healthy streams were lost within 9 s. A queue that counts bytes and is kept full by small packets

@@ -11,6 +11,7 @@ Status: partly fixed
 | A peer that only an old roster still had was lost. | The witnesses' silence about it counted against it. | They say whom they have dropped. | `a_node_that_only_its_watchers_roster_still_has_is_not_taken_for_silent` |
 | The one relay among thirty was not found. | Relays were tried by a handshake, one every 200 ms. | [Knocks](../docs/mesh.md#knocks) search 32 at a time. | `the_one_relay_among_thirty_is_found`, `the_one_relay_among_hundreds_is_found` |
 | A node that lost over 900 peers at once reported the rest late. | Each must be asked first, and the ration had a fixed burst. | The burst is one for each member that the node knows. | `a_node_that_still_reaches_others_loses_over_a_thousand_peers_in_time` |
+| Two nodes lost each other though a third reached both. | The arbiter had forgotten the third, and relays came only from the roster. | Up to eight nodes that left the roster alive are tried last. | `a_node_that_the_roster_has_dropped_still_relays` |
 
 A witness that took up gossiping also mistook its overdue first round for a pause of its own, and put its verdicts off by 250 ms. Only heartbeats and sweeps show a pause now (seed 8073 of the simulator showed it).
 

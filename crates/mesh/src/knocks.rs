@@ -23,6 +23,8 @@ pub(crate) struct Knocks {
     began: Time,
     /// How many of those rounds were not padded.
     small_rounds: u32,
+    /// When the first half of the rounds that can show a filter will have had time to come back.
+    overdue: Time,
     next: Time,
     /// How many relays have been tried one at a time, and how many in the search of this stall.
     turns: usize,
@@ -56,6 +58,7 @@ impl Knocks {
             rounds,
             began,
             small_rounds: 0,
+            overdue: Time::LONG_AGO,
             next,
             turns,
             searched,
@@ -93,6 +96,8 @@ impl Knocks {
             (self.began, self.small_rounds) = (now, 0);
         }
         (self.rounds, self.next) = (self.rounds + 1, now + NEXT_ROUTE - SWEEP / 2);
+        // One through a relay takes four round trips.
+        self.overdue = self.began + NEXT_ROUTE * (KNOCKS_MIN / 2) + 4 * stall.round_trip;
         let is_padded = !stall.is_congested;
         self.small_rounds += u32::from(!is_padded);
         let knock = Body::Knock { path: self.path, stamp: now, is_padded, is_back: false };
@@ -102,13 +107,16 @@ impl Knocks {
         }
         // The first relays are being tested anyway, unless the path is congested. And a direct route
         // that has just let a knock by will probably do so again.
-        let is_patient = is_padded || self.has_passed_directly(now);
-        let patience = if is_patient { STALL_PATIENCE } else { Duration::ZERO };
+        let (first_relay, search) = match (is_padded, self.has_passed_directly(now)) {
+            (true, _) => (STALL_PATIENCE, STALL_PATIENCE),
+            (false, true) => (STALL_PATIENCE / 2, STALL_PATIENCE),
+            (false, false) => (Duration::ZERO, Duration::ZERO),
+        };
         let waited = now.since(self.began);
-        if waited < patience {
+        if waited < first_relay {
             return;
         }
-        let is_search = waited >= patience + 2 * stall.round_trip;
+        let is_search = waited >= search + 2 * stall.round_trip;
         let unsearched =
             relays.clone().skip(self.searched).take(usize::from(is_search) * SEARCH_RELAYS);
         let searched = self.searched;
@@ -116,13 +124,10 @@ impl Knocks {
             self.searched += 1;
             out.send(relay, knock.clone());
         }
-        if self.searched == searched {
-            relays
-                .take(RELAYS_MAX)
-                .cycle()
-                .nth(self.turns)
-                .into_iter()
-                .for_each(|it| out.send(it, knock.clone()));
+        if self.searched == searched
+            && let Some(relay) = relays.take(RELAYS_MAX).cycle().nth(self.turns)
+        {
+            out.send(relay, knock);
             self.turns += 1;
         }
     }
@@ -159,7 +164,9 @@ impl Knocks {
 
     /// For how long no route has let a knock by, if there have been too many for that to be chance.
     pub fn blocked_for(&self, now: Time, since: Time) -> Option<Duration> {
-        let is_shown = self.stall == since && self.rounds.min(self.small_rounds) >= KNOCKS_MIN;
+        let is_shown = self.stall == since
+            && self.rounds.min(self.small_rounds) >= KNOCKS_MIN
+            && now >= self.overdue;
         is_shown.then(|| now.since(since.max(self.passed).max(self.excused)))
     }
 }

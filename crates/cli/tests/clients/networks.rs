@@ -25,6 +25,7 @@ crate::tests! {
     a_cut_of_large_packets_is_gone_round_while_small_ones_flow,
     a_first_link_is_made_round_a_cut,
     links_keep_nodes_in_touch_where_no_datagram_passes,
+    a_main_loop_may_stand_still_where_no_datagram_passes,
     a_detour_outlives_its_relay,
     an_idle_stream_fails_on_both_sides_when_there_is_no_way_round,
     a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round,
@@ -175,11 +176,39 @@ fn a_first_link_is_made_round_a_cut() {
     }
 }
 
+fn drop_all_udp() {
+    let rule = "table ip firewall { chain in { type filter hook input priority 0; ip protocol udp drop; }; }";
+    assert!(Command::new("nft").arg(rule).status().unwrap().success());
+}
+
+/// Keeps the daemon's main thread from running, and none of its others.
+#[allow(unsafe_code)]
+fn hold_main_loop(daemon: u32, span: Duration) {
+    let request = |request| {
+        // SAFETY: none of these requests reads or writes any memory of this process.
+        let result = unsafe { libc::ptrace(request, daemon as libc::pid_t, 0usize, 0usize) };
+        assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
+    };
+    request(libc::PTRACE_SEIZE);
+    request(libc::PTRACE_INTERRUPT);
+    thread::sleep(span);
+    request(libc::PTRACE_DETACH);
+}
+
+/// Its link cannot speak for the node meanwhile.
+fn a_main_loop_may_stand_still_where_no_datagram_passes() {
+    let rig = start(3);
+    let pair = Pair::between(&rig, 0, 1);
+    drop_all_udp();
+    hold_main_loop(rig.0.node(1).pid.unwrap(), Duration::from_secs(6));
+    pair.exchange(MESSAGE_BYTES);
+    assert_nothing_was_lost(&rig);
+}
+
 fn links_keep_nodes_in_touch_where_no_datagram_passes() {
     let rig = start(3);
     let idle = Pair::between(&rig, 0, 1);
-    let rule = "table ip firewall { chain in { type filter hook input priority 0; ip protocol udp drop; }; }";
-    assert!(Command::new("nft").arg(rule).status().unwrap().success());
+    drop_all_udp();
     thread::sleep(2 * FAILS_WITHIN);
     idle.exchange(MESSAGE_BYTES);
     Pair::between(&rig, 1, 2).lasts();

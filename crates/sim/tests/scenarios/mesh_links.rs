@@ -415,6 +415,44 @@ fn a_filter_on_a_congested_path_with_a_way_round_loses_nobody() {
     }
 }
 
+/// A knock takes two round trips, which here is most of the deadline, or more.
+#[test]
+fn frames_that_wait_behind_a_deep_queue_lose_nobody() {
+    for depth in [400, 600, 800, 1_000] {
+        let mut m = cluster(3);
+        link(&mut m, 0, 1);
+        let overflow = m.strike(confine(&m, 0, &[], Traffic::Large));
+        for (step, jitter) in [0, 70, 30, 60].into_iter().cycle().take(100).enumerate() {
+            let delay = (jitter + depth.min(40 * step as u64)) * MS;
+            let queue = m.strike(Fault::Slow(0, Impairment { delay, ..Impairment::default() }));
+            if step == 0 {
+                m.send(1, 0, LARGE).unwrap();
+            }
+            if step == 30 {
+                m.send(0, 1, LARGE).unwrap();
+            }
+            m.report_overrun(0);
+            run(&mut m, 250 * MS);
+            m.heal(queue);
+        }
+        m.heal(overflow);
+        assert!(!has_lost(&m, 0, 1) && !has_lost(&m, 1, 0), "{depth} ms: {:?}", m.events);
+    }
+}
+
+#[test]
+fn a_node_that_the_roster_has_dropped_still_relays() {
+    for traffic in [Traffic::All, Traffic::Links] {
+        let mut m = cluster(3);
+        link(&mut m, 0, 1);
+        let roster = m.roster(|it| it != 2, |_| false);
+        (0..2).for_each(|machine| m.set_roster(machine, &roster));
+        run(&mut m, 30 * SECOND);
+        m.strike(cut(false, traffic));
+        (0..4).for_each(|_| flows(&mut m));
+    }
+}
+
 /// Its round trip is 80 ms. Either node's links may be those that overrun it.
 #[test]
 fn frames_that_wait_behind_a_short_full_queue_lose_nobody() {
