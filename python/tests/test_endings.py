@@ -12,7 +12,7 @@ import subprocess
 import sys
 import textwrap
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import driftline
 
@@ -427,7 +427,9 @@ class Endings(unittest.TestCase):
         with sink:
             for first in range(0, 3000, 30):
                 sink.write(b"".join(b"%8d" % it for it in range(first, first + 30)))
-        shares = [it.result() for it in readers]
+        # If this process has stood still for seconds, the idle one may have been overtaken, and keeps its bytes.
+        wait(readers, 10)
+        shares = [records(idle.read), *(it.result() for it in readers)]
         self.assertEqual(shares, list(map(sorted, shares)))
         self.assertEqual(sorted(sum(shares, [])), list(range(3000)))
 
