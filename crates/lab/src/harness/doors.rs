@@ -44,7 +44,8 @@ impl Doors {
             let range = rig.world.workload.range_of(rig.group(slot));
             let Some(node) = rig.world.random_node(range, &mut self.random, free) else { continue };
             let listen = SocketAddr::from((site.ip(node), 0));
-            let name = instance_name(rig.world.workload, slot);
+            // Simulated processes give the core bare names, which are root's whoever runs the nodes.
+            let name = format!("~0/{}", instance_name(rig.world.workload, slot));
             rig.control.ask(node, Asked::Door(index), Request::OpenInboundDoor { listen, name });
             self.doors[index].node = Some(node);
         }

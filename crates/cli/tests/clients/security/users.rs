@@ -27,6 +27,7 @@ crate::tests! {
     a_node_admits_only_its_users_and_root_only_if_told,
     a_stage_runs_as_its_user_and_its_streams_and_memory_are_private,
     a_user_serves_on_a_port_that_is_not_roots,
+    a_user_benches_a_listener_on_nodes_of_their_own,
     a_program_cannot_write_the_nodes_log,
     a_users_words_cannot_drive_an_administrators_terminal,
     a_default_directory_that_another_has_made_is_not_trusted,
@@ -302,6 +303,19 @@ fn a_user_serves_on_a_port_that_is_not_roots() {
     assert_eq!(rig.find("door").1.owner, Some(ANN.uid));
     drop(serving);
     eventually("the door closes", || TcpStream::connect(&address).err());
+}
+
+fn a_user_benches_a_listener_on_nodes_of_their_own() {
+    let rig = Rig::with(USERS);
+    let (directory, sizes) = (open_directory(&rig), "sizes = [[512, 1]]");
+    let group =
+        format!("[[group]]\nname = 'door'\nkind = 'listener'\nsinks = 4\nrate = 20\n{sizes}");
+    std::fs::write(directory.join("w.toml"), format!("nodes = 3\nduration_s = 1\n{group}"))
+        .unwrap();
+    let mut bench = BOB.command(&rig, &["bench", "w.toml"]);
+    let output = bench.current_dir(&directory).env("TMPDIR", &directory).output().unwrap();
+    assert_says(String::from_utf8_lossy(&output.stdout), "served, 0 failed");
+    assert!(output.status.success(), "{output:?}");
 }
 
 fn a_program_cannot_write_the_nodes_log() {
