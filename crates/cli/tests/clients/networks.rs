@@ -2,18 +2,19 @@
 //!
 //! Each test has a network namespace of its own. The limits on time here are promised ones.
 
-use std::io::Read;
-use std::process::Command;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use driftline_client::{Framing, Node, Stream};
 use driftline_cluster::{Cluster, Cut, Impairment, Network, Plan, Traffic};
+use driftline_core::ProcessId;
 use driftline_local::DATA_BYTES_MAX;
 use driftline_node::control::{LinkUsage, Request, Response};
 
-use crate::rig::{Rig, eventually, pattern, role};
+use crate::rig::{Rig, Running, eventually, pattern, role};
 
 crate::tests! {
     // The longest goes first.
@@ -27,6 +28,9 @@ crate::tests! {
     links_keep_nodes_in_touch_where_no_datagram_passes,
     a_main_loop_may_stand_still_where_no_datagram_passes,
     a_detour_outlives_its_relay,
+    an_unmodified_program_moves_round_a_cut,
+    an_unmodified_program_moves_round_a_cut_of_large_packets_that_no_link_has_met,
+    a_move_round_a_cut_ends_though_its_relay_is_paused,
     an_idle_stream_fails_on_both_sides_when_there_is_no_way_round,
     a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round,
     two_nodes_go_on_when_all_others_die,
@@ -227,6 +231,83 @@ fn a_detour_outlives_its_relay() {
         pair.flows_again();
         pair.lasts();
     }
+}
+
+/// A stage on n0, as `run` is, whose memory has to cross a tunnel when it moves.
+struct Stage {
+    run: Running,
+    id: ProcessId,
+}
+
+impl Stage {
+    const SCRIPT: &str = "/usr/bin/python3 -uc 'kept = b\"x\" * (8 << 20); print(); input(); print(kept.count(b\"x\"))'";
+
+    fn start(rig: &Rig) -> Self {
+        let (others, node) = (1..rig.0.size(), rig.node(0));
+        others.clone().for_each(|other| _ = rig.ask(other, Request::Cordon));
+        eventually("only n0 is open", || (node.nodes().unwrap().len() == 1).then_some(()));
+        let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
+        command.env_clear().env("DRIFTLINE_SOCKET", rig.socket(0));
+        let mut run = rig.run(0, command.args(["run", Self::SCRIPT]).stdin(Stdio::piped()));
+        BufReader::new(run.0.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        others.for_each(|other| _ = rig.ask(other, Request::Uncordon));
+        eventually("all are open", || (node.nodes().unwrap().len() == rig.0.size()).then_some(()));
+        Self { run, id: rig.look_for(|it| it.command == Self::SCRIPT).unwrap().1.id }
+    }
+
+    fn ends_whole(mut self) {
+        writeln!(self.run.0.stdin.take().unwrap()).unwrap();
+        assert_eq!(self.run.finish(), format!("{}\n", 8 << 20));
+    }
+}
+
+fn an_unmodified_program_moves_round_a_cut() {
+    let rig = start(3);
+    let stage = Stage::start(&rig);
+    rig.0.cut(&between(false), Traffic::All).unwrap();
+    let pair = Pair::between(&rig, 0, 1);
+    pair.exchange(MESSAGE_BYTES);
+    // So that the relay still has the last bytes when the source closes the tunnel.
+    rig.0.impair(1, Impairment { mbit_s: Some(200.0), ..Impairment::default() }).unwrap();
+    rig.try_move(stage.id).unwrap();
+    stage.ends_whole();
+}
+
+fn an_unmodified_program_moves_round_a_cut_of_large_packets_that_no_link_has_met() {
+    let rig = start(3);
+    let (stage, pair) = (Stage::start(&rig), Pair::between(&rig, 0, 1));
+    pair.exchange(MESSAGE_BYTES);
+    rig.0.cut(&between(false), Traffic::Large).unwrap();
+    rig.try_move(stage.id).unwrap();
+    stage.ends_whole();
+}
+
+/// In bytes, by any one of the node's TCP connections.
+fn most_received(rig: &Rig, node: usize) -> u64 {
+    let ip = rig.0.node(node).ip.to_string();
+    let listing = Command::new("ss").args(["-Htin", "src", &ip]).output().unwrap().stdout;
+    let listing = String::from_utf8(listing).unwrap();
+    let counts = listing.split_whitespace().filter_map(|it| it.strip_prefix("bytes_received:"));
+    counts.map(|it| it.parse().unwrap()).max().unwrap_or(0)
+}
+
+/// The relay's kernel keeps the tunnel open, so only the link can tell that it leads nowhere.
+fn a_move_round_a_cut_ends_though_its_relay_is_paused() {
+    let rig = start(4);
+    let stage = Stage::start(&rig);
+    rig.0.cut(&between(false), Traffic::All).unwrap();
+    let pair = Pair::between(&rig, 0, 1);
+    pair.exchange(MESSAGE_BYTES);
+    let relay = links(&rig, 0).detours[0].through[1..].parse().unwrap();
+    let narrow = Impairment { mbit_s: Some(2.0), ..Impairment::default() };
+    rig.0.impair(relay, narrow).unwrap();
+    thread::scope(|scope| {
+        let moved = scope.spawn(|| rig.try_move(stage.id));
+        eventually("the memory flows", || (most_received(&rig, 1) > 100_000).then_some(()));
+        rig.0.pause(relay);
+        moved.join().unwrap().unwrap_err();
+    });
+    stage.ends_whole();
 }
 
 fn an_idle_stream_fails_on_both_sides_when_there_is_no_way_round() {

@@ -219,10 +219,7 @@ impl Daemon {
     /// Moves are bounded already, so these count against no user's tunnels.
     pub(super) fn open_fetches(&mut self) {
         for (source, owner, client) in self.host.fetches.drain(..) {
-            match self.peers.find(source) {
-                Some(entry) => self.links.open_tunnel(entry, client, &owner, true),
-                None => client.turn_back("its node has left the cluster"),
-            }
+            self.links.open_fetch(source, client, &owner, &self.peers);
         }
     }
 

@@ -212,7 +212,11 @@ impl Direction {
         let bytes = if held.is_empty() {
             match unless_blocked(from.read(buffer))? {
                 None => return Ok(false),
-                Some(0) => return Err(Fault::Closed),
+                Some(0) => {
+                    // A tunnel ends so, and its last bytes may still be in this node's kernel.
+                    tcp::set_reset_on_close(to, false)?;
+                    return Err(Fault::Closed);
+                }
                 Some(count) => &buffer[..count],
             }
         } else {

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind, Write};
 use std::mem::{self, MaybeUninit};
+use std::sync::Weak;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -61,6 +62,9 @@ struct Tunnel {
     /// The uid against which it counts. Administrators have no bound but the total, and the control
     /// server bounds visitors.
     user: Option<u32>,
+    /// The relay of the link whose detour it takes. The kernel of a relay that has stopped keeps the
+    /// connection open, so the tunnel ends when that link does.
+    relay: Option<Weak<NodeId>>,
     state: State,
 }
 
@@ -84,6 +88,7 @@ impl Tunnels {
         &mut self,
         us: &Introduction,
         to: &Entry,
+        detour: Option<(&Entry, Weak<NodeId>)>,
         client: Departing,
         user: &Owner,
         is_admin: bool,
@@ -91,11 +96,13 @@ impl Tunnels {
         if !is_admin && !self.may_dial(user.uid, to.id) {
             return client.turn_back_with(Refusal::Overloaded);
         }
-        match Handshake::dial(us.me.address.ip(), to, None, Errand::Tunnel(user.clone())) {
+        let (through, relay) = detour.unzip();
+        match Handshake::dial(us.me.address.ip(), to, through, Errand::Tunnel(user.clone())) {
             Ok(handshake) => {
                 let us = Box::new(us.clone());
                 self.add(Tunnel {
                     user: (!is_admin).then_some(user.uid),
+                    relay,
                     state: State::Dialling { handshake, us, client },
                 });
             }
@@ -106,7 +113,11 @@ impl Tunnels {
     /// Returns the socket at which the visitor's requests come out.
     pub fn accept(&mut self, far: Box<Connection>) -> io::Result<UnixStream> {
         let (ours, theirs) = UnixStream::pair()?;
-        self.add(Tunnel { user: None, state: State::Open(Splice::new(ours, far, Vec::new())?) });
+        self.add(Tunnel {
+            user: None,
+            relay: None,
+            state: State::Open(Splice::new(ours, far, Vec::new())?),
+        });
         Ok(theirs)
     }
 
@@ -197,6 +208,7 @@ impl Digger {
             if sweep_at <= now {
                 sweep_at = now + SWEEP;
                 self.give_up_slow_dials(now);
+                self.give_up_ended_detours();
             }
         }
     }
@@ -238,14 +250,20 @@ impl Digger {
 
     fn advance(&mut self, token: Token) {
         self.beware_of(self.tunnels.get(&token).and_then(|tunnel| tunnel.user));
-        if let Some(Tunnel { user, state }) = self.tunnels.remove(&token)
+        if let Some(Tunnel { user, relay, state }) = self.tunnels.remove(&token)
             && let Some(state) = state.advance(&mut self.scratch)
         {
             if matches!(&state, State::Open(splice) if splice.has_more) {
                 self.ready.push(token);
             }
-            self.tunnels.insert(token, Tunnel { user, state });
+            self.tunnels.insert(token, Tunnel { user, relay, state });
         }
+    }
+
+    fn give_up_ended_detours(&mut self) {
+        let has_ended = |relay: &Weak<_>| relay.strong_count() == 0;
+        let ended = self.tunnels.extract_if(|_, it| it.relay.as_ref().is_some_and(has_ended));
+        ended.for_each(|(_, tunnel)| tunnel.refuse("the way round a cut has ended; try again"));
     }
 
     fn give_up_slow_dials(&mut self, now: Instant) {
@@ -272,7 +290,7 @@ impl Tunnel {
     fn refuse(self, why: impl ToString) {
         match self.state {
             State::Dialling { client, .. } => client.turn_back(why),
-            State::Open(_) => debug!("turned a visitor away: {}", why.to_string()),
+            State::Open(_) => debug!("ended a tunnel: {}", why.to_string()),
         }
     }
 }
