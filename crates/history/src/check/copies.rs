@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::PROMISED;
 use super::dependencies::LINGER;
 use super::reach::{lasts, maybe_cut_from};
-use super::stalls::awaiting_verdict;
+use super::stalls::lacking_verdict;
 use crate::event::Fault;
 use crate::id::{Nanos, Node};
 use crate::model::{Duty, Model, Process, SHORT_FAULT, Stream, Strike, Tenure};
@@ -95,7 +95,7 @@ pub fn may_have_failed(model: &Model, stream: &Stream, user: &Process, window: S
 
 /// Whether the stream waited in `window` for a verdict that the arbiter may have forgotten.
 pub fn has_lost_verdict(model: &Model, stream: &Stream, window: Span) -> bool {
-    let waits = awaiting_verdict(model, stream, span(0, window.to));
+    let waits = lacking_verdict(model, stream, span(0, window.to));
     waits.meeting(window).any(|wait| model.faults.arbiter_forgot(wait.widened(PROMISED, 0)))
 }
 

@@ -187,6 +187,7 @@ impl Part {
             identified.and_then(|()| order::check(&delivery)).and_then(|()| delivery.check());
         // Once the bytes are wrong, what waits for them proves nothing more.
         let flow = bytes.and_then(|()| hangs::check_stream(&delivery));
+        let flow = flow.and_then(|()| stalls::check(&delivery));
         let verdicts = [flow, endings::check(&delivery), refusals::check_connected(model, stream)];
         verdicts.into_iter().filter_map(Result::err).for_each(|it| self.file(model, subject, it));
         self.apply(model, subject, |case| owed::check(case, &delivery));

@@ -60,9 +60,10 @@ fn a_crash_in_a_move_is_timed_to_the_peers_error() {
 fn an_error_is_timed_without_the_wait_of_limit_c_and_with_any_other() {
     let delay = |standby_dies: bool, arbiter_is_out: bool, reader_is_away: bool| {
         let (report, _) = run(|s| {
-            let (_, reader) = s.pipe(0, if reader_is_away { 1 } else { 2 });
+            let (writer, reader) = s.pipe(0, if reader_is_away { 1 } else { 2 });
             s.copies(reader, 2, 3);
             s.share(reader, 2);
+            s.write(writer);
             s.wait(10_000);
             let read = s.begin_read(reader);
             s.crash(0);
