@@ -27,10 +27,10 @@ of a stream that needed none. The known loss after a move had covered a gap, and
 **Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
 
 **What the checkers still let through.** An end that lies in a message may be lost to any crash near it. A run with a small budget counts as overloaded throughout, so it checks no wait.
-A crashed keeper's name may be stale for 11 s. Neither checker asks that a stream which waits for a verdict refuses new calls; only the scenarios in `no_verdict.rs` do. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
+A crashed keeper's name may be stale for 11 s. The audit lets a stream with no saved bytes wait for a verdict, and does not ask that one which waits refuses new calls. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
 
-`check/stalls.rs` excuses more than limit C does. The limit lets a stream wait only to keep saved bytes, and only while a reader is away from the holder. The rule does not ask whether
-any saved byte is unread, and takes a stream with no reader for one whose reader is away. So a needless wait of that kind, or a refusal that comes after 5 s, would pass every random run.
-The rule was not narrowed, for lack of time to try that on real nodes, and no test shows the gap. `no_verdict::a_stream_with_no_saved_bytes_does_not_wait_for_a_verdict` checks the product for the first case.
+`check/stalls.rs` used to excuse more than limit C does: the wait of a stream with no saved bytes, or with no reader. It no longer does, and it requires a stream that waits to refuse new calls.
+Three planted histories show that. In one run in 300 the narrower rule then found a holder that refused calls with `ArbiterUnavailable` a moment before it gave an empty stream up. And one whose
+standby had said that it was gone waited with an empty stream for as long as the arbiter was away. Both now end the stream with `Lost`: `no_verdict::a_winner_with_no_saved_bytes_does_not_wait_for_its_second_verdict`.
 
-**Cost.** None in the product.
+**Cost.** An empty shared stream whose holder fails just as the arbiter goes away now ends, as limit C says, where it used to wait.

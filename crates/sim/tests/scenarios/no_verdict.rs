@@ -405,8 +405,22 @@ fn a_stream_with_no_saved_bytes_does_not_wait_for_a_verdict() {
         s.strike(Fault::ArbiterDown);
         s.strike(Fault::PowerLoss(if holder_dies { 0 } else { pipe.standby }));
         s.run(PROMISED);
-        assert!(matches!(s.poll(read), Some(Err(_))));
+        assert_eq!(s.poll(read), Some(&Err(CallError::Lost)));
         assert!(s.status(pipe.elsewhere).reading_lost);
         s.finish();
     }
+}
+
+/// It neither waits nor says that it does.
+#[test]
+fn a_winner_with_no_saved_bytes_does_not_wait_for_its_second_verdict() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let read = s.start_read(pipe.elsewhere, 64);
+    s.run(PROMPT);
+    s.strike(Fault::Pause(0));
+    s.stop_on(Mark::StandbyWon);
+    s.strike(Fault::ArbiterDown);
+    assert_eq!(s.within(PROMISED, read), Err(CallError::Lost));
+    s.finish();
 }

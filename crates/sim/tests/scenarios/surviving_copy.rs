@@ -501,10 +501,8 @@ fn a_standby_bids_at_once_for_a_writer_that_has_given_the_holder_up() {
     });
 }
 
-/// The holder passes no large packets. The news of its next standby is stuck on the way, so the
-/// writer turns to the wrong one.
+/// The holder passes no large packets, and would replace the standby that has noticed so.
 #[test]
-#[should_panic(expected = "the writer got Unknown")]
 fn a_writer_finds_a_standby_that_was_changed_during_the_holders_fault() {
     for step in 0..80 {
         let mut s = with_seed(step % 20, 6);
