@@ -11,6 +11,7 @@
 
 long syscall(long number, ...);
 int *__errno_location(void);
+int waitpid(int pid, int *status, int options);
 /* The C library's own `clock_gettime` needs no system call. glibc has this name for it, and musl `dlsym`. */
 __attribute__((weak)) int __clock_gettime(int clock, long *time);
 __attribute__((weak)) void *dlsym(void *handle, const char *name);
@@ -204,6 +205,23 @@ long clock(void) {
 
 int getrusage(int whose, long *usage) {
     return read_usage(whose, usage);
+}
+
+static int await_child(int pid, int *status, int options, long *usage) {
+    long note[NOTE_NUMBERS_MAX];
+    /* The C library's own call can be cancelled. */
+    if (!usage) return waitpid(pid, status, options);
+    pid = syscall(__NR_wait4, (long)pid, status, (long)options, usage);
+    if (pid > 0 && read_note('c', pid, note)) advance(usage, 1000, note[0]), advance(usage + 2, 1000, note[1]);
+    return pid;
+}
+
+int wait4(int pid, int *status, int options, long *usage) {
+    return await_child(pid, status, options, usage);
+}
+
+int wait3(int *status, int options, long *usage) {
+    return await_child(-1, status, options, usage);
 }
 
 long times(long ticks[4]) {

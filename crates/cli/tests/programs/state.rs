@@ -323,7 +323,8 @@ usage = lambda whose: sum(resource.getrusage(whose)[:2])
 look = lambda: [time.thread_time(), libc.clock() / 1e6, usage(0), usage(1), usage(-1), sum(os.times()[:4])]
 was = look(); pause(); now = look()
 assert all(old <= new < old + 0.25 for old, new in zip(was, now)), (was, now)
-child.communicate(); assert usage(-1) >= was[4] + 0.29, (was, look())";
+child.stdin.close(); assert sum(os.wait4(child.pid, 0)[2][:2]) >= 0.29
+assert usage(-1) >= was[4] + 0.29, (was, look())";
     moves(&rig(), code);
 }
 
