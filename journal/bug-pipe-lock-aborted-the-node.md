@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** To finish a write that the move had cut short, the loop waited for the pipe's thread, which waited for the lock.
 
-**Fix.** The node no longer takes the rest of such a write: the thread finishes it by itself when it goes on. A pipe's lock can now delay only that stage's move.
+**Fix.** The node no longer takes the rest of such a write: the thread finishes it by itself when it goes on. A pipe's lock can now delay only that stage's move. That move still kept the program held for as long as the lock was, so a child of the warden now copies the pipes, and the move is refused after 15 s.
 
-**Test.** `a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else`.
+**Test.** `a_move_that_waits_for_a_pipes_lock_holds_up_nobody_else`, and `moves::a_pipe_that_stays_locked_refuses_the_move_and_the_program_goes_on`.
 
-**Cost.** None.
+**Cost.** One `fork` for each move.

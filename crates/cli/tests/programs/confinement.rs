@@ -43,7 +43,9 @@ print(flush=True); sys.stdin.read(); other.close()
         stat.to_lowercase().contains(&format!(") {letter} "))
     };
     let (is_still, warden) = (|| state(&pid, 't'), super::large::figure(pid, "status", "PPid:"));
-    eventually("the warden to wait for the pipe", || is_still() && state(&warden, 'd'));
+    let children = || fs::read_to_string(format!("/proc/{warden}/task/{warden}/children")).unwrap();
+    let is_copying = || children().split_whitespace().any(|child| state(&child, 'd'));
+    eventually("the warden's child to wait for the pipe", || is_still() && is_copying());
     rig.write("go", "");
     // Before this returns, it has made a process that a signal had stopped runnable.
     kill_process(pid, Signal::CONT).unwrap();

@@ -236,3 +236,33 @@ fn without_root_only_buffered_writes_run_and_they_move() {
     job.feed(b"after\n");
     assert_eq!(job.finish().expect(0, &[]), "before\nafter\n");
 }
+
+/// A `splice` that waits for a socket sleeps with the lock of its pipe.
+#[test]
+fn a_pipe_that_stays_locked_refuses_the_move_and_the_program_goes_on() {
+    const COMMAND: &str = "/usr/bin/python3 -u waits.py";
+    let rig = Rig::new();
+    rig.write(
+        "waits.py",
+        "import os, sys, time\nprint('ready')\nwhile not os.path.exists('go'): time.sleep(0.05)\n\
+         print('on'); sys.stdin.read()",
+    );
+    let mut job = rig.start("", COMMAND);
+    assert_eq!(job.read_line(), "ready");
+    let program = rig.processes().into_iter().find(|it| it.command.trim() == COMMAND).unwrap();
+    let script = format!(
+        "import os, socket; empty, other = socket.socketpair(); \
+         os.splice(empty.fileno(), os.open('/proc/{}/fd/0', os.O_WRONLY), 1)",
+        program.pid
+    );
+    let mut python = std::process::Command::new("/usr/bin/python3");
+    let locker = Job::start(python.args(["-c", &script]).current_dir(rig.path()));
+    rig.await_blocked(&format!("/usr/bin/python3 -c {script}"), libc::SYS_splice);
+    (0..2).for_each(|_| rig.fails(&rig.move_command(COMMAND), 1, &["pipes stays locked"]));
+    rig.write("go", "");
+    assert_eq!(job.read_line(), "on");
+    locker.signal(rustix::process::Signal::KILL);
+    locker.finish();
+    crate::sandbox::eventually("a move", || rig.run(&rig.move_command(COMMAND)).status.success());
+    job.finish().expect(0, &[]);
+}

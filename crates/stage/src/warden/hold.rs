@@ -83,7 +83,7 @@ impl Warden {
         Ok(self.threads.hold(&all) && self.cell.living_threads()? == all)
     }
 
-    fn wait_until(
+    pub(super) fn wait_until(
         &mut self,
         patience: Duration,
         mut is_done: impl FnMut(&mut Self) -> io::Result<bool>,
