@@ -9,7 +9,6 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::Path;
 
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::io::Errno;
@@ -69,7 +68,15 @@ impl LockTable<'_> {
 
     /// Whether the file has a lock that the list may have left out. The caller must have only the
     /// user's rights.
-    pub fn hides_one_on(&self, path: &Path) -> bool {
+    pub fn hides_one_on(&self, mapping: &Mapping) -> bool {
+        let (path, file) = (mapping.path, mapping.identity());
+        // No other lock can be beside an exclusive one.
+        let mut exclusive =
+            self.list.lines().filter(|it| it.contains("FLOCK") && it.contains("WRITE"));
+        if self.proc.is_machines || exclusive.any(|line| parse(line).is_some_and(|it| it.1 == file))
+        {
+            return false;
+        }
         let is_locked = || {
             let found =
                 rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
@@ -79,7 +86,7 @@ impl LockTable<'_> {
             let file = File::open(format!("/proc/self/fd/{}", found.as_raw_fd())).ok()?;
             Some(flock(file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK))
         };
-        !self.proc.is_machines && (0..TRIES).all(|_| is_locked() == Some(true))
+        (0..TRIES).all(|_| is_locked() == Some(true))
     }
 }
 
@@ -100,8 +107,10 @@ mod tests {
         let proc = NodesProc { is_machines: false, ..NodesProc::open().unwrap() };
         let table = LockTable { proc: &proc, list: String::new() };
         let file = tempfile::NamedTempFile::new().unwrap();
-        assert!(!table.hides_one_on(file.path()));
+        let line = format!("0-1000 r--s 0 00:01 1 {}", file.path().display());
+        let mapping = Mapping::all_in(line.as_bytes()).next().unwrap();
+        assert!(!table.hides_one_on(&mapping));
         flock(&file, FlockOperation::LockShared).unwrap();
-        assert!(table.hides_one_on(file.path()));
+        assert!(table.hides_one_on(&mapping));
     }
 }

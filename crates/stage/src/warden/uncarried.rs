@@ -96,7 +96,7 @@ fn judge_mapping(
         return None;
     }
     let is_hidden =
-        || !mapping.is_deleted && rules.user.with_file_rights(|| locks.hides_one_on(mapping.path));
+        || !mapping.is_deleted && rules.user.with_file_rights(|| locks.hides_one_on(mapping));
     (locks.lists_one_on(mapping) || is_hidden()).then(|| {
         format!(
             "may hold a lock on {} only by having it mapped; it can move once it has unmapped that, \
