@@ -6,7 +6,7 @@ use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use bytes::Bytes;
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
@@ -55,7 +55,8 @@ impl Criu {
         Ok(criu)
     }
 
-    /// The processes are parked, and stay so.
+    /// The processes are parked, and stay so. CRIU starts once its standard input has ended, so that
+    /// the warden can trace it first.
     ///
     /// The variables are read by the CRIU that `scripts/install-criu` builds, which says why.
     pub fn dump(
@@ -64,8 +65,14 @@ impl Criu {
         external: &[String],
         deleted: &BTreeMap<String, OwnedFd>,
     ) -> io::Result<Command> {
-        // Some systems let only this capability trace what is not a descendant.
-        let mut command = self.command("dump", CapabilitySet::SYS_PTRACE, deleted.values())?;
+        // Some systems let only the second capability trace what is not a descendant.
+        let mut shell =
+            self.user.tool("sh", CapabilitySet::CHECKPOINT_RESTORE | CapabilitySet::SYS_PTRACE);
+        shell
+            .args(["-c", r#"read -r _; exec "$@""#, "sh"])
+            .arg(&self.program)
+            .stdin(Stdio::piped());
+        let mut command = self.complete(shell, "dump", deleted.values())?;
         // If it is killed, the children with which it tries out the kernel are found by their group.
         command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1").process_group(0);
         for (identity, file) in deleted {
@@ -80,7 +87,8 @@ impl Criu {
 
     /// The processes come back parked, as they were dumped. Each page is freed once it is restored.
     pub fn restore(&self, tree: &Tree, given: &[OwnedFd]) -> io::Result<Command> {
-        let mut command = self.command("restore", CapabilitySet::empty(), given.iter())?;
+        let criu = self.user.tool(&self.program, CapabilitySet::CHECKPOINT_RESTORE);
+        let mut command = self.complete(criu, "restore", given.iter())?;
         command.args(["--restore-detached", "--auto-dedup"]);
         // As CRIU's child, such a process would get that signal when CRIU ends.
         if super::signals::heeds_parent(&self.images, tree.root)? {
@@ -116,13 +124,12 @@ impl Criu {
         io::Error::other(format!("CRIU failed: {why}"))
     }
 
-    fn command<'a>(
+    fn complete<'a>(
         &self,
+        mut command: Command,
         action: &str,
-        more: CapabilitySet,
         given: impl Iterator<Item = &'a OwnedFd>,
     ) -> io::Result<Command> {
-        let mut command = self.user.tool(&self.program, CapabilitySet::CHECKPOINT_RESTORE | more);
         let images = self.images.as_fd().as_raw_fd();
         let directory = format!("/proc/self/fd/{images}");
         command.args([action, "--unprivileged", "--no-default-config", "--manage-cgroups=ignore"]);
