@@ -32,10 +32,11 @@ impl Warden {
 
     pub(super) fn copy_pipes(&mut self) -> io::Result<Vec<Bytes>> {
         let mut copy = file_of(&[])?;
-        // SAFETY: the warden has one thread. The child never returns, so it has no more use for the
-        // leash, which must close when the warden ends.
+        // SAFETY: the warden has one thread.
         let copier = match unsafe { libc::fork() } {
             -1 => return Err(io::Error::last_os_error()),
+            // SAFETY: the child never returns, so it has no more use for the leash, which must close
+            // when the warden ends.
             0 => unsafe {
                 libc::close(libc::STDIN_FILENO);
                 libc::close(self.leash.as_fd().as_raw_fd());
