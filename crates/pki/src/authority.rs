@@ -45,6 +45,11 @@ impl Authority {
         })
     }
 
+    /// Whether `save` would overwrite anything.
+    pub fn has_files_in(directory: &Path) -> bool {
+        [CERTIFICATE_FILE, KEY_FILE, REGISTER_FILE].iter().any(|it| directory.join(it).exists())
+    }
+
     /// Reads what `save` wrote.
     pub fn load(directory: &Path) -> Result<Self, Error> {
         let public_pem = read(&directory.join(CERTIFICATE_FILE))?;

@@ -61,7 +61,7 @@ impl Args {
             !names.iter().any(|name| name == "ca"),
             "`ca` is the authority's own name; choose another"
         );
-        let is_new = !CredentialPaths::in_directory(&out, "").cacert.exists();
+        let is_new = !Authority::has_files_in(&out);
         let mut authority = if is_new { Authority::generate()? } else { Authority::load(&out)? };
         authority.lifetime = valid_for;
         let issued = names.iter().map(|name| authority.issue(name, &[]));

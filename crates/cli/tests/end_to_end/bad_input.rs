@@ -39,6 +39,17 @@ fn malformed_files() {
 }
 
 #[test]
+fn an_authority_whose_certificate_was_moved_away_keeps_its_key() {
+    let sandbox = Sandbox::new();
+    sandbox.ok("certs --out pki alpha");
+    let key = || std::fs::read(sandbox.path().join("pki/ca.key")).unwrap();
+    let before = key();
+    std::fs::remove_file(sandbox.path().join("pki/ca.pem")).unwrap();
+    sandbox.fails("certs --out pki beta", 1, &["cannot read", "ca.pem"]);
+    assert!(key() == before);
+}
+
+#[test]
 fn a_port_in_use() {
     let sandbox = Sandbox::new();
     let tcp = TcpListener::bind("127.0.0.1:0").unwrap();
