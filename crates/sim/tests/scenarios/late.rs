@@ -196,6 +196,26 @@ fn an_inbox_that_is_swapped_to_a_new_node_keeps_the_age_of_a_silence() {
     s.finish();
 }
 
+/// The inbox follows its reader, and the stuck write would start a new clock with each holder.
+#[test]
+fn swaps_do_not_put_off_the_loss_of_a_writer_whose_frames_are_stuck() {
+    let mut s = Scenario::new(6);
+    let (writer, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.run(2 * SECOND);
+    let read = s.start_read(reader, 4_000);
+    let (from, to) = (vec![1], vec![0, 2, 3, 4, 5]);
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
+    let (write, limit) = (s.start_write(writer, 4_000), s.now() + PROMISED);
+    for target in [2, 3] {
+        s.run(2 * SECOND);
+        s.start_move(reader.process, target);
+    }
+    s.within(limit - s.now(), write).unwrap_err();
+    assert_eq!(s.within(limit - s.now(), read), Err(CallError::WriterLost));
+    s.finish();
+}
+
 #[test]
 fn a_warning_that_was_taken_back_loses_no_writer() {
     let mut s = Scenario::new(5);

@@ -404,3 +404,36 @@ fn no_move_puts_off_the_refusal_of_a_connection_whose_listener_has_moved_and_die
 fn no_move_puts_off_the_refusal_of_a_connection_whose_listener_has_closed() {
     is_refused_in_time_however_it_moves(|s, worker| s.close(worker).unwrap());
 }
+
+#[test]
+fn a_writer_that_gave_its_opening_up_is_not_reported_lost_though_its_last_word_is() {
+    let mut s = Scenario::new(4);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.run(SECOND);
+    let source = s.other_than(&[0, s.mirrors()[0]]);
+    let process = s.spawn(source);
+    s.start(process, fifo(Direction::Write));
+    s.stop_before(frames("attached").to(source));
+    s.lose(frames("withdraw"));
+    s.strike(Fault::Kill(process));
+    s.run(PROMPT);
+    s.release_and_reset();
+    s.run(SECOND);
+    assert_eq!(s.holder().1.ends.len(), 1);
+    assert_eq!(s.status(reader).writers_lost, 0);
+    s.finish();
+}
+
+#[test]
+fn a_move_is_not_refused_because_an_opening_has_been_sent_to_a_dead_node() {
+    let mut s = Scenario::new(4);
+    s.open(2, Request::BindDatagram { name: "log".into() });
+    s.strike(Fault::PowerLoss(2));
+    let process = s.spawn(0);
+    s.start(process, Request::Connect { name: "log".into() });
+    s.run(PROMPT);
+    s.start_move(process, 1);
+    s.run(SECOND);
+    assert_eq!(s.machine_of(process), 1);
+    s.finish();
+}
