@@ -5,7 +5,7 @@ use super::dependencies::Dependencies;
 use super::hindrances::{pauses, stopped};
 use super::stalls::awaiting_verdict;
 use super::watch::{Watch, after_waking};
-use crate::call::{Direction, Request};
+use crate::call::{Direction, Failure, Request};
 use crate::id::Nanos;
 use crate::model::{Call, Hold, Model, SHORT_FAULT, Saw, Stream};
 use crate::report::ErrorFact;
@@ -22,6 +22,11 @@ pub fn of_call(model: &Model, call: &Call, peerless: impl Fn(usize) -> Nanos) ->
     // No fault need be looked for if the process had been told already.
     let is_known = model.holds_of(&call.holds).any(|hold| hold.told_lost < call.during.from);
     let since = sure.max().unwrap_or(if is_known && !closes { call.during.from } else { NEVER });
+    // A read cannot end before its last living writer has begun to close, which may not have returned.
+    let since = match call.failure {
+        Some(Failure::WriterLost) if since == NEVER => last_close(model, call).unwrap_or(NEVER),
+        _ => since,
+    };
     // A TCP client is told by its door, which may have stood paused.
     let door = model.holds_of(&call.holds).find(|hold| hold.outside).map(|hold| hold.process);
     let streams = || model.holds_of(&call.holds).map(|hold| &model.streams[hold.stream]);
@@ -32,6 +37,16 @@ pub fn of_call(model: &Model, call: &Call, peerless: impl Fn(usize) -> Nanos) ->
         label,
         ..fact(model, door.unwrap_or(call.process), call.during, since, streams(), needs)
     })
+}
+
+/// When the last writer began a close that went well, if each of the others had died or begun by then.
+fn last_close(model: &Model, read: &Call) -> Option<Nanos> {
+    let readers = model.holds_of(&read.holds).filter(|it| it.direction == Direction::Read);
+    let writers = readers.flat_map(|it| model.holds_of(&model.streams[it.stream].writers));
+    let (closers, others): (Vec<_>, Vec<_>) = writers
+        .partition(|it| it.closing <= read.during.to && it.closed < NEVER && !it.close_failed);
+    let last = closers.iter().map(|it| it.closing).max()?;
+    others.iter().all(|it| model.owner(it).died <= last).then_some(last)
 }
 
 /// For each wait that the loss ended, and for the first status that showed it.

@@ -56,6 +56,27 @@ fn a_crash_in_a_move_is_timed_to_the_peers_error() {
     assert_eq!(moves.collect::<Vec<_>>(), [(false, false), (true, true)]);
 }
 
+/// The standby's crash has nothing to do with the time of the ending.
+#[test]
+fn an_ending_is_timed_from_the_last_writers_close_though_that_returns_later() {
+    let (report, _) = run(|s| {
+        let [writer, reader, _] = crate::sharing::shared(s);
+        let other = s.share(writer, 1);
+        s.crash(0);
+        s.wait(1_000);
+        s.crash(3);
+        s.wait(4_900);
+        let read = s.begin_read(reader);
+        s.wait(500);
+        let close = s.begin(other.process, Request::Close(other.descriptor));
+        s.wait(40);
+        s.end(read, Err(Failure::WriterLost));
+        s.wait(10);
+        s.end(close, Ok(Reply::Done));
+    });
+    assert_eq!(report.errors[0].delay / MS, 40);
+}
+
 #[test]
 fn an_error_is_timed_without_the_wait_of_limit_c_and_with_any_other() {
     let delay = |standby_dies: bool, arbiter_is_out: bool, reader_is_away: bool| {
