@@ -13,7 +13,10 @@ Status: fixed
 | A closed FIFO was opened as `Lost` for up to 10 s. | Its last keeper lived, but could not tell the arbiter. | That fails as `ArbiterUnavailable`, which is worth retrying. | `naming::a_closed_fifo_is_not_reported_lost_while_its_last_keeper_misses_the_arbiter` |
 | A move was refused if two openings in a row met dead nodes. | It waited for each to get its seat. | A reference that has asked for a seat moves with its opening, and asks again from the target. | `naming::a_move_does_not_wait_for_the_openings_of_its_process`, `an_opening_that_moves_gets_one_seat` |
 | An opening failed after 7.6 s. | A cut had held its answer up, which counted as slowness, and it began anew. | After a fault it has time for a few more tries only. | `naming::an_opening_does_not_start_its_patience_anew_after_a_cut` |
+| A move was refused as its target could not reach a peer. | That was a dead keeper, to which an opening had been sent. | The target need not reach it. | `naming::a_move_is_not_refused_because_an_opening_has_been_sent_to_a_dead_node` |
+| Readers were told of a lost writer that no process had had. | An opening that was given up said so once, and the word was lost in a swap. | Its node remembers it for 30 s, and says so again when asked. | `naming::a_writer_that_gave_its_opening_up_is_not_reported_lost_though_its_last_word_is` |
 
-An opening keeps one deadline, since no node can answer for a name that the arbiter goes on giving to a dead keeper. It ends only a wait for a node that is suspected and silent, so slowness refuses nothing.
+An opening keeps one deadline, after 4.4 s, and that ends only a wait for a node which is suspected and silent. To end on an answer or a loss alone was tried. An opening that was sent from one dead keeper
+to another then failed after more than 5 s, so the deadline stays.
 
 **Cost.** A node that stands still for 5 s, and not only for 10 s, can [lose a name](bug-a-name-had-two-owners.md) to another that wants it. A sealed reference has one more field.
