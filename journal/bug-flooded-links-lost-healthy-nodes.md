@@ -14,7 +14,9 @@ The clock also stands still for a second after either main loop has lagged, sinc
 **Short queues.** With a queue of 5,000 to 12,500 bytes, or of 20 packets, the same twelve nodes still lost streams within 5 s, since the round trip stayed under 220 ms.
 Now the links themselves tell: a node whose links together get their bytes through only by repeating over a tenth of their packets has overrun a queue, and says so in its answers.
 Counting repeats alone was too slow, because the kernel counts none where it is the machine's own queue that refuses a packet, so that counts too. All the node's links then give way to loss.
-Those queues now hold for the 30 or 40 s that they were run.
+Those queues now hold for the 25 to 80 s that they were run.
+At first that count took the chance losses of a large window, which are repeated all together, for an overrun. At 5% loss and 200 ms, 14 of 30 runs of `loss_and_a_long_round_trip_only_delay`
+then gave up BBR and crawled. The packets of about the last second now count in a link's favour, and none of 45 runs did.
 
 **Not fixed.** A queue of ten packets drops over half of everything, and in the first seconds every heartbeat and probe between two nodes, which then lose each other.
 To give way to loss sooner did not help. The data that still arrives is no proof of life, since a paused node's kernel sends as much.
