@@ -75,6 +75,13 @@ fn random_runs_keep_the_contract() {
     }
 }
 
+/// An open defect, asserted to fail: a probe passes one cut, and its answer waits in TCP for the next.
+#[test]
+#[should_panic(expected = "lost in time")]
+fn an_answer_that_sat_out_a_one_way_cut_proves_nothing() {
+    run_mesh_seed(25_011_630, Trace::default()).unwrap();
+}
+
 #[test]
 fn the_loss_of_a_zone_costs_two_packets_a_peer_and_a_constant() {
     run_mesh_scale(1, 300, 200).unwrap();
