@@ -7,6 +7,13 @@ each other up, with explicit errors. With a healthy standby they would have gone
 
 **Cause.** The holder still answers small frames, so only slower signs start a failover, and the starved standby does not finish it before the mesh's deadline for the stuck frames.
 
-**What is left to do.** There was no time to try a fix. A standby that bids sooner while it is starved would depose healthy holders under overload.
+**Why it is still open.** No fix has been built; three were weighed against traces. The holder bids 3.5 s after its standby falls silent, even with no sign that it can pass large packets, and the starved
+standby bids later than that.
+
+- If the standby bid sooner while it is starved, overload alone would depose healthy holders.
+- If the holder waited until the mesh has lost the standby, it would gain 0.9 s. In the traces the standby was later still.
+- If the holder never bid without that sign, it would have to tell its own ends of a loss with no verdict, and so give up a copy while the other is on a starved node. That trades an error for saved bytes.
+
+No saved byte is lost here: the holder goes on with its own readers.
 
 **Test.** `a_starved_standby_replaces_a_holder_with_a_wrong_mtu` is expected to fail.

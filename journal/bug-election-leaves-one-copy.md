@@ -19,6 +19,7 @@ The model also found a way to two holders that was older. A holder that lost the
 A standby that loses while the question is being renewed, which takes two round trips, still goes: it cannot tell whether the holder won the other question. The stream then has the winner's copy alone
 until that has seeded an heir, which is what limit C allows.
 
-**Test.** `surviving_copy::a_brief_pause_of_the_standby_does_not_let_one_crash_lose_the_stream`, `a_standby_that_wins_and_dies_at_once_leaves_the_bytes_to_the_old_holder`, `a_second_standby_outlives_the_holder_and_the_standby_that_has_won`, and their neighbours.
+**Test.** `surviving_copy::a_brief_pause_of_the_standby_does_not_let_one_crash_lose_the_stream`, `a_standby_that_wins_and_dies_at_once_leaves_the_bytes_to_the_old_holder`, `a_second_standby_outlives_the_holder_and_the_standby_that_has_won`,
+`a_standby_that_has_missed_a_swap_does_not_go_on_beside_the_new_holder`, and their neighbours.
 
 **Cost.** The protocol has changed. The first read after a failover waits for a seed and a second verdict, or 350 ms if no third node answers. A swap that leaves two standbys costs two more feeds.

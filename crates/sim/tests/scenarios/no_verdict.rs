@@ -411,16 +411,17 @@ fn a_stream_with_no_saved_bytes_does_not_wait_for_a_verdict() {
     }
 }
 
-/// It neither waits nor says that it does.
+/// The old holder's node is not lost, but no word of it spares the winner the verdict.
 #[test]
 fn a_winner_with_no_saved_bytes_does_not_wait_for_its_second_verdict() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
     let read = s.start_read(pipe.elsewhere, 64);
     s.run(PROMPT);
-    s.strike(Fault::Pause(0));
+    let pause = s.strike(Fault::Pause(0));
     s.stop_on(Mark::StandbyWon);
     s.strike(Fault::ArbiterDown);
+    s.lose(frames("succeeded"));
+    s.heal(pause);
     assert_eq!(s.within(PROMISED, read), Err(CallError::Lost));
-    s.finish();
 }

@@ -625,3 +625,26 @@ fn a_message_is_not_readdressed_to_a_standby() {
     let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
     assert_eq!(s.write(End { descriptor: passed[0].descriptor, ..taker }, 8), Ok(()));
 }
+
+/// Guarantee 8. The standby takes the new holder's win for a standby's, and stays for a second round
+/// that the holder would never ask for.
+#[test]
+fn a_standby_that_has_missed_a_swap_does_not_go_on_beside_the_new_holder() {
+    let mut s = Scenario::with(Setup { zones: vec![0, 0, 1, 0], ..Setup::plain(4) });
+    let (writer, reader) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    let sharers = [1, 3].map(|machine| s.share(reader, machine));
+    s.run(SECOND);
+    assert_eq!(s.mirrors(), [2]);
+    s.lose(frames("swapped"));
+    s.start_close(reader);
+    s.stop_after(frames("handover"));
+    let [reader, stranded] = if s.holder().0 == 1 { sharers } else { [sharers[1], sharers[0]] };
+    s.strike(division(&[2, s.machine_of(stranded.process)], 4));
+    let late = s.strike(Fault::ArbiterCut(2));
+    s.stop_on(Mark::HolderWon);
+    s.heal(late);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.run(2 * LONG);
+    assert_eq!(s.read(stranded, 64), Err(CallError::Lost));
+}
