@@ -9,7 +9,7 @@ were dropped, though the first sharer lived and would have read them. The indepe
 went if no reader answered at once. And the reader itself ended for good when it lost the holder, before any call had asked.
 
 **Fix.** A lost reader becomes a *straggler* ([design](../docs/design.md#sharing)). It keeps its seat, and the queue its two copies, while bytes are unread that were saved before. A standby
-stays dormant for it. It ends only when one of its reads fails, and a read first looks for the inbox. A grant that it never got is given to it again, unless another reader has recovered that.
+stays dormant for it, and a holder that others hear bids for its sake. It ends only when one of its reads fails, and a read first looks for the inbox. A grant that it never got is given to it again, unless another reader has recovered that.
 It does not become a sharer again: it was parted from its writers, and guarantee 13 owes it an error for that, after the saved bytes.
 
 **What no fix can do.** A read that waits while its node is cut off from every copy must fail within 5 s (13). It cannot be given the bytes, since another sharer may get them (8), and its error is final (17).

@@ -1,6 +1,6 @@
 # A shared stream's last reader lost its saved bytes just after a move
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** The only reader of a FIFO, or of a pipe with a duplicate, moved to a node that was neither the holder's nor the standby's. That node was paused or cut off
 for over 4 s before it had a copy. The reader got `Lost` in place of its saved bytes, though no node died. About 3 in 10,000 of the simulator's seeds met it.
@@ -8,10 +8,17 @@ On real nodes it took one wrong MTU, 1.7 s after a move. A reading end that had 
 
 **Cause.** A plain pipe's queue travels in the move. A shared stream's follows afterwards. Until then the holder could only give the reader up, and it dropped the queue with its last reader.
 
-**Fix.** The target becomes a standby before the move is sealed, and the reader turns to it if it loses the holder. A reader that is given up all the same keeps its bytes
-[as a straggler](bug-given-up-sharer-misses-the-last-bytes.md), also if it lies in a message.
+**Fix.** The node that the last readers go to becomes a standby first, whether they move or are passed. The move or the message waits for as long as that copy is on its way.
+A reader that is given up all the same keeps its bytes [as a straggler](bug-given-up-sharer-misses-the-last-bytes.md), also if it lies in a message, or its sender never heard that it arrived.
+A holder whose handover to the reader's node is lost in a cut now abdicates to that node, as one does that has not swapped.
 
-**Tests.** `surviving_copy::a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off`, `surviving_copy::a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off`,
-`stragglers::a_last_reader_moves_away_from_both_copies` and `stragglers::a_reading_end_in_a_message_outlasts_a_fault_of_its_node`.
+**Left.** A read that is made *during* a cut, on a node with no copy, must fail within 5 s, and its error is final. The last reader can still be on such a node for a few round trips: when the other sharer
+has just closed or died, when it moves on from a node that is not the holder's, or when its target has left the offer of a copy unanswered for a second. Nothing can put off a death.
+Only a standby on every reader's node would close that gap, and every write and read would then wait for all of them. That was not tried.
 
-**Cost.** Such a move starts two round trips later, and one that is refused has sent a copy in vain.
+**Tests.** In `surviving_copy::`: `a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off`, `a_last_reader_waits_for_its_queue_to_cross_a_slow_link`,
+`a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off` and `a_reading_end_that_was_just_passed_gets_its_bytes_during_a_cut`. In `stragglers::`:
+`a_last_reader_moves_away_from_both_copies`, and `a_last_reader_gets_its_bytes_during_a_cut_that_begins_as_the_other_sharer_closes`, which shows what is left and is asserted to fail.
+
+**Cost.** The protocol has changed. Such a move starts two round trips later, and later still by the time that its queue takes to cross. So does a message that carries the only reading end of unread bytes.
+If the move is refused, or the sender keeps its own end, a copy has been sent in vain.

@@ -66,6 +66,20 @@ impl Estates {
         }
     }
 
+    /// For a holder that has swapped to `address`, and has then given up its copy. If the handover went
+    /// missing, its successor still takes this node for the holder.
+    pub fn open_for(&mut self, now: Time, inbox: InboxId, address: Address, ticket: Ticket) {
+        let successor =
+            Standby { node: address.node, ticket, is_past_asking: false, was_lost: true };
+        if self.0.len() < ESTATES_MAX {
+            let standbys = vec![successor];
+            self.0.insert(
+                inbox,
+                Estate { address, standbys, is_unclaimed: true, heir: None, since: now },
+            );
+        }
+    }
+
     /// This node holds the inbox again.
     pub fn close(&mut self, inbox: InboxId) {
         self.0.remove(&inbox);

@@ -52,12 +52,6 @@ impl Ledger {
             reading.unconfirmed = Some(Box::new(Unconfirmed { grant, place: None }));
         }
     }
-
-    /// The reader has been granted something later, so it had got what was set aside for it.
-    pub(super) fn disclaim(&mut self, reader: ReferenceId) {
-        let set_aside = self.rare.iter_mut().flat_map(|rare| &mut rare.set_aside);
-        set_aside.filter(|it| it.is_of(reader)).for_each(|it| it.claimant = None);
-    }
 }
 
 impl SetAside {

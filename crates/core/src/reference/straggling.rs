@@ -8,7 +8,7 @@ use super::hold::{Reference, Side};
 use crate::context::Context;
 use crate::stream::Ending;
 use crate::time::Time;
-use crate::timing::{PARTING_PATIENCE, STRAGGLER_PATIENCE, SWEEP};
+use crate::timing::{PARTING_PATIENCE, STRAGGLER_PATIENCE, SWEEP, WAKING_PATIENCE};
 
 /// How a straggler stands that no holder has answered.
 #[derive(Debug)]
@@ -38,10 +38,23 @@ impl Reference {
     /// The node that it names is lost, or says that it has no seat there.
     pub(super) fn part(&mut self, cx: &mut Context) {
         let reads_on = matches!(&self.side, Side::Reader(intake) if !intake.is_at_end());
-        // A read that was waiting is due its error now. But a node that wakes has tried nobody yet.
-        let is_due = self.has_calls() && self.search.is_none() && !cx.peers.has_just_woken(cx.now);
-        if !reads_on || is_due || self.is_closing() || !self.tether.is_seated() {
+        if !reads_on || self.is_closing() || !self.tether.is_seated() {
             return self.end(cx, Ending::Lost);
+        }
+        if self.has_calls() && self.search.is_none() {
+            // A read that was waiting is due its error now. But a node that wakes has tried nobody yet,
+            // and the holder may be back for a reader that has waited at the standby.
+            let former = self.tether.sure_hint().node;
+            let is_back = self.tether.holder() != Some(former) && cx.peers.is_answering(former);
+            let ends = match cx.peers.woke(cx.now) {
+                Some(woke) => Some(woke + WAKING_PATIENCE),
+                None => (is_back || self.tether.is_stalled).then(|| cx.now + PARTING_PATIENCE),
+            };
+            if ends.is_none_or(|ends| cx.now >= ends) {
+                return self.end(cx, Ending::Lost);
+            }
+            self.search = Some(Box::new(Search { parted: cx.now, ends }));
+            cx.tick_next();
         }
         self.tether.drift(cx);
     }

@@ -127,6 +127,20 @@ fn a_straggler_does_not_get_a_grant_that_another_reader_has_recovered() {
     s.finish();
 }
 
+#[test]
+fn a_grant_that_a_straggler_turns_out_to_have_had_is_not_recovered() {
+    let (mut s, pipe, away) = two_sharers(0);
+    s.lose(frames("confirm"));
+    assert_eq!(s.read(pipe.elsewhere, 8), Ok(8));
+    s.run(PROMPT);
+    s.release_all();
+    s.endure(Fault::Pause(away), LONG);
+    assert_eq!(s.read(pipe.elsewhere, 8), Ok(8));
+    let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
+    assert_eq!(recovered, Err(CallError::WouldBlock));
+    s.finish();
+}
+
 /// Guarantees 13 and 17. Nobody waits for the straggler, and its first error is its last word.
 #[test]
 fn a_straggler_holds_up_no_error() {
@@ -190,11 +204,13 @@ fn a_reading_end_in_a_message_outlasts_a_fault_of_its_node() {
             };
             let writer = s.hand_over(End { descriptor: writer.descriptor, ..sender }, 1);
             s.write(writer, 24).unwrap();
+            s.lose(frames("offer").to(4));
             let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
             s.result(sending).unwrap();
             let fault = s.strike(fault(4));
             s.close(End { descriptor: reader.descriptor, ..sender }).unwrap();
             s.run(LONG);
+            s.release_all();
             s.heal(fault);
             s.run(seed * 200 * MS);
             let receiving = s.start_read(receiver, 8);
@@ -202,4 +218,98 @@ fn a_reading_end_in_a_message_outlasts_a_fault_of_its_node() {
             drains(s, End { descriptor: passed[0].descriptor, ..receiver }, "24 bytes, Lost")
         });
     }
+}
+
+/// The message arrives, but its sender never hears so, and gives the end in it up.
+#[test]
+fn a_reading_end_outlasts_a_write_whose_outcome_is_unknown() {
+    let mut s = Scenario::new(MACHINES);
+    let (sender, receiver) = s.socket_pair(Framing::Messages, 0, 4);
+    let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+        panic!("no pipe")
+    };
+    let writer = s.hand_over(End { descriptor: writer.descriptor, ..sender }, 1);
+    s.write(writer, 24).unwrap();
+    s.lose(frames("offer").to(4));
+    let receiving = s.start_read(receiver, 8);
+    let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
+    s.start_close(End { descriptor: reader.descriptor, ..sender });
+    let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
+    s.endure(isolation(4, MACHINES), LONG);
+    s.release_all();
+    assert_eq!(s.result(sending), Err(CallError::Unknown));
+    s.run(PROMISED);
+    assert_eq!(s.drain(End { descriptor: passed[0].descriptor, ..receiver }), "24 bytes, Lost");
+    s.finish();
+}
+
+/// Guarantee 3. The message is not dropped, so the end in it has not been closed.
+#[test]
+fn an_end_in_a_message_that_is_kept_for_a_straggler_does_not_close_cleanly() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let Ok(Reply::Pair(peer, end)) = s.call(pipe.writer.process, Request::Pipe) else {
+        panic!("no pipe")
+    };
+    let sending = s.start_pass(pipe.writer, 8, vec![end.descriptor]);
+    s.result(sending).unwrap();
+    s.close(End { descriptor: end.descriptor, ..pipe.writer }).unwrap();
+    let pause = s.strike(Fault::Pause(away));
+    s.run(LONG);
+    s.close(pipe.at_holder).unwrap();
+    assert_eq!(
+        s.drain(End { descriptor: peer.descriptor, ..pipe.writer }),
+        "0 bytes, WriterLost, end"
+    );
+    s.heal(pause);
+    assert_eq!(s.drain(pipe.elsewhere), "32 bytes, Lost");
+    s.finish();
+}
+
+/// The read waits at the standby for a verdict. The holder wakes, gives that reader up for the sake of
+/// its own, and takes the standby back.
+#[test]
+fn a_read_that_waits_at_the_standby_goes_back_to_a_holder_that_has_given_it_up() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.strike(Fault::ArbiterDown);
+        let pause = s.strike(Fault::Pause(0));
+        let reader = if seed % 2 == 0 { pipe.at_standby } else { pipe.elsewhere };
+        let read = s.start_read(reader, 64);
+        s.run(LONG);
+        s.heal(pause);
+        s.result(read).map(drop).map_err(|error| format!("the read got {error:?}"))
+    });
+}
+
+/// The standby dies while the last reader is out of reach, so the holder has the only copy.
+#[test]
+fn a_straggler_gets_its_bytes_though_the_standby_dies_during_its_fault() {
+    for fault in FAULTS {
+        for dies_at in [0, 2 * SECOND, 3_500 * MS, 4_300 * MS, 6 * SECOND] {
+            holds_for_every_seed(|seed| {
+                let (mut s, pipe, away) = two_sharers(seed);
+                let fault = s.strike(fault(away));
+                s.start_close(pipe.at_holder);
+                s.run(dies_at);
+                let standby = s.mirrors().into_iter().find(|&it| it != away).unwrap();
+                s.strike([Fault::PowerLoss, Fault::Crash][seed as usize % 2](standby));
+                s.run(2 * LONG - dies_at);
+                s.heal(fault);
+                s.run(seed / 2 * 300 * MS);
+                drains(s, pipe.elsewhere, "24 bytes, Lost").map_err(|it| format!("{dies_at}: {it}"))
+            });
+        }
+    }
+}
+
+/// The queue has had no time to follow. The read must end within 5 s, and its error is final.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn a_last_reader_gets_its_bytes_during_a_cut_that_begins_as_the_other_sharer_closes() {
+    let (mut s, pipe, away) = two_sharers(0);
+    s.start_close(pipe.at_holder);
+    s.strike(isolation(away, MACHINES));
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
 }

@@ -282,9 +282,8 @@ fn a_partitioned_fifo_reader_gets_its_bytes_and_then_the_error_in_time() {
     s.finish();
 }
 
-/// Guarantee 13. The move unpins the ledger, and the holder cannot tell that the standby never heard so.
+/// Guarantee 13. The holder cannot tell whether the standby has heard that the reader may leave.
 #[test]
-#[should_panic(expected = "the read still waits")]
 fn a_partitioned_fifo_reader_gets_its_bytes_in_time_though_its_move_was_refused() {
     let mut s = Scenario::new(5);
     let (writer, reader, standby) = fifo_with_one_reader(&mut s);
@@ -296,6 +295,91 @@ fn a_partitioned_fifo_reader_gets_its_bytes_in_time_though_its_move_was_refused(
     let read = s.start_read(reader, 64);
     s.run(PROMISED);
     assert!(s.poll(read).is_some(), "the read still waits");
+}
+
+/// The same for a cut at every step of the move before its seal.
+#[test]
+fn a_reader_that_has_not_left_needs_no_verdict() {
+    for steps in 0.. {
+        let mut s = Scenario::new(5);
+        let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+        s.write(writer, 24).unwrap();
+        s.hold(frames("ready"));
+        let tag = s.start_move(reader.process, s.other_than(&[0, standby]));
+        (0..steps).for_each(|_| _ = s.step(Micros::MAX));
+        let is_last = s.delivered(frames("state")) > 0;
+        s.strike(Fault::Partition(vec![0]));
+        let (began, outcome) = (s.now(), s.outcome(tag));
+        assert!(matches!(outcome, MoveOutcome::Refused(_)), "{outcome:?}");
+        assert_eq!(s.drain(reader), "24 bytes, WriterLost, end", "after {steps} steps");
+        assert!(s.now() - began < PROMISED, "after {steps} steps");
+        if is_last {
+            break;
+        }
+    }
+}
+
+/// Guarantee 5. The holder drops a standby that knows a permit, and delivers without it. The reader
+/// leaves later, for that standby's node, and finds the old copy there when the holder dies.
+#[test]
+fn a_standby_that_was_dropped_does_not_bid_for_a_reader_that_left_later() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+        s.write(writer, 24).unwrap();
+        s.hold(frames("reserve"));
+        s.start_move(reader.process, standby);
+        s.run(PROMPT);
+        ["dismiss", "idle", "offer"].into_iter().for_each(|it| s.lose(frames(it).to(standby)));
+        s.lose(frames("idle").from(standby));
+        s.hold(frames("pong").from(standby));
+        s.run(3_500 * MS);
+        assert!(!s.mirrors().contains(&standby), "the standby was not dropped");
+        assert_eq!(s.read(reader, 8), Ok(8));
+        s.release(frames("pong").from(standby));
+        s.release(frames("reserve"));
+        s.stop_after(frames("commit"));
+        // The old copy is to be the only one that could have a verdict.
+        let cuts =
+            Vec::from_iter(s.mirrors().into_iter().map(|it| s.strike(Fault::ArbiterCut(it))));
+        s.strike(Fault::Crash(0));
+        s.release_all();
+        s.run(2 * SECOND);
+        assert_eq!(s.node(standby).marks().count(Mark::StandbyWon), 0, "the old copy took over");
+        cuts.into_iter().for_each(|cut| s.heal(cut));
+        reads(&mut s, reader, 16)
+    });
+}
+
+/// Guarantee 1. The copy takes longer than a move may otherwise wait, and the read waits in the cut.
+#[test]
+fn a_last_reader_waits_for_its_queue_to_cross_a_slow_link() {
+    let mut s = Scenario::new(5);
+    let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+    s.write(writer, 900_000).unwrap();
+    let target = s.other_than(&[0, standby, s.machine_of(writer.process)]);
+    s.strike(Fault::Slow(target, NARROW));
+    s.start_move(reader.process, target);
+    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+    s.strike(isolation(target, 5));
+    assert_eq!(reads(&mut s, reader, 900_000), Ok(()));
+}
+
+/// Guarantee 1. The old holder gives its copy up in the cut, and the new one never heard of the swap.
+#[test]
+fn a_standby_whose_handover_went_missing_goes_on_without_a_verdict() {
+    let mut s = Scenario::new(5);
+    let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+    s.write(writer, 24).unwrap();
+    s.start_move(reader.process, standby);
+    s.stop_before(frames("handover"));
+    s.strike(Fault::ArbiterDown);
+    let cut = s.strike(isolation(0, 5));
+    s.release_all();
+    s.run(LONG);
+    s.heal(cut);
+    s.run(PROMISED);
+    assert_eq!(s.read(reader, 64), Ok(24));
 }
 
 /// The standby must have been unpinned before the reader may leave.
@@ -557,7 +641,7 @@ fn a_second_standby_outlives_the_holder_and_the_standby_that_has_won() {
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
 }
 
-/// Guarantee 1. The inbox has had no time to follow its only reader, and gives it up.
+/// Guarantee 1. The inbox cannot follow its only reader, and gives it up.
 #[test]
 fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off() {
     let mut s = Scenario::new(5);
@@ -568,7 +652,7 @@ fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cu
     let writer = s.hand_over(End { descriptor: writer.descriptor, ..sender }, 1);
     s.write(writer, 24).unwrap();
     let receiving = s.start_read(receiver, 8);
-    s.hold(frames("offer").to(4));
+    s.lose(frames("offer").to(4));
     let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
     let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
     s.result(sending).unwrap();
@@ -579,6 +663,28 @@ fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cu
     s.heal(cut);
     let read = s.read(End { descriptor: passed[0].descriptor, ..receiver }, 64);
     assert_eq!(read, Ok(24), "the saved bytes are gone");
+}
+
+/// Guarantee 1. The read cannot wait for the cut to heal, so the copy must be there before the message.
+#[test]
+fn a_reading_end_that_was_just_passed_gets_its_bytes_during_a_cut() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let target = 2 + seed as usize % 3;
+        let (sender, receiver) = s.socket_pair(Framing::Messages, 0, target);
+        let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+            panic!("no pipe")
+        };
+        let writer = s.hand_over(End { descriptor: writer.descriptor, ..sender }, 1);
+        s.write(writer, 24).unwrap();
+        let receiving = s.start_read(receiver, 8);
+        s.start_pass(sender, 8, vec![reader.descriptor]);
+        s.start_close(End { descriptor: reader.descriptor, ..sender });
+        let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
+        (0..seed / 3).for_each(|_| _ = s.step(Micros::MAX));
+        s.strike(isolation(target, 5));
+        reads(&mut s, End { descriptor: passed[0].descriptor, ..receiver }, 24)
+    });
 }
 
 /// Guarantee 1. The holder has given the sharer up by the time that it wakes.
