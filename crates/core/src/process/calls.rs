@@ -105,6 +105,9 @@ impl Calls<'_> {
                 }
             }
             &Task::Accept(_, listener) => match pending.expiry.clone() {
+                // A thaw may have made a new claim before the end of the last was heard.
+                Some(_)
+                    if !self.endpoints.listeners.withdraw_accept(listener, self.caller(call)) => {}
                 Some(error) => self.complete(call, Err(*error)),
                 None if self.process.hold != Hold::Free => {}
                 None => {
