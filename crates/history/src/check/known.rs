@@ -10,6 +10,7 @@ use super::hindrances::stopped;
 use super::reach::maybe_cut_from;
 use super::watch::after_waking;
 use super::{Breach, Lateness, PROMISED};
+use crate::event::Fault;
 use crate::id::{Nanos, Node};
 use crate::model::{Call, Duty, Model, SHORT_FAULT, Stream};
 use crate::report::Broken::{self, *};
@@ -64,6 +65,12 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
         breaks: &[LateError],
         fits: |it| it.is_put_off_by(Finding::sharer_faults),
     },
+    KnownFailure {
+        name: "a_starved_node_reports_a_loss_late",
+        defect: "A node whose main loop gets no processor time tells its programs nothing meanwhile, not even of a loss.",
+        breaks: &[LateError],
+        fits: |it| it.was_starved_until_told(),
+    },
 ];
 
 /// What a rule was applied to.
@@ -85,6 +92,18 @@ impl Finding<'_> {
     pub fn known_as(&self) -> Option<&'static str> {
         let fits = |it: &&KnownFailure| it.breaks.contains(&self.breach.broken) && (it.fits)(self);
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
+    }
+
+    /// The caller's own node was starved from when the error was due until it came.
+    fn was_starved_until_told(&self) -> bool {
+        let Some(late) = self.breach.late else { return false };
+        let overdue = span(self.breach.at, late.during.to);
+        let mut nodes = self.model.processes.all[late.caller].nodes_in(overdue);
+        let is_starved = |node| {
+            let mut strikes = self.model.faults.of(node, overdue).filter(|it| it.strains(node));
+            strikes.any(|it| matches!(it.fault, Fault::Overload(_)) && it.maybe.covers(overdue))
+        };
+        late.during.to != NEVER && nodes.all(is_starved)
     }
 
     /// Whether the error was put off by one of these further faults, and by no more than it and the

@@ -22,6 +22,7 @@ const SCENARIOS: &[(&str, Story)] = &[
     ),
     ("a_sharer_that_is_cut_off_waits_anew", a_sharer_that_is_cut_off_waits_anew),
     ("an_ending_awaits_the_loss_of_a_sharer", an_ending_awaits_the_loss_of_a_sharer),
+    ("a_starved_node_reports_a_loss_late", a_starved_node_reports_a_loss_late),
 ];
 
 #[test]
@@ -107,4 +108,21 @@ fn an_ending_awaits_the_loss_of_a_sharer() -> Scenario {
     s.strike(Fault::PowerLoss(s.machine_of(pipe.elsewhere.process)));
     _ = s.read(pipe.at_holder, 64);
     s
+}
+
+/// The node stalls for a random time, so the story is played until a stall outlasts the deadline.
+fn a_starved_node_reports_a_loss_late() -> Scenario {
+    let late = (0..20).find_map(|seed| {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
+        let (_, reader) = s.pipe(1, 0);
+        let read = s.start_read(reader, 8);
+        s.run(2 * SECOND);
+        s.strike(Fault::PowerLoss(1));
+        s.strike(Fault::Starve(0, 9 * SECOND));
+        s.run(PROMISED);
+        let is_late = s.poll(read).is_none();
+        _ = s.result(read);
+        is_late.then_some(s)
+    });
+    late.expect("every loss came in time; if it is cured, take it off the list")
 }
