@@ -14,4 +14,4 @@ For the instants in which CRIU makes single calls inside a thread, its death sti
 
 **Test.** `state::files_in_tmpdir_keep_their_device_and_inode_numbers_and_odd_names`, `signals::a_parent_death_signal_is_not_set_off`, `signals::a_thousand_threads_that_wait_to_read_move_and_can_be_stopped`, `state::a_program_outlives_a_criu_that_is_killed_while_it_reads_memory`. `state::a_program_outlives_a_criu_that_is_killed_at_any_moment` kills the real CRIU after each of its requests of `ptrace` in turn. It replaces a test with a stand-in, which unlike CRIU left `SIGTRAP` blocked.
 
-**Cost.** Each move makes two more system calls in each thread and four in each process, and CRIU's signals pass through the warden. With the calls that ask for Landlock and for processor time, that about doubles the move of a thousand threads: 3.3 s for 1.6 s, in a debug build on a busy machine. The stage's state has a new field. A process that is at its limit of memory, or so small that its code nowhere has the two bytes of a jump to itself, is dumped without the handler.
+**Cost.** Each move makes two more system calls in each thread and four in each process, and CRIU's signals pass through the warden. With the calls that ask for Landlock and for processor time, a move of a thousand threads took 3.2 to 3.5 s, where it had taken 1.9 to 2.7 s, on a busy machine. The stage's state has a new field. A process that is at its limit of memory, or so small that its code nowhere has the two bytes of a jump to itself, is dumped without the handler.
