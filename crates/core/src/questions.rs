@@ -64,7 +64,8 @@ impl Questions {
             cx.tick_soon();
             return self.0.push(question);
         }
-        cx.send(address.node, Message::ToInbox { inbox, from: party, body: ToInbox::Gone });
+        let body = if moves.has_in_doubt(party.reference) { ToInbox::Lapse } else { ToInbox::Gone };
+        cx.send(address.node, Message::ToInbox { inbox, from: party, body });
     }
 
     pub fn tick(&mut self, cx: &mut Context, endpoints: &mut Endpoints, moves: &Moves) {

@@ -52,6 +52,12 @@ impl Holder {
         self.evict(cx, lost, has_crashed);
     }
 
+    /// Its process is in doubt, and may yet run on one node or the other.
+    pub(super) fn on_lapse(&mut self, cx: &mut Context, id: ReferenceId) {
+        self.ledger.seats.get_mut(id).into_iter().for_each(|it| it.presence = Presence::Asked);
+        self.evict(cx, [id], false);
+    }
+
     /// Takes the writers' seats away, and makes stragglers of the readers.
     pub(super) fn evict(
         &mut self,

@@ -1,6 +1,7 @@
 //! A move, on its target.
 
 use std::mem::replace;
+use std::time::Duration;
 
 use super::cargo::Unsettled;
 use super::doubt::{Doubt, Other, Winner, is_hopeless, is_silent, seems_dead, stop_expecting};
@@ -12,7 +13,7 @@ use crate::driver::{Effect, MoveStep};
 use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
 use crate::process::Processes;
-use crate::timing::TARGET_HANDICAP;
+use crate::timing::{FAST_TICK, TARGET_HANDICAP};
 use crate::wire::*;
 
 pub(super) struct Arrival {
@@ -25,8 +26,13 @@ pub(super) struct Arrival {
     pub account: Account,
     reserved: Held,
     phase: Phase,
+    /// A seal that names a suspected peer, until that has been cleared or has failed to answer.
+    waiting_seal: Option<Box<Seal>>,
     /// The nodes of its peers that have been lost while the process was prepared.
     lost_peers: Vec<NodeId>,
+    /// Those that the source has lost since the seal. The fault may be the source's alone, so each is
+    /// given up only once this node misses it too.
+    lost_to_source: Vec<NodeId>,
     /// What is to be remembered, for a source that may still be in doubt.
     pub winner: Option<Winner>,
 }
@@ -69,7 +75,9 @@ impl Arrival {
             account,
             reserved,
             phase,
+            waiting_seal: None,
             lost_peers: Vec::new(),
+            lost_to_source: Vec::new(),
             winner: None,
         }
     }
@@ -140,7 +148,11 @@ impl Arrival {
                 }
                 // The process may have new peers since the reservation, and the proof may be old.
                 if let Some(&peer) = seal.peers.iter().find(|&&peer| cx.suspects(peer)) {
-                    return self.give_way(cx, processes, MoveRefusal::PeerUnreachable(peer));
+                    if is_silent(cx, peer, Duration::ZERO, seal.urgent) {
+                        return self.give_way(cx, processes, MoveRefusal::PeerUnreachable(peer));
+                    }
+                    self.waiting_seal = Some(seal);
+                    return;
                 }
                 // So that the loss of one is known here no later than elsewhere.
                 seal.cargo.nodes().for_each(|node| cx.watch(node));
@@ -156,8 +168,10 @@ impl Arrival {
             (Phase::Prepared { .. }, ToTarget::Commit) => self.run(cx, processes, false),
             (Phase::Settling(_), ToTarget::Commit) => self.winner = None,
             (Phase::Settling(_), ToTarget::Doubt) => self.send(cx, ToSource::Taken),
-            (Phase::Settling(unsettled), ToTarget::PeerLost(node)) if node != cx.id => {
-                unsettled.give_up(cx, &mut processes.endpoints, node)
+            (Phase::Settling(_), ToTarget::PeerLost(node)) if node != cx.id => {
+                self.lost_to_source
+                    .extend(Some(node).filter(|it| !self.lost_to_source.contains(it)));
+                self.tick(cx, processes)
             }
             (Phase::Settling(_) | Phase::Over, _) => {}
             // Were it to give way, the source's crash before it had heard so would cost the process.
@@ -241,6 +255,12 @@ impl Arrival {
             Phase::Linking(peers) if peers.contains(&node) => {
                 self.refuse(cx, processes, MoveRefusal::PeerUnreachable(node))
             }
+            Phase::Ready
+                if self.waiting_seal.iter().any(|it| it.peers.contains(&node))
+                    && node != self.source =>
+            {
+                self.give_way(cx, processes, MoveRefusal::PeerUnreachable(node))
+            }
             Phase::Prepared { seal, .. } if node != self.source => {
                 if seal.cargo.nodes().any(|peer| peer == node) && !self.lost_peers.contains(&node) {
                     self.lost_peers.push(node);
@@ -308,8 +328,21 @@ impl Arrival {
                     self.send(cx, ToSource::Prepared);
                 }
             }
+            Phase::Ready if let Some(seal) = self.waiting_seal.take() => {
+                self.on_message(cx, processes, ToTarget::Seal(seal))
+            }
             Phase::Reserved | Phase::Restoring | Phase::Ready => {}
-            Phase::Settling(_) | Phase::Over => {}
+            Phase::Settling(unsettled) => {
+                for &node in &self.lost_to_source {
+                    if cx.misses(node) || !cx.peers.is_answering(node) {
+                        unsettled.give_up(cx, &mut processes.endpoints, node);
+                    } else {
+                        cx.challenge(node, FAST_TICK);
+                        cx.tick_soon();
+                    }
+                }
+            }
+            Phase::Over => {}
         }
     }
 

@@ -74,6 +74,13 @@ impl Moves {
         sealed.chain(prepared).any(|cargo| cargo.has(reference))
     }
 
+    /// The same, though its peers may have been told not to wait for it.
+    pub fn has_in_doubt(&self, reference: ReferenceId) -> bool {
+        let undecided = self.departures.values().filter(|departure| departure.has_process());
+        let sealed = undecided.filter_map(Departure::cargo);
+        sealed.chain(self.prepared()).any(|cargo| cargo.has(reference))
+    }
+
     pub fn may_bring_inbox(&self, inbox: InboxId) -> bool {
         self.prepared().any(|cargo| cargo.inboxes.iter().any(|it| it.id == inbox))
     }

@@ -150,6 +150,10 @@ fn stalled(case: &Case, ask: &Ask, source: Node) -> Option<Span> {
     }
     let mut held_up = pauses(case, [source, ask.target], during);
     held_up = held_up.or(&two_nodes(case, [source, ask.target], during).hindrances());
+    // The five seconds begin anew when a cut between the two heals.
+    let cuts = case.faults.maybe_cut_off(source, ask.target, during);
+    let healings = cuts.iter().filter(|cut| cut.to < during.to).map(|cut| span(cut.to - 1, cut.to));
+    held_up = held_up.or(&healings.collect());
     calm(&held_up, during).next()?;
     // It may have to wait for the move before it.
     for attempt in case.processes.attempts_in(process, during.widened(PROMISED, 0)) {

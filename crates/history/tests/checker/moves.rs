@@ -195,3 +195,23 @@ fn a_copy_stands_sealed_until_its_own_node_dies_only_if_the_verdict_may_be_forgo
         s.crash(1);
     });
 }
+
+#[test]
+fn a_move_that_a_cut_has_held_up_ends_in_time_after_the_healing() {
+    planted(Hang, |s, bug| {
+        let process = s.process(0);
+        let cut = s.strike(isolate(1));
+        s.wait(8_000);
+        let moving = s.ask(process, 1);
+        moving.on_source(s, MoveStep::Begun { target: Node(1) });
+        s.wait(3_000);
+        s.heal(cut);
+        s.wait(if bug { 5_500 } else { 3_000 });
+        moving.on_source(s, MoveStep::Frozen { state: STATE });
+        moving.on_source(s, MoveStep::Sealed { buffered: 0 });
+        moving.on_target(s, MoveStep::Prepared);
+        moving.on_source(s, MoveStep::Committed);
+        moving.run(s, STATE);
+        moving.end(s, MoveOutcome::Completed);
+    });
+}

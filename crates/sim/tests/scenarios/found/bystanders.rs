@@ -247,3 +247,56 @@ fn a_standby_that_has_missed_its_dismissal_keeps_the_name_until_its_holder_is_co
     assert_eq!(s.read(reader, 64), Ok(24));
     s.finish();
 }
+
+#[test]
+fn a_move_outlasts_a_brief_suspicion_of_a_peer() {
+    let mut s = Scenario::new(3);
+    let (writer, _) = s.pipe(0, 1);
+    s.run(SECOND);
+    let moving = s.start_move(writer.process, 2);
+    s.stop_before(frames("ready"));
+    // Only the target has something to send to the peer's node, and so to notice its silence.
+    let (pause, other) = (s.strike(Fault::Pause(1)), s.spawn(2));
+    s.start_move(other, 1);
+    s.stop_on(Mark::PeerSuspected);
+    s.release_all();
+    s.run(PROMPT);
+    s.heal(pause);
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
+fn a_reader_gets_its_bytes_though_its_source_pauses_before_the_commit_with_no_arbiter() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.write(writer, 24).unwrap();
+    s.run(2 * SECOND);
+    s.start_move(reader.process, 2);
+    s.stop_at(MoveStep::Prepared);
+    let outage = s.strike(Fault::ArbiterDown);
+    s.endure(Fault::Pause(0), 6 * SECOND);
+    s.run(2 * SECOND);
+    s.heal(outage);
+    s.run(PROMISED);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_stream_outlives_a_filter_on_the_source_of_a_move_though_its_holder_is_slow_to_answer() {
+    let mut s = Scenario::new(4);
+    let (writer, _) = s.pipe(0, 1);
+    s.run(2 * SECOND);
+    s.hold(frames("attached").to(2));
+    arrive(&mut s, writer.process, 2);
+    s.run(PROMPT);
+    s.strike(Fault::Cut { from: vec![1], to: vec![0], one_way: false, traffic: Traffic::Links });
+    s.strike(Fault::Cut { from: vec![0], to: vec![2, 3], one_way: false, traffic: Traffic::Large });
+    s.stop_after(frames("peer-lost"));
+    s.run(SECOND);
+    s.release_all();
+    assert_eq!(s.write(writer, 24), Ok(()));
+    s.finish();
+}

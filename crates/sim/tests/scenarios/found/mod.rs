@@ -6,6 +6,7 @@ mod copies;
 mod deadlines;
 mod holders;
 mod moves;
+mod open;
 mod openings;
 mod parcels;
 
