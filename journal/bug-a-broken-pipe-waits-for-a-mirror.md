@@ -6,7 +6,8 @@ Status: fixed
 
 **Cause.** The holder gave the search for a mirror up only if every node that it had asked was suspected, and one had been lost within the last second.
 
-**Fix.** A node whose frames are stuck, or that has sent none since its link broke, counts too, and the loss may be up to 8 s old.
+**Fix.** A node whose frames are stuck, or that has sent none since its link broke, counts too, and the loss may be up to 8 s old. A node that has only just been asked does not count:
+the first attempt counted it, and a random seed then failed a write that this node would have saved.
 
 **Test.** `found::bystanders::a_write_whose_reader_has_closed_ends_though_the_only_other_node_passes_just_heartbeats`.
 

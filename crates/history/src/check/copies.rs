@@ -132,7 +132,8 @@ pub fn may_have_died(
         let died = death(copy).or_else(|| died_unheard(copy));
         died.is_some_and(|at| has_lost_verdict(model, stream, span(at, window.to).within(window)))
     };
-    if may_be_offered && copies.clone().any(is_forgotten) {
+    // A holder counts on a recruit from the moment that it sends the seed, which may never arrive.
+    if may_be_offered && copies.clone().chain(stream.tenures_as(Duty::Recruit)).any(is_forgotten) {
         return true;
     }
     let deaths = copies.clone().filter_map(death);
