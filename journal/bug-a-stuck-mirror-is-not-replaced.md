@@ -6,7 +6,8 @@ Status: fixed
 
 **Cause.** A plain mirror was replaced only when its node was suspected, and one whose heartbeats pass never is.
 
-**Fix.** It is also replaced when it is behind and the mesh says that its frames are stuck.
+**Fix.** It is also replaced when it is behind and the mesh says that its frames are stuck. A node that is out of step replaces only a suspected one:
+to allow none left a pipe without a mirror, and to allow any had two such nodes replace each other without end.
 
 **Test.** `found::bystanders::a_mirror_behind_a_filter_is_replaced_before_its_node_is_lost`.
 

@@ -1,12 +1,20 @@
 # Some fresh seeds of the simulator break a promise
 
-Status: open
+Status: partly fixed
 
-**How it shows.** 38 of 119,600 seeds that had never been run fail, over half of them sieges. Four give a reader an error in place of saved bytes. The others have a late error, an error or
-a refusal with no cause, a long wait, or a leak. [seed-sweep.md](seed-sweep.md) lists them all. None repeats, reorders or silently loses a byte.
+**How it showed.** 38 of 119,600 seeds that had never been run failed. [seed-sweep.md](seed-sweep.md) lists them, and the later sweeps.
 
-**Cause.** Not traced, and probably several.
+**Cause.** Many. Those that were traced and cured each have a scenario in `found::bystanders::`, and a file here:
 
-**Fix.** None was tried, for lack of time. `cargo xtask sim --from SEED --seeds 1 --trace` replays each.
+- Saved bytes: [a late feed](bug-a-late-feed-evicts-a-waiting-reader.md), [a move in doubt](bug-a-move-in-doubt-drops-a-readers-bytes.md).
+- Names: [a standby that missed its dismissal](bug-a-standby-frees-the-name-of-a-living-fifo.md).
+- Errors with no cause: [a node that both ends have left](bug-ends-wait-for-a-node-that-both-have-left.md), [an end beside its inbox](bug-an-end-is-lost-beside-its-inbox.md),
+  [an unread FIFO](bug-a-cut-off-standby-takes-an-unread-fifo.md), [a move into a cut](bug-a-move-goes-into-a-cut.md), [a source's loss](bug-a-target-inherits-its-sources-loss.md).
+- Waits and refusals: [a stuck mirror](bug-a-stuck-mirror-is-not-replaced.md), [a closed pipe](bug-a-broken-pipe-waits-for-a-mirror.md), [an old outage](bug-a-waking-holder-refuses-for-an-old-outage.md).
+- A leak: [a ring of mirrors](bug-dismissed-mirrors-keep-each-other.md).
 
-**Tests.** `still_failing::` in `crates/sim/tests/random.rs` has one seed of each kind, expected to fail in just that way.
+Three were false alarms of the checker: a FIFO whose next writer came before its reader looked, a move that ended within five seconds of a healing, and a verdict forgotten with a dead recruit.
+
+**Left.** The share of seeds that fail has not fallen, since the core has changed in many other ways meanwhile. The commonest cause is [a starved node's late report](bug-a-starved-node-reports-a-loss-late.md).
+Two more are traced and have tests in `found::open::`: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md), and [a stale address](bug-a-stale-address-puts-an-error-off.md).
+The rest are known only as seeds at a commit. No seed is pinned in the tests, since any change to the core gives it another run.

@@ -1,6 +1,28 @@
 # Sweeps of fresh seeds
 
-## The latest: 38 of 119,600 fail
+## The latest: 55 of 114,000 fail
+
+2027-01-05, in three sweeps while the core was changing, so replay each seed at its commit. They lean on sieges and vigils. Two more sweeps, of older cores, had 37 failures in 69,000.
+
+| near | seeds | failed |
+| --- | --: | --: |
+| `af11a47` | 42,000 | 31 |
+| `3b139f2` | 33,000 | 9 |
+| `af177bd` | 39,000 | 15 |
+
+Those of the last, of which some may have been cured since:
+
+| promise | what | seeds |
+| --: | --- | --- |
+| 1 | An error in place of saved bytes | 1029006661, 1029010802, 3029002033, 3029004199 |
+| 3 | A clean end, though a writer lay in the message of a reader that had been given up | 1029007681 |
+| 8 | `Recover` gave a reader bytes that it had read | 29000153 |
+| 13 | A loss reported late | 2029002389, 3029004348 |
+| 14 | A long wait | 29009693, 3029007966 |
+| 15 | An error with no cause | 29001569 (cured), 3029006607, 2029002063, 2029003933 |
+| 20 | A refusal with no cause | 1029011688 |
+
+## Before: 38 of 119,600 failed
 
 2027-01-05, in two halves: at `642dca4` from 500,000,000 into each range, and at `16aec8c` from 600,000,000 into each. The two have the same core, and the later has a stricter checker.
 All the failures of the first half are the same at `16aec8c`. Every seed that was started has a result. **No byte was repeated, reordered, changed or silently lost.**
@@ -13,8 +35,8 @@ All the failures of the first half are the same at `16aec8c`. Every seed that wa
 | sieges | 3,000,000,000 | 14,000 | 12,000 | 20 |
 | long faults, restarts of the arbiter | 4,000,000,000 | 1,400 | 1,200 | 1 |
 
-A further 202 violations matched [the known failures](../crates/history/src/check/known.rs). Each seed counts by the failure that it reports. Those in bold are
-expected failures in [random.rs](../crates/sim/tests/random.rs).
+A further 202 violations matched [the known failures](../crates/history/src/check/known.rs). Each seed counts by the failure that it reports. Those in bold were
+once pinned in the tests.
 
 | promise | what | failed | seeds |
 | --: | --- | --: | --- |
