@@ -300,3 +300,17 @@ fn a_stream_outlives_a_filter_on_the_source_of_a_move_though_its_holder_is_slow_
     assert_eq!(s.write(writer, 24), Ok(()));
     s.finish();
 }
+
+#[test]
+fn a_way_round_is_found_while_an_arbiter_that_has_forgotten_its_roster_is_down() {
+    let mut s = Scenario::new(3);
+    let (writer, _) = s.pipe(0, 2);
+    s.run(2 * SECOND);
+    s.strike(Fault::ArbiterCut(1));
+    s.strike(Fault::ArbiterForgets);
+    s.run(SECOND);
+    s.strike(Fault::ArbiterDown);
+    s.strike(Fault::cut_one_way(0, 2));
+    assert_eq!(s.write(writer, 24), Ok(()), "the stream was lost");
+    s.finish();
+}

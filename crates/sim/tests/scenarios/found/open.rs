@@ -35,21 +35,6 @@ fn a_stream_outlives_a_filter_on_the_source_of_a_move_though_its_peer_is_starved
 }
 
 #[test]
-#[should_panic(expected = "the stream was lost")]
-fn a_way_round_is_found_while_an_arbiter_that_has_forgotten_its_roster_is_down() {
-    let mut s = Scenario::new(3);
-    let (writer, _) = s.pipe(0, 2);
-    s.run(2 * SECOND);
-    s.strike(Fault::ArbiterCut(1));
-    s.strike(Fault::ArbiterForgets);
-    s.run(SECOND);
-    s.strike(Fault::ArbiterDown);
-    s.strike(Fault::cut_one_way(0, 2));
-    assert_eq!(s.write(writer, 24), Ok(()), "the stream was lost");
-    s.finish();
-}
-
-#[test]
 #[should_panic(expected = "did not end within")]
 fn a_loss_is_in_time_for_a_process_that_was_in_doubt_while_its_peer_moved_and_died() {
     let mut s = Scenario::new(4);
