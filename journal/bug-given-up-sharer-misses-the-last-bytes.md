@@ -1,6 +1,6 @@
 # A sharer that was given up missed the bytes that the last other sharer left
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** A sharer's node was paused or cut off for over 4 s. The queue went on with another sharer, and gave the first one up. When the other's node then died, the queue's saved bytes
 were dropped, though the first sharer lived and would have read them. The independent recorder met it once, with 296,192 bytes unread.
@@ -15,8 +15,11 @@ It does not become a sharer again: it was parted from its writers, and guarantee
 **What no fix can do.** A read that waits while its node is cut off from every copy must fail within 5 s (13). It cannot be given the bytes, since another sharer may get them (8), and its error is final (17).
 That descriptor reads no more, whatever becomes of the other sharers later. A read that waits through a pause is not affected.
 
-**Tests.** `surviving_copy::a_sharer_that_was_paused_gets_the_bytes_that_the_last_other_sharer_left`, and all of `stragglers::`.
+**Left.** A straggler's duplicate is lost, also one that was asked for just before the fault, as in 1 of 12,000 fresh seeds. It would have to be seated as a straggler too, which was not tried for lack of time.
+`stragglers::a_stragglers_duplicate_gets_its_bytes` is asserted to fail.
+
+**Tests.** `surviving_copy::a_sharer_that_was_paused_gets_the_bytes_that_the_last_other_sharer_left`, and the rest of `stragglers::`.
 
 **Cost.** The protocol has changed. A queue whose last reader goes while a straggler's node is silent stays in memory, against its user's quota, until that node is back or has restarted.
 While a straggler is owed bytes, the others need a verdict to go on without their standby. Its first failing read takes up to 0.75 s, and until then its status shows a lost writer in place of `reading_lost`.
-Ends in the messages that it gets late are lost, since their peers could not wait. A duplicate of a straggler is lost. A draining node does not keep a dormant copy.
+Ends in the messages that it gets late are lost, since their peers could not wait. A draining node does not keep a dormant copy.

@@ -313,3 +313,18 @@ fn a_last_reader_gets_its_bytes_during_a_cut_that_begins_as_the_other_sharer_clo
     s.strike(isolation(away, MACHINES));
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
 }
+
+/// Only a holder can seat a duplicate, and it seats none for a reader that it has given up.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn a_stragglers_duplicate_gets_its_bytes() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let pause = s.strike(Fault::Pause(away));
+    s.close(pipe.at_holder).unwrap();
+    s.run(LONG);
+    s.heal(pause);
+    s.run(PROMISED);
+    let duplicate = s.share(pipe.elsewhere, away);
+    s.close(pipe.elsewhere).unwrap();
+    assert_eq!(s.read(duplicate, 64), Ok(24), "the saved bytes are gone");
+}
