@@ -11,41 +11,41 @@ The other is an independent recorder, which is not in this repository and shares
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | An error in place of saved bytes: a reading end that is passed or moved to a node just as that is cut off, a forgotten verdict, a few fresh seeds of the simulator. |
+| 1 | A saved write is delivered. | **broken** | A few fresh seeds of the simulator. After a forgotten verdict, reads fail and the bytes are only offered to `recover`. |
 | 2 | No write is saved on one node. | held | |
 | 3 | Saved bytes, one error, then the end. | held | |
 | 4 | Saved bytes outlive one crash in a move. | held | |
 | 5 | What is read is a prefix. | held | A signal in a Python read left a gap at `55c3c08`. What is left of that is under 33. |
-| 6 | A clean end only after every close. | held | But see 62, and a Python finalizer's write is refused after the clean end. |
+| 6 | A clean end only after every close. | held | But see 62. |
 | 7 | Order among writers. | held | |
-| 8 | Each byte to exactly one sharer. | **broken** | Never to two. Bytes that `fileno()` or a buffered stage has read ahead miss the others. |
+| 8 | Each byte to exactly one sharer. | held | |
 | 9 | Each connection to exactly one sharer. | held | |
-| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder gave healthy writers errors. A dead caller holds up an accept. |
+| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder whose standby is starved. A connection that Python has accepted ahead waits for a stalled sharer. |
 | 11 | Streams go on across moves. | held | |
 | 12 | The old node's death harms nothing. | held | |
 | 13 | An error within 5 s. | **broken** | After a second fault or a refused move, on a starved node, and on a path that passes only heartbeats. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can a write that passes the reader of what fills the quota. |
-| 15 | No error without a relevant fault. | **broken** | Blocked UDP with overload; one relay among very many nodes; the death of the node of `serve`; a few fresh seeds. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. |
+| 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; one relay among very many nodes; the death of the node of `serve`; a few fresh seeds. |
 | 16 | No byte reaches the wrong stream. | held | |
 | 17 | An error is final. | held | |
 | 18 | A write is whole or nothing. | held | |
 | 19 | A move is whole or nothing, and never runs twice. | held | For unmodified programs see 43. |
-| 20 | Delays and refusals only under faults or overload. | **broken** | A dead caller holds up an accept. A few fresh seeds of the simulator wait for over 5 s. |
+| 20 | Delays and refusals only under faults or overload. | **broken** | A few fresh seeds of the simulator wait for over 5 s. |
 | 21 | A fault never costs a right answer. | **broken** | As 1. No run had a byte twice, changed or out of order. |
 | 22 | An old or empty disk does no harm. | held | By its effects only. |
-| 23 | Saved data is never lost. | **broken** | As 1 and 8, and [sharers that were given up](bug-given-up-sharer-misses-the-last-bytes.md). |
-| 24 | What is no fault loses no stream. | **broken** | As 15, and a flooded link with a short round trip. No run met it. |
+| 23 | Saved data is never lost. | **broken** | As 1. |
+| 24 | What is no fault loses no stream. | **broken** | As 15. No run met it. |
 | 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10, and an idle or congested path is noticed late. |
 | 26 | The outcome of `move` is true. | held | |
 | 27 | Verdicts are write-once. | held | By its effects only. |
 | 28 | Streams go on without the arbiter. | held | |
 | 29 | Members need no repair. | held | |
-| 30 | A name leads to one endpoint, and is free after the last. | **broken** | Never to two. A closed FIFO whose last node misses the arbiter is reported as lost for up to 10 s. |
+| 30 | A name leads to one endpoint, and is free after the last. | held | |
 | 31 | A dead node comes back. | held | |
 | 32 | No daemon ends by itself. | held | |
 | 33 | A call that fails has had no effect. | **broken** | On Python 3.10, a read that a signal's handler ends just as it returns. |
 | 34 | `close` is saved, and a kill is a loss. | held | |
-| 35 | Messages are whole, and passed descriptors work. | **broken** | The passed reading end of 1. |
+| 35 | Messages are whole, and passed descriptors work. | **broken** | A passed reading end, in the fresh seeds of 1. |
 | 36 | A crashed sharer's bytes can be recovered. | held | |
 | 37 | A move replays a step. | held | |
 | 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | |
@@ -53,7 +53,7 @@ The other is an independent recorder, which is not in this repository and shares
 | 40 | `run` gives a shell's bytes and status. | held | |
 | 41 | A lost stage gives status 125. | held | |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
-| 43 | A moved program keeps its state. | **broken** | Its CPU clocks, one kind of `flock`, a local file that it has closed, a CRIU that is killed. |
+| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, and a wait that an ignored signal ends. |
 | 44 | The jobserver's tokens. | not checked | |
 | 45 | `serve` serves each connection once. | **broken** | Never twice. The death of its node resets connections that did not use that node. |
 | 46 | A drained node can be switched off. | held | |
@@ -61,10 +61,10 @@ The other is an independent recorder, which is not in this repository and shares
 | 48 | A rolling restart causes no error. | held | Other versions are not checked. |
 | 49 | Moves with `from`, batches and events. | not checked | |
 | 50 | Configuration and reloads. | not checked | |
-| 51 | Everything is bounded. | **broken** | A stream's ends on other nodes are not counted at its holder. A few fresh seeds leak. |
-| 52 | The network can read and forge nothing. | not checked | |
-| 53 | Users are kept apart. | not checked | For quotas see 51. |
-| 54 | Programs run as their caller. | not checked | A move lifts one kind of Landlock sandbox of root's. |
+| 51 | Everything is bounded. | **broken** | A few fresh seeds leak. |
+| 52 | The network can read and forge nothing. | not checked | Tried by hand, below. |
+| 53 | Users are kept apart. | not checked | Tried by hand, below. |
+| 54 | Programs run as their caller. | not checked | |
 | 55 | What a node's key gives. | not checked | |
 | 56 | Outbound doors, administrators and floors. | not checked | |
 | 57 | `shutdown`, and what a child inherits. | held | |
@@ -72,11 +72,11 @@ The other is an independent recorder, which is not in this repository and shares
 | 59 | `connect` returns once accepted. | held | The backlog is not checked. |
 | 60 | Only cycles are closed as cycles. | held | Chains and cycles are not checked. |
 | 61 | Calls that do not block. | held | |
-| 62 | A program that fails is lost to its peers. | **broken** | Kills held. In Python, a stream that a caught exception has dropped ends cleanly. |
+| 62 | A program that fails is lost to its peers. | **broken** | Kills held. In Python, a stream that a stored exception drops ends cleanly. |
 | 63 | Links, detours and partitions. | **broken** | One relay among very many nodes may not be found. No run met it. |
-| 64 | Signals, and a line means what it does to bash. | **broken** | A stage cannot call `setsid`. |
+| 64 | Signals, and a line means what it does to bash. | held | |
 | 65 | A stage takes only what it reads. | not checked | |
-| 66 | A program dies before it sees its input end. | **broken** | Only on a node that may mount FUSE but not make namespaces. |
+| 66 | A program dies before it sees its input end. | held | |
 | 67 | Listings end during any fault. | held | |
 | 68 | `bench`, `check` and `down`. | not checked | |
 | 69 | All that a program started is killed. | not checked | |
@@ -84,7 +84,7 @@ The other is an independent recorder, which is not in this repository and shares
 
 ## Every run
 
-Those of `16aec8c` used a release build without link-time optimization, and all others a debug build. Each ran on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
+From `16aec8c` on, the independent recorder and the run of all plots used a release build without link-time optimization. All others used a debug build. Each ran on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
 
 ### The independent recorder
 
@@ -116,6 +116,17 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 | `16aec8c` | 100, isolations | 39,521 | 999 | 7 | **failed:** 4 reads ended late (13): 3 waits of limit C, and 1 after a refused move |
 | `16aec8c` | 100, restarts of the arbiter | 42,608 | 1,159 | 12 | passed |
 | `16aec8c` | 100, pairs | 38,754 | 958 | 12 | **failed:** 6,144 saved bytes unread (23), after a forgotten verdict |
+| `bf66d97` | 300, mixed | 95,039 | 2,975 | 41 | **failed:** 5 passed pipes' bytes unread (23) and 2 long waits, after a forgotten verdict; 3 other long waits (14) |
+| `b5d7ddd` | 90, wrong MTUs | 26,674 | 871 | 5 | **failed:** a lost writer was reported 9.4 s after its fault |
+| `b5d7ddd` | 90, isolations | 27,930 | 897 | 6 | **failed:** 4 reads ended late (13), after refused moves |
+| `b5d7ddd` | 90, pairs | 27,476 | 890 | 10 | **failed:** 6 long waits, under a wrong MTU with a restart of the arbiter |
+| `b5d7ddd` | 90, pauses | 32,172 | 919 | 6 | passed |
+| `b5d7ddd` | 90, restarts of the arbiter | 25,877 | 1,002 | 10 | passed |
+| a draft of `ac5b185` | 240, mixed | 45,934 | 2,313 | 36 | passed |
+| `ac5b185` | 70, isolations | 12,511 | 680 | 4 | **failed:** 3 reads ended late: 2 waits of limit C, and 1 after a refused move |
+| `ac5b185` | 70, pairs | 28,038 | 688 | 8 | passed |
+| `0e40a4b` | 60, wrong MTUs | 10,495 | 572 | 3 | **failed:** 2 writes waited for a second copy until the healing |
+| `0e40a4b` | 170, mixed | 39,169 | 1,620 | 32 | **failed:** 212,992 saved bytes unread (23), in a storm; 2 waits of limit C |
 
 ### The project's recorder
 
@@ -139,6 +150,16 @@ It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are
 | `73c6590` | the usual three | 25,296 | 302 | 3 | passed |
 | `1751dd6` | the usual three | 24,496 | 300 | 3 | passed |
 | `1751dd6` | the usual three | 25,714 | 291 | 3 | passed |
+| `bf66d97` | the usual three | 23,875 | 292 | 3 | passed |
+| `bf66d97` | all 48 | 306,602 | 5,507 | 48 | **failed:** 2 moves that awaited a verdict. A time limit outside the audit also sent SIGTERM to the clients of one round, which gave 86 findings |
+| `b5d7ddd` | the usual three | 18,234 | 291 | 3 | passed |
+| `b5d7ddd` | the usual three | 19,956 | 311 | 3 | passed |
+| `b5d7ddd` | the usual three | 21,707 | 303 | 3 | passed |
+| a draft of `ac5b185` | the usual three | 17,315 | 311 | 3 | passed |
+| `ac5b185` | `partition`, four times | 18,034 | 262 | 4 | **failed:** a move that awaited a verdict |
+| `0e40a4b` | the usual three | 19,113 | 293 | 3 | passed |
+| `0e40a4b` | `partition` twice, `without-arbiter` | 14,059 | 227 | 3 | passed |
+| `0e40a4b` | the usual three | 14,565 | 291 | 3 | passed |
 
 ## What the failures were
 
@@ -157,7 +178,7 @@ It is a [known issue](bug-given-up-sharer-misses-the-last-bytes.md).
 **The run on crowded cores** took up to 20 s for a move, and clients of `serve` queued for over 30 s for its five workers. Its error beside a healthy copy came while the holder
 could get no verdict. The rest was not traced. The next run had the same kinds of fault on cores that were not crowded, and none of these.
 
-**The last audit,** of `16aec8c`, had six runs, of which three failed. None was repeated. No byte came twice, out of order or on the wrong stream, and none was lost in silence. Each finding was traced:
+**The audit of `16aec8c`** had six runs, of which three failed. None was repeated. No byte came twice, out of order or on the wrong stream, and none was lost in silence. Each finding was traced:
 
 - The 6,144 bytes: a holder's node was killed while all of the arbiter was dead. That came back on old disks, and the standby gave up as the node returned. Its reader got `Lost`.
   This is the [forgotten verdict](bug-no-verdict-loses-saved-bytes.md).
@@ -165,6 +186,32 @@ could get no verdict. The rest was not traced. The next run had the same kinds o
   This is the [second fault](bug-a-second-fault-delays-an-error.md).
 - Three reads on an isolated holder, whose stream had readers elsewhere, ended after about 7 s. The node had logged its wait for a verdict, as limit C allows.
 - A FIFO's only reader, on an isolated holder, got its bytes after 6.6 s. That was new: [a refused move had left it waiting](bug-refused-move-leaves-a-reader-waiting.md).
+
+**The audit from `bf66d97` on** found no byte twice, out of order, on the wrong stream or lost in silence. Daemons waited up to half a second for a processor, which explains none of these:
+
+- The unread pipes lay in a stream one of whose copies lost power while all of the arbiter was dead: the [forgotten verdict](bug-no-verdict-loses-saved-bytes.md) again.
+- The 212,992 bytes: all of the arbiter restarted, and the newest standby was killed 2.4 s later. The holder, whose node had no fault and had a reader, waited 0.1 s for a verdict and
+  failed the stream as the standby's node came back. That fits the forgotten verdict of limit C. This recorder does not call `recover`, so whether the bytes were offered there was not seen.
+- Two readers waited 5.7 s for the end of a stream, and one 9.4 s for the loss of a writer, while another end's node had a wrong MTU. That is the [path that passes only heartbeats](bug-idle-path-goes-unnoticed.md).
+  In the second case the reader kept moving, and the holder with it. The holder at the time of the fault gave the writer's node up in 4.6 s, but had by then handed the stream on.
+- Reads on an isolated holder waited for the healing, three times, after a [refused move](bug-refused-move-leaves-a-reader-waiting.md). Once there were three readers, all on that node.
+- Five reads waited while their stream awaited a verdict, as limit C allows. Of the six waits under two faults one job was traced: its holder had the wrong MTU as the arbiter restarted.
+- The two writes were on connections with both ends on the node that had the wrong MTU. A node that reaches no other saves nothing, so they had to wait.
+- The moves that awaited a verdict were within the guarantees, and [the audit's rule was changed](bug-audit-failed-on-a-move-that-awaited-a-verdict.md).
+
+## Other hardships
+
+Each was tried by hand on a few real nodes, at `bf66d97` or soon after.
+
+| what | result |
+| --- | --- |
+| Steps of one daemon's wall clock, from hours to decades, by a preloaded library. etcd's clock and the kernel's timers were not stepped. | Harmless, but for [one past the certificates' expiry](bug-a-step-of-the-clock-ended-heartbeats.md). |
+| A full disk under the nodes' logs, one member, all members, the output of `run` and of the queries, `certs`, `up` and `bench`. | Streams go on, and commands fail loudly. A full member is out, and comes back by itself once it has room. Reading `certs` showed [another bug](bug-certs-overwrote-the-authoritys-key.md). |
+| A node in a cgroup with little memory. | [Any user could have the daemon killed](bug-a-program-had-its-node-killed-for-memory.md). |
+| A node with 0 to 20 tasks or descriptors to spare. | No daemon ended. Starts fail with status 125, and moves are refused whole. A node with no descriptor keeps a new client waiting, with no message, until it has one. |
+| The README's commands and `driftline demo`, as a user who is not root. | [`bench` failed](bug-bench-of-a-listener-needed-root.md). `serve` ends well on SIGTERM, but may say that its output was cut short. `pip install` had no index, `partitions.toml` did not finish on one core, and the build in `scripts/demo` was not tried. |
+| Cuts, wrong MTUs and pauses in the middle of a stage's move; relays that are paused, killed or given a wrong MTU. | No byte was lost, and no stream that had a way round. But [such a cut refused every move of a stage](bug-a-cut-with-a-way-round-refused-moves.md). |
+| Reading all packets for a secret; replaying and altering a stopped node's heartbeats; the administrators' commands as a user; every query as a user who is not listed; a stage's reach for its warden, its cgroup and the node's key. | All as SECURITY.md says. The replayed node was lost after 4.3 s. |
 
 ## The cases that first showed the bugs
 
