@@ -15,6 +15,6 @@ Status: partly fixed
 
 Three were false alarms of the checker: a FIFO whose next writer came before its reader looked, a move that ended within five seconds of a healing, and a verdict forgotten with a dead recruit.
 
-**Left.** The share of seeds that fail has not fallen, since the core has changed in many other ways meanwhile. The commonest cause is [a starved node's late report](bug-a-starved-node-reports-a-loss-late.md).
+**Left.** 4 of the last 22,000 seeds failed, which is too few runs to show that the share has fallen. That does not count [a starved node's late report](bug-a-starved-node-reports-a-loss-late.md).
 Two more are traced and have tests in `found::open::`: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md), and [a stale address](bug-a-stale-address-puts-an-error-off.md).
 The rest are known only as seeds at a commit. No seed is pinned in the tests, since any change to the core gives it another run.

@@ -1,6 +1,12 @@
 # Sweeps of fresh seeds
 
-## The latest: 55 of 114,000 fail
+## The latest: 4 of 22,000 fail
+
+2027-01-05, just before `9925028`: 11,000 ordinary runs, 5,000 vigils, 2,000 strained runs and 4,000 sieges, from 30,000,000 into each range. 1030000343 has an error in place of saved bytes, and
+30002650 a late error. Neither was traced. 3030000181 and 3030002631 have [a clean end that should be a loss](bug-a-stragglers-parcel-closes-cleanly.md). 1029010802, of the sweep below, still fails too.
+The late errors of starved nodes now count as a known failure, and not among these.
+
+## Before that: 55 of 114,000 failed
 
 2027-01-05, in three sweeps while the core was changing, so replay each seed at its commit. They lean on sieges and vigils. Two more sweeps, of older cores, had 37 failures in 69,000.
 
