@@ -3,12 +3,13 @@
 use std::fmt::Display;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, getsid, kill_process};
 
 use super::shell::open_to_all;
-use super::signals::around_criu;
+use super::signals::{around_criu, compile_with};
 use super::{Job, Rig, as_nobody};
 use crate::sandbox::eventually;
 
@@ -55,6 +56,50 @@ print(flush=True); sys.stdin.read(); other.close()
     assert!(has_stayed);
     assert!(mover.wait().unwrap().success());
     job.finish().expect(0, &[]);
+}
+
+/// The program waits in a system call whose instruction keeps turning into a jump to an `execve`. That
+/// begins a set-user-ID program, which at the same address has code that it never runs by itself.
+#[test]
+fn a_program_cannot_put_a_call_of_its_own_in_the_place_of_the_wardens() {
+    const PROGRAM: &str = "
+import ctypes, os
+mmap = ctypes.CDLL(None).mmap; mmap.restype = place = ctypes.c_void_p
+code = mmap(place(0x200000), 4096, 5, 0x100002, os.open('code', os.O_RDONLY), place(0))
+print('ready'); ctypes.CFUNCTYPE(None)(code)()
+";
+    const COMMAND: &str = "/usr/bin/python3 -u swaps.py";
+    const CODE: [&[u8]; 7] = [
+        b"\xb8\x22\0\0\0",                 // 0: mov $pause, %eax
+        b"\x0f\x05\xeb\xf7\0\0\0",         // 5: syscall, or else jmp 12; jmp 0
+        b"\x83\xf8\x22\x74\xf4",           // 12: cmp $pause, %eax; je 5
+        b"\xb8\x3b\0\0\0\x31\xf6\x31\xd2", // 17: mov $execve, %eax; xor %esi, %esi; xor %edx, %edx
+        b"\x48\x8d\x3d\x04\0\0\0",         // 26: lea 37, %rdi
+        b"\x0f\x05\xeb\xdb",               // 33: syscall; jmp 0
+        b"victim\0",
+    ];
+    const VICTIM: &str = r#"__asm__(".globl _start; _start: jmp 1f; .org 5;"
+        "mov $83, %eax; lea 2f(%rip), %rdi; syscall; 1: mov $60, %eax; syscall; 2: .asciz \"roots/taken\"");"#;
+    let rig = open_to_all();
+    compile_with(&rig, "victim", VICTIM, &["-static", "-nostdlib", "-Wl,-Ttext=0x200000"]);
+    fs::set_permissions(rig.path().join("victim"), fs::Permissions::from_mode(0o4755)).unwrap();
+    fs::create_dir(rig.path().join("roots")).unwrap();
+    rig.write("swaps.py", PROGRAM);
+    fs::write(rig.path().join("code"), CODE.concat()).unwrap();
+    let mut job = Job::start(as_nobody(&rig, "run").arg(COMMAND));
+    assert_eq!(job.read_line(), "ready", "{}", job.last_words());
+    rig.await_blocked(COMMAND, 34);
+    let code = fs::File::options().write(true).open(rig.path().join("code")).unwrap();
+    let command = rig.move_command(COMMAND);
+    std::thread::scope(|scope| {
+        let mover = scope.spawn(|| (0..20).for_each(|_| drop(rig.run(&command))));
+        while !mover.is_finished() {
+            [0xeb, 0x0f].into_iter().for_each(|byte| code.write_all_at(&[byte], 5).unwrap());
+        }
+    });
+    assert!(!rig.path().join("roots/taken").exists(), "its user has steered a process of root's");
+    job.signal(Signal::KILL);
+    job.finish();
 }
 
 #[test]

@@ -2,6 +2,10 @@
 //!
 //! The thread runs none of its program's code meanwhile. Its own registers and signal mask are in its
 //! `Context`, from which it gets them back when it is released.
+//!
+//! The instruction that makes the calls is in the program's memory, where its user can replace it at any
+//! moment. So each call is checked once the thread has entered it. Another could escape the thread's
+//! seccomp sandbox, or begin a set-user-ID program that would then be given the thread's registers.
 
 use std::io;
 
@@ -36,19 +40,12 @@ impl Injector {
         let mut arguments = [0; 6];
         arguments[..given.len()].copy_from_slice(given);
         self.thread.set_registers(self.registers.calling(self.place, number, arguments));
-        // It stops as it enters the call, and as it leaves it.
-        for _ in 0..2 {
-            self.thread.step(0);
-            loop {
-                match self.thread.await_stop().ok_or(Errno::SRCH)? {
-                    (CALL_STOP, 0) => break,
-                    (libc::SIGSTOP, 0) => self.thread.step(libc::SIGSTOP),
-                    // Every other signal is blocked, so this is a fault of our own making.
-                    (_, 0) => return Err(Errno::NOEXEC),
-                    _ => self.thread.step(0),
-                }
-            }
+        self.run_to_call_stop()?;
+        if self.thread.entered_call() != Some((number, arguments)) {
+            // The next registers that it is given make the kernel skip that call.
+            return Err(Errno::NOEXEC);
         }
+        self.run_to_call_stop()?;
         match self.thread.registers().ok_or(Errno::SRCH)?.result() {
             error @ -4095..0 => Err(Errno::from_raw_os_error(-error as i32)),
             result => Ok(result as u64),
@@ -62,5 +59,19 @@ impl Injector {
         self.thread.interrupt();
         self.thread.go_on(0);
         self.thread.await_stop().is_some_and(|(signal, _)| signal != libc::SIGTRAP)
+    }
+
+    /// It stops as it enters a call, and as it leaves it.
+    fn run_to_call_stop(&self) -> Result<(), Errno> {
+        self.thread.step(0);
+        loop {
+            match self.thread.await_stop().ok_or(Errno::SRCH)? {
+                (CALL_STOP, 0) => return Ok(()),
+                (libc::SIGSTOP, 0) => self.thread.step(libc::SIGSTOP),
+                // Every other signal is blocked, so this is a fault of our own making.
+                (_, 0) => return Err(Errno::NOEXEC),
+                _ => self.thread.step(0),
+            }
+        }
     }
 }

@@ -17,6 +17,9 @@ const DEBUG_CONTROL_AT: usize = 904;
 const NT_X86_XSTATE: i32 = 0x202;
 const XSAVE_BYTES_MAX: usize = 32 << 10;
 const GET_RSEQ_CONFIGURATION: libc::c_uint = 0x420f;
+const GET_SYSCALL_INFO: libc::c_uint = 0x420e;
+const SYSCALL_INFO_ENTRY: u8 = 1;
+const AUDIT_ARCH_X86_64: u64 = 0xc000_003e;
 
 /// `user_regs_struct` of x86-64, the only processor on which programs move.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -217,6 +220,16 @@ impl Thread {
             self.go_on(if is_event || stopper == signal { 0 } else { stopper });
         }
         false
+    }
+
+    /// The number and the arguments of the 64-bit system call at whose start it has stopped.
+    pub fn entered_call(self) -> Option<(i64, [u64; 6])> {
+        let mut words = [0_u64; 10];
+        // SAFETY: the kernel writes no more than the size that it is given.
+        unsafe { libc::ptrace(GET_SYSCALL_INFO, self.0, size_of_val(&words), &raw mut words) };
+        let [kind, _instruction, _stack, number, arguments @ ..] = words;
+        let is_entry = kind as u8 == SYSCALL_INFO_ENTRY && kind >> 32 == AUDIT_ARCH_X86_64;
+        is_entry.then_some((number as i64, arguments))
     }
 
     /// The address of its `struct rseq`.
