@@ -12,7 +12,9 @@ A `flock` that only a mapping held was still missed if its taker had ended, sinc
 
 A process's processor time started again from zero, and files in `$TMPDIR` got a new `ctime` and birth. The kernel lets nobody set those, so the target's warden leaves notes from which the preloaded library shows the old ones (`past.rs`). That is whole for files, since a stage that has some moves only if the library reaches all its programs.
 
-**Open.** Whatever asks the kernel itself still sees the processor time start again: static and Go programs, `/proc`, `RLIMIT_CPU`, and timers that are set to an absolute processor time, which ring late by what was used before the move. A process that is given the pid of one that has moved and ended is also shown that one's time, and the time of a child that has ended but was not yet reaped at the move is lost. No fix is possible for the kernel's count. It grows only by running, so the target would have to spin for as long as the program has ever computed, and no namespace shifts it. A seccomp filter could answer in the kernel's place, but only root's programs move with one. Every program has this count, so refusing is no cure.
+That fix made a sleep or a timer that is set to an absolute processor time ring late, by all that was used before the move, since the program's clock was now ahead of the kernel's. The library now gives the kernel what is left of such a deadline. A sleep on such a clock also goes on from where it was, where each move used to begin it anew (`state::deadlines_in_processor_time_are_met_after_a_move`).
+
+**Open.** Whatever asks the kernel itself still sees the processor time start again: static and Go programs, `/proc`, `RLIMIT_CPU`, and the `timer_settime` of a program that was built for a glibc before 2.34, whose absolute processor times come late by what was used before the move. A process that is given the pid of one that has moved and ended is also shown that one's time, and the time of a child that has ended but was not yet reaped at the move is lost. No fix is possible for the kernel's count. It grows only by running, so the target would have to spin for as long as the program has ever computed, and no namespace shifts it. A seccomp filter could answer in the kernel's place, but only root's programs move with one. Every program has this count, so refusing is no cure.
 
 **Test.** `state::what_criu_would_drop_keeps_a_program_where_it_is`, `state::a_file_made_with_o_tmpfile_can_still_be_given_a_name`, `state::roots_own_mounts_do_not_vanish`, `state::a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic`. `state::a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept`. For the times, `state::a_programs_processor_time_goes_on_from_where_it_was`, `state::the_time_of_threads_and_children_goes_on_too_and_is_counted_once`, `state::a_file_in_tmpdir_keeps_the_time_of_its_last_change` and `state::every_kind_of_file_in_tmpdir_keeps_its_times_until_it_is_changed`. Expected to fail: `state::the_processor_time_that_the_kernel_itself_reports_goes_on_too`.
 

@@ -136,7 +136,7 @@ DEFINE(fstatat, __fxstatat, look(directory, path, it, flags, 1), int directory, 
 enum { SELF = 0, CHILDREN = -1, THREAD = 1, PROCESS_CLOCK = 2, THREAD_CLOCK = 3, ESRCH = 3 };
 /* The low bits of a negative clock say that it is a thread's, and whether it counts only user time or
  * is a device's. */
-enum { OF_THREAD = 4, KIND = 3, USER_ONLY = 1, OF_DEVICE = 3 };
+enum { OF_THREAD = 4, KIND = 3, USER_ONLY = 1, ALL_TIME = 2, OF_DEVICE = 3 };
 static const long TICK = 10000000;
 
 /* How much user and system time the kernel has forgotten in moves. An id of zero is the caller's. */
@@ -193,9 +193,12 @@ static int read_usage(int whose, long *usage) {
     return 0;
 }
 
+static int is_processors(int clock) {
+    return clock < 0 ? (clock & KIND) != OF_DEVICE : clock == PROCESS_CLOCK || clock == THREAD_CLOCK;
+}
+
 int clock_gettime(int clock, long *time) {
-    int is_processors = clock < 0 ? (clock & KIND) != OF_DEVICE : clock == PROCESS_CLOCK || clock == THREAD_CLOCK;
-    return is_processors ? read_processor_clock(clock, time) : read_clock(clock, time);
+    return is_processors(clock) ? read_processor_clock(clock, time) : read_clock(clock, time);
 }
 
 long clock(void) {
@@ -232,6 +235,135 @@ long times(long ticks[4]) {
     }
     return now;
 }
+
+#ifdef __x86_64__
+/* A deadline on a clock of processor time is by the time that was shown, so the kernel is given what
+ * is left of it, which no move changes. Programs move only on this processor. */
+enum { ABSOLUTE = 1, NO_CLOCK = 0, EINTR = 4, ENOMEM = 12, CANCEL_AT_ONCE = 1 };
+
+void *malloc(unsigned long size);
+__attribute__((weak)) int pthread_setcanceltype(int type, int *old);
+
+static int (*next_sleep)(int, int, const long *, long *);
+static int (*next_create)(int, void *, void **);
+static int (*next_set)(void *, int, const long *, long *);
+static int (*next_delete)(void *);
+
+/* This is done at the start, since `dlsym` takes a lock that a sleeping thread must not wait for. */
+__attribute__((constructor)) static void find_next_sleep(void) {
+    if (dlsym) next_sleep = dlsym((void *)-1, "clock_nanosleep");
+}
+
+static int is_valid(const long time[2]) {
+    return time && time[0] >= 0 && time[1] >= 0 && time[1] < SECOND;
+}
+
+/* The seconds are negative if the deadline has passed. */
+static int find_time_left(int clock, const long deadline[2], long left[2]) {
+    if (read_processor_clock(clock, left)) return -1;
+    left[0] = deadline[0] - left[0], left[1] = deadline[1] - left[1];
+    if (left[1] < 0) left[0]--, left[1] += SECOND;
+    return 0;
+}
+
+static int sleep_on(int clock, int flags, const long *time, long *left) {
+    if (next_sleep) return next_sleep(clock, flags, time, left);
+    int type, before = *__errno_location();
+    if (pthread_setcanceltype) pthread_setcanceltype(CANCEL_AT_ONCE, &type);
+    int error = syscall(__NR_clock_nanosleep, (long)clock, (long)flags, time, left) ? *__errno_location() : 0;
+    if (pthread_setcanceltype) pthread_setcanceltype(type, &type);
+    *__errno_location() = before;
+    return error;
+}
+
+int clock_nanosleep(int clock, int flags, const long *time, long *rest) {
+    if (!is_processors(clock) || !is_valid(time)) return sleep_on(clock, flags, time, rest);
+    long left[2] = {time[0], time[1]};
+    if (flags & ABSOLUTE && find_time_left(clock, time, left)) return sleep_on(clock, flags, time, rest);
+    if (left[0] < 0) left[0] = left[1] = 0;
+    /* A move has the call made again, and the kernel has by then put what is left in its argument. */
+    int error = sleep_on(clock, flags & ~ABSOLUTE, left, left);
+    if (error == EINTR && rest && !(flags & ABSOLUTE)) rest[0] = left[0], rest[1] = left[1];
+    return error;
+}
+
+/* The timers that count processor time. An entry is used again but never freed, so a signal handler
+ * can read the list while other threads change it. */
+static struct timer {
+    struct timer *next;
+    _Atomic int is_taken, clock;
+    void *_Atomic id;
+} *_Atomic timers;
+
+static struct timer *take_entry(void) {
+    struct timer *it;
+    for (it = timers; it; it = it->next)
+        if (!__atomic_exchange_n((int *)&it->is_taken, 1, __ATOMIC_SEQ_CST)) return it;
+    if (!(it = malloc(sizeof *it))) return 0;
+    *it = (struct timer){timers, 1, NO_CLOCK};
+    while (!__atomic_compare_exchange_n((struct timer **)&timers, &it->next, it, 0, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)) {}
+    return it;
+}
+
+static struct timer *find_timer(void *id) {
+    struct timer *it = timers;
+    while (it && (it->clock == NO_CLOCK || it->id != id)) it = it->next;
+    return it;
+}
+
+static void forget_timer(struct timer *it) {
+    if (!it) return;
+    it->clock = NO_CLOCK;
+    it->is_taken = 0;
+}
+
+/* preload.map lets only those programs call these whose C library has `dlsym`. */
+static void find_next_timers(void) {
+    if (next_delete) return;
+    next_create = dlsym((void *)-1, "timer_create");
+    next_set = dlsym((void *)-1, "timer_settime");
+    __atomic_store_n(&next_delete, dlsym((void *)-1, "timer_delete"), __ATOMIC_RELEASE);
+}
+
+int timer_create(int clock, void *event, void **id) {
+    struct timer *entry = 0;
+    find_next_timers();
+    if (is_processors(clock) && !(entry = take_entry())) return *__errno_location() = ENOMEM, -1;
+    if (next_create(clock, event, id)) return forget_timer(entry), -1;
+    /* The list outlasts a fork, which the timers do not. */
+    forget_timer(find_timer(*id));
+    /* Another thread may set the timer, and "this thread's clock" would be another to that. */
+    if (clock == THREAD_CLOCK) clock = ~syscall(__NR_gettid) * 8 | OF_THREAD | ALL_TIME;
+    if (!entry) return 0;
+    entry->id = *id;
+    entry->clock = clock;
+    return 0;
+}
+
+int timer_delete(void *id) {
+    find_next_timers();
+    forget_timer(find_timer(id));
+    return next_delete(id);
+}
+
+/* A setting has the interval and then the first expiry, which is zero to stop the timer. */
+int timer_settime(void *id, int flags, const long *setting, long *old) {
+    struct timer *timer = flags & ABSOLUTE && setting ? find_timer(id) : 0;
+    long new[4], *left = new + 2, now[2];
+    find_next_timers();
+    if (!timer || !is_valid(setting + 2) || !(setting[2] | setting[3]) ||
+        find_time_left(timer->clock, setting + 2, left))
+        return next_set(id, flags, setting, old);
+    new[0] = setting[0], new[1] = setting[1];
+    if (left[0] >= 0 && left[0] | left[1]) return next_set(id, flags & ~ABSOLUTE, new, old);
+    /* It rings at once. One that has an interval keeps its phase, if the kernel's count goes back that far. */
+    long past = 1;
+    if (new[0] | new[1] && !read_clock(timer->clock, now)) past = (now[0] + left[0]) * SECOND + now[1] + left[1];
+    if (past < 1) past = 1;
+    left[0] = past / SECOND, left[1] = past % SECOND;
+    return next_set(id, flags, new, old);
+}
+#endif
 
 /* The address sanitizer would refuse to run behind any preloaded library. */
 const char *__asan_default_options(void) {

@@ -328,6 +328,73 @@ assert usage(-1) >= was[4] + 0.29, (was, look())";
     moves(&rig(), code);
 }
 
+/// Each wait is measured in processor time, so no load can make it look late.
+#[test]
+fn deadlines_in_processor_time_are_met_after_a_move() {
+    const PROGRAM: &str = r#"
+static const clockid_t PROCESS = CLOCK_PROCESS_CPUTIME_ID;
+static volatile int rings, asleep;
+static void ring(int _) { rings++; }
+static double now(clockid_t clock) {
+    struct timespec it;
+    clock_gettime(clock, &it);
+    return it.tv_sec + it.tv_nsec / 1e9;
+}
+static struct timespec at(double time) { return (struct timespec){time, (time - (long)time) * 1e9}; }
+static void *sleeps(void *flags) {
+    double start = now(PROCESS);
+    struct timespec time = at(flags ? start + 1 : 1);
+    sigset_t all;
+    sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, 0);
+    asleep = gettid();
+    if (clock_nanosleep(PROCESS, (long)flags, &time, 0) || now(PROCESS) < start + 1) puts("a sleep is short");
+}
+static pthread_t start_sleeper(long flags) {
+    pthread_t thread;
+    char path[99];
+    asleep = 0, pthread_create(&thread, 0, sleeps, (void *)flags);
+    for (int call = 0; call != SYS_clock_nanosleep; usleep(1000)) {
+        sprintf(path, "/proc/self/task/%d/syscall", asleep);
+        FILE *file = fopen(path, "r");
+        if (file) fscanf(file, "%d", &call), fclose(file);
+    }
+    return thread;
+}
+static void expect_end(pthread_t sleeper, double limit) {
+    while (now(PROCESS) < limit) {}
+    struct timespec patience = at(now(CLOCK_REALTIME) + 15);
+    if (pthread_timedjoin_np(sleeper, 0, &patience)) puts("a sleep is long");
+}
+static void times_out(clockid_t clock, double wait) {
+    timer_t timer;
+    double deadline = now(clock) + wait;
+    rings = 0, timer_create(clock, 0, &timer);
+    timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){.it_value = at(deadline)}, 0);
+    while (!rings && now(clock) < deadline + 0.4) {}
+    if (!rings || now(clock) < deadline) printf("clock %d is wrong after %g s\n", clock, wait);
+    timer_delete(timer);
+}
+int main(void) {
+    signal(SIGALRM, ring);
+    pthread_t relative = start_sleeper(0), absolute = start_sleeper(TIMER_ABSTIME);
+    double start = now(PROCESS);
+    while (now(PROCESS) < start + 0.7) {}
+    puts("ready"), fflush(stdout), getchar();
+    times_out(PROCESS, 0.05), times_out(CLOCK_THREAD_CPUTIME_ID, 0.05), times_out(PROCESS, -0.01);
+    expect_end(relative, start + 1.4), expect_end(absolute, 0);
+    struct timespec past = at(now(PROCESS) - 0.01);
+    alarm(15);
+    if (clock_nanosleep(PROCESS, TIMER_ABSTIME, &past, 0)) puts("it slept until the past");
+}
+"#;
+    let rig = rig();
+    super::signals::compile(&rig, "program", PROGRAM);
+    let mut job = rig.start("", "./program");
+    assert_eq!(job.read_line(), "ready");
+    (0..2).for_each(|_| drop(rig.ok(&rig.move_command("./program"))));
+    assert_eq!(job.finish().expect(0, &[]), "");
+}
+
 #[test]
 #[should_panic(expected = "its processor time went back")]
 fn the_processor_time_that_the_kernel_itself_reports_goes_on_too() {
