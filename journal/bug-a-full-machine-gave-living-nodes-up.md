@@ -1,6 +1,6 @@
 # A full machine gave living nodes up
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** `scripts/campaigns overload/rebalance-quarter` puts 400 nodes on two cores. With no fault, nodes were given up some 49,000 times, and 136,601 errors had no cause. Overload excuses no loss.
 
@@ -11,7 +11,7 @@ Status: fixed
   holds the heartbeats up for as long. That cause was traced in [the tree that was set aside](the-tree-that-was-set-aside.md), from which both fixes come. Here only the silences were seen.
 
 **Fix.** The arbiter's threads, its clients' and its etcd have a raised priority. `liveness/lender.rs` gives the main loop the heartbeat thread's priority while that thread is blocked and late, whichever lock it waits for.
-The same run then lost no node, and no node lost touch with the arbiter. What it still showed is in [bug-overload-starves-some-pipelines.md](bug-overload-starves-some-pipelines.md).
+In four such runs since, no node lost touch with the arbiter. Three lost no node, and one met [a storm of probes](bug-a-storm-of-probes-feeds-itself.md). The rest of what they showed is in [bug-overload-starves-some-pipelines.md](bug-overload-starves-some-pipelines.md).
 
 **Tests.** `clients_and_servers_run_ahead_of_ordinary_work`, in `crates/arbiter/src/background.rs`, and `the_holder_of_any_lock_has_the_priority_of_the_thread_that_it_blocks`, in `lender.rs`.
 
