@@ -125,6 +125,28 @@ fn criu_cannot_trace_the_stages_init() {
     assert_eq!(fs::read_to_string(rig.path().join("seized")).unwrap(), "-1\n-1\n");
 }
 
+/// A user can have its program begin another in the place of the code that CRIU runs in it.
+#[test]
+fn no_program_gains_rights_while_criu_could_trace_it_and_each_does_afterwards() {
+    let rig = around_criu(
+        "[ $1 = dump ] && ./whose -u >>seen && [ ! -e dumped ] && : >dumped && exit 1; exec criu \"$@\"",
+    );
+    let mut install = Command::new("install");
+    install.args(["-m", "4755", "/usr/bin/id", "whose"]).current_dir(rig.path());
+    assert!(install.status().unwrap().success());
+    let script = "{ echo ready; while read -r _; do echo $(./whose -u); done; }";
+    let mut job = Job::start(as_nobody(&rig, "run").arg(script));
+    assert_eq!(job.read_line(), "ready");
+    for is_moved in [false, true] {
+        let said = rig.run(&rig.move_command("{ echo"));
+        assert_eq!(said.status.success(), is_moved, "{said:?}");
+        job.feed(b"\n");
+        assert_eq!(job.read_line(), "0");
+    }
+    job.finish().expect(0, &[]);
+    assert_eq!(fs::read_to_string(rig.path().join("seen")).unwrap(), "65534\n65534\n");
+}
+
 #[test]
 fn a_stage_cannot_make_fanotify_groups_that_count_as_roots() {
     let rig = open_to_all();

@@ -39,6 +39,11 @@ impl User {
         self.warrant.owner.uid == 0
     }
 
+    /// The stage of a node that is not root has no ids but its own.
+    pub fn could_gain_rights(&self) -> bool {
+        self.namespace.is_some()
+    }
+
     /// What to give `chown`. A node that is not root has only its own ids to give.
     pub fn ids(&self) -> (Option<Uid>, Option<Gid>) {
         let (owner, may) = (&self.warrant.owner, geteuid().is_root());
