@@ -18,4 +18,7 @@ with bash: 150 in the suite, and 8,000 once by hand (`DRIFTLINE_LINES`).
 founds the group. Both have the same numbers on every node, and CRIU restores the program into them. Tests: `shell::a_stage_can_start_a_session_of_its_own` and
 `state::a_program_keeps_its_session_and_its_group_and_may_start_either_at_any_time`.
 
+On a node without namespaces, the number of that group is free again once the program has left it, and a signal for the stage could have gone to a stranger's group that had
+got the number. The warden now signals a group only if one of its descendants is in it (`cell::tests::without_namespaces_no_strangers_group_gets_a_signal`).
+
 **Cost.** Those lines run as one stage, on one node. docs/run.md lists them. A first process that starts a session while it has children does not move until they have ended.

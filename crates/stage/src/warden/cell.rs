@@ -19,7 +19,7 @@ use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitOptions, getegid, geteuid, getpid, getppid, kill_process,
+    Pid, PidfdFlags, Signal, WaitOptions, getegid, geteuid, getpgid, getpid, getppid, kill_process,
     pidfd_open, set_child_subreaper, set_parent_process_death_signal, waitpid,
 };
 use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
@@ -157,9 +157,12 @@ impl Cell {
         }
     }
 
-    /// To a process group, as a terminal would.
+    /// To a process group, as a terminal would. Without namespaces, the number of a group that the program
+    /// has left may be anybody's by now.
     pub fn signal(&self, leader: Pid, signal: i32) {
-        send(-leader.as_raw_pid(), signal);
+        if self.has_namespaces() || has_descendant_in(leader) {
+            send(-leader.as_raw_pid(), signal);
+        }
     }
 
     pub fn children(&self) -> io::Result<Vec<Pid>> {
@@ -302,27 +305,39 @@ fn start_keeper(leash: BorrowedFd) -> io::Result<(Option<Pid>, OwnedFd)> {
 /// All are stopped first, or one could take the death of another for the end of its input. The
 /// ancestor must adopt their orphans.
 fn kill_descendants(ancestor: Pid, spared: Option<Pid>) {
-    let children = |pid: i32| {
-        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flat_map(numbers);
-        let lists = threads.map(|it| fs::read_to_string(format!("/proc/{pid}/task/{it}/children")));
-        let all = lists.flatten().collect::<String>();
-        all.split_whitespace().flat_map(str::parse).collect::<Vec<i32>>()
-    };
     for signal in [libc::SIGSTOP, libc::SIGKILL] {
         let (mut sent, mut is_done) = (BTreeSet::new(), false);
         // A process may have forked, or been adopted, behind the walk.
         while !std::mem::replace(&mut is_done, true) {
-            let mut left = children(ancestor.as_raw_pid());
+            let mut left = children_of(ancestor.as_raw_pid());
             left.retain(|&pid| Pid::from_raw(pid) != spared);
             while let Some(pid) = left.pop() {
                 if sent.insert(pid) {
                     send(pid, signal);
                     is_done = false;
                 }
-                left.extend(children(pid));
+                left.extend(children_of(pid));
             }
         }
     }
+}
+
+fn has_descendant_in(group: Pid) -> bool {
+    let mut left = children_of(getpid().as_raw_pid());
+    while let Some(pid) = left.pop() {
+        if getpgid(Pid::from_raw(pid)) == Ok(group) {
+            return true;
+        }
+        left.extend(children_of(pid));
+    }
+    false
+}
+
+fn children_of(pid: i32) -> Vec<i32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flat_map(numbers);
+    let lists = threads.map(|it| fs::read_to_string(format!("/proc/{pid}/task/{it}/children")));
+    let all = lists.flatten().collect::<String>();
+    all.split_whitespace().flat_map(str::parse).collect()
 }
 
 /// Every id means what it means outside. A node that is not root may map only its own.
@@ -370,4 +385,37 @@ pub(super) fn is_exiting(process: Pid) -> bool {
 fn send(to: i32, signal: i32) {
     // SAFETY: the call takes two numbers.
     unsafe { libc::kill(to, signal) };
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+    use std::os::unix::process::{CommandExt, ExitStatusExt};
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn without_namespaces_no_strangers_group_gets_a_signal() {
+        let to_keeper = Leash::new(UnixStream::pair().unwrap().0.into());
+        let cell =
+            Cell { namespaces: Err(Errno::PERM), user_namespace: None, to_keeper, keeper: None };
+        let start = |script| {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", script]).process_group(0);
+            shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+        };
+        // An orphan is no descendant of this process.
+        let (mut ours, mut strangers) = (start("cat"), start("exec 3<&0; cat <&3 &"));
+        let mut input = strangers.stdin.take().unwrap();
+        strangers.wait().unwrap();
+        for group in [&ours, &strangers] {
+            cell.signal(Pid::from_child(group), libc::SIGKILL);
+        }
+        assert_eq!(ours.wait().unwrap().signal(), Some(libc::SIGKILL));
+        input.write_all(b"alive").ok();
+        drop(input);
+        assert_eq!(io::read_to_string(strangers.stdout.unwrap()).unwrap(), "alive");
+    }
 }
