@@ -197,7 +197,7 @@ could get no verdict. The rest was not traced. The next run had the same kinds o
 - Reads on an isolated holder waited for the healing, three times, after a [refused move](bug-refused-move-leaves-a-reader-waiting.md). Once there were three readers, all on that node.
 - Five reads waited while their stream awaited a verdict, as limit C allows. Of the six waits under two faults one job was traced: its holder had the wrong MTU as the arbiter restarted.
 - The two writes were on connections with both ends on the node that had the wrong MTU. A node that reaches no other saves nothing, so they had to wait.
-- The moves that awaited a verdict were within the guarantees, and [the audit's rule was changed](bug-audit-failed-on-a-move-that-awaited-a-verdict.md).
+- The moves that awaited a verdict [now end within 5 s](bug-a-move-waited-for-a-verdict.md), and the audit's rule is as it was.
 
 ## Other hardships
 

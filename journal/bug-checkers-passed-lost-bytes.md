@@ -26,7 +26,7 @@ of a stream that needed none. The known loss after a move had covered a gap, and
 
 **Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
 
-**What the checkers still let through.** An end that lies in a message may be lost to any crash near it. A run with a small budget counts as overloaded throughout, so it checks no wait.
+**What the checkers still let through.** An end that lies in a message may be lost to any crash near it. After a forgotten verdict, any further fault near a reader excuses a `recover` that fails. A run with a small budget counts as overloaded throughout, so it checks no wait.
 A crashed keeper's name may be stale for 11 s. The audit lets a stream with no saved bytes wait for a verdict, and does not ask that one which waits refuses new calls. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
 
 `check/stalls.rs` used to excuse more than limit C does: the wait of a stream with no saved bytes, or with no reader. It no longer does, and it requires a stream that waits to refuse new calls.

@@ -17,7 +17,7 @@ so it must win a *guard* question too, which that holder adds to its own.
 The model also found a way to two holders that was older. A holder that lost the first of two questions had no second round for the other, which a third node could win. It has one now.
 
 A standby that loses while the question is being renewed, which takes two round trips, still goes: it cannot tell whether the holder won the other question. The stream then has the winner's copy alone
-until that has seeded an heir, which is what limit C allows.
+until that has seeded an heir. [That is still open](bug-a-standby-that-loses-during-a-renewal-goes.md).
 
 **Test.** `surviving_copy::a_brief_pause_of_the_standby_does_not_let_one_crash_lose_the_stream`, `a_standby_that_wins_and_dies_at_once_leaves_the_bytes_to_the_old_holder`, `a_second_standby_outlives_the_holder_and_the_standby_that_has_won`,
 `a_standby_that_has_missed_a_swap_does_not_go_on_beside_the_new_holder`, and their neighbours.

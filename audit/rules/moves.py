@@ -64,19 +64,14 @@ def _is_leaving(drain, move):
     return drain.began < move.ended and (move.target in drain.nodes or gone)
 
 
-def _held_during(played, move):
+def _depended_on(played, harm, move):
+    """Its two nodes, and those of the process's streams."""
     ended = min(move.ended, played.over)
     holds = (it for it in played.holds.values() if it.actor == move.actor and it.t < ended)
     closed = lambda hold: (
         (last := hold.first("close") or hold.first("abort")) and last.ended < move.began - DEADLINE
     )
-    return [it for it in holds if not closed(it)]
-
-
-def _depended_on(played, harm, move):
-    """Its two nodes, and those of the process's streams."""
-    ended = min(move.ended, played.over)
-    streams = {it.stream for it in _held_during(played, move)}
+    streams = {it.stream for it in holds if not closed(it)}
     names = {it.name for it in played.actors[move.actor].calls if it.op in ("open", "accept")}
     return {move.source, move.target}.union(
         *(harm.depended_on(it, move.began, ended) for it in streams),
@@ -96,6 +91,11 @@ def _may_be_refused(played, harm, move):
     # A node that has long been cut from the arbiter drops out of the roster.
     if move.why == "NoSuchNode":
         return played.timeline.keeps_from_arbiter(move.target, move.began - DEADLINE, move.ended)
+    # Limit C: a stream that waits for a verdict refuses a move, as it does a call.
+    if move.why == "NoVerdict":
+        streams = {it.stream for it in played.holds.values() if it.actor == move.actor and it.t < move.ended}
+        if any(harm.verdict_due(it, move.actor, move.began, move.ended) > move.began for it in streams):
+            return True
     strains = played.strains_at(move.began, move.ended)
     if "throttle" in strains or (strains and move.why in _FOR_OVERLOAD):
         return True
@@ -111,10 +111,7 @@ def _slowness(played, harm, move, text):
     began = max([move.began, *(it for it in held if it < ended)])
     # A partition may delay a move for as long as it lasts.
     ends = [it.ended for it in played.timeline.among(own, began, ended) if not it.dead or harm.doubts(move)]
-    # An end of a shared stream cannot leave while that waits for a verdict, just as it cannot be used.
-    streams = {it.stream for it in _held_during(played, move)}
-    verdicts = (harm.verdict_due(it, move.actor, began, ended) for it in streams)
-    due = max([harm.due(nodes, began), *(it + DEADLINE for it in ends), *verdicts])
+    due = max([harm.due(nodes, began), *(it + DEADLINE for it in ends)])
     if ended > due:
         yield Finding("slow-move", due, f"{text} after {ended - move.began:.3f} s", None, ended - due, nodes)
 

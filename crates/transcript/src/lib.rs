@@ -113,7 +113,8 @@ pub fn outcome(outcome: &core::MoveOutcome) -> history::MoveOutcome {
         core::MoveOutcome::Refused(refusal) => history::MoveOutcome::Refused(namesake!(
             refusal, core::MoveRefusal => history::MoveRefusal:
             NoSuchProcess AlreadyThere AlreadyMoving NoSuchNode TargetFull TargetSilent
-            PeerUnreachable NotQuiet SaveFailed RestoreFailed Cordoned; OverQuota => TargetFull
+            PeerUnreachable NotQuiet SaveFailed RestoreFailed Cordoned; OverQuota => TargetFull;
+            NoVerdict => NotQuiet
         )),
     }
 }

@@ -18,6 +18,11 @@ impl Ledger {
         self.bytes > 0 && self.readers().next().is_some()
     }
 
+    /// The same, if only a straggler.
+    pub fn is_worth_salvaging(&self) -> bool {
+        self.bytes > 0 && self.seats.values().any(|seat| seat.reading().is_some())
+    }
+
     /// Keeps only its readers and their bytes, all set aside in order, but for its last writes, which
     /// have the sizes `unwanted`. The ends in its messages are left to be lost with the inbox `lost`.
     pub fn into_salvage(

@@ -7,6 +7,7 @@
 use super::seat::Unconfirmed;
 use super::{Aftermath, Ledger, Seat, SetAside};
 use crate::id::ReferenceId;
+use crate::stream::Want;
 
 impl Ledger {
     pub fn stragglers(&self) -> impl Iterator<Item = (ReferenceId, &Seat)> {
@@ -18,6 +19,7 @@ impl Ledger {
         let Some(reading) = self.seats.get(straggler).and_then(Seat::reading) else { return false };
         let later = self.appended_bytes.saturating_sub(reading.lapsed_at.unwrap_or(0));
         reading.has_bytes()
+            || self.salvages().is_some() && self.can_grant(Want::SetAside)
             || match self.ending {
                 Some(_) => !self.queue.is_empty() || self.may_reclaim(straggler),
                 None => self.queued_bytes > later,

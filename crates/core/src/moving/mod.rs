@@ -122,6 +122,8 @@ impl Moves {
             MoveRefusal::AlreadyThere
         } else if !cx.roster.contains(target) {
             MoveRefusal::NoSuchNode(target)
+        } else if processes.awaits_verdict(process) {
+            MoveRefusal::NoVerdict
         } else {
             let (id, departure) =
                 Departure::begin(cx, processes, process, target, tag, self.departures.values());

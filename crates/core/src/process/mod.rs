@@ -259,6 +259,11 @@ impl Processes {
             && !listeners.has_claim_for(id)
     }
 
+    /// Whether one of its shared streams has said that it waits for a verdict.
+    pub fn awaits_verdict(&self, id: ProcessId) -> bool {
+        self.endpoints.references.owned_by(id).any(|reference| reference.awaits_verdict())
+    }
+
     /// How many losses its references know of.
     pub fn losses(&self, id: ProcessId) -> u64 {
         self.endpoints.references.owned_by(id).map(|reference| reference.losses()).sum()

@@ -60,7 +60,7 @@ pub(crate) enum ToSource {
     Holding,
     /// The target runs the process, by the arbiter's verdict.
     Taken,
-    /// `attached` is false if a reference ended without attaching from the target.
+    /// `attached` is false if a reference has ended without attaching from the target, or waits for a verdict.
     Settled {
         attached: bool,
     },

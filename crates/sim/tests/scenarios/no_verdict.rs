@@ -425,3 +425,122 @@ fn a_winner_with_no_saved_bytes_does_not_wait_for_its_second_verdict() {
     s.heal(pause);
     assert_eq!(s.within(PROMISED, read), Err(CallError::Lost));
 }
+
+/// The process cannot be called back from its target, so a move that has got there completes.
+#[test]
+fn a_move_that_meets_a_wait_for_a_verdict_ends_within_five_seconds() {
+    for (holder_dies, delay) in [(false, 0), (false, 2 * SECOND), (true, 0), (true, 2 * SECOND)] {
+        for (moves_writer, goes_to_copy) in [(true, true), (false, true), (false, false)] {
+            let mut s = Scenario::new(5);
+            let pipe = s.shared_pipe();
+            s.write(pipe.writer, 24).unwrap();
+            let (dead, copy) = if holder_dies { (0, pipe.standby) } else { (pipe.standby, 0) };
+            let process = if moves_writer { pipe.writer } else { pipe.elsewhere }.process;
+            let spare = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
+            let outage = s.strike(Fault::ArbiterDown);
+            s.strike(Fault::PowerLoss(dead));
+            s.run(delay);
+            let (source, began) = (s.machine_of(process), s.now());
+            let outcome = s.move_to(process, if goes_to_copy { copy } else { spare });
+            assert!(s.now() - began < PROMISED, "{outcome:?} came late");
+            // Guarantee 12 holds though the stream has yet to answer the end that has moved.
+            if outcome == MoveOutcome::Completed {
+                s.strike(Fault::PowerLoss(source));
+            }
+            s.run(LONG);
+            s.heal(outage);
+            s.run(PROMISED);
+            s.write(pipe.writer, 8).unwrap();
+            assert_eq!(s.read(pipe.elsewhere, 64), Ok(32));
+            s.finish();
+        }
+    }
+}
+
+#[test]
+fn a_move_is_refused_whole_while_a_stream_of_its_process_waits_for_a_verdict() {
+    for holder_dies in [false, true] {
+        let (mut s, pipe, outage) = stalled(holder_dies);
+        let (process, began) = (pipe.elsewhere.process, s.now());
+        assert_eq!(s.move_to(process, 1), MoveOutcome::Refused(MoveRefusal::NoVerdict));
+        assert!(s.now() - began < PROMPT);
+        s.heal(outage);
+        s.run(PROMISED);
+        assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
+        assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+        s.finish();
+    }
+}
+
+/// The move has frozen the process, and cannot seal it.
+#[test]
+fn a_move_is_called_off_when_a_stream_of_its_process_begins_to_wait_for_a_verdict() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.hold(frames("ready"));
+    let moving = s.start_move(pipe.elsewhere.process, 1);
+    s.run(PROMPT);
+    s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(pipe.standby));
+    let began = s.now();
+    assert_eq!(s.outcome(moving), MoveOutcome::Refused(MoveRefusal::NoVerdict));
+    assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::ArbiterUnavailable));
+    assert!(s.now() - began < PROMISED);
+}
+
+/// It is out of reach for the whole time in which the bytes are set aside, and has borrowed some.
+#[test]
+fn a_last_reader_that_was_given_up_recovers_the_bytes_whose_verdict_is_forgotten() {
+    for holder_dies in [false, true] {
+        for fault in [Fault::Pause, |it| Fault::Partition(vec![it])] {
+            let mut s = Scenario::new(5);
+            let pipe = s.shared_pipe();
+            let reader = pipe.elsewhere;
+            s.write(pipe.writer, 24).unwrap();
+            s.call(reader.process, Request::Borrow { from: reader.descriptor, max: 64 }).unwrap();
+            s.write(pipe.writer, 16).unwrap();
+            let away = s.strike(fault(s.machine_of(reader.process)));
+            s.run(LONG);
+            [pipe.at_holder, pipe.at_standby].into_iter().for_each(|it| s.close(it).unwrap());
+            s.run(SECOND);
+            let dead = if holder_dies { s.holder().0 } else { s.mirrors()[0] };
+            s.strike(Fault::ArbiterForgets);
+            s.endure(Fault::PowerLoss(dead), LONG);
+            s.run(MINUTE);
+            s.heal(away);
+            assert_eq!(s.read(reader, 64), Err(CallError::Lost));
+            let recovered = [(); 2].map(|()| recover(&mut s, reader));
+            assert_eq!(recovered, [Ok(24), Ok(16)], "the holder dies: {holder_dies}");
+        }
+    }
+}
+
+#[test]
+fn bytes_that_wait_to_be_recovered_outlast_a_cut_of_their_last_reader() {
+    let (mut s, pipe, beside_copy) = forgotten(false);
+    let away = s.strike(Fault::Partition(vec![s.machine_of(pipe.elsewhere.process)]));
+    s.run(LONG);
+    s.close(beside_copy).unwrap();
+    s.run(LONG);
+    s.heal(away);
+    s.run(PROMISED);
+    assert_eq!([(); 3].map(|()| recover(&mut s, pipe.elsewhere)), [Ok(24), Ok(16), Ok(8)]);
+    s.finish();
+}
+
+/// The holder leaves the bytes to its standby, which it takes to be on the reader's side of a cut.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn a_holder_with_no_verdict_keeps_the_bytes_of_a_last_reader_that_fails_with_its_standby() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.start_close(pipe.at_holder);
+    let outage = s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(pipe.standby));
+    s.endure(Fault::Pause(s.machine_of(pipe.elsewhere.process)), LONG);
+    s.heal(outage);
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
+}

@@ -641,6 +641,31 @@ fn a_second_standby_outlives_the_holder_and_the_standby_that_has_won() {
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
 }
 
+/// The holder dies just after a swap, while its ledger has two questions.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn a_second_standby_that_loses_during_a_renewal_outlives_the_standby_that_has_won() {
+    let mut s = Scenario::with(Setup { zones: vec![0, 0, 1, 0], ..Setup::plain(4) });
+    let (writer, reader) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    let sharers = [1, 3].map(|machine| s.share(reader, machine));
+    s.run(SECOND);
+    assert_eq!(s.mirrors(), [2]);
+    s.start_close(reader);
+    s.stop_after(frames("handover"));
+    let holder = s.holder().0;
+    s.hold(frames("fed").to(holder));
+    s.run(20 * MS);
+    s.strike(Fault::PowerLoss(holder));
+    s.release_all();
+    let cut = s.strike(Fault::ArbiterCut(2));
+    s.stop_on(Mark::StandbyWon);
+    s.strike(Fault::PowerLoss(0));
+    s.heal(cut);
+    s.run(LONG);
+    assert_eq!(s.read(sharers[usize::from(holder == 1)], 64), Ok(24), "the saved bytes are gone");
+}
+
 /// Guarantee 1. The inbox cannot follow its only reader, and gives it up.
 #[test]
 fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off() {
