@@ -143,6 +143,7 @@ pub fn complete(
         }
         Row::Look { hold, row, descriptor } => {
             let (hold, saw) = (&mut model.holds[hold], saw(answer, descriptor));
+            let is_shared = model.streams[hold.stream].is_shared();
             (hold.looks[row].during.to, hold.looks[row].saw) = (at, saw);
             lost = match (saw, hold.direction) {
                 (Saw::Status(status), Direction::Read) => status.reading_lost,
@@ -151,7 +152,8 @@ pub fn complete(
             };
             // A sharer that has been given up shows that as a lost writer, until it has had its bytes.
             let may_be_lost = lost
-                || hold.direction == Direction::Read
+                || is_shared
+                    && hold.direction == Direction::Read
                     && matches!(saw, Saw::Status(Status { writers_lost: 1.., .. }));
             let denies_loss = !may_be_lost
                 && matches!(saw, Saw::Status(Status { broken: false, .. }) | Saw::NoLoss);

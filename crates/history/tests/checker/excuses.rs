@@ -320,3 +320,32 @@ fn overload_excuses_a_wait_or_a_refusal_only_on_a_node_involved_and_never_a_loss
         });
     }
 }
+
+/// A listener comes out of a message lost only if a reader of that message was given up.
+#[test]
+fn a_fault_of_a_sole_receiver_does_not_excuse_the_loss_of_a_passed_listener() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let [sharer, _] = listener(s, "api");
+        let [near, far] = s.socket();
+        let (ours, theirs) = (s.new_end(sharer.process, near), s.new_end(sharer.process, far));
+        let pair = Reply::Pair(ours.opened(), theirs.opened());
+        s.call(sharer.process, Request::SocketPair { messages: true }, Ok(pair));
+        let receiver = s.hand_to(theirs, 3);
+        let record = s.record();
+        let sending = s.begin_write(ours, record, &[sharer]);
+        s.end(sending, Ok(Reply::Saved { redirects: 0 }));
+        s.suffer(isolate(3), 2_000);
+        let passed = s.new_end(receiver.process, sharer.endpoint);
+        s.gets(
+            receiver,
+            Ok(Reply::Data {
+                len: record.len,
+                pieces: vec![record.whole()],
+                passed: vec![passed.opened()],
+            }),
+        );
+        if bug {
+            s.call(passed.process, Request::Accept(passed.descriptor), Err(Failure::Lost));
+        }
+    });
+}

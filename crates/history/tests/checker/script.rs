@@ -216,7 +216,7 @@ impl Script {
         self.hand_to(copy, node)
     }
 
-    fn hand_to(&mut self, end: End, node: u32) -> End {
+    pub fn hand_to(&mut self, end: End, node: u32) -> End {
         let here = self.place(end.process).0;
         let child = self.process(here);
         self.call(
