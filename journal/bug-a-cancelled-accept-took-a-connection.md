@@ -9,6 +9,6 @@ Word of the first claim's end completed the call, though the second was open.
 
 **Fix.** A cancelled accept ends only when no claim is open for it.
 
-**Test.** It has none of its own. Only the random runs meet the two events in one tick.
+**Test.** `listening::an_accept_that_is_cancelled_in_a_thaw_swallows_no_connection`.
 
 **Cost.** None.

@@ -152,3 +152,34 @@ fn a_refusal_does_not_wait_for_each_dead_desk_in_turn() {
     assert_eq!(s.within(due - s.now(), connect), Err(CallError::ConnectionRefused));
     s.finish();
 }
+
+/// The accept's claim is taken back from a silent node in the tick that thaws its process. The thaw
+/// makes a new claim, and a close that was parked then cancels the accept.
+#[test]
+fn an_accept_that_is_cancelled_in_a_thaw_swallows_no_connection() {
+    for delay in (0..2 * SECOND).step_by(50 * MS as usize) {
+        let mut s = Scenario::new(6);
+        let worker = s.listen(0, 8);
+        let accept =
+            s.start_timed(worker.process, Request::Accept(worker.descriptor), Some(60 * SECOND));
+        s.start_connect(1);
+        s.stop_after(frames("wake-sharer"));
+        s.strike(Fault::PowerLoss(1));
+        s.lose(frames("wake-sharer"));
+        s.run(PROMPT);
+        s.release_all();
+        // Only a sharer that waits is told of the second connection.
+        s.start(worker.process, Request::Wait(vec![(worker.descriptor, Interest::Readable)]));
+        let (_, connect) = s.start_connect(2);
+        s.run(delay);
+        s.start_move(worker.process, 3);
+        s.run(10 * MS);
+        // A close is parked only behind a call that cannot move.
+        let other = Request::Listen { name: "other".into(), framing: Framing::Bytes, backlog: 1 };
+        s.start(worker.process, other);
+        s.start_close(worker);
+        let (accepted, connected) = (s.result(accept), s.result(connect));
+        assert_eq!(accepted.is_ok(), connected.is_ok(), "after {delay} us: {accepted:?}");
+        s.finish();
+    }
+}
