@@ -15,8 +15,11 @@ It does not become a sharer again: it was parted from its writers, and guarantee
 **What no fix can do.** A read that waits while its node is cut off from every copy must fail within 5 s (13). It cannot be given the bytes, since another sharer may get them (8), and its error is final (17).
 That descriptor reads no more, whatever becomes of the other sharers later. A read that waits through a pause is not affected.
 
-**Left.** A straggler's duplicate is lost, also one that was asked for just before the fault, as in 1 of 12,000 fresh seeds. It would have to be seated as a straggler too, which was not tried for lack of time.
-`stragglers::a_stragglers_duplicate_gets_its_bytes` is asserted to fail.
+**Duplicates.** At first a straggler's duplicate was lost, also one that was asked for just before the fault, as in 1 of 12,000 fresh seeds. It is now seated as a straggler with the same claim,
+and looks for the inbox as a read does. Tests: `stragglers::a_stragglers_duplicate_gets_its_bytes` and the four that follow it.
+
+**Left.** A duplicate that finds no copy of the inbox in that time is lost, since only a holder can seat it and the call may not hang. Its original keeps its claim, but a program that closes that loses the bytes.
+`stragglers::a_duplicate_that_is_made_during_a_cut_gets_the_bytes` is asserted to fail. The duplicate would have to carry its original's claim to the holder later, which was not tried.
 
 **Tests.** `surviving_copy::a_sharer_that_was_paused_gets_the_bytes_that_the_last_other_sharer_left`, and the rest of `stragglers::`.
 

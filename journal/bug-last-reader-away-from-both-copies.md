@@ -15,6 +15,7 @@ A holder whose handover to the reader's node is lost in a cut now abdicates to t
 **Left.** A read that is made *during* a cut, on a node with no copy, must fail within 5 s, and its error is final. The last reader can still be on such a node for a few round trips: when the other sharer
 has just closed or died, when it moves on from a node that is not the holder's, or when its target has left the offer of a copy unanswered for a second. Nothing can put off a death.
 Only a standby on every reader's node would close that gap, and every write and read would then wait for all of them. That was not tried.
+To hold the other sharer's close back until the copy has crossed gains nothing: a cut that begins during that close, or a moment before it, leaves the reader just as far from the bytes.
 
 **Tests.** In `surviving_copy::`: `a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off`, `a_last_reader_waits_for_its_queue_to_cross_a_slow_link`,
 `a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off` and `a_reading_end_that_was_just_passed_gets_its_bytes_during_a_cut`. In `stragglers::`:

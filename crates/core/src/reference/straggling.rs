@@ -2,7 +2,8 @@
 //!
 //! An error is final, and the inbox may still have saved bytes that no other reader will take. So such
 //! a *straggler* ends only when a read fails. Until then it shows its writers as lost, goes back to the
-//! inbox if that asks after it, and looks for the inbox briefly whenever it has a read to answer.
+//! inbox if that asks after it, and looks for the inbox briefly whenever it has a read to answer or a
+//! duplicate to seat.
 
 use super::hold::{Reference, Side};
 use crate::context::Context;
@@ -38,10 +39,11 @@ impl Reference {
     /// The node that it names is lost, or says that it has no seat there.
     pub(super) fn part(&mut self, cx: &mut Context) {
         let reads_on = matches!(&self.side, Side::Reader(intake) if !intake.is_at_end());
-        if !reads_on || self.is_closing() || !self.tether.is_seated() {
+        if !reads_on || self.is_closing() && !self.tether.has_children() || !self.tether.is_seated()
+        {
             return self.end(cx, Ending::Lost);
         }
-        if self.has_calls() && self.search.is_none() {
+        if self.needs_inbox() && self.search.is_none() {
             // A read that was waiting is due its error now. But a node that wakes has tried nobody yet,
             // and the holder may be back for a reader that has waited at the standby.
             let former = self.tether.sure_hint().node;
@@ -51,22 +53,36 @@ impl Reference {
                 None => (is_back || self.tether.is_stalled).then(|| cx.now + PARTING_PATIENCE),
             };
             if ends.is_none_or(|ends| cx.now >= ends) {
-                return self.end(cx, Ending::Lost);
+                if !self.outlives_search() {
+                    return self.end(cx, Ending::Lost);
+                }
+                self.tether.end_children(cx, Ending::Lost);
+            } else {
+                self.search = Some(Box::new(Search { parted: cx.now, ends }));
+                cx.tick_next();
             }
-            self.search = Some(Box::new(Search { parted: cx.now, ends }));
-            cx.tick_next();
         }
-        self.tether.drift(cx);
+        self.tether.drift();
     }
 
-    /// Begins to look for the inbox when there is a read to answer.
+    /// It has a read to answer, or a duplicate to seat.
+    pub(super) fn needs_inbox(&self) -> bool {
+        self.has_calls() || self.tether.has_children()
+    }
+
+    /// Only its duplicates wait for the inbox, so only they are lost if that is not found.
+    fn outlives_search(&self) -> bool {
+        !self.has_calls() && !self.is_closing()
+    }
+
+    /// Begins to look for the inbox when that is needed.
     pub(super) fn search(&mut self, cx: &mut Context) {
         if !self.is_searching() {
             return self.search = None;
         }
-        let has_calls = self.has_calls();
+        let needs_inbox = self.needs_inbox();
         let search = self.search.get_or_insert(Box::new(Search { parted: cx.now, ends: None }));
-        if !has_calls {
+        if !needs_inbox {
             search.ends = None;
         } else if search.ends.is_none() {
             let is_fresh = cx.now.since(search.parted) < SWEEP;
@@ -80,7 +96,10 @@ impl Reference {
     pub(super) fn tick_search(&mut self, cx: &mut Context) {
         let Some(ends) = self.search.as_ref().and_then(|search| search.ends) else { return };
         if cx.now >= ends && !self.is_heard(cx) {
-            return self.abandon(cx);
+            return match self.outlives_search() {
+                true => self.tether.end_children(cx, Ending::Lost),
+                false => self.abandon(cx),
+            };
         }
         cx.tick_soon();
         if !self.is_heard(cx) {

@@ -27,6 +27,12 @@ fn drains(mut s: Scenario, reader: End, expected: &str) -> Result<(), String> {
     Ok(())
 }
 
+fn copy_and_close(s: &mut Scenario, end: End, to: Machine) -> End {
+    let duplicate = s.share(end, to);
+    _ = s.close(end);
+    duplicate
+}
+
 #[test]
 fn a_last_reader_moves_away_from_both_copies() {
     let mut s = Scenario::new(4);
@@ -314,9 +320,7 @@ fn a_last_reader_gets_its_bytes_during_a_cut_that_begins_as_the_other_sharer_clo
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
 }
 
-/// Only a holder can seat a duplicate, and it seats none for a reader that it has given up.
 #[test]
-#[should_panic(expected = "the saved bytes are gone")]
 fn a_stragglers_duplicate_gets_its_bytes() {
     let (mut s, pipe, away) = two_sharers(0);
     let pause = s.strike(Fault::Pause(away));
@@ -326,5 +330,103 @@ fn a_stragglers_duplicate_gets_its_bytes() {
     s.run(PROMISED);
     let duplicate = s.share(pipe.elsewhere, away);
     s.close(pipe.elsewhere).unwrap();
+    assert_eq!(s.read(duplicate, 64), Ok(24), "the saved bytes are gone");
+    s.finish();
+}
+
+/// The other sharer has closed, or its node has died and left only a dormant standby.
+#[test]
+fn a_straggler_hands_its_bytes_on_to_a_process_on_any_node() {
+    for fault in FAULTS {
+        for (to, holder_dies) in (1..MACHINES).flat_map(|to| [(to, false), (to, true)]) {
+            holds_for_every_seed(|seed| {
+                let (mut s, pipe, away) = two_sharers(seed);
+                let fault = s.strike(fault(away));
+                s.run(LONG);
+                match holder_dies {
+                    true => _ = s.strike(Fault::Crash(0)),
+                    false => s.close(pipe.at_holder).unwrap(),
+                }
+                s.run(LONG);
+                s.heal(fault);
+                s.run(seed * 300 * MS);
+                let heir = copy_and_close(&mut s, pipe.elsewhere, to);
+                drains(s, heir, "24 bytes, Lost")
+            });
+        }
+    }
+}
+
+#[test]
+fn a_straggler_passes_its_bytes_on_in_a_message() {
+    for fault in FAULTS {
+        holds_for_every_seed(|seed| {
+            let (mut s, pipe, away) = two_sharers(seed);
+            let fault = s.strike(fault(away));
+            s.close(pipe.at_holder).unwrap();
+            s.run(LONG);
+            s.heal(fault);
+            s.run(PROMISED);
+            let request = Request::SocketPair(Framing::Messages);
+            let Ok(Reply::Pair(sender, receiver)) = s.call(pipe.elsewhere.process, request) else {
+                panic!("no pair")
+            };
+            let [sender, receiver] =
+                [sender, receiver].map(|it| End { descriptor: it.descriptor, ..pipe.elsewhere });
+            let receiver = s.hand_over(receiver, seed as usize % MACHINES);
+            s.start_pass(sender, 8, vec![pipe.elsewhere.descriptor]);
+            s.start_close(pipe.elsewhere);
+            s.run(seed / 5 * 2 * SECOND);
+            let receiving = s.start_read(receiver, 8);
+            let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
+            drains(s, End { descriptor: passed[0].descriptor, ..receiver }, "24 bytes, Lost")
+        });
+    }
+}
+
+/// The pause begins at every step of the duplicate's seating.
+#[test]
+fn a_duplicate_that_was_asked_for_just_before_a_pause_gets_the_bytes() {
+    holds_for_every_seed(|steps| {
+        let (mut s, pipe, away) = two_sharers(0);
+        let call = s.start(pipe.elsewhere.process, Request::Duplicate(pipe.elsewhere.descriptor));
+        (0..steps).for_each(|_| _ = s.step(Micros::MAX));
+        let pause = s.strike(Fault::Pause(away));
+        s.close(pipe.at_holder).unwrap();
+        s.run(LONG);
+        s.heal(pause);
+        let duplicate = s.opened(pipe.elsewhere.process, call);
+        s.close(pipe.elsewhere).unwrap();
+        drains(s, duplicate, "24 bytes, Lost")
+    });
+}
+
+/// The holder has seated the first duplicate, which was given up in the cut before it heard so.
+#[test]
+fn a_duplicate_that_is_lost_in_a_cut_leaves_its_original_the_bytes() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let call = s.start(pipe.elsewhere.process, Request::Duplicate(pipe.elsewhere.descriptor));
+    s.stop_after(frames("register"));
+    let cut = s.strike(isolation(away, MACHINES));
+    _ = s.within(PROMISED, call);
+    s.close(pipe.at_holder).unwrap();
+    s.run(LONG);
+    s.heal(cut);
+    s.run(PROMISED);
+    let second = copy_and_close(&mut s, pipe.elsewhere, away);
+    assert_eq!(drains(s, second, "24 bytes, Lost"), Ok(()));
+}
+
+/// Only a holder can seat a duplicate, and the call cannot wait for the cut to heal.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn a_duplicate_that_is_made_during_a_cut_gets_the_bytes() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let cut = s.strike(isolation(away, MACHINES));
+    s.close(pipe.at_holder).unwrap();
+    let duplicate = copy_and_close(&mut s, pipe.elsewhere, away);
+    s.run(LONG);
+    s.heal(cut);
+    s.run(PROMISED);
     assert_eq!(s.read(duplicate, 64), Ok(24), "the saved bytes are gone");
 }

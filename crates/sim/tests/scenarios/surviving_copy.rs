@@ -690,6 +690,30 @@ fn a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cu
     assert_eq!(read, Ok(24), "the saved bytes are gone");
 }
 
+/// Guarantee 14. The message waits for a copy on its receiver's node, but not once that has failed.
+#[test]
+fn a_message_with_a_reading_end_does_not_wait_for_ever_for_the_copy() {
+    for kind in ["offer", "seed", "fed"] {
+        for fault in [Fault::PowerLoss(4), Fault::Pause(4), isolation(4, 5)] {
+            let mut s = Scenario::new(5);
+            let (sender, _) = s.socket_pair(Framing::Messages, 0, 4);
+            let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+                panic!("no pipe")
+            };
+            let writer = s.hand_over(End { descriptor: writer.descriptor, ..sender }, 1);
+            s.write(writer, 24).unwrap();
+            let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
+            let to_the_copy = matches!(kind, "offer" | "seed");
+            s.stop_before(if to_the_copy { frames(kind).to(4) } else { frames(kind).from(4) });
+            s.strike(fault);
+            s.release_all();
+            assert!(s.within(PROMISED, sending).is_err(), "before the {kind}");
+            assert_eq!(s.read(End { descriptor: reader.descriptor, ..sender }, 64), Ok(24));
+            s.finish();
+        }
+    }
+}
+
 /// Guarantee 1. The read cannot wait for the cut to heal, so the copy must be there before the message.
 #[test]
 fn a_reading_end_that_was_just_passed_gets_its_bytes_during_a_cut() {
@@ -778,4 +802,29 @@ fn a_standby_that_has_missed_a_swap_does_not_go_on_beside_the_new_holder() {
     assert_eq!(s.read(reader, 64), Ok(24));
     s.run(2 * LONG);
     assert_eq!(s.read(stranded, 64), Err(CallError::Lost));
+}
+
+/// Guarantee 13. Neither the reader nor its duplicate has left the holder's node, at whichever step
+/// of the duplicate's seating the cut begins.
+#[test]
+fn a_reader_that_is_being_duplicated_needs_no_verdict() {
+    for is_shared in [false, true] {
+        for steps in 0..20 {
+            let mut s = Scenario::new(5);
+            let (writer, reader) = s.pipe(1, 0);
+            let duplicate = Request::Duplicate(reader.descriptor);
+            if is_shared {
+                s.call(reader.process, duplicate.clone()).unwrap();
+            }
+            s.write(writer, 24).unwrap();
+            s.run(SECOND);
+            s.start(reader.process, duplicate);
+            (0..steps).for_each(|_| _ = s.step(Micros::MAX));
+            s.strike(Fault::Partition(vec![0]));
+            let read = s.start_read(reader, 64);
+            s.run(PROMISED);
+            let got = s.poll(read).cloned().map(|it| it.map(drop));
+            assert_eq!(got, Some(Ok(())), "after {steps} steps, shared before: {is_shared}");
+        }
+    }
 }
