@@ -4,6 +4,9 @@ use std::fs;
 use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::confinement::pid_of;
 use super::moves::stays;
 use super::{Job, Rig, as_nobody};
 use crate::sandbox::{eventually, text};
@@ -243,4 +246,50 @@ fn what_was_read_is_compared_on_each_node_that_the_stage_comes_to() {
     }
     apart.ok(&move_to(&first));
     job.finish().expect(0, &[]);
+}
+
+/// A warden that heard of it all could be kept too busy to move its stage, or to pass on a signal.
+#[test]
+fn a_warden_does_not_hear_what_others_read() {
+    assert!(!is_heard("r"));
+}
+
+#[test]
+#[should_panic(expected = "another program has made work for the warden")]
+fn a_warden_does_not_hear_what_others_write() {
+    assert!(!is_heard("a"), "another program has made work for the warden");
+}
+
+/// Whether a warden is told that a program outside its stage has opened a local file in this mode.
+fn is_heard(mode: &str) -> bool {
+    const LISTENER: &str = "
+import ctypes, os, sys
+warden = int(sys.argv[1]); os.chdir(sys.argv[2])
+links = {os.readlink(it.path): int(it.name) for it in os.scandir(f'/proc/{warden}/fd')}
+group = ctypes.CDLL(None).syscall(438, os.pidfd_open(warden), links['anon_inode:[fanotify]'], 0)
+open('spare', sys.argv[3]).close(); heard = b''
+try:
+    while b'spare\\0' not in heard: heard = os.read(group, 65536)
+except BlockingIOError: pass
+print(b'spare\\0' in heard)
+";
+    let apart = Apart::new();
+    let mut job = apart.start("", "cat");
+    job.feed(b"ready\n");
+    assert_eq!(job.read_line(), "ready");
+    let name = apart.stage("cat")["node"].as_str().unwrap().as_bytes()[0];
+    let node = apart.nodes[usize::from(name - b'a')].id();
+    let warden = super::large::figure(pid_of(&apart, "cat"), "status", "PPid:");
+    let warden = Pid::from_raw(warden as i32).unwrap();
+    kill_process(warden, Signal::STOP).unwrap();
+    let status = || fs::read_to_string(format!("/proc/{warden}/status")).unwrap();
+    eventually("the warden to stop", || status().contains("State:\tT"));
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", LISTENER, &warden.to_string()]);
+    python.arg(format!("/proc/{node}/root{}/local", apart.path().display()));
+    let said = python.arg(mode).output().unwrap();
+    kill_process(warden, Signal::CONT).unwrap();
+    assert!(said.status.success(), "{said:?}");
+    job.finish().expect(0, &[]);
+    text(&said.stdout) == "True\n"
 }

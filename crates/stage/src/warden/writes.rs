@@ -2,6 +2,7 @@
 //!
 //! Only a watch on a whole file system hears of names being made and removed. It hears of every
 //! process on the machine, but the kernel gives a pid of zero for those outside our pid namespace.
+//! Reads are far more common, so they are watched on the mounts, which are the stage's own.
 //! What is written through a mapping is not reported until that ends; `holdings` finds those.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -278,13 +279,16 @@ fn open_group() -> io::Result<OwnedFd> {
 /// Returns the id of the file system, if it can be watched.
 fn mark(group: &OwnedFd, point: &Path) -> Option<u64> {
     let path = CString::new(point.as_os_str().as_bytes()).ok()?;
-    let flags = libc::FAN_MARK_ADD | libc::FAN_MARK_FILESYSTEM;
-    let mask = MADE | REMOVED | CHANGED | READ | libc::FAN_ONDIR;
-    // SAFETY: the path ends in a zero, and outlives the call.
-    let failed = unsafe {
-        libc::fanotify_mark(group.as_raw_fd(), flags, mask, libc::AT_FDCWD, path.as_ptr()) != 0
+    let add = |(kind, events): (u32, u64)| {
+        let (flags, mask) = (libc::FAN_MARK_ADD | kind, events | libc::FAN_ONDIR);
+        // SAFETY: the path ends in a zero, and outlives the call.
+        unsafe {
+            libc::fanotify_mark(group.as_raw_fd(), flags, mask, libc::AT_FDCWD, path.as_ptr()) == 0
+        }
     };
-    (!failed).then(|| Some(rustix::fs::statvfs(point).ok()?.f_fsid))?
+    let marks =
+        [(libc::FAN_MARK_FILESYSTEM, MADE | REMOVED | CHANGED), (libc::FAN_MARK_MOUNT, READ)];
+    marks.into_iter().all(add).then(|| Some(rustix::fs::statvfs(point).ok()?.f_fsid))?
 }
 
 fn open_handle(point: &Path, handle: &[u8]) -> Option<File> {
