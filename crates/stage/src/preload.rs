@@ -12,7 +12,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, Permissions};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 pub(crate) const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
@@ -66,6 +66,13 @@ pub(crate) fn install(
     fs::write(path, copy)
         .and_then(|()| fs::set_permissions(path, Permissions::from_mode(0o555)))
         .map_err(|error| io::Error::other(format!("cannot make {}: {error}", path.display())))
+}
+
+/// Keeps the copy at `path`, which may be in use, from making the system calls that read the notes.
+pub(crate) fn hide_notes(path: &Path) -> io::Result<()> {
+    let table = find(&fs::read(path)?, TABLE_MARK).ok_or(io::ErrorKind::InvalidData)?;
+    let notes = table + TABLE_MARK.len() + 2 * size_of::<u64>();
+    fs::File::options().write(true).open(path)?.write_all_at(&[0], notes as u64)
 }
 
 /// Whether the `stat` of the process at this place in `/proc` goes through the library. That of a

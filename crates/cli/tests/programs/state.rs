@@ -163,6 +163,38 @@ fn roots_programs_move_with_fewer_rights_and_stay_with_a_sandbox() {
     }
 }
 
+/// Its filter kills the program if it calls `readlinkat`.
+const FORBID_NOTES: &str = "
+code = ctypes.create_string_buffer(struct.pack('HBBI' * 4,
+    32, 0, 0, 0,  21, 0, 1, 267,  6, 0, 0, 1 << 31,  6, 0, 0, 0x7fff0000))
+assert libc.prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(code))) == 0
+";
+
+/// Returns the status of a program of root's that moves twice, and then asks for its times.
+fn status_after_moves(code: &str) -> i32 {
+    let rig = Rig::new();
+    rig.write(
+        "case.py",
+        &format!("{PRELUDE}{code}\ntime.process_time(); os.times(); os.stat(tmp)"),
+    );
+    let mut job = rig.start("", COMMAND);
+    assert_eq!(job.read_line(), "ready", "{}", job.last_words());
+    (0..2).for_each(|_| drop(rig.ok(&rig.move_command(COMMAND))));
+    job.finish().status
+}
+
+#[test]
+fn the_preloaded_library_makes_no_call_that_a_moved_programs_sandbox_forbids() {
+    assert_eq!(status_after_moves(&format!("{FORBID_NOTES}pause()")), 0);
+}
+
+#[test]
+#[should_panic(expected = "its sandbox has killed it")]
+fn nor_one_that_a_sandbox_forbids_which_is_entered_after_a_move() {
+    let status = status_after_moves(&format!("pause(){FORBID_NOTES}"));
+    assert_ne!(status, 128 + libc::SIGSYS, "its sandbox has killed it");
+}
+
 #[test]
 fn a_program_keeps_its_session_and_its_group_and_may_start_either_at_any_time() {
     let rig = rig();
@@ -283,7 +315,7 @@ int main(void) {
     );
     super::signals::compile_with(&rig, "killer", KILLER, &["-shared", "-fPIC"]);
     super::signals::compile(&rig, "program", PROGRAM);
-    let mut job = rig.start("", "./program");
+    let mut job = Job::start(as_nobody(&rig, "run").arg("./program"));
     assert_eq!(job.read_line(), "ready");
     let command = rig.move_command("./program");
     let moved_at = (1..).find(|last| {

@@ -20,8 +20,9 @@ use super::past::Past;
 use super::scratch::Scratch;
 use super::trace::Thread;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
-use super::{Root, Warden, copies, file_table, locks};
+use super::{Root, Warden, copies, file_table, locks, parking};
 use crate::leash::Tree;
+use crate::preload;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const INODES: &str = "inodes";
@@ -88,6 +89,10 @@ impl Warden {
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
         if let Some(scratch) = &self.scratch {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
+            // A seccomp sandbox may kill its program for a call that the program itself never makes.
+            if self.threads.all_held().into_iter().any(parking::is_filtered) {
+                preload::hide_notes(&scratch.preload())?;
+            }
         }
         tree.guards.clone().remove(&mut self.threads)?;
         self.cell.set_last_pid(tree.last_pid);
