@@ -60,6 +60,11 @@ pub enum Request {
         door: Node,
     },
     Exit,
+    /// As `Read`, by a process that reads ahead. Its result names only the bytes that did not go back.
+    Borrow {
+        from: Descriptor,
+        max: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

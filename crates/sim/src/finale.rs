@@ -156,7 +156,7 @@ impl Finale {
         result: &Result<Reply, CallError>,
     ) -> Option<ProcessId> {
         match (request, result) {
-            (Request::Read { from, .. }, Err(CallError::Lost)) => {
+            (Request::Read { from, .. } | Request::Borrow { from, .. }, Err(CallError::Lost)) => {
                 self.lost.insert((process, *from));
             }
             (Request::Recover(from), Err(_)) if self.lost.contains(&(process, *from)) => {
@@ -231,7 +231,9 @@ impl Finale {
             _ => false,
         };
         let patient = match &call.request {
-            Request::Read { from, .. } => phase == Phase::Draining || named(from),
+            Request::Read { from, .. } | Request::Borrow { from, .. } => {
+                phase == Phase::Draining || named(from)
+            }
             Request::Accept(_) | Request::Wait(_) => true,
             _ => false,
         };

@@ -21,7 +21,7 @@ pub use crowd::{CrowdPlan, CrowdReport, run_crowd};
 pub use failure::{Checked, Failure};
 pub use meshes::{Meshes, ScaleReport, run_mesh_scale, run_mesh_seed};
 pub use random::{
-    FIRST_LONG, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Outcome, Weather, run_seed,
+    FIRST_LENDING, FIRST_LONG, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Outcome, Weather, run_seed,
 };
 pub use scenario::{End, Scenario, frames};
 pub use sweep::{Summary, replay_command, sweep};

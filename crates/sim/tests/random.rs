@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use driftline_core::Mark;
-use driftline_sim::{FIRST_LONG, FIRST_SIEGE, FIRST_VIGIL, Trace, run_seed, sweep};
+use driftline_sim::{FIRST_LENDING, FIRST_LONG, FIRST_SIEGE, FIRST_VIGIL, Trace, run_seed, sweep};
 
 #[test]
 fn seeds_pass_and_take_every_rare_path() {
@@ -36,6 +36,12 @@ fn a_deposed_holder_sends_on_a_reference_that_knows_a_later_term() {
 #[test]
 fn long_faults_and_restarts_of_the_arbiter_pass() {
     let summary = sweep(FIRST_LONG..FIRST_LONG + 300, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn sharers_that_borrow_pass() {
+    let summary = sweep(FIRST_LENDING..FIRST_LENDING + 1_000, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

@@ -53,12 +53,10 @@ pub fn request(request: &core::Request, written: Option<Written>) -> history::Re
             let Written { record, due, tag } = written.expect("a write names its record");
             To::Write { to: descriptor(*to), record, pass: all(pass), due, tag }
         }
-        From::Read { from, max } | From::Borrow { from, max } => {
-            To::Read { from: descriptor(*from), max: *max }
-        }
-        // A history has no loans, so its checker takes bytes that went back for bytes read twice.
-        From::GiveBack { .. } => To::Wait(Vec::new()),
-        From::Recover(from) => To::Recover(descriptor(*from)),
+        From::Read { from, max } => To::Read { from: descriptor(*from), max: *max },
+        From::Borrow { from, max } => To::Borrow { from: descriptor(*from), max: *max },
+        // Both are claims that do not wait. The recorder must take what went back out of the loan's read.
+        From::GiveBack { to: from, .. } | From::Recover(from) => To::Recover(descriptor(*from)),
         From::Shutdown(of, end) => To::Shutdown(descriptor(*of), direction(*end)),
         From::Forfeit(of) => To::Shutdown(descriptor(*of), history::Direction::Read),
         From::Close(of) => To::Close(descriptor(*of)),

@@ -41,6 +41,7 @@ struct Sim {
     /// from 2000000000 on add slow links, starved nodes and cuts of large packets. Those from
     /// 3000000000 on are sieges, which aim at the copies of shared streams.
     /// Those from 4000000000 on have faults of more than ten minutes, and an arbiter that restarts.
+    /// Those from 5000000000 on are of all these kinds in turn, with sharers that borrow.
     #[arg(long, default_value_t = 0, value_name = "SEED")]
     from: u64,
     /// How many threads to use [default: one for each core]

@@ -144,11 +144,14 @@ fn asking_in_calm(hindrances: &mut Hindrances, stream: &Stream) -> Timeline<Aske
         }
         polling.insert(read.hold, asked);
         // However seldom it asks, a reader that is at rest is not turned away from what has long been there.
+        // But those bytes may be behind a loan, which is recalled only now.
+        let is_lent = || model.holds_of(&stream.readers).any(|it| it.has_borrowed);
         let lately = Span::at(read.during.to).widened(PROMISED + 1, 0);
         if matches!(read.asks, Asks::Bytes(_))
             && read.got != Got::Failed(Failure::Cancelled)
             && asked == blocked
             && is_alone
+            && !is_lent()
             && model.holds[read.hold].opened < lately.from
             && model.holds[read.hold].closing > lately.to
             && !model.processes.is_moving(read.process, lately)

@@ -36,9 +36,16 @@ impl Calls {
         timeout: Option<Nanos>,
         at: Nanos,
     ) -> bool {
+        let (request, borrows) = match request {
+            Request::Borrow { from, max } => (Request::Read { from, max }, true),
+            request => (request, false),
+        };
         let (mut first, mut more) = (None, Vec::new());
         let keep = |row| if first.is_none() { first = Some(row) } else { more.push(row) };
         let held = rows::open(&mut self.descriptors, model, key.0, &request, at, keep).is_some();
+        if let (Some(Row::Read { stream, row }), true) = (first, borrows) {
+            model.holds[model.streams[stream].reads[row].hold].has_borrowed = true;
+        }
         if let Request::Spawn { give } = &request {
             self.giving.extend(give.iter().map(|&d| (key.0, d)));
         }

@@ -137,6 +137,7 @@ pub struct Hold {
     pub last_served: Option<(Nanos, RecordId)>,
     /// When the last of its writes ended, or `NEVER` if one did not.
     pub writing_until: Nanos,
+    pub has_borrowed: bool,
     /// It was closed while a read was in progress.
     pub closed_in_read: bool,
     pub looks: Vec<Look>,
@@ -326,6 +327,7 @@ impl Hold {
             last_sound: 0,
             last_served: None,
             writing_until: 0,
+            has_borrowed: false,
             closed_in_read: false,
             looks: Vec::new(),
         }

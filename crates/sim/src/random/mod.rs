@@ -1,5 +1,6 @@
 //! One seed's run: random processes under random faults, then more of them in a healed world.
 
+mod borrowing;
 mod maintenance;
 mod nemesis;
 mod profile;
@@ -8,13 +9,15 @@ mod vigil;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use driftline_core::Marks;
+use driftline_core::{Descriptor, Marks, ProcessId};
 use fastrand::Rng;
 
 use self::maintenance::{Next, Operator};
 use self::nemesis::Hazard;
 use self::profile::Profile;
-pub use self::profile::{FIRST_LONG, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather};
+pub use self::profile::{
+    FIRST_LENDING, FIRST_LONG, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather,
+};
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
 use crate::finale;
@@ -99,6 +102,8 @@ enum Action {
     /// The operator looks after the drain of this machine.
     Tend(Machine),
     Ambush,
+    AwaitRecall(ProcessId, Descriptor),
+    EndLoan(ProcessId, Descriptor),
 }
 
 impl Run<'_> {
@@ -153,6 +158,8 @@ impl Run<'_> {
                 Next::Done => {}
             },
             Action::Ambush => self.ambush()?,
+            Action::AwaitRecall(process, on) => self.await_recall(process, on)?,
+            Action::EndLoan(process, on) => self.end_loan(process, on)?,
         }
         Ok(())
     }
@@ -160,6 +167,7 @@ impl Run<'_> {
     fn react(&mut self, notice: Notice) {
         match notice {
             Notice::Completed { process, call, result } => {
+                self.tend_loan(process, &call, &result);
                 if let Some(deed) = self.program().sequel(process, &call, &result) {
                     self.follow(deed);
                 }

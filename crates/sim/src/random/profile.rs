@@ -21,6 +21,8 @@ pub const FIRST_STRAINED: u64 = 2_000_000_000;
 pub const FIRST_SIEGE: u64 = 3_000_000_000;
 /// The seeds from here on have a fault of more than ten minutes, or an arbiter that restarts.
 pub const FIRST_LONG: u64 = 4_000_000_000;
+/// The seeds from here on are of each of the kinds above in turn, with sharers that borrow.
+pub const FIRST_LENDING: u64 = 5_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -40,6 +42,7 @@ pub(super) struct Profile {
     pub vigil: bool,
     pub siege: bool,
     pub long: bool,
+    pub lending: bool,
     /// Each as many times as its weight.
     pub ops: Vec<Op>,
     pub hazards: Vec<Hazard>,
@@ -60,8 +63,18 @@ pub(super) struct Profile {
 
 impl Profile {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
+        if seed >= FIRST_LENDING {
+            let kinds = [0, FIRST_VIGIL, FIRST_STRAINED, FIRST_SIEGE, FIRST_LONG];
+            return Self::draw(kinds[seed as usize % kinds.len()], rng).with_loans(seed);
+        }
         let profile = Self::draw_any(seed, rng);
         if (FIRST_SIEGE..FIRST_LONG).contains(&seed) { profile.besieged(rng) } else { profile }
+    }
+
+    fn with_loans(mut self, seed: u64) -> Self {
+        self.ops.extend([Op::Duplicate, Op::Read, Op::Read].repeat(3));
+        self.setup.seed = seed;
+        Self { lending: true, grain: 8, ..self }
     }
 
     fn besieged(mut self, rng: &mut Rng) -> Self {
@@ -108,6 +121,7 @@ impl Profile {
             vigil,
             siege: false,
             long,
+            lending: false,
             ops,
             hazards: draw_hazards(rng, weather, strained, long),
             actions: rng.u32(40..=260),

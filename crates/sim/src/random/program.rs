@@ -117,11 +117,12 @@ impl Program<'_> {
             }
             (Request::Connect { .. }, Ok(Reply::Opened(new))) => (Op::Write, new.descriptor, 0.7),
             (Request::Accept(from), Ok(_)) => (Op::Accept, *from, eagerness),
-            (Request::Read { from, .. }, Ok(Reply::End) | Err(CallError::Lost)) => {
-                (Op::Close, *from, 0.6)
-            }
             (
-                Request::Read { from, .. },
+                Request::Read { from, .. } | Request::Borrow { from, .. },
+                Ok(Reply::End) | Err(CallError::Lost),
+            ) => (Op::Close, *from, 0.6),
+            (
+                Request::Read { from, .. } | Request::Borrow { from, .. },
                 Ok(_) | Err(CallError::WriterLost | CallError::Skipped),
             ) => (Op::Read, *from, eagerness),
             (Request::Write { to, .. }, Ok(_)) => (Op::Write, *to, eagerness * 0.7),
@@ -177,7 +178,12 @@ impl Program<'_> {
         Some(match deed.op {
             Op::Write | Op::Pass => self.write(deed)?,
             Op::Read => {
-                Request::Read { from: self.pick_idle(deed, reads)?, max: self.size(4) as u32 }
+                let (from, max) = (self.pick_idle(deed, reads)?, self.size(4) as u32);
+                let is_idle = self.world.process(deed.process).takers(from) == 0;
+                match self.profile.lending && is_idle && self.rng.u8(..3) > 0 {
+                    true => Request::Borrow { from, max },
+                    false => Request::Read { from, max },
+                }
             }
             Op::Accept => Request::Accept(self.pick_idle(deed, listens)?),
             Op::Recover => Request::Recover(self.pick(deed, reads)?),
@@ -194,7 +200,15 @@ impl Program<'_> {
                 self.pick(deed, |endpoint| !listens(endpoint))?,
                 Interest::Loss,
             )]),
-            Op::Spawn if self.has_room() => Request::Spawn { give: self.pick_some(deed)? },
+            Op::Spawn if self.has_room() => {
+                // A child would not know of the loan, and might never end it.
+                let loans = self.world.process(deed.process).loans.clone();
+                Request::Spawn {
+                    give: self
+                        .pick_some(deed)
+                        .filter(|give| give.iter().all(|it| !loans.contains_key(it)))?,
+                }
+            }
             Op::Exit => Request::Exit,
             Op::Misuse => self.misuse(deed)?,
             _ if !roomy => return None,
@@ -263,9 +277,11 @@ impl Program<'_> {
     }
 
     fn timeout(&mut self, request: &Request) -> Option<Micros> {
-        use Request::{Accept, Connect, Read, Wait, Write};
-        let applies =
-            matches!(request, Read { .. } | Write { .. } | Accept(_) | Connect { .. } | Wait(_));
+        use Request::{Accept, Borrow, Connect, Read, Wait, Write};
+        let applies = matches!(
+            request,
+            Read { .. } | Borrow { .. } | Write { .. } | Accept(_) | Connect { .. } | Wait(_)
+        );
         let wanted = applies && self.rng.f32() < self.profile.timeouts;
         wanted.then(|| if self.rng.u8(..3) == 0 { 0 } else { spread(self.rng, 1..=2 * SECOND) })
     }

@@ -8,6 +8,7 @@ mod duty;
 pub(crate) mod env;
 mod faults;
 mod host;
+mod loans;
 mod meshing;
 mod naming;
 pub(crate) mod network;

@@ -30,6 +30,8 @@ pub(crate) struct Process {
     pub calls: BTreeMap<CallId, Call>,
     /// The stream of each write in progress, whose descriptor may since have been closed.
     pub writing: BTreeMap<CallId, InboxId>,
+    /// The descriptors whose last read was a loan, and how many of its bytes may still be offered back.
+    pub loans: BTreeMap<Descriptor, u32>,
     /// Sums up every call and completion so far. This is the state that moves.
     pub digest: u64,
 }
@@ -85,7 +87,13 @@ impl Process {
 
     /// How many reads or accepts are in progress on the descriptor.
     pub fn takers(&self, descriptor: Descriptor) -> usize {
-        let takes = |call: &&Call| matches!(call.request, Request::Read { from, .. } | Request::Accept(from) if from == descriptor);
+        let takes = |call: &&Call| match call.request {
+            Request::Read { from, .. }
+            | Request::Borrow { from, .. }
+            | Request::GiveBack { to: from, .. }
+            | Request::Accept(from) => from == descriptor,
+            _ => false,
+        };
         self.calls.values().filter(takes).count()
     }
 
@@ -103,6 +111,9 @@ impl Process {
     pub fn call(&mut self, call: &Call) {
         self.note(call.id.0);
         self.calls.insert(call.id, call.clone());
+        if let Request::Close(of) | Request::Shutdown(of, Direction::Read) = call.request {
+            self.loans.remove(&of);
+        }
         match call.request {
             Request::Write { to, .. } => {
                 if let Some(&Endpoint::Stream { writes: Some(inbox), .. }) =
@@ -120,6 +131,26 @@ impl Process {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn follow_loan(&mut self, request: &Request, result: &Result<Reply, CallError>) {
+        let (Request::Read { from, .. }
+        | Request::Borrow { from, .. }
+        | Request::GiveBack { to: from, .. }) = *request
+        else {
+            return;
+        };
+        let is_open =
+            matches!(self.descriptors.get(&from), Some(Endpoint::Stream { reads: Some(_), .. }));
+        match (request, result) {
+            (Request::Borrow { .. }, Ok(Reply::Data { chunks, .. })) if is_open => {
+                self.loans.insert(from, chunks.iter().map(|chunk| chunk.len() as u32).sum());
+            }
+            (Request::GiveBack { .. }, Err(_)) => {
+                _ = self.loans.entry(from).and_modify(|it| *it = 0)
+            }
+            _ => _ = self.loans.remove(&from),
         }
     }
 
@@ -144,6 +175,7 @@ impl Processes {
             descriptors,
             calls: BTreeMap::new(),
             writing: BTreeMap::new(),
+            loans: BTreeMap::new(),
             digest,
         };
         self.all.insert(id, process);
@@ -168,6 +200,7 @@ impl Processes {
         ensure!(let Some(made) = made, "once", "{call:?} of {id} completed, but is not in progress");
         process.note(!call.0);
         process.writing.remove(&call);
+        process.follow_loan(&made.request, result);
         match (&made.request, result) {
             (Request::Exit, _) => {
                 ensure!(

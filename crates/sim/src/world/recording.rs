@@ -13,6 +13,7 @@ use driftline_transcript::{self as transcript, Written};
 use super::Frames;
 use super::env::{Env, HostId, Machine, SMALL_PACKET_BYTES_MAX, Traffic};
 use super::faults::{Fault, FaultId};
+use super::loans::{Loans, awaits_a_recall};
 use super::setup::Setup;
 use crate::failure::{Checked, ensure};
 use crate::time::Micros;
@@ -26,6 +27,7 @@ pub(super) struct Recording {
     records: Records,
     written: u64,
     parsers: BTreeMap<(ProcessId, Descriptor), Parser>,
+    loans: Loans,
     /// For each fault, its numbers in the history.
     faults: Vec<std::ops::Range<u32>>,
     struck: u32,
@@ -87,6 +89,7 @@ impl Recording {
             records,
             written: 0,
             parsers,
+            loans: Loans::default(),
             faults,
             struck: 0,
             machines: setup.zones.len(),
@@ -120,6 +123,9 @@ impl Recording {
     }
 
     pub fn call(&mut self, env: &Env, host: HostId, process: ProcessId, call: &Call) {
+        if awaits_a_recall(&call.request) {
+            return;
+        }
         let written = if let Request::Write { data, .. } = &call.request {
             let id = identify_below(self.records, data, RECORDS_USUAL.max(self.written + 1))
                 .filter(|_| data.len() <= WRITE_BYTES_MAX);
@@ -129,6 +135,7 @@ impl Recording {
         } else {
             None
         };
+        self.loans.call(process, call.id, &call.request);
         let request = transcript::request(&call.request, written);
         let timeout = call.timeout.map(|timeout| timeout.as_nanos() as u64);
         let process = transcript::process(process);
@@ -144,12 +151,20 @@ impl Recording {
         call: &Call,
         result: &Result<Reply, CallError>,
     ) -> Vec<RecordId> {
+        if awaits_a_recall(&call.request) {
+            return Vec::new();
+        }
         if let (Request::Spawn { give }, Ok(Reply::Spawned(child))) = (&call.request, result) {
             for (&given, new) in give.iter().zip(0..) {
                 let parser = self.parsers.remove(&(process, given)).unwrap_or_default();
                 self.parsers.insert((*child, Descriptor(new)), parser);
             }
         }
+        self.loans.complete(process, (call.id, &call.request), result, self.events.len());
+        let result = match (&call.request, result) {
+            (Request::GiveBack { .. }, Ok(_)) => &Err(CallError::WouldBlock),
+            _ => result,
+        };
         let mut read = Vec::new();
         let result = transcript::result(result, |chunks| {
             let parser = match call.request {
@@ -288,6 +303,7 @@ impl Recording {
 
     pub fn check(&mut self, now: Micros, drained: bool) -> Checked {
         self.push_outside(now, What::Finished { drained });
+        self.loans.settle(&mut self.events);
         let report = history::check(&self.events);
         let unknown = report.unknown_violations().next().map(ToString::to_string);
         self.tally = Tally { known: report.by_known_failure, excused: report.excused_by_limit };
