@@ -24,6 +24,10 @@ class Children:
         """A program that knows how a child has ended, and goes on with the output, has dealt with that."""
         self._missing_since = {it: since for it, since in self._missing_since.items() if it.returncode is None}
 
+    def excuse(self):
+        """For an explicit close, which accepts the statuses that the program has seen. A signal's is never one to accept."""
+        self._missing_since = {it: since for it, since in self._missing_since.items() if (it.returncode or 0) <= 0}
+
     def have_failed(self):
         """`None` until that is known."""
         statuses = [self._status(child) for child in self._missing_since]

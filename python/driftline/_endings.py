@@ -219,7 +219,9 @@ def _is_ending_a_handler():
         return True
     # This is how `except ... as name` goes on.
     names = [dis.opname[it] for it in steps[max(0, at - 4) : at + 1] if it != dis.EXTENDED_ARG]
-    return names[-3:-1] == ["POP_EXCEPT", "LOAD_CONST"] and names[-1].startswith("STORE_")
+    following = next((dis.opname[it] for it in steps[at + 1 : at + 5] if it != dis.EXTENDED_ARG), "")
+    is_cleared = names[-1].startswith("STORE_") and following.startswith("DELETE_")
+    return names[-3:-1] == ["POP_EXCEPT", "LOAD_CONST"] and is_cleared
 
 
 def _program_frame(skipped=1):

@@ -78,6 +78,8 @@ class Endpoint:
     _work = None
     #: The thread that is in its `with` block.
     _entered_by = None
+    #: A `close` is to accept the statuses of the children that have written to it. The end of a `with` does not.
+    _has_children = False
 
     def __init__(self, session, descriptor, is_given=(True,)):
         self._session, self._descriptor = session, descriptor
@@ -123,6 +125,8 @@ class Endpoint:
         elif _endings.is_finalizing():
             self._drop()
         else:
+            if self._has_children:
+                self._session.attempt("excuse_children", self._number())
             self._close()
 
     def abort(self):
@@ -136,7 +140,7 @@ class Endpoint:
         return self
 
     def __exit__(self, _kind, error, _traceback):
-        self._entered_by = None
+        self._entered_by, self._has_children = None, False
         if _endings.is_failure(error):
             self.abort()
         else:
@@ -305,6 +309,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
             self._fileno = self._session.run("bridge", *arguments).numbers[0]
         if not self.closed and (child := _endings.child_that_writes(self)):
             self._session.run("await_child", self._number(), child)
+            self._has_children = True
         return -1 if self.closed else self._fileno
 
     def dup(self):

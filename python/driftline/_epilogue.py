@@ -91,7 +91,7 @@ class Epilogue:
                 return self._abandon(arguments[0][0] if action == "abort" else arguments[0])
             if action == "call":
                 return self._call(*arguments)
-            if action in ("flush", "close", "stop_reading"):
+            if action in ("flush", "close", "excuse_children", "stop_reading"):
                 return DONE
         except BaseException as error:
             self.hang_up()
@@ -135,7 +135,9 @@ class Epilogue:
 
     def _on_finalizer_failed(self, failure):
         # These are what a closed file and a closed descriptor raise. A file's own finalizer has no traceback.
-        if failure.exc_traceback and issubclass(failure.exc_type, (ValueError, OSError)):
+        # An error that names a path is about some other file.
+        is_about_a_path = isinstance(failure.exc_value, OSError) and isinstance(failure.exc_value.filename, (str, bytes))
+        if failure.exc_traceback and issubclass(failure.exc_type, (ValueError, OSError)) and not is_about_a_path:
             while self._wrapped:
                 self.do("spoil", (self._wrapped.pop(),))
         self._earlier_hook(failure)

@@ -155,6 +155,10 @@ class Link:
         self._proxy(descriptor).children.add(child)
         job.finish(DONE)
 
+    def do_excuse_children(self, job, descriptor):
+        self._proxy(descriptor).children.excuse()
+        job.finish(DONE)
+
     def do_share(self, job, descriptor):
         self._proxy(descriptor).share(job)
 

@@ -146,6 +146,22 @@ CLEAN = {
             with out() as s: child = await asyncio.create_subprocess_shell('printf all', stdout=s)
             assert await child.wait() == 0
         asyncio.run(main())""",
+    "a close after a child's status": "with out() as s: subprocess.run('printf all; exit 1', shell=True, stdout=s); s.close()",
+    "a close after a child could not start": """
+        s = out(); s.write(b'all')
+        with contextlib.suppress(FileNotFoundError): subprocess.run('/no/such/program', stdout=s)
+        s.close()""",
+    "a drop that follows a handler": """
+        def work():
+            s = out(); s.write(b'all')
+            try: 1 / 0
+            except ZeroDivisionError: pass
+            s = None
+        work(); node.sleep(0); linger()""",
+    "a finalizer that fails at another file": """
+        class Scratch:
+            def __del__(self, remove=os.remove): remove('/no/such/file')
+        scratch, f = Scratch(), out().makefile('w'); f.write('all')""",
     "a write after a child has failed": "s = out(); subprocess.run('printf a; exit 1', shell=True, stdout=s); s.write(b'll')",
     "a movable program's drop": """
         class Program(driftline.Movable):
@@ -213,6 +229,7 @@ LOST = {
     "a child that closes and then fails": """
         with out() as s: subprocess.Popen('printf half; exec >&-; sleep 0.1; exit 1', shell=True, stdout=s)
         linger()""",
+    "a close after a child was killed": "s = out(); subprocess.run('printf half; kill -9 $$', shell=True, stdout=s); s.close()",
     "a child that fails, and the exit": "s = out(); subprocess.run('printf half; exit 1', shell=True, stdout=s)",
     "a child of multiprocessing": "in_a_child(lambda: out().writelines(failing(b'half'))); linger()",
     "an asyncio task": """
