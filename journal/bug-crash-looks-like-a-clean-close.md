@@ -36,6 +36,9 @@ The exit also loses a stream whose `with` block another thread is still in, sinc
 
 A stream that `subprocess` is given as `stdout` does not end until the child's status is known, and any but zero is a loss, unless the program has seen it and writes on.
 
+Those signs at first lost three kinds of good stream. An explicit `close` after `diff` or `grep` was a loss, though the program had seen the status; it now accepts any but a signal's.
+An assignment of a constant just after a handler was taken for the end of `except ... as name`. And a finalizer that failed at the exit on some unrelated path lost every wrapped stream.
+
 **Still open.** An exception that the program stores and lets go later drops its frames' streams at a place like any other, and so does one in a cycle. To keep the writer's frame and
 look how it ended would keep all its other objects alive too. A marker on that frame cannot tell a failure from a frame that some handled exception still refers to, and would lose
 good streams. To lose every dropped stream would break programs that rely on the drop. Under a debugger or a coverage tool, which has the trace function, an exception in flight is not seen.
@@ -48,4 +51,5 @@ A child or a file that has only the descriptor's number, and an `ssl` socket, cl
 
 **Cost.** A stream that Python's main thread drops stays open until its next call. The libraries chain a panic hook, on tokio, and `threading.excepthook`.
 The saved state of a movable program has a new format in both. A Python drop takes about 60 µs longer. A child whose status is not zero though its output is whole,
-as `diff`'s can be, makes its stream a loss. One that closes its output early holds the end back until it exits.
+as `diff`'s can be, makes its stream a loss unless `close` is called. So does an exception that was only meant to end a loop, if it drops the stream, and a finalizer
+that reads or calls `fileno()` at the exit loses every stream that is still open. One that closes its output early holds the end back until it exits.

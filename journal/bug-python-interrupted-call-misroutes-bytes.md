@@ -23,6 +23,8 @@ No fix was found that is safe. The handler runs in the caller's frame, when the 
 It could only put the bytes back afterwards, on seeing an exception at the instruction that called it, which a trace function can. But that instruction may have called C code, such as
 `BufferedReader` or `writelines(map(...))`, which has by then kept or used the bytes, and nothing tells that from a direct call. They would be delivered twice, which is worse.
 Fewer returns inside the library would not help, since the pending signal would then strike at the last one.
+One way is left, and has not been tried: to wrap each of the program's signal handlers, and put a signal off when its frame stands at a read that has just returned. That repeats no byte.
+But every read would have to look for new handlers, and `asyncio.run` and `unittest` install their own for Ctrl-C only if they find the default one in place.
 
 **Test.** `python/tests/test_interruptions.py`, which raises at every line of each call in turn.
 

@@ -26,8 +26,15 @@ They stay with their program, and the others' end waits until it has read them o
 Merely to hold the end back was not enough, since an idle sharer would have stalled the others for good. To borrow from every stream was tried, and took away buffering
 that programs on private connections relied on. So Python borrows only where there may be another reader. `readline` is the program's own read, as on any buffered file.
 
-**Tests.** `loans::` and `sharing::a_dropped_grant_is_set_aside_if_a_later_one_was_made` in the simulator, `endings::bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end`,
+**What random runs found.** The seeds from 5000000000 on borrow and give back under every kind of fault. The history takes what went back out of the borrower's read, so the
+checker judges the bytes that were used. One showed that a stalled borrower could give bytes back after another reader had been told of a lost writer and had its end. Those bytes then
+followed the end, or were dropped although the borrower had been told that they had gone back. The end now counts as a later grant, so they stay with the borrower.
+Three rules know of loans: a lost borrower explains an error at the end, a read that does not wait may find bytes held up by a loan, and bytes that go back into a private
+inbox get their second copy a moment later.
+
+**Tests.** `sharers_that_borrow_pass`, `loans::` and `sharing::a_dropped_grant_is_set_aside_if_a_later_one_was_made` in the simulator, `endings::bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end`,
 `fifos::bytes_that_a_sharer_leaves_in_its_kernel_pipe_go_to_the_others`, and in `python/tests/test_endings.py` those on sharers, such as `test_fileno_takes_no_bytes_from_other_sharers`.
 
 **Cost.** Three new calls in the local API, and new messages and fields in the protocol. A close waits for a cancelled read to end. A borrower holds the other readers up for 10 ms
-at each recall, and once for 2 s if it is stopped or moving. One that has read nothing for a while may wait 320 ms for its next bytes. A stage looks at its pipe up to 50 times a second while bytes lie in it.
+at each recall, and once for 2 s if it is stopped or moving. Those times add up if several are stopped. A read that does not wait, or only briefly, fails meanwhile although
+bytes are queued. One that has read nothing for a while may wait 320 ms for its next bytes. A stage looks at its pipe up to 50 times a second while bytes lie in it.

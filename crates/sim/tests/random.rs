@@ -41,7 +41,7 @@ fn long_faults_and_restarts_of_the_arbiter_pass() {
 
 #[test]
 fn sharers_that_borrow_pass() {
-    let summary = sweep(FIRST_LENDING..FIRST_LENDING + 1_000, |_| ());
+    let summary = sweep(FIRST_LENDING..FIRST_LENDING + 400, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

@@ -5,7 +5,10 @@ use driftline_core::{Call, CallError, Descriptor, Interest, ProcessId, Reply, Re
 
 use super::{Action, Run};
 use crate::failure::Checked;
-use crate::time::{MS, SECOND, spread};
+use crate::time::{MS, Micros, SECOND, spread};
+
+/// By then the holder has stopped waiting for a loan that it has recalled.
+const LATE: Micros = 2 * SECOND + 500 * MS;
 
 impl Run<'_> {
     pub(super) fn tend_loan(
@@ -16,12 +19,19 @@ impl Run<'_> {
     ) {
         let (descriptor, delay) = match (&call.request, result) {
             (&Request::Borrow { from, .. }, Ok(Reply::Data { .. })) => {
-                self.plan(0, Action::AwaitRecall(process, from));
-                (from, spread(&mut self.rng, 20 * MS..=3 * SECOND))
+                // Each late borrower holds the others up anew, so many would pass for a hang.
+                let is_late = self.left.late_loans > 0 && self.rng.u8(..8) == 0;
+                self.left.late_loans -= u32::from(is_late);
+                if is_late {
+                    (from, LATE)
+                } else {
+                    self.plan(0, Action::AwaitRecall(process, from));
+                    (from, spread(&mut self.rng, MS..=300 * MS))
+                }
             }
             (&Request::GiveBack { to, .. }, Err(_)) => (to, self.soon()),
             (Request::Wait(_), Ok(Reply::Ready(ready))) => match ready[..] {
-                [(on, Interest::Recalled)] if self.rng.u8(..4) > 0 => (on, self.soon()),
+                [(on, Interest::Recalled)] => (on, self.soon()),
                 _ => return,
             },
             _ => return,

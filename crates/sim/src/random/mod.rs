@@ -89,6 +89,7 @@ struct Left {
     /// No fault strikes before this.
     respite: Micros,
     had_long_fault: bool,
+    late_loans: u32,
 }
 
 enum Action {
@@ -118,7 +119,7 @@ impl Run<'_> {
 
     /// Goes on until the actions are spent and every fault has run its course.
     fn stretch(&mut self, actions: u32, faults: u32) -> Checked {
-        self.left = Left { actions, sequels: actions, faults, ..Left::default() };
+        self.left = Left { actions, sequels: actions, faults, late_loans: 1, ..Left::default() };
         self.plan(0, Action::Improvise);
         while let Some(next) = self.agenda.next_at() {
             if !self.world.step(next)?

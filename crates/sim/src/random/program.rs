@@ -201,13 +201,13 @@ impl Program<'_> {
                 Interest::Loss,
             )]),
             Op::Spawn if self.has_room() => {
-                // A child would not know of the loan, and might never end it.
-                let loans = self.world.process(deed.process).loans.clone();
-                Request::Spawn {
-                    give: self
-                        .pick_some(deed)
-                        .filter(|give| give.iter().all(|it| !loans.contains_key(it)))?,
+                let (give, parent) = (self.pick_some(deed)?, self.world.process(deed.process));
+                // A child would not know of a loan, and might never end it.
+                let may_be_lent = |it| parent.loans.contains_key(it) || parent.takers(*it) > 0;
+                if self.profile.lending && give.iter().any(may_be_lent) {
+                    return None;
                 }
+                Request::Spawn { give }
             }
             Op::Exit => Request::Exit,
             Op::Misuse => self.misuse(deed)?,

@@ -87,6 +87,20 @@ fn a_stalled_borrower_does_not_hide_the_loss_of_a_writer() {
 }
 
 #[test]
+fn no_loan_goes_back_behind_an_end_that_a_reader_has_had() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let borrow = Request::Borrow { from: pipe.elsewhere.descriptor, max: 64 };
+    s.call(pipe.elsewhere.process, borrow).unwrap();
+    s.strike(Fault::PowerLoss(s.machine_of(pipe.writer.process)));
+    assert_eq!(s.drain(pipe.at_holder), "0 bytes, WriterLost, end");
+    let back = give_back(&mut s, pipe.elsewhere, 24);
+    assert_eq!(s.within(PROMPT, back), Err(CallError::WouldBlock));
+    assert_eq!(s.drain(pipe.at_standby), "0 bytes, WriterLost, end");
+}
+
+#[test]
 fn a_borrower_that_moves_after_the_others_have_stopped_waiting_still_hears_of_the_recall() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
