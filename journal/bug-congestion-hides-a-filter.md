@@ -22,4 +22,6 @@ and `a_filter_on_a_congested_path_with_a_way_round_loses_nobody`. `a_wrong_mtu_o
 `a_move_across_a_full_queue_is_only_delayed` used to stand for a queue by a filter on all TCP for 6 s, which is the fault that must be reported. It now drops large packets, and checks that the move's frame waits throughout.
 
 **Cost.** A new datagram, which changes the protocol. Nothing is sent until a link has been stuck for a second, and then at most 30 rounds of short connections a second for each node.
-A node with more than about 25 links stuck at once takes longer to show a filter on all of them.
+A node with many links stuck at once takes longer to show a filter on all of them: in the simulator 4.7 s for 10 links, 7.2 s for 20 and 21 s for 60. A larger ration would add to the very queue
+that knocks must not fill, and fewer knocks for each link would lose healthy ones by chance. With round trips of 0.85, 1.3 and 2.1 s, one link takes 5.7, 8.1 and 12.4 s.
+`a_filter_on_dozens_of_congested_links_is_reported_in_time` and `a_filter_behind_a_deep_queue_is_reported_in_time` are expected to fail.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use driftline_pki::Credentials;
 use tokio::sync::oneshot;
 
-use crate::background::{Background, server_runtime};
+use crate::background::{Background, SERVER_THREAD, server_runtime};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::service::Service;
@@ -42,7 +42,7 @@ impl Embedded {
             }
         };
         let (address, keys) = (listener.address, listener.keys.clone());
-        let thread = Background::spawn("arbiter", runtime, serve(listener, stopped))?;
+        let thread = Background::spawn(SERVER_THREAD, runtime, serve(listener, stopped))?;
         Ok(Self { address, keys, _stop: stop, _thread: thread })
     }
 

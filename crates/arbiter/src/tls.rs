@@ -11,13 +11,14 @@ use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsStream;
 
+use crate::background::set_server_priority;
 use crate::channel::{Channel, REPLY_BYTES_MAX, REQUEST_BYTES_MAX};
 use crate::keys::Keys;
 use crate::wire::Hello;
-use crate::{CERTIFICATE_NAME, Error, Mismatch, complain};
+use crate::{CERTIFICATE_NAME, Error, Mismatch, Ration, complain};
 
 const PROTOCOL: &[u8] = b"driftline-arbiter";
 const HELLO_PATIENCE: Duration = Duration::from_secs(10);
@@ -26,6 +27,11 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const BACKLOG: u32 = 4096;
 /// A caller must have said hello by the time that so many more have come.
 const CALLERS_MAX: usize = BACKLOG as usize;
+/// After a whole cluster's worth, more than one caller in this long is a flood. Anyone can call, and
+/// their handshakes would starve a node on the same machine, so the server then gives its priority up.
+const CALLER_GAP: Duration = Duration::from_millis(1);
+/// It takes it back this long after the flood.
+const FLOOD_MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -85,8 +91,18 @@ impl Listener {
         F: Future<Output = io::Result<()>> + Send,
     {
         let mut porch = VecDeque::new();
+        let (callers, mut flooded_until) = (Ration::new(BACKLOG, CALLER_GAP), None);
         loop {
-            let (stream, caller) = match self.socket.accept().await {
+            let accepted = match flooded_until {
+                Some(end) => timeout_at(end, self.socket.accept()).await.ok(),
+                None => Some(self.socket.accept().await),
+            };
+            let Some(accepted) = accepted else {
+                flooded_until = None;
+                set_server_priority(true);
+                continue;
+            };
+            let (stream, caller) = match accepted {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     complain!(%error, "the arbiter cannot accept a connection");
@@ -94,6 +110,11 @@ impl Listener {
                     continue;
                 }
             };
+            if !callers.allows_one()
+                && flooded_until.replace(Instant::now() + FLOOD_MEMORY).is_none()
+            {
+                set_server_priority(false);
+            }
             // Making room, where refusing would let idle connections lock the real ones out.
             let (place, evicted) = oneshot::channel::<()>();
             porch.push_front(place);

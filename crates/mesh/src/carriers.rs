@@ -5,7 +5,7 @@
 //! only that would look paused whenever it was starved or its link was slow.
 
 use crate::Table;
-use crate::datagram::{Body, Datagram, Hops};
+use crate::datagram::{Body, Datagram, Hops, Path};
 use crate::driver::NodeId;
 use crate::limits::*;
 use crate::rations::Bucket;
@@ -40,6 +40,8 @@ struct Exchange {
     /// When a datagram last came by UDP, and by a lifeline.
     heard: Time,
     called: Time,
+    /// The other node's latest stamp that has come by a lifeline, by that node's clock.
+    stamp: Time,
     dialled: Time,
 }
 
@@ -66,8 +68,15 @@ impl Carriers {
     }
 
     /// One has come by a lifeline.
-    pub fn on_lifeline(&mut self, now: Time, from: NodeId) {
-        self.nodes.entry(from).or_insert(Exchange::NONE).called = now;
+    pub fn on_lifeline(&mut self, now: Time, from: NodeId, datagram: &Datagram) {
+        let exchange = self.nodes.entry(from).or_insert(Exchange::NONE);
+        exchange.called = now;
+        if let Body::Heartbeat { stamp, .. }
+        | Body::Evidence { stamp, .. }
+        | Body::Probe { path: Path { hops: Hops::None, .. }, stamp, .. } = datagram.0
+        {
+            exchange.stamp = exchange.stamp.max(stamp);
+        }
     }
 
     /// Call it once for each datagram that the mesh has for another node.
@@ -88,6 +97,15 @@ impl Carriers {
             self.nodes.entry(to).or_insert(Exchange::NONE).ask(now);
         }
         let Some(exchange) = self.nodes.get(&to) else { return Carriage::Udp };
+        // UDP passes a one-way cut, and TCP would keep the answer until that had given way to a cut
+        // in the other direction. So only what came by a lifeline is answered by one.
+        if let Body::Evidence { echo, .. }
+        | Body::Obituaries { echo, .. }
+        | Body::Answer { path: Path { hops: Hops::None, .. }, echo, .. } = datagram.0
+            && echo > exchange.stamp
+        {
+            return Carriage::Udp;
+        }
         let is_called = now.since(exchange.called) < ECHO_AGE_MAX;
         // An answer by UDP would tell a node whose own UDP does not arrive that it needs no lifeline.
         let is_unheard = is_called && now.since(exchange.heard) >= ECHO_AGE_MAX;
@@ -118,6 +136,7 @@ impl Exchange {
         asked: Time::LONG_AGO,
         heard: Time::LONG_AGO,
         called: Time::LONG_AGO,
+        stamp: Time::LONG_AGO,
         dialled: Time::LONG_AGO,
     };
 

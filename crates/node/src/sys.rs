@@ -29,16 +29,18 @@ pub(crate) fn return_freed_memory() {
 }
 
 /// Asks to run sooner on waking, and for less long at a time. It gains no share of the CPU, needs no
-/// privilege, and is not inherited. Linux before 6.12 ignores it.
+/// privilege, and is not inherited. Linux before 6.12 ignores it. From then on, what the thread starts
+/// does not inherit a raised priority either.
 pub(crate) fn prefer_short_slices(slice: Duration) -> io::Result<()> {
     // SAFETY: `sched_attr` holds only integers.
     let mut attributes: libc::sched_attr = unsafe { zeroed() };
     let size = size_of_val(&attributes);
     // SAFETY: the kernel writes at most `size` bytes to `attributes`.
     check(unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) } as _)?;
-    // Any other policy is the operator's choice.
-    if attributes.sched_policy == libc::SCHED_OTHER as u32 {
-        attributes.sched_runtime = slice.as_nanos() as u64;
+    let policy = attributes.sched_policy as libc::c_int;
+    if [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE].contains(&policy) {
+        // Any other policy is the operator's choice, and keeps the kernel's own slice.
+        attributes.sched_runtime = u64::from(policy == libc::SCHED_OTHER) * slice.as_nanos() as u64;
         attributes.sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
         // SAFETY: the kernel reads as much of `attributes` as it has just filled in.
         check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } as _)?;
@@ -233,4 +235,27 @@ fn header(vector: &mut libc::iovec) -> libc::mmsghdr {
 
 fn check(result: libc::c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use rustix::process::{getpriority_process, setpriority_process};
+
+    use super::*;
+
+    #[test]
+    fn a_program_inherits_no_lent_priority_under_the_batch_policy_either() {
+        for policy in [libc::SCHED_OTHER, libc::SCHED_BATCH] {
+            let main_loop = thread::spawn(move || {
+                // SAFETY: `sched_param` holds only integers, and the kernel only reads it.
+                assert_eq!(unsafe { libc::sched_setscheduler(0, policy, &zeroed()) }, 0);
+                prefer_short_slices(Duration::from_millis(1)).unwrap();
+                setpriority_process(None, -1).expect("this test needs CAP_SYS_NICE");
+                thread::spawn(|| getpriority_process(None).unwrap()).join().unwrap()
+            });
+            assert_eq!(main_loop.join().unwrap(), 0, "policy {policy}");
+        }
+    }
 }

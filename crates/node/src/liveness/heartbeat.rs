@@ -67,12 +67,13 @@ impl Heartbeat {
         let (mut has_datagrams, mut traffic) = (false, Traffic::default());
         loop {
             let count = if has_datagrams { self.receive() } else { 0 };
-            self.serve_streams();
+            let strangers = self.serve_streams();
             let Some(deadline) = self.step() else { return };
             let now = self.shared.now();
             let sleep = deadline.since(now).min(LOOK_GAP_MAX);
             lender.iter_mut().for_each(|lender| lender.expect_within(sleep));
-            let is_heavy = traffic.is_heavy(now, count);
+            // Anyone can send a byte at a time, and each waking looks at hundreds of connections.
+            let is_heavy = traffic.is_heavy(now, count + strangers);
             has_datagrams = if count == BATCH {
                 true
             } else if is_heavy {
@@ -141,15 +142,18 @@ impl Heartbeat {
         }
     }
 
-    fn serve_streams(&mut self) {
+    /// Says how many callers have sent something that proves nothing.
+    fn serve_streams(&mut self) -> usize {
         let (now, first) = (self.shared.now(), self.received.len());
-        self.streams.serve(now, &mut self.keys, |from, carriage, body| {
+        let strangers = self.streams.serve(now, &mut self.keys, |from, carriage, body| {
+            let Ok(datagram) = Datagram::decode(body) else { return };
             if let Carriage::Lifeline { .. } = carriage {
-                self.carriers.on_lifeline(now, to_mesh(from));
+                self.carriers.on_lifeline(now, to_mesh(from), &datagram);
             }
-            self.received.extend(Datagram::decode(body).map(|datagram| (from, datagram)));
+            self.received.push((from, datagram));
         });
         self.received[first..].iter_mut().for_each(|(from, it)| self.keys.verify(*from, it));
+        strangers
     }
 
     /// Reads one batch, so that a flood cannot hold up our own heartbeats. Says how many came.

@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-/// The alarm rings between this long and twice this long after the thread should have woken.
+/// The alarm rings at least this long after the thread should have woken, and at most twice this long
+/// after the latest waking that it has planned.
 const PATIENCE: Duration = Duration::from_millis(60);
 /// How often the lender looks whether it can take the priority back.
 const LOOK_GAP: Duration = Duration::from_millis(5);

@@ -23,7 +23,7 @@ const KNOCK: u8 = 0;
 const LIFELINE: u8 = 1;
 
 /// Of the knocks that this node has under way, and of the callers that have not shown who they are.
-/// Past this many the oldest makes way.
+/// Past this many the oldest makes way, but only once it has had a turn.
 const UNPROVEN_MAX: usize = 512;
 const PADDING_BYTES_MAX: usize = 64 << 10;
 /// A lifeline that is so far behind drops datagrams, as a full queue would.
@@ -69,7 +69,7 @@ impl Streams {
 
     /// Takes a connection that the main loop has accepted.
     pub fn adopt(&mut self, now: Time, socket: TcpStream) {
-        self.add(Stream::new(now, socket, Role::Caller, Vec::new()));
+        self.all.push(Stream::new(now, socket, Role::Caller, Vec::new()));
     }
 
     pub fn knock(&mut self, now: Time, address: SocketAddr, is_padded: bool, sealed: &[u8]) {
@@ -78,7 +78,7 @@ impl Streams {
         let mut bytes = vec![MARK, KNOCK];
         bytes.resize(2 + usize::from(is_padded) * packet_bytes.next_multiple_of(2), 0);
         put_record(&mut bytes, sealed);
-        self.add(Stream::new(now, socket, Role::OwnKnock, bytes));
+        self.all.push(Stream::new(now, socket, Role::OwnKnock, bytes));
     }
 
     pub fn has_lifeline(&self, to: NodeId) -> bool {
@@ -87,7 +87,7 @@ impl Streams {
 
     pub fn dial_lifeline(&mut self, now: Time, to: NodeId, address: SocketAddr) {
         if let Ok(socket) = self.connect(address, Some(LIFELINE_SEGMENT_BYTES)) {
-            self.add(Stream::new(now, socket, Role::OwnLifeline(to), vec![MARK, LIFELINE]));
+            self.all.push(Stream::new(now, socket, Role::OwnLifeline(to), vec![MARK, LIFELINE]));
         }
     }
 
@@ -110,25 +110,28 @@ impl Streams {
     }
 
     /// Reads and writes once where that is possible, and shows `deliver` each genuine datagram.
+    /// Says how many callers have sent something and are still nobody.
     pub fn serve(
         &mut self,
         now: Time,
         keys: &mut Keys,
         mut deliver: impl FnMut(NodeId, Carriage, &[u8]),
-    ) {
+    ) -> usize {
         if self.all.is_empty() {
-            return;
+            return 0;
         }
         let mut sources: Vec<_> = self.sources().collect();
         poll(&mut sources, Some(&Timespec::default())).ok();
         let are_ready: Vec<_> = sources.iter().map(|it| !it.revents().is_empty()).collect();
-        let (mut are_ready, mut callers) = (are_ready.into_iter(), Vec::new());
+        let (mut are_ready, mut callers, mut strangers) = (are_ready.into_iter(), Vec::new(), 0);
         self.all.retain_mut(|stream| {
             let (is_ready, before) = (are_ready.next() == Some(true), stream.role);
             let goes_on = !is_ready || stream.serve(now, keys, &mut deliver).unwrap_or(false);
             if goes_on && stream.role != before && stream.is_proven {
                 callers.push(stream.role);
             }
+            strangers +=
+                usize::from(is_ready && goes_on && stream.is_caller() && !stream.is_proven);
             goes_on && now.since(stream.used) < LIFELINE_IDLE
         });
         // A node dials again only once it has given its last lifeline up.
@@ -136,15 +139,16 @@ impl Streams {
             let latest = self.all.iter().rposition(|it| it.role == role).unwrap_or(0);
             self.all.extract_if(..latest, |it| it.role == role).for_each(drop);
         }
+        self.make_room();
+        strangers
     }
 
-    fn add(&mut self, stream: Stream) {
-        let is_caller = |it: &Stream| !matches!(it.role, Role::OwnKnock | Role::OwnLifeline(_));
-        let is_rival = |it: &Stream| !it.is_proven && is_caller(it) == is_caller(&stream);
-        if self.all.iter().filter(|it| is_rival(it)).count() >= UNPROVEN_MAX {
-            self.all.extract_if(.., |it| is_rival(it)).next();
+    fn make_room(&mut self) {
+        for are_callers in [false, true] {
+            let is_rival = |it: &Stream| !it.is_proven && it.is_caller() == are_callers;
+            let excess = self.all.iter().filter(|it| is_rival(it)).skip(UNPROVEN_MAX).count();
+            self.all.extract_if(.., |it| is_rival(it)).take(excess).for_each(drop);
         }
-        self.all.push(stream);
     }
 
     fn connect(&self, to: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
@@ -162,6 +166,10 @@ impl Stream {
         tcp::set_reset_on_close(&socket, true).ok();
         let (unread, credit_bytes) = (Vec::new(), 2 * PADDING_BYTES_MAX);
         Self { socket, role, used: now, is_proven: false, unsent, unread, credit_bytes }
+    }
+
+    fn is_caller(&self) -> bool {
+        !matches!(self.role, Role::OwnKnock | Role::OwnLifeline(_))
     }
 
     fn is_lifeline_to(&self, node: NodeId) -> bool {

@@ -14,7 +14,7 @@ use driftline_mesh::{Member, Mesh, NodeId, PeerEvent, Roster, Route, Time};
 use fastrand::Rng;
 
 use self::contract::{Contract, Note};
-pub use self::random::run_mesh_seed;
+pub use self::random::{KNOWN_MESH_FAILURE, run_mesh_seed};
 pub use self::scale::{ScaleReport, run_mesh_scale};
 use crate::failure::Checked;
 use crate::time::Micros;

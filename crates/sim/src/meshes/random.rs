@@ -11,6 +11,10 @@ use crate::time::{MS, Micros, SECOND, spread};
 use crate::world::env::Packet;
 use crate::world::{Conditions, Fault, FaultId, Impairment, Machine, Setup, Trace, Traffic};
 
+/// The name of the rule "lost in time" where an open defect explains its breach: two nodes have no way
+/// for any one kind of packet, but hear each other through a third by UDP and a lifeline together.
+pub const KNOWN_MESH_FAILURE: &str = "lost in time, though heartbeats pass by a mixed route";
+
 const STEP: Micros = 50 * MS;
 const HARMLESS_MAX: Micros = 1_500 * MS;
 const DETOUR_MAX: Micros = 2 * SECOND;
@@ -52,6 +56,8 @@ struct Run {
 struct Record {
     /// Since when no packet at all has had a way.
     cut_off_since: Option<Micros>,
+    /// When heartbeats last had one all the same, by UDP for one hop and by a lifeline for another.
+    mixed: Option<Micros>,
     /// When some kind of packet last had none.
     apart: Option<Micros>,
     /// When the first machine's main loop last stood still.
@@ -242,18 +248,20 @@ impl Run {
                 hop(a, b, kind)
                     || self.meshes.machines().any(|it| hop(a, it, kind) && hop(it, b, kind))
             };
-            // Each hop of a heartbeat may be by UDP or by a lifeline.
-            let beats = |x, y| hop(x, y, kinds[0]) || hop(x, y, kinds[1]);
-            let near = || self.meshes.machines().any(|it| beats(a, it) && beats(it, b));
             // Where witnesses gossip, heartbeats can pass through two of them.
-            let far = || {
-                let firsts = self.meshes.machines().filter(|&it| beats(a, it));
+            let far = |hop: &dyn Fn(Machine, Machine) -> bool| {
+                let firsts = self.meshes.machines().filter(|&it| hop(a, it));
                 let mut middles = firsts.flat_map(|x| self.meshes.machines().map(move |y| (x, y)));
-                middles.any(|(x, y)| beats(x, y) && beats(y, b))
+                self.meshes.zones.len() > 9 && middles.any(|(x, y)| hop(x, y) && hop(y, b))
             };
             let (ways, record) = (kinds.map(way), self.records.entry([a, b]).or_default());
-            let is_cut_off =
-                !(ways.contains(&true) || near() || self.meshes.zones.len() > 9 && far());
+            let is_cut_off = !(ways.contains(&true) || far(&|x, y| hop(x, y, kinds[0])));
+            let beats = |x, y| hop(x, y, kinds[0]) || hop(x, y, kinds[1]);
+            if is_cut_off
+                && (self.meshes.machines().any(|it| beats(a, it) && beats(it, b)) || far(&beats))
+            {
+                record.mixed = Some(now);
+            }
             // A paused peer has probes in its socket and answers in its kernel. When those get out,
             // it is as if a way had just worked.
             let held = env.stands_still(b).then(|| env.passes(b, a, kinds[1]));
@@ -276,11 +284,13 @@ impl Run {
         }
         self.events_judged = self.meshes.events.len();
         for (&(machine, peer), talker) in &self.meshes.contract.talkers {
-            let Record { cut_off_since, still, .. } = self.records[&[machine, peer]];
+            let Record { cut_off_since, mixed, still, .. } = self.records[&[machine, peer]];
             let Some(watched) = talker.watched_since else { continue };
             let is_late = now > watched.max(still) + LATE_START
                 && cut_off_since.is_some_and(|since| now >= since + ERROR_DELAY_MAX);
-            ensure!(!is_late, "lost in time", "{machine} has not lost {peer} at {now}");
+            let is_known = mixed.is_some_and(|it| now < it + ERROR_DELAY_MAX);
+            let rule = if is_known { KNOWN_MESH_FAILURE } else { "lost in time" };
+            ensure!(!is_late, rule, "{machine} has not lost {peer} at {now}");
 
             // Each change of the faults may spoil the route that was just being tried.
             let waited = self

@@ -75,11 +75,31 @@ fn random_runs_keep_the_contract() {
     }
 }
 
-/// An open defect, asserted to fail: a probe passes one cut, and its answer waits in TCP for the next.
+/// A probe passes one cut, and its answer must not wait in TCP for the next.
 #[test]
-#[should_panic(expected = "lost in time")]
 fn an_answer_that_sat_out_a_one_way_cut_proves_nothing() {
     run_mesh_seed(25_011_630, Trace::default()).unwrap();
+}
+
+#[test]
+fn a_one_way_cut_that_turns_round_puts_no_loss_off() {
+    for (had_udp, turn) in (0..18).flat_map(|it| [true, false].map(|udp| (udp, it * 250 * MS))) {
+        let mut m = cluster(2);
+        // If the other watched too, it would give up in time and say so.
+        m.watch(0, 1).unwrap();
+        if !had_udp {
+            let filter = m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+            run(&mut m, 5 * SECOND);
+            m.heal(filter);
+        }
+        let cut = |from, to| Fault::Cut { from, to, one_way: true, traffic: Traffic::All };
+        let first = m.strike(cut(vec![1], vec![0]));
+        run(&mut m, turn);
+        m.heal(first);
+        m.strike(cut(vec![0], vec![1]));
+        run(&mut m, 5 * SECOND - turn);
+        assert!(has_lost(&m, 0, 1), "at {turn}, with UDP before: {had_udp}");
+    }
 }
 
 #[test]

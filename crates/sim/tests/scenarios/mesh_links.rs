@@ -497,6 +497,49 @@ fn a_filter_on_a_congested_path_is_reported_in_time() {
     assert!(has_lost(&m, 0, 1), "the loss came late");
 }
 
+/// An open defect, asserted to fail: the links share one ration of knocks.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_filter_on_dozens_of_congested_links_is_reported_in_time() {
+    let mut m = cluster(61);
+    (1..61).for_each(|peer| m.send(0, peer, 8).unwrap());
+    run(&mut m, SECOND);
+    m.strike(confine(&m, 0, &[], Traffic::Links));
+    (1..61).for_each(|peer| m.send(0, peer, 8).unwrap());
+    congest(&mut m, 5);
+    assert!((1..61).all(|peer| has_lost(&m, 0, peer)), "the loss came late");
+}
+
+/// An open defect, asserted to fail: knocks are given four round trips to come back.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_filter_behind_a_deep_queue_is_reported_in_time() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    m.strike(confine(&m, 0, &[], Traffic::Links));
+    m.send(0, 1, 8).unwrap();
+    for delay in [600, 670, 630, 660].into_iter().cycle().take(20) {
+        let queue = Impairment { delay: delay * MS, ..Impairment::default() };
+        let queue = m.strike(Fault::Slow(0, queue));
+        m.report_overrun(0);
+        run(&mut m, 250 * MS);
+        m.heal(queue);
+    }
+    assert!(has_lost(&m, 0, 1), "the loss came late");
+}
+
+/// An open defect, asserted to fail: the third node hears one by UDP and the other by a lifeline.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+    m.strike(confine(&m, 1, &[], Traffic::Links));
+    run(&mut m, 5 * SECOND);
+    assert!(has_lost(&m, 0, 1) && has_lost(&m, 1, 0), "the loss came late");
+}
+
 #[test]
 fn a_node_that_only_a_new_link_reaches_is_not_lost_just_as_that_opens() {
     let lose = |watcher: Machine, heal_at: Micros, delay: Micros| {

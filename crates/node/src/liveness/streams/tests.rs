@@ -41,10 +41,10 @@ impl Side {
         self.streams.adopt(NOW, TcpStream::from_std(socket));
     }
 
-    fn serve(&mut self, now: Time) {
+    fn serve(&mut self, now: Time) -> usize {
         self.streams.serve(now, &mut self.keys, |from, carriage, body| {
             self.heard.push((from, carriage, Datagram::decode(body).unwrap()));
-        });
+        })
     }
 }
 
@@ -108,4 +108,34 @@ fn a_caller_without_a_genuine_datagram_is_dropped_unheard() {
         });
     }
     assert_eq!(b.heard, []);
+}
+
+#[test]
+fn a_caller_that_sends_a_byte_at_a_time_counts_as_traffic() {
+    let [_, mut b, _] = Side::all();
+    let mut caller = std::net::TcpStream::connect(b.address()).unwrap();
+    b.accept();
+    for byte in [MARK, LIFELINE, 0, 0] {
+        caller.write_all(&[byte]).unwrap();
+        poll(&mut Vec::from_iter(b.streams.sources()), None).unwrap();
+        assert_eq!([b.serve(NOW), b.serve(NOW)], [1, 0]);
+    }
+}
+
+#[test]
+fn a_crowd_of_callers_is_bounded_and_pushes_no_knock_out_unread() {
+    let [mut a, mut b, _] = Side::all();
+    let mut bytes = vec![MARK, KNOCK];
+    put_record(&mut bytes, &a.seal_for(&b));
+    let mut knock = std::net::TcpStream::connect(b.address()).unwrap();
+    knock.write_all(&bytes).unwrap();
+    b.accept();
+    poll(&mut Vec::from_iter(b.streams.sources()), None).unwrap();
+    // One connection under many descriptors stands for the crowd.
+    let silent = std::net::TcpStream::connect(b.address()).unwrap();
+    for _ in 0..UNPROVEN_MAX + 2 {
+        b.streams.adopt(NOW, TcpStream::from_std(silent.try_clone().unwrap()));
+    }
+    b.serve(NOW);
+    assert_eq!((b.heard.len(), b.streams.all.len()), (1, UNPROVEN_MAX));
 }

@@ -121,7 +121,7 @@ impl Heart {
         let (now, from) = (time(env, self.host), id(env, from));
         match carriage {
             Carriage::Udp => self.carriers.on_udp(now, from, &datagram),
-            Carriage::Lifeline { .. } => self.carriers.on_lifeline(now, from),
+            Carriage::Lifeline { .. } => self.carriers.on_lifeline(now, from, &datagram),
             Carriage::Knock { .. } => {}
         }
         self.mesh.on_datagram(now, from, datagram);
