@@ -528,6 +528,21 @@ fn a_filter_behind_a_deep_queue_is_reported_in_time() {
     assert!(has_lost(&m, 0, 1), "the loss came late");
 }
 
+/// An open defect, asserted to fail: no answer shows the queue until a lifeline has been made.
+#[test]
+#[should_panic(expected = "a node on a congested link was lost")]
+fn frames_that_wait_behind_a_full_queue_as_udp_is_blocked_lose_nobody() {
+    for machines in [2, 3, 8, 30] {
+        let mut m = cluster(machines);
+        (1..machines).for_each(|peer| m.send(0, peer, 8).unwrap());
+        run(&mut m, SECOND);
+        m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+        m.send(0, 1, LARGE).unwrap();
+        congest(&mut m, 15);
+        assert!(!has_lost(&m, 0, 1), "a node on a congested link was lost");
+    }
+}
+
 /// An open defect, asserted to fail: the third node hears one by UDP and the other by a lifeline.
 #[test]
 #[should_panic(expected = "the loss came late")]
