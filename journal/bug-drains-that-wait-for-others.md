@@ -7,8 +7,10 @@ Status: open
 **Causes.** Other nodes hear of a drain only through the roster, so with the arbiter down they keep their mirrors and desks on the node. And a node that fell
 silent in the middle of a move may be only paused, and may then need the draining node's word to keep the process. Only its restart at the same address proves it dead: a name alone may have been given to two nodes.
 
+Likewise a node may have the last copy of a silent reader's bytes, whose holder is silent too. If the arbiter has forgotten their question, it can neither hand that copy on nor drop it.
+
 **What was tried.** Nothing for the first, for lack of time: the node would have to tell its peers itself, and could still not hand its names on. The second wait
 used to end with the lease or after ten minutes, which [lost processes](bug-a-target-that-gave-way-never-ran.md). A cure needs an operator's word that the node is dead.
 
 **Tests,** expected to fail: `draining::a_node_without_names_is_drained_while_the_arbiter_is_down`,
-`draining::a_source_is_drained_though_its_target_died_in_the_move_and_stays_off`.
+`draining::a_source_is_drained_though_its_target_died_in_the_move_and_stays_off`, `stragglers::a_dormant_standby_is_drained_though_its_verdict_is_forgotten`.

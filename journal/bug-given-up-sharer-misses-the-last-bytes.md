@@ -25,4 +25,4 @@ and looks for the inbox as a read does. Tests: `stragglers::a_stragglers_duplica
 
 **Cost.** The protocol has changed. A queue whose last reader goes while a straggler's node is silent stays in memory, against its user's quota, until that node is back or has restarted.
 While a straggler is owed bytes, the others need a verdict to go on without their standby. Its first failing read takes up to 0.75 s, and until then its status shows a lost writer in place of `reading_lost`.
-Ends in the messages that it gets late are lost, since their peers could not wait. A draining node does not keep a dormant copy.
+Ends in the messages that it gets late are lost, since their peers could not wait.

@@ -310,6 +310,67 @@ fn a_straggler_gets_its_bytes_though_the_standby_dies_during_its_fault() {
     }
 }
 
+/// The node that has the queue, or the dormant standby of a holder that has died, is taken out.
+#[test]
+fn a_stragglers_bytes_outlive_the_drain_of_their_node() {
+    for fault in FAULTS {
+        for holder_dies in [false, true] {
+            holds_for_every_seed(|seed| {
+                let (mut s, pipe, away) = two_sharers(seed);
+                let fault = s.strike(fault(away));
+                let drained = if holder_dies { s.mirrors()[0] } else { 0 };
+                match holder_dies {
+                    true => _ = s.strike(Fault::PowerLoss(0)),
+                    false => _ = s.start(pipe.at_holder.process, Request::Exit),
+                }
+                s.run(seed * 600 * MS);
+                s.start(pipe.at_standby.process, Request::Exit);
+                s.set_duty(drained, Duty::Draining);
+                if !s.drains_within(60 * SECOND, &[drained]) {
+                    return Err(format!("{holder_dies}: {:?}", s.node(drained).holdings()));
+                }
+                s.strike(Fault::PowerLoss(drained));
+                s.run(LONG);
+                s.heal(fault);
+                s.run(PROMISED);
+                drains(s, pipe.elsewhere, "24 bytes, Lost")
+                    .map_err(|it| format!("{holder_dies}: {it}"))
+            });
+        }
+    }
+}
+
+/// Guarantee 8. The holder that the draining standby has outbid was only paused, and has a reader too.
+#[test]
+fn a_drained_standby_and_a_waking_holder_deliver_each_byte_once() {
+    holds_for_every_seed(|seed| {
+        let (mut s, pipe, away) = two_sharers(seed);
+        let standby = s.mirrors()[0];
+        let pauses = [0, away].map(|it| s.strike(Fault::Pause(it)));
+        s.run(LONG);
+        assert!(s.drains_within(60 * SECOND, &[standby]));
+        s.run(seed * 300 * MS);
+        pauses.into_iter().for_each(|pause| s.heal(pause));
+        s.run(PROMISED);
+        let first = s.read(pipe.at_holder, 8).unwrap_or(0);
+        drains(s, pipe.elsewhere, &format!("{} bytes, Lost", 24 - first))
+    });
+}
+
+/// The dormant copy may be the last, and without a verdict it can neither be served nor be handed on.
+#[test]
+#[should_panic(expected = "the drain waits for a dead node")]
+fn a_dormant_standby_is_drained_though_its_verdict_is_forgotten() {
+    let (mut s, _, away) = two_sharers(0);
+    let standby = s.mirrors()[0];
+    s.strike(Fault::PowerLoss(away));
+    s.strike(Fault::PowerLoss(0));
+    s.run(LONG);
+    s.endure(Fault::ArbiterForgets, 0);
+    s.run(LONG);
+    assert!(s.drains_within(60 * SECOND, &[standby]), "the drain waits for a dead node");
+}
+
 /// The queue has had no time to follow. The read must end within 5 s, and its error is final.
 #[test]
 #[should_panic(expected = "the saved bytes are gone")]
