@@ -31,7 +31,8 @@ An error that leaves `main` cannot be seen by a drop, so `Node::require_close` m
 - The drop comes from the instruction that ends a handler. Then only the frames that the exception had ended still held the stream.
 - The thread, the pool's job or the task of asyncio that made the stream, or last wrote to it, has failed or been cancelled. A failure counts at the exit too.
 
-A read that failed left its exception in a cycle, which kept the caller's dropped streams open until the collector ran. It no longer does.
+A read that failed left its exception in a cycle, which kept the caller's dropped streams open until the collector ran. It no longer does. That was first done in a `finally`,
+where an exception could replace an error that had been taken already, so that the next read had a clean end. One line now takes, raises and forgets it.
 The exit also loses a stream whose `with` block another thread is still in, since it cuts that thread short.
 
 A stream that `subprocess` is given as `stdout` does not end until the child's status is known, and any but zero is a loss, unless the program has seen it and writes on.

@@ -217,14 +217,13 @@ class Endpoint:
         reply = self._session.attempt("take", self._number(), kind, self._sharer, count, numbers)
         if not reply.cause:
             return reply if reply.kind != Kind.DONE else None
+        if reply.cause in EXPIRED:
+            self._asked[kind] = count
+            raise reply.error()
+        # In a cycle with this frame, the error would keep the callers' streams open. So the line that raises
+        # it also forgets it. An exception at a later line would take its place, and hide it for good.
         error = reply.error()
-        try:
-            if reply.cause in EXPIRED:
-                self._asked[kind] = count
-                raise error
-            if taken[kind] == count: taken[kind] = count + 1; raise error  # fmt: skip
-        finally:
-            error = None  # In a cycle with this frame, it would keep the callers' streams open.
+        if taken[kind] == count: taken[kind] = count + 1; raise (error, error := None)[0]  # fmt: skip
 
     def _take(self, kind, shape, numbers=()):
         """If this is interrupted, say by Ctrl-C, the next one gets what it would have."""

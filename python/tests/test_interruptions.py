@@ -213,14 +213,17 @@ class Interruptions(unittest.TestCase):
                 break
 
     def test_an_exception_at_any_line_hides_no_loss(self):
-        for line in itertools.count():
+        # A read has more lines if it has to wait, so one that gets through does not show that the last was tried.
+        lines, uncut = itertools.count(), 0
+        while uncut < 20:
             source, sink = self.node.pipe()
             sink.abort()
             try:
-                cutting_in(line, interrupt, source.read)
+                cutting_in(next(lines), interrupt, source.read)
             except driftline.WriterLost:
-                break
-            self.assertRaises(driftline.WriterLost, source.read)
+                uncut += 1
+            else:
+                self.assertRaises(driftline.WriterLost, source.read)
 
     def test_an_exception_at_any_line_of_a_write_leaves_it_whole_or_unwritten(self):
         for way in "write", "write_ahead":
