@@ -147,6 +147,41 @@ fn no_program_gains_rights_while_criu_could_trace_it_and_each_does_afterwards() 
     assert_eq!(fs::read_to_string(rig.path().join("seen")).unwrap(), "65534\n65534\n");
 }
 
+/// As an automounter would. The mount is made in a namespace that only this cluster has.
+#[test]
+#[should_panic(expected = "it has gained rights")]
+fn nor_does_one_on_a_file_system_that_is_mounted_during_the_dump() {
+    const WRAPPER: &str = "#!/bin/bash\nPATH=/usr/local/sbin:/usr/sbin:$PATH; cd \"${0%/*}\"
+        [ $1 = dump ] || exec criu \"$@\"
+        : >began; until [ -e go ]; do sleep 0.05; done; auto/late/whose -u >seen; exit 1";
+    let rig = Rig::with(|sandbox| {
+        sandbox.write("criu.sh", WRAPPER);
+        let script = "install criu.sh wrapper && mkdir auto && mount -t tmpfs --make-shared none auto && \
+                      exec \"$@\"";
+        let (up, mut apart) =
+            (sandbox.command("up --detach --nodes 3 --users everyone"), Command::new("unshare"));
+        apart.args(["-m", "sh", "-c", script, "sh"]).arg(up.get_program()).args(up.get_args());
+        apart.envs(up.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        apart.env("DRIFTLINE_CRIU", sandbox.path().join("wrapper")).current_dir(sandbox.path());
+        apart
+    });
+    let mut job = Job::start(as_nobody(&rig, "run").arg("cat"));
+    job.feed(b"ready\n");
+    assert_eq!(job.read_line(), "ready");
+    let node = rig.processes().into_iter().find(|it| it.command.contains(" node ")).unwrap();
+    let mut mover = rig.0.start(&rig.move_command("cat"));
+    eventually("the dump to begin", || rig.path().join("began").exists());
+    let script = "cd $0/auto && mkdir late && mount -t tmpfs none late && \
+                  install -m 4755 /usr/bin/id late/whose";
+    let mut enter = Command::new("nsenter");
+    enter.args(["-t", &node.pid.to_string(), "-m", "sh", "-c", script]).arg(rig.path());
+    assert!(enter.status().unwrap().success());
+    rig.write("go", "");
+    mover.wait().unwrap();
+    job.finish().expect(0, &[]);
+    assert_ne!(fs::read_to_string(rig.path().join("seen")).unwrap(), "0\n", "it has gained rights");
+}
+
 #[test]
 fn a_stage_cannot_make_fanotify_groups_that_count_as_roots() {
     let rig = open_to_all();
