@@ -251,8 +251,10 @@ impl Bridge {
             Inward::Ended | Inward::Refused(_) => {
                 if self.outside_failed {
                     return failed();
-                } else if self.socket.take_error()?.is_some() {
-                    if !matches!(self.inward, Inward::Ended) || !self.has_delivered_all() {
+                } else if let Some(error) = self.socket.take_error()? {
+                    let is_done = matches!(self.inward, Inward::Ended) && self.has_delivered_all();
+                    let keepalive = SockRef::from(&self.socket).tcp_keepalive_time()?;
+                    if !is_done || !is_forgotten(&error, stalled_for(&self.socket), keepalive) {
                         return failed();
                     }
                     // It has closed in good order, and has been sent nothing in vain. Its kernel has
@@ -317,7 +319,27 @@ impl Bridge {
     }
 }
 
+/// Whether the error is a reset that may answer a keepalive. An earlier one is the outside's own
+/// doing, as when it dies with bytes unread. Any other error means that it cannot be reached.
+fn is_forgotten(error: &io::Error, idle: Duration, keepalive: Duration) -> bool {
+    error.kind() == io::ErrorKind::BrokenPipe && idle >= keepalive
+}
+
 /// How long ago the outside last had room for a byte.
 fn stalled_for(socket: &TcpStream) -> Duration {
     Duration::from_millis(sys::tcp_info(socket).tcpi_last_data_sent.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outside_that_answers_no_keepalive_has_not_merely_forgotten_its_connection() {
+        let after_a_keepalive = |code| {
+            is_forgotten(&io::Error::from_raw_os_error(code), KEEPALIVE_AFTER, KEEPALIVE_AFTER)
+        };
+        assert!(after_a_keepalive(libc::EPIPE));
+        assert!(!after_a_keepalive(libc::ETIMEDOUT) && !after_a_keepalive(libc::EHOSTUNREACH));
+    }
 }

@@ -60,6 +60,16 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// A duplicate of each descriptor of this process, and so of its nodes. Not all are sockets.
+pub fn sockets() -> impl Iterator<Item = Socket> {
+    let numbers = std::fs::read_dir("/proc/self/fd").unwrap();
+    let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    numbers.collect::<Vec<i32>>().into_iter().filter_map(|number| {
+        // SAFETY: duplicating any number is harmless, and the duplicate is ours alone.
+        unsafe { Some(libc::dup(number)).filter(|&it| it >= 0).map(|it| Socket::from_raw_fd(it)) }
+    })
+}
+
 impl Cluster {
     pub fn start(nodes: usize) -> Self {
         Self::with_budget(nodes, Config::BUDGET_BYTES_DEFAULT)
@@ -315,16 +325,8 @@ impl Cluster {
         let ip = |address: std::io::Result<socket2::SockAddr>| -> Option<IpAddr> {
             address.ok()?.as_socket().as_ref().map(SocketAddr::ip)
         };
-        let numbers = std::fs::read_dir("/proc/self/fd").unwrap();
-        let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-        let sockets = numbers.collect::<Vec<i32>>().into_iter().filter_map(|number| {
-            // SAFETY: duplicating any number is harmless, and the duplicate is ours alone.
-            unsafe {
-                Some(libc::dup(number)).filter(|&it| it >= 0).map(|it| Socket::from_raw_fd(it))
-            }
-        });
         let links =
-            sockets.filter(|socket| [ip(socket.local_addr()), ip(socket.peer_addr())] == pair);
+            sockets().filter(|socket| [ip(socket.local_addr()), ip(socket.peer_addr())] == pair);
         links.filter(|socket| socket.shutdown(std::net::Shutdown::Both).is_ok()).count()
     }
 

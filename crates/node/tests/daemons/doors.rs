@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -11,9 +12,9 @@ use driftline_core::{
 };
 use driftline_node::control::{Request, Response};
 use driftline_node::door::{Destination, dial_request, dial_result};
-use socket2::SockRef;
+use socket2::{SockRef, Socket, TcpKeepalive};
 
-use crate::cluster::{Cluster, End, PATIENCE, eventually};
+use crate::cluster::{Cluster, End, PATIENCE, eventually, sockets};
 use crate::programs::{Command, Role, pattern};
 
 const DOOR: usize = 0;
@@ -388,10 +389,36 @@ fn a_reset_after_a_clean_close_with_nothing_in_flight_is_no_loss() {
     through_both_doors(|cluster, outside, inside| {
         outside.shutdown(Shutdown::Write).unwrap();
         assert_eq!(cluster.call(inside.0, Call::Read { from: inside.1, max: 1 }), Ok(Reply::End));
-        SockRef::from(&outside).set_linger(Some(Duration::ZERO)).unwrap();
-        drop(outside);
+        let ends = [outside.peer_addr(), outside.local_addr()].map(|it| Some(it.unwrap().into()));
+        let is_the_doors = |it: &Socket| [it.local_addr().ok(), it.peer_addr().ok()] == ends;
+        let second = Duration::from_secs(1);
+        let soon = TcpKeepalive::new().with_time(second).with_interval(second);
+        sockets().find(is_the_doors).unwrap().set_tcp_keepalive(&soon).unwrap();
+        forget_soon(outside);
         assert_only_the_door_is_left(cluster);
         assert_eq!(cluster.write(inside, b"late"), Err(CallError::BrokenPipe));
         assert_eq!(cluster.call(inside.0, Call::Close(inside.1)), Ok(Reply::Done));
+    });
+}
+
+/// Closes the socket, and has the kernel forget it after a second.
+fn forget_soon(socket: TcpStream) {
+    let (number, seconds): (_, libc::c_int) = (socket.as_raw_fd(), 1);
+    let (value, size) = ((&raw const seconds).cast(), size_of_val(&seconds) as libc::socklen_t);
+    // SAFETY: this option reads one `int`.
+    let set = unsafe { libc::setsockopt(number, libc::SOL_TCP, libc::TCP_LINGER2, value, size) };
+    assert_eq!(set, 0);
+}
+
+#[test]
+fn an_outside_that_closes_its_half_and_dies_with_its_answer_unread_is_lost() {
+    through_both_doors(|cluster, outside, inside| {
+        outside.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(cluster.call(inside.0, Call::Read { from: inside.1, max: 1 }), Ok(Reply::End));
+        cluster.write(inside, b"answer").unwrap();
+        outside.peek(&mut [0]).unwrap();
+        drop(outside);
+        assert_only_the_door_is_left(cluster);
+        assert_eq!(cluster.write(inside, b"more"), Err(CallError::Lost));
     });
 }
