@@ -3,6 +3,9 @@
 //! Such a writer says so once, and that word is lost at a reset or if the inbox is swapped meanwhile.
 //! The holder then asks after it. "Gone" would have the readers told of a lost writer that no process
 //! ever had.
+//!
+//! One that has moved away while it was joining is remembered too. What it had asked from here may
+//! arrive after it has come and gone elsewhere, and so be given a seat.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +27,10 @@ impl Withdrawn {
         if self.0.len() < WITHDRAWN_MAX {
             self.0.insert(id, now);
         }
+    }
+
+    pub fn remove(&mut self, id: ReferenceId) {
+        self.0.remove(&id);
     }
 
     /// Answers the holder `at` that address. Returns false if the reference is none of these.

@@ -329,6 +329,49 @@ fn an_opening_that_moves_gets_one_seat() {
     }
 }
 
+/// What it asked from its first node arrives only after it has gone from its second.
+#[test]
+fn an_opening_that_has_moved_and_ended_leaves_no_seat_behind() {
+    for end in [Direction::Read, Direction::Write] {
+        for (is_seated, others) in [(false, 0), (true, 0), (true, 100)] {
+            let mut s = Scenario::new(5);
+            let [reader, writer] =
+                [Direction::Read, Direction::Write].map(|it| s.open(0, fifo(it)));
+            s.run(SECOND);
+            let standby = s.mirrors()[0];
+            let source = s.other_than(&[0, standby]);
+            let target = s.other_than(&[0, standby, source]);
+            let process = s.spawn(source);
+            let call = s.start(process, fifo(end));
+            s.stop_before(frames("attach").from(source).to(0));
+            if !is_seated {
+                s.hold(frames("attached").to(target));
+            }
+            s.start_move(process, target);
+            s.next("the arrival", |notice| *notice == Notice::Running(process));
+            if is_seated {
+                s.result(call).unwrap();
+            }
+            s.start(process, Request::Exit);
+            s.run(PROMPT);
+            for _ in 0..others {
+                let other = s.open(0, fifo(end));
+                s.close(other).unwrap();
+            }
+            s.release_all();
+            s.run(SECOND);
+            if end == Direction::Write {
+                s.close(writer).unwrap();
+                assert_eq!(s.drain(reader), "0 bytes, end", "after {others} others");
+            } else {
+                s.close(reader).unwrap();
+                assert_eq!(s.write(writer, 8), Err(CallError::BrokenPipe));
+            }
+            s.finish();
+        }
+    }
+}
+
 /// The keeper cannot release the name, and its first answer is held up by a cut.
 #[test]
 fn an_opening_does_not_start_its_patience_anew_after_a_cut() {
