@@ -59,7 +59,8 @@ impl Holder {
 
     pub(super) fn report_stored(&self, cx: &mut Context) {
         let agreed = self.replication.agreed() >= self.replication.readdressed_at;
-        let depth = self.depth().through(self.id);
+        let readers = self.ledger.seats.iter().filter(|(_, seat)| seat.is_reader());
+        let depth = self.depth().through(readers.map(|(id, _)| id));
         for half in self.ledger.parcels().flat_map(Parcel::halves) {
             // A standby or a reader may have the message with an older address.
             let is_everywhere = agreed && !self.ledger.has_granted(half.reference);

@@ -466,8 +466,10 @@ impl Calls<'_> {
             unknown.or(refusal)
         };
         // See `Item::size_to_admit`.
-        let listeners = pass.iter().filter_map(|&it| self.process.descriptors.get(it)?.listener());
-        let size = size + listeners.count() as u64 * PARCEL_BYTES;
+        let passed = pass.iter().filter_map(|&descriptor| self.process.descriptors.get(descriptor));
+        let lives =
+            |it: &Description| self.endpoints.halves(it).any(|it| it.tether.outcome().is_none());
+        let size = size + passed.filter(|it| !lives(it)).count() as u64 * PARCEL_BYTES;
         let references = &mut self.endpoints.references;
         references
             .update(self.cx, writer, |reference, cx| reference.admit(cx, size, chained, problem))

@@ -167,6 +167,46 @@ fn an_account_that_is_full_can_pass_all_the_ends_that_could_empty_it() {
     s.within(PROMISED, write).unwrap();
 }
 
+/// Each reader dies with a write on loan, which is set aside and leaves the queue empty.
+#[test]
+fn small_writes_that_are_set_aside_do_not_pile_up_beyond_the_quota() {
+    let mut s = metered();
+    let process = s.spawn_of(GREEDY, 0);
+    let (writer, reader) = pipe_in(&mut s, process).unwrap();
+    for _ in 0..200 {
+        let sharer = s.share(reader, 0);
+        let borrow = Request::Borrow { from: sharer.descriptor, max: 1_000 };
+        s.start(sharer.process, borrow);
+        let write = s.start_write(writer, 1_000);
+        s.run(PROMPT);
+        if s.poll(write).is_none() {
+            break;
+        }
+        s.strike(Fault::Kill(sharer.process));
+    }
+    let held = s.usage(0).buffered_bytes;
+    assert!((QUOTA.bytes / 2..QUOTA.bytes + 4_000).contains(&held), "{held} bytes are held");
+}
+
+/// An end whose stream is over counts against no quota of references while it lies in a message.
+#[test]
+fn ends_that_are_over_do_not_make_a_large_write_small() {
+    let mut s = metered();
+    s.set_quota(0, Quota { references: 1_000, ..QUOTA });
+    let process = s.spawn_of(GREEDY, 0);
+    let (broken, reader) = pipe_in(&mut s, process).unwrap();
+    s.close(reader).unwrap();
+    assert_eq!(s.write(broken, 8), Err(CallError::BrokenPipe));
+    for _ in 0..100 {
+        let Ok((writer, reader)) = pipe_in(&mut s, process) else { break };
+        s.start(process, Request::Wait(vec![(reader.descriptor, Interest::Readable)]));
+        s.start_pass(writer, 8, vec![broken.descriptor; 20]);
+        s.run(PROMPT);
+    }
+    let held = s.usage(0).buffered_bytes;
+    assert!(held < 2 * QUOTA.bytes, "{held} bytes are held");
+}
+
 /// A process that reads `reads` bytes at a time, and writes `writes` for each `reads` that it got.
 /// It tries again when it is refused, as the libraries do.
 struct Relay {
