@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::id::{InboxId, ReferenceId};
-use crate::stream::{Address, Party};
+use crate::stream::{Address, Epoch, Party};
 use crate::time::Time;
 use crate::timing::CACHE_LIFE;
 use crate::wire::{Message, ToInbox};
@@ -20,22 +20,19 @@ use crate::wire::{Message, ToInbox};
 const WITHDRAWN_MAX: usize = 1 << 16;
 
 #[derive(Default)]
-pub(super) struct Withdrawn(BTreeMap<ReferenceId, Time>);
+pub(super) struct Withdrawn(BTreeMap<ReferenceId, (Epoch, Time)>);
 
 impl Withdrawn {
-    pub fn insert(&mut self, now: Time, id: ReferenceId) {
+    /// It counts only up to that epoch. In a later one, a writer that has moved may be in use.
+    pub fn insert(&mut self, now: Time, last: Party) {
         if self.0.len() < WITHDRAWN_MAX {
-            self.0.insert(id, now);
+            self.0.insert(last.reference, (last.epoch, now));
         }
-    }
-
-    pub fn remove(&mut self, id: ReferenceId) {
-        self.0.remove(&id);
     }
 
     /// Answers the holder `at` that address. Returns false if the reference is none of these.
     pub fn on_question(&self, cx: &mut Context, inbox: InboxId, from: Party, at: Address) -> bool {
-        let is_known = self.0.contains_key(&from.reference);
+        let is_known = self.0.get(&from.reference).is_some_and(|&(last, _)| from.epoch <= last);
         if is_known {
             cx.send(at.node, Message::ToInbox { inbox, from, body: ToInbox::Withdraw });
         }
@@ -43,6 +40,6 @@ impl Withdrawn {
     }
 
     pub fn sweep(&mut self, now: Time) {
-        self.0.retain(|_, since| now.since(*since) < CACHE_LIFE);
+        self.0.retain(|_, (_, since)| now.since(*since) < CACHE_LIFE);
     }
 }
