@@ -16,7 +16,7 @@ Fixed before: [two crashes in a row](bug-two-crashes-delayed-an-error.md), and a
 and `a_writers_crash_is_reported_in_time_whenever_both_copies_and_the_arbiter_follow`.
 
 **Cost.** Two new messages, and a field in `Attached` and in a sealed reader. Nothing is sent while no node is suspected. A reader's move waits while it is asking, which is under a second.
-If a writer's node is back at the last moment, just as the holder fails, a reader that has been out of touch with it for the whole 4.4 s counts it lost though it goes on. That reader still gets every byte, and then `WriterLost` in place of a clean end.
+A reader's status can [show a writer as lost that goes on](bug-a-sharer-counts-a-living-writer-lost.md).
 
 ## What is left, and why
 
@@ -32,6 +32,9 @@ In the other saved bytes are waiting for this reader, and to end the read would 
 
 In the first two the answer comes with the failover, whose round trips can be made to outlast whatever is left of the five seconds. A writer waits in the same way for a standby that may have a reader.
 
+That argument is about the final error. A read could be refused in time with an error that is not final, as it is in the wait for a verdict. That has not been built: a library would only repeat the read, and a stage's program would never hear of it.
+
 A status is still late if the second fault comes before the warning, and cuts the reader off or takes both copies. After a crash that leaves no gap, since a broken link is suspected at once. After a loss of power or a cut it can take 2 s,
 and the error up to 6.5 s. To tell readers of every writer's node at all times was built, and closes that gap. But a reader that is merely cut off then reports healthy writers lost, also in the wait of limit C, which it would otherwise
 come through unharmed. A wrong answer after one fault is worse than a late one after two, so it was taken out.
+`late::a_sharer_that_is_cut_off_before_the_warning_does_not_wait_anew` is expected to fail.

@@ -3,7 +3,8 @@
 //! It is for the holder to say that a writer is lost. But a second fault may silence the holder just
 //! then, and the sharer would have to wait out that one as well. So the sharer watches those nodes too.
 //! When the mesh loses one it asks the holder, and counts the loss itself if no answer comes. That ends
-//! no read, since only the holder knows whether saved bytes are left.
+//! no read, since only the holder knows whether saved bytes are left. Nor does it decide how the stream
+//! ends, since the writer may have gone on while this node was cut off.
 
 use super::outbox::Line;
 use crate::context::Context;

@@ -145,6 +145,15 @@ fn a_sharer_that_is_cut_off_does_not_wait_anew() {
     });
 }
 
+/// An open defect, asserted to fail: the holder has yet to suspect the writer's node.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_sharer_that_is_cut_off_before_the_warning_does_not_wait_anew() {
+    sharers_hear_in_time(Fault::PowerLoss(1), [1_500 * MS].into_iter(), |pipe, elsewhere| {
+        (vec![isolation(elsewhere, 6)], vec![pipe.elsewhere])
+    });
+}
+
 /// A crash breaks the link, and so is suspected soon enough to leave no gap.
 #[test]
 fn a_writers_crash_is_reported_in_time_whenever_both_copies_and_the_arbiter_follow() {
@@ -225,6 +234,44 @@ fn a_warning_that_was_taken_back_loses_no_writer() {
     s.strike(Fault::Partition(vec![0]));
     s.run(LONG);
     assert_eq!(s.status(pipe.at_holder).writers_lost, 0);
+}
+
+/// Neither fault loses anything, but between them one sharer never hears from the writer's node.
+fn pause_the_writer_and_then_cut_a_sharer_off() -> (Scenario, SharedPipe) {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    let pause = s.strike(Fault::Pause(1));
+    s.run(3 * SECOND);
+    let cut = s.strike(isolation(s.machine_of(pipe.elsewhere.process), 6));
+    s.heal(pause);
+    s.run(2_500 * MS);
+    s.heal(cut);
+    s.run(LONG);
+    (s, pipe)
+}
+
+#[test]
+fn a_loss_that_only_a_sharer_has_counted_does_not_spoil_a_clean_end() {
+    for moves in [false, true] {
+        let (mut s, pipe) = pause_the_writer_and_then_cut_a_sharer_off();
+        if moves {
+            assert_eq!(s.move_to(pipe.elsewhere.process, 1), MoveOutcome::Completed);
+        }
+        s.write(pipe.writer, 24).unwrap();
+        s.close(pipe.writer).unwrap();
+        assert_eq!(s.drain(pipe.elsewhere), "24 bytes, end");
+        assert_eq!(s.status(pipe.elsewhere).writers_lost, 0);
+        s.finish();
+    }
+}
+
+/// An open defect, asserted to fail: what a sharer has counted stays in its status until the end.
+#[test]
+#[should_panic(expected = "a living writer shows as lost")]
+fn a_sharers_status_shows_no_loss_of_a_writer_that_goes_on() {
+    let (mut s, pipe) = pause_the_writer_and_then_cut_a_sharer_off();
+    s.write(pipe.writer, 24).unwrap();
+    assert_eq!(s.status(pipe.elsewhere).writers_lost, 0, "a living writer shows as lost");
 }
 
 #[test]
