@@ -33,13 +33,6 @@ fn a_deposed_holder_sends_on_a_reference_that_knows_a_later_term() {
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
-/// A standby wakes from a pause too late for a verdict, after the inbox itself has come to its node.
-#[test]
-fn an_old_standby_makes_no_salvage_beside_the_living_inbox() {
-    let summary = sweep(7_166..7_167, |_| ());
-    assert!(summary.failures.is_empty(), "{summary}");
-}
-
 #[test]
 fn long_faults_and_restarts_of_the_arbiter_pass() {
     let summary = sweep(FIRST_LONG..FIRST_LONG + 300, |_| ());

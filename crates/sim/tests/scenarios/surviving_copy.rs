@@ -828,3 +828,31 @@ fn a_reader_that_is_being_duplicated_needs_no_verdict() {
         }
     }
 }
+
+/// The standby has missed its dismissal, and learns that its question is too old only after the move.
+#[test]
+fn an_old_standby_makes_no_salvage_beside_the_living_inbox() {
+    let mut s = Scenario::new(5);
+    let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+    let other = s.share(reader, s.other_than(&[0, standby]));
+    s.run(SECOND);
+    s.write(writer, 24).unwrap();
+    s.run(100 * MS);
+    let pause = s.strike(Fault::Pause(standby));
+    s.run(5 * SECOND);
+    s.close(other).unwrap();
+    s.run(SECOND);
+    let outage = s.strike(Fault::ArbiterDown);
+    s.run(2 * SECOND);
+    s.heal(pause);
+    assert_eq!(s.move_to(reader.process, standby), MoveOutcome::Completed);
+    s.run(SECOND);
+    s.strike(Fault::ErasPass(4));
+    s.heal(outage);
+    let end = s.now() + PROMISED;
+    while s.step(end) {
+        assert_eq!(s.node(standby).inboxes().len(), 1, "there is a salvage");
+    }
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
