@@ -1,13 +1,14 @@
-# A writer in a straggler's message closes cleanly
+# A writer in a straggler's message closed cleanly
 
-Status: open
+Status: fixed
 
-**How it showed.** The last reader of a stream is given up while a message for it carries the writing end of another. That end is closed in good order, so its reader gets a clean end. The straggler then receives the same end, marked as lost.
+**How it showed.** A stream had a straggler, and an unread message that carried the writing end of another stream. Its last sound reader closed. The end in the message was closed in good order, so
+its own reader got a clean end. The straggler then received the same end, marked as lost. Seeds 3030000181 and 3030002631 showed it, in a build that lacked `8f3158f`.
 
-**Cause.** Not found. The message's copy of the end is marked as lost, and the reference that keeps its seat is closed as if the message had been dropped on purpose.
+**Cause.** The messages of a stream whose last reader has closed were taken for dropped, though the queue was kept for the straggler.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** While a straggler keeps the queue, the ends in it are lost, and not closed (`Ledger::miss_reader`).
 
-**Test.** None. `cargo xtask sim --from SEED --seeds 1 --trace` showed it for 3030000181 and 3030002631 just before `9925028`, and for 1029007681 at `af177bd`.
+**Test.** `stragglers::an_end_in_a_message_that_is_kept_for_a_straggler_does_not_close_cleanly`.
 
 **Cost.** None.

@@ -17,13 +17,20 @@ impl Ledger {
     /// Whether the straggler has anything to come back for. Once no reader is left, that is any byte.
     pub fn owes(&self, straggler: ReferenceId) -> bool {
         let Some(reading) = self.seats.get(straggler).and_then(Seat::reading) else { return false };
-        let later = self.appended_bytes.saturating_sub(reading.lapsed_at.unwrap_or(0));
         reading.has_bytes()
             || self.salvages().is_some() && self.can_grant(Want::SetAside)
             || match self.ending {
                 Some(_) => !self.queue.is_empty() || self.may_reclaim(straggler),
-                None => self.queued_bytes > later,
+                None => self.queued_bytes > self.withheld_from(straggler),
             }
+    }
+
+    /// The cost of what has been written since the reader was given up, if it has been. That is for the
+    /// readers that are left, as long as any is.
+    pub(super) fn withheld_from(&self, reader: ReferenceId) -> u64 {
+        let lapsed_at = self.seats.get(reader).and_then(|seat| seat.reading()?.lapsed_at);
+        let lapsed_at = lapsed_at.filter(|_| self.ending.is_none());
+        lapsed_at.map_or(0, |at| self.appended_bytes.saturating_sub(at))
     }
 
     /// Whether the straggler's last grant is still set aside.

@@ -85,14 +85,32 @@ pub fn may_harm(model: &Model, hold: &Hold, at: Nanos) -> Span {
     // A sharer that gets bytes was sound when they were written, if no longer.
     let served = hold.last_served.map_or(0, |(read, record)| {
         let is_shared = model.streams[hold.stream].is_shared();
-        is_shared
-            .then(|| model.first_write_of(record))
-            .flatten()
-            .map_or(read, |(written, _)| written)
+        match is_shared.then(|| model.first_write_of(record)).flatten() {
+            Some((written, _)) if may_have_inherited(model, hold, span(written, read.to)) => 0,
+            Some((written, _)) => written,
+            None => read.from,
+        }
     });
     let sound = hold.last_sound.max(served).min(at);
     let sound = before_running(model, model.owner(hold), sound, HARM_SHOWS);
     exposure(hold).within(span(saved.max(sound), at))
+}
+
+/// Whether other readers were there for bytes that lay `unread` for this time, and may all have gone
+/// during it. A sharer that has been given up then gets even what was written since.
+fn may_have_inherited(model: &Model, heir: &Hold, unread: Span) -> bool {
+    let readers = model.holds_of(&model.streams[heir.stream].readers);
+    // A reader's loss takes some seconds to be noticed.
+    let lately = unread.widened(PROMISED, 0);
+    let was_there = |it: &&Hold| exposure(it).meets(unread) && model.owner(it).dying >= lately.from;
+    let mut others = readers.filter(|it| !std::ptr::eq(*it, heir)).filter(was_there).peekable();
+    let may_have_gone = |other: &Hold| {
+        let owner = model.owner(other);
+        other.may_have_closed(unread.to)
+            || owner.dying <= unread.to
+            || owner.nodes_in(lately).any(|node| model.faults.of(node, lately).next().is_some())
+    };
+    others.peek().is_some() && others.all(may_have_gone)
 }
 
 /// Whether every hold in `end` may be gone by `at`, in order or not.

@@ -132,9 +132,9 @@ pub struct Hold {
     /// The last time that its process had reason to think it sound: a call on it went on waiting, or
     /// began and was then answered as if all were well.
     pub last_sound: Nanos,
-    /// When the last read began that got bytes, and the record of the first of them. This is kept apart,
-    /// since a sharer that has been given up still gets the bytes that were saved before, and with them later ones.
-    pub last_served: Option<(Nanos, RecordId)>,
+    /// The last read that got bytes, and the record of the last of them. This is kept apart,
+    /// since a sharer that has been given up still gets the bytes that were saved before.
+    pub last_served: Option<(Span, RecordId)>,
     /// When the last of its writes ended, or `NEVER` if one did not.
     pub writing_until: Nanos,
     pub has_borrowed: bool,

@@ -133,9 +133,9 @@ pub fn complete(
             if takes_bytes {
                 let hold = &mut model.holds[read.hold];
                 let piece =
-                    if let Ok(Reply::Data { pieces, .. }) = answer { pieces.first() } else { None };
+                    if let Ok(Reply::Data { pieces, .. }) = answer { pieces.last() } else { None };
                 if let Some(piece) = piece.filter(|_| hold.told_lost.min(hold.closing) == NEVER) {
-                    hold.last_served = Some((read.during.from, piece.record));
+                    hold.last_served = Some((read.during, piece.record));
                 }
                 note_soundness(hold, read.during, denies_loss && !matches!(got, Got::Data(_)));
             }

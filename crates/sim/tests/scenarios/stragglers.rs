@@ -178,6 +178,29 @@ fn a_straggler_is_forgotten_when_another_has_read_its_bytes() {
     s.finish();
 }
 
+#[test]
+fn a_straggler_leaves_later_bytes_to_the_readers_that_are_left() {
+    let (mut s, pipe, away) = two_sharers(0);
+    s.endure(Fault::Pause(away), LONG);
+    s.run(2 * PROMISED);
+    s.write(pipe.writer, 8).unwrap();
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::Lost));
+    assert_eq!(s.read(pipe.at_holder, 64), Ok(8));
+    s.finish();
+}
+
+/// Once no other reader is left, nobody else could get the later bytes.
+#[test]
+fn a_straggler_gets_later_bytes_too_if_the_last_reader_has_left_them() {
+    let (mut s, pipe, away) = two_sharers(0);
+    s.endure(Fault::Pause(away), LONG);
+    s.run(2 * PROMISED);
+    s.write(pipe.writer, 8).unwrap();
+    s.close(pipe.at_holder).unwrap();
+    drains(s, pipe.elsewhere, "32 bytes, Lost").unwrap();
+}
+
 /// No timer frees the bytes. A restart of the straggler's node does.
 #[test]
 fn the_bytes_wait_until_the_stragglers_node_is_back_or_has_restarted() {

@@ -314,3 +314,25 @@ fn a_way_round_is_found_while_an_arbiter_that_has_forgotten_its_roster_is_down()
     assert_eq!(s.write(writer, 24), Ok(()), "the stream was lost");
     s.finish();
 }
+
+/// The holder must not outbid the standby for the sake of a reader that may turn out to be there.
+#[test]
+fn a_reader_in_doubt_gets_its_bytes_at_the_standby_though_its_source_dies_during_a_cut() {
+    for dies_at in (0..4_000).step_by(100) {
+        let mut s = Scenario::new(4);
+        let (writer, reader) = s.pipe(1, 0);
+        s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+        s.write(writer, 24).unwrap();
+        s.run(2 * SECOND);
+        let standby = s.mirrors()[0];
+        s.start_move(reader.process, standby);
+        s.stop_at(MoveStep::Prepared);
+        s.strike(isolation(standby, 4));
+        s.run(dies_at * MS);
+        if s.node(0).marks().count(Mark::SourceAsked) > 0 {
+            return assert!(dies_at > 0);
+        }
+        s.strike(Fault::Crash(0));
+        assert_eq!(s.read(reader, 64), Ok(24), "after a death at {dies_at} ms");
+    }
+}
