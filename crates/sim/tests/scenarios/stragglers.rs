@@ -514,3 +514,21 @@ fn a_duplicate_that_is_made_during_a_cut_gets_the_bytes() {
     s.run(PROMISED);
     assert_eq!(s.read(duplicate, 64), Ok(24), "the saved bytes are gone");
 }
+
+/// The writer is slow to attach, and meanwhile a new sharer goes to a node that dies.
+#[test]
+fn a_straggler_does_not_keep_a_move_from_ending() {
+    let mut s = Scenario::new(MACHINES);
+    let (writer, reader) = s.pipe(1, 0);
+    s.write(writer, 24).unwrap();
+    s.hold(frames("attach").from(1));
+    let moving = s.start_move(reader.process, 2);
+    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+    s.share(reader, 3);
+    s.strike(Fault::PowerLoss(3));
+    s.run(LONG);
+    s.release_all();
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
