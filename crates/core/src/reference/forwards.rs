@@ -72,8 +72,9 @@ impl Forwards {
         let Some(forward) = forward.filter(|forward| forward.epoch >= party.epoch) else {
             return false;
         };
-        if inbox != forward.inbox {
-            // A salvage asks. The reference's own inbox may live on, and must still be told.
+        if inbox != forward.inbox || address.term < forward.hint.term {
+            // A salvage asks, or a holder whose standby may never have won. The one that the reference
+            // named may live on, and must still be told.
             let from = Party { epoch: forward.epoch, ..party };
             let body = ToInbox::Left(forward.successor);
             cx.send(address.node, Message::ToInbox { inbox, from, body });

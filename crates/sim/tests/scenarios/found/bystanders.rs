@@ -336,3 +336,111 @@ fn a_reader_in_doubt_gets_its_bytes_at_the_standby_though_its_source_dies_during
         assert_eq!(s.read(reader, 64), Ok(24), "after a death at {dies_at} ms");
     }
 }
+
+/// The message would have gone to the node that dies, but waits in its sender's outbox for another.
+#[test]
+fn a_holder_outbids_a_dead_standby_though_its_only_reader_was_once_bound_for_that() {
+    let mut s = Scenario::new(4);
+    let (sender, receiver) = s.socket_pair(Framing::Messages, 0, 2);
+    let (writer, reader) = pipe_beside(&mut s, sender);
+    let writer = s.hand_over(writer, 1);
+    s.write(writer, 24).unwrap();
+    s.lose(frames("write").from(0));
+    s.start_pass(sender, 8, vec![reader.descriptor]);
+    s.close(reader).unwrap();
+    s.run(SECOND);
+    assert_eq!(s.move_to(receiver.process, 3), MoveOutcome::Completed);
+    s.strike(Fault::PowerLoss(2));
+    let write = s.start_write(writer, 24);
+    s.within(PROMISED, write).unwrap();
+    s.release_and_reset();
+    s.finish();
+}
+
+/// The reader has turned to the standby, whose term never comes, and moves on as the holder asks for it.
+#[test]
+fn a_holder_learns_of_a_reader_that_has_left_in_search_of_a_later_term() {
+    for wakes_after in (0..300).step_by(50) {
+        let mut s = Scenario::new(4);
+        let (_, reader) = s.pipe(1, 0);
+        s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+        s.run(2 * SECOND);
+        let standby = s.mirrors()[0];
+        s.lose(frames("attach").to(0));
+        arrive(&mut s, reader.process, standby);
+        let pause = s.strike(Fault::Pause(0));
+        s.strike(Fault::ArbiterForgets);
+        s.release_all();
+        s.run(4 * SECOND);
+        let target = s.other_than(&[0, 1, standby]);
+        arrive(&mut s, reader.process, target);
+        s.run(wakes_after * MS);
+        s.heal(pause);
+        s.finish();
+    }
+}
+
+#[test]
+fn a_write_whose_reader_has_closed_ends_though_many_other_nodes_pass_just_heartbeats() {
+    for machines in [3, 6, 12, 30] {
+        let mut s = Scenario::new(machines);
+        let (writer, reader) = s.pipe(0, 0);
+        s.strike(cut_from_all(&s, 0, false, Traffic::Links));
+        let write = s.start_write(writer, 24);
+        assert_eq!(s.read(reader, 64), Ok(24));
+        s.run(PROMISED);
+        s.close(reader).unwrap();
+        assert!(s.within(PROMISED, write).is_err());
+        s.finish();
+    }
+}
+
+#[test]
+fn a_suspected_mirror_is_replaced_by_a_node_that_has_only_just_recovered() {
+    let mut s = Scenario::new(3);
+    let (writer, _) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    let mirror = s.mirrors()[0];
+    let other = s.other_than(&[0, mirror]);
+    let (probe, _) = s.pipe(0, other);
+    s.strike(Fault::PowerLoss(mirror));
+    let pause = s.strike(Fault::Pause(other));
+    s.start_write(probe, 24);
+    s.run(SECOND);
+    let write = s.start_write(writer, 24);
+    s.run(SECOND);
+    s.heal(pause);
+    s.within(SECOND, write).unwrap();
+    s.finish();
+}
+
+/// Its mirror is lost, and the node that is asked next has had no time to answer.
+#[test]
+fn a_write_that_has_been_read_is_saved_by_a_mirror_that_was_only_just_asked() {
+    let mut s = Scenario::new(2);
+    let (writer, reader) = s.pipe(0, 0);
+    s.write(writer, 24).unwrap();
+    let outage = s.strike(Fault::PowerLoss(1));
+    let write = s.start_write(writer, 24);
+    assert_eq!(s.read(reader, 64), Ok(48));
+    s.close(reader).unwrap();
+    s.run(4_200 * MS);
+    s.heal(outage);
+    s.hold(all_frames(1, 0));
+    s.stop_on(Mark::PeerLost);
+    s.run(10 * MS);
+    s.release_all();
+    s.within(PROMPT, write).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_read_that_has_waited_through_a_pause_of_its_deposed_holder_ends_within_half_a_second() {
+    let mut s = Scenario::new(4);
+    let pipe = s.shared_pipe();
+    let read = s.start_read(pipe.at_holder, 64);
+    s.run(PROMPT);
+    s.endure(Fault::Pause(0), LONG);
+    assert_eq!(s.within(500 * MS, read), Err(CallError::Lost));
+    s.finish();
+}

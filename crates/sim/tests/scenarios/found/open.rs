@@ -52,3 +52,19 @@ fn a_loss_is_in_time_for_a_process_that_was_in_doubt_while_its_peer_moved_and_di
     s.within(limit - s.now(), loss).unwrap();
     s.finish();
 }
+
+#[test]
+#[should_panic(expected = "did not end within")]
+fn a_connect_ends_though_the_only_listener_is_in_a_move_whose_verdict_is_forgotten() {
+    let mut s = Scenario::new(3);
+    let listener = s.listen(0, 8);
+    s.start_accept(listener);
+    s.start_move(listener.process, 2);
+    s.stop_at(MoveStep::Prepared);
+    s.lose(frames("prepared"));
+    s.strike(Fault::PowerLoss(2));
+    s.strike(Fault::ArbiterForgets);
+    s.run(LONG);
+    let (_, connect) = s.start_connect(0);
+    s.within(PROMISED, connect).ok();
+}
