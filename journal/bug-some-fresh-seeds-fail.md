@@ -14,7 +14,11 @@ Status: partly fixed
 - A leak: [a ring of mirrors](bug-dismissed-mirrors-keep-each-other.md).
 
 Three were false alarms of the checker: a FIFO whose next writer came before its reader looked, a move that ended within five seconds of a healing, and a verdict forgotten with a dead recruit.
+Its own tests have both sides of each. A holder cannot know whether its seed reached a recruit, so that counts as the other copy of limit C, but only if it died at once or stayed out of reach.
 
-**Left.** 4 of the last 22,000 seeds failed, which is too few runs to show that the share has fallen. That does not count [a starved node's late report](bug-a-starved-node-reports-a-loss-late.md).
-Two more are traced and have tests in `found::open::`: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md), and [a stale address](bug-a-stale-address-puts-an-error-off.md).
-The rest are known only as seeds at a commit. No seed is pinned in the tests, since any change to the core gives it another run.
+**Left.** 2 of the last 26,000 seeds failed, most of which were ordinary runs. That does not count [a starved node's late report](bug-a-starved-node-reports-a-loss-late.md).
+Those that were traced and not cured have tests in `found::open::`: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md), [a stale address](bug-a-stale-address-puts-an-error-off.md),
+and [a listener in doubt](bug-a-connect-waits-for-a-listener-in-doubt.md). No seed is pinned in the tests, since any change to the core gives it another run.
+
+Some seeds of older cores pass now without having been shown to be cured: 1028001910 and 1029006661 (saved bytes), 1028005789 (a listener's name given away), 600021260 and 3029007966 (a read that waited).
+The first two look like `stragglers::a_read_that_waits_at_the_standby_goes_back_to_a_holder_that_has_given_it_up`.

@@ -1,9 +1,25 @@
 # Sweeps of fresh seeds
 
-## The latest: 4 of 22,000 fail
+## The latest: 2 of 24,000 failed
 
-2027-01-05, just before `9925028`: 11,000 ordinary runs, 5,000 vigils, 2,000 strained runs and 4,000 sieges, from 30,000,000 into each range. 1030000343 has an error in place of saved bytes, and
-30002650 a late error. Neither was traced. 3030000181 and 3030002631 have [a clean end that should be a loss](bug-a-stragglers-parcel-closes-cleanly.md). 1029010802, of the sweep below, still fails too.
+2027-01-05, at `9098047`: ordinary runs from 31,030,000, 103,100,000 and 303,100,000, 8,000 of each. 31035183 was [a move that did not end](bug-a-straggler-keeps-a-move-from-ending.md), which is cured,
+and 303107734 is [a connect that waits](bug-a-connect-waits-for-a-listener-in-doubt.md). 2,000 sieges from 3,032,000,000 all passed.
+
+Of other seeds that failed there, 3021000681 was [a holder that waited](bug-a-holder-waits-for-an-unsent-reader.md) and 1021005200 [a leak](bug-a-holders-question-goes-unanswered.md), both cured.
+3025001171 has [a starved standby](bug-a-starved-standby-takes-over-too-late.md) beside a holder that is filtered.
+
+## Before: 4 of 22,000 failed
+
+2027-01-05, just before `9925028`: 11,000 ordinary runs, 5,000 vigils, 2,000 strained runs and 4,000 sieges, from 30,000,000 into each range. That core lacked `8f3158f`, which cures the causes of all four, and of 29000153 below.
+
+| seed | cause | test |
+| --- | --- | --- |
+| 1030000343 | The old holder forgot a handover that never arrived, and the verdict was forgotten too | `surviving_copy::a_standby_whose_handover_went_missing_goes_on_without_a_verdict` |
+| 30002650 | A read that had waited through a pause began its search for the inbox anew | `found::bystanders::a_read_that_has_waited_through_a_pause_of_its_deposed_holder_ends_within_half_a_second` |
+| 3030000181, 3030002631 | [An end in a straggler's message closed cleanly](bug-a-stragglers-parcel-closes-cleanly.md) | `stragglers::an_end_in_a_message_that_is_kept_for_a_straggler_does_not_close_cleanly` |
+| 29000153 | A straggler's next claim did not confirm its grant, which had been set aside | `stragglers::a_grant_that_a_straggler_turns_out_to_have_had_is_not_recovered` |
+
+1029010802, of the sweep below, was [a holder that outbid its reader's target](bug-a-holder-outbids-the-target-of-its-reader.md), which is cured.
 The late errors of starved nodes now count as a known failure, and not among these.
 
 ## Before that: 55 of 114,000 failed
