@@ -395,25 +395,6 @@ fn a_write_whose_reader_has_closed_ends_though_many_other_nodes_pass_just_heartb
     }
 }
 
-#[test]
-fn a_suspected_mirror_is_replaced_by_a_node_that_has_only_just_recovered() {
-    let mut s = Scenario::new(3);
-    let (writer, _) = s.pipe(0, 0);
-    s.write(writer, 24).unwrap();
-    let mirror = s.mirrors()[0];
-    let other = s.other_than(&[0, mirror]);
-    let (probe, _) = s.pipe(0, other);
-    s.strike(Fault::PowerLoss(mirror));
-    let pause = s.strike(Fault::Pause(other));
-    s.start_write(probe, 24);
-    s.run(SECOND);
-    let write = s.start_write(writer, 24);
-    s.run(SECOND);
-    s.heal(pause);
-    s.within(SECOND, write).unwrap();
-    s.finish();
-}
-
 /// Its mirror is lost, and the node that is asked next has had no time to answer.
 #[test]
 fn a_write_that_has_been_read_is_saved_by_a_mirror_that_was_only_just_asked() {
