@@ -210,6 +210,8 @@ mod tests {
         assert_eq!(copier.take_while_open(&reader).unwrap(), Some(&b"early"[..]));
         rustix::io::write(&writer, b"late").unwrap();
         drop(writer);
+        // Another test's child has a copy of it between its `fork` and its `execve`.
+        poll(&mut [PollFd::new(&reader, PollFlags::empty())], None).unwrap();
         assert_eq!(copier.take_while_open(&reader).unwrap(), None);
         assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(4));
     }
