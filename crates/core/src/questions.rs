@@ -64,7 +64,10 @@ impl Questions {
             cx.tick_soon();
             return self.0.push(question);
         }
-        let body = if moves.has_in_doubt(party.reference) { ToInbox::Lapse } else { ToInbox::Gone };
+        let body = match moves.has_in_doubt(party.reference) {
+            true => ToInbox::Lapse,
+            false => endpoints.inboxes.true_keeper(party).map_or(ToInbox::Gone, ToInbox::Left),
+        };
         cx.send(address.node, Message::ToInbox { inbox, from: party, body });
     }
 

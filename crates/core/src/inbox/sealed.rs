@@ -12,6 +12,14 @@ impl SealedInbox {
         }
     }
 
+    pub fn end_local_writers(&self, cx: &mut Context) {
+        for (reference, seat) in self.ledger.seats.iter() {
+            if seat.node == cx.id && seat.writing().is_some() {
+                cx.tell(cx.id, self.id, Party { reference, epoch: seat.epoch }, ToReference::Gone);
+            }
+        }
+    }
+
     /// The source keeps what lies in the inbox's messages until it knows where the inbox goes on.
     pub fn tell_custody(&self, cx: &mut Context, which: fn(&Parcel) -> bool, custody: Custody) {
         for parcel in self.ledger.parcels().filter(|parcel| which(parcel)) {

@@ -76,9 +76,9 @@ impl Ledger {
         let Some(grant) = self.take_loan(reader).filter(|_| lost) else { return };
         self.rare.get_or_insert_default().forfeited = true;
         // A grant that is not confirmed holds the same bytes, and is set aside in their place.
-        let reading = self.seats.get(reader).and_then(Seat::reading);
-        if reading.is_some_and(|reading| reading.unconfirmed.is_none()) {
-            self.take_back(Unconfirmed { grant, place: None }, true, None, after);
+        let Some(seat) = self.seats.get(reader) else { return };
+        if seat.reading().is_some_and(|reading| reading.unconfirmed.is_none()) {
+            self.take_back(Unconfirmed { grant, place: None, node: seat.node }, true, None, after);
         }
     }
 

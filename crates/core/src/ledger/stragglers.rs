@@ -55,16 +55,17 @@ impl Ledger {
         if let Some(reading) = reading.filter(|reading| reading.unconfirmed.is_none())
             && let Some(rare) = &mut self.rare
             && let Some(at) = rare.set_aside.iter().rposition(|it| it.is_of(straggler))
-            && let Some(SetAside { mut grant, claimant }) = rare.set_aside.remove(at)
+            && let Some(SetAside { mut grant, claimant: Some((_, node, parcels)) }) =
+                rare.set_aside.remove(at)
         {
-            grant.parcels = claimant.map(|(_, parcels)| parcels).unwrap_or_default();
-            reading.unconfirmed = Some(Box::new(Unconfirmed { grant, place: None }));
+            grant.parcels = parcels;
+            reading.unconfirmed = Some(Box::new(Unconfirmed { grant, place: None, node }));
         }
     }
 }
 
 impl SetAside {
     fn is_of(&self, straggler: ReferenceId) -> bool {
-        self.claimant.as_ref().is_some_and(|&(id, _)| id == straggler)
+        self.claimant.as_ref().is_some_and(|&(id, ..)| id == straggler)
     }
 }

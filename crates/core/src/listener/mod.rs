@@ -70,6 +70,14 @@ impl Listeners {
         self.station(listener.id).into_iter().for_each(|station| station.unshare(cx, parting));
     }
 
+    /// A sharer on this node begins or ceases to be one that no caller may wait for. It keeps the name.
+    pub fn set_forsaken(&mut self, listener: &Listener, is_forsaken: bool) {
+        if let Some(station) = self.station(listener.id).filter(|_| !listener.displaced) {
+            station.forsaken =
+                station.forsaken.saturating_add_signed(if is_forsaken { 1 } else { -1 });
+        }
+    }
+
     pub fn is_shared(&self, id: ListenerId) -> bool {
         self.stations.get(&id).is_some_and(|station| station.shared().is_some())
     }

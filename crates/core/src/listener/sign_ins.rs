@@ -126,6 +126,10 @@ impl SignIns {
                 }
                 desk.standing = Standing::Out;
                 ToDesk::SignOut
+            } else if desk.standing == Standing::In && idle && !desk.thinks_idle {
+                // It may be the only desk in reach, until another has confirmed.
+                desk.thinks_idle = true;
+                ToDesk::SignIn { idle }
             } else {
                 continue;
             };

@@ -14,6 +14,8 @@ use crate::wire::{Matching, Message, ToStation};
 pub(super) struct Station {
     listener: Listener,
     shares: u32,
+    /// Of those, how many are sealed in moves that have no end in sight. No caller waits for them.
+    pub forsaken: u32,
     pub sign_ins: SignIns,
     /// The name stands for another listener, so the station stays signed out.
     pub nameless: bool,
@@ -46,6 +48,7 @@ impl Station {
             sign_ins: SignIns::new(cx, listener.id),
             listener,
             shares: 0,
+            forsaken: 0,
             nameless: false,
             successors: Vec::new(),
             predecessors: Vec::new(),
@@ -216,7 +219,8 @@ impl Station {
             self.claim(cx, caller, connector);
         }
         let is_needed = self.shares > 0 || !self.successors.is_empty();
-        let present = is_needed && !self.nameless;
+        let present =
+            (self.shares > self.forsaken || !self.successors.is_empty()) && !self.nameless;
         let idle = self.shares > 0 && !(self.idle.is_empty() && self.watchers.is_empty());
         self.sign_ins.update(cx, present, idle);
         if !present || self.sign_ins.is_known(cx) {

@@ -225,3 +225,18 @@ fn a_standby_that_misses_its_holder_does_not_take_over_without_a_verdict() {
     assert_eq!(s.read(pipe.at_standby, 64), Ok(24));
     s.finish();
 }
+
+#[test]
+fn a_shared_pipe_can_fail_over_again_soon_after_the_arbiter_has_forgotten() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.run(SECOND);
+    s.strike(Fault::ArbiterForgets);
+    // The holder has heard of the new generation, and adds a question of it.
+    s.stop_after(frames("feed"));
+    s.run(PROMPT);
+    s.strike(Fault::PowerLoss(0));
+    s.write(pipe.writer, 24).unwrap();
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
+}

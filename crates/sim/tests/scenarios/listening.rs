@@ -183,3 +183,38 @@ fn an_accept_that_is_cancelled_in_a_thaw_swallows_no_connection() {
         s.finish();
     }
 }
+
+#[test]
+fn a_draining_nodes_own_desk_wakes_its_sharer_while_no_other_desk_is_in_reach() {
+    let mut s = Scenario::new(3);
+    let listener = s.listen(0, 4);
+    s.strike(isolation(0, 3));
+    s.set_duty(0, Duty::Draining);
+    s.run(LONG);
+    s.start_accept(listener);
+    let (_, connect) = s.start_connect(0);
+    s.within(PROMISED, connect).unwrap();
+    s.finish();
+}
+
+/// The sharer stays frozen until the healing, on the very node that the connection comes from.
+#[test]
+fn a_connection_does_not_wait_for_a_sharer_whose_move_is_in_doubt() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    s.start_accept(worker);
+    let (_, first) = s.start_connect(0);
+    s.result(first).unwrap();
+    let accept = s.start_accept(worker);
+    s.start_move(worker.process, 1);
+    s.stop_at(MoveStep::Sealed { buffered: 0 });
+    let partition = s.strike(Fault::Partition(vec![0]));
+    let (_, connect) = s.start_connect(0);
+    assert_eq!(s.within(PROMISED, connect), Err(CallError::ConnectionRefused));
+    s.heal(partition);
+    s.run(PROMISED);
+    let (_, connect) = s.start_connect(2);
+    s.within(SECOND, connect).unwrap();
+    s.result(accept).unwrap();
+    s.finish();
+}

@@ -340,3 +340,19 @@ fn a_starved_node_reports_a_loss_in_time() {
         assert!(s.poll(read).is_some(), "the loss came late");
     }
 }
+
+/// Heartbeats pass, so a new session with the reader's node would take a whole deadline to end.
+#[test]
+fn a_writer_is_not_sent_after_its_reader_to_a_node_that_was_just_lost() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 0);
+    s.start_move(reader.process, 1);
+    s.stop_after(frames("seal"));
+    let write = s.start_write(writer, 8);
+    let paused = s.strike(Fault::Pause(0));
+    s.strike(Fault::Cut { from: vec![0], to: vec![1, 2], one_way: false, traffic: Traffic::Links });
+    s.run(8 * SECOND);
+    s.heal(paused);
+    s.within(5 * PROMPT, write).unwrap_err();
+    s.finish();
+}

@@ -1,6 +1,6 @@
 //! Second copies that were dropped too soon, or made too late.
 
-use super::shared_at_home;
+use super::{pipe_beside, shared_at_home};
 use crate::support::*;
 
 #[test]
@@ -120,5 +120,48 @@ fn a_standby_that_asks_the_old_holder_during_a_swap_starts_no_election() {
     s.stop_after(frames("mirror-idle").from(2));
     s.run(3 * PROMPT);
     assert!(!s.log.contains(&Notice::Proposed(2)));
+    s.finish();
+}
+
+/// Both have been passed over, and the one that was so longer ago still has its offer and cannot answer.
+#[test]
+fn a_node_whose_offer_a_reset_has_lost_is_asked_again() {
+    for machine in [1, 2] {
+        let mut s = Scenario::new(3);
+        let (writer, _) = s.pipe(0, 0);
+        s.lose(frames("offer"));
+        let write = s.start_write(writer, 8);
+        s.run(SECOND);
+        s.release_all();
+        s.strike(Fault::BreakLink(0, machine));
+        s.within(SECOND, write).expect("saved");
+        s.release_and_reset();
+        s.finish();
+    }
+}
+
+#[test]
+fn a_search_for_a_mirror_does_not_wait_for_nodes_that_have_long_been_silent() {
+    for survivor in 1..6 {
+        let mut s = Scenario::new(6);
+        let (writer, _) = s.pipe(0, 0);
+        (1..6).filter(|&it| it != survivor).for_each(|it| _ = s.strike(Fault::PowerLoss(it)));
+        s.run(3 * SECOND);
+        let write = s.start_write(writer, 8);
+        s.within(3 * PROMPT, write).unwrap();
+        s.finish();
+    }
+}
+
+#[test]
+fn a_node_whose_roster_lists_only_the_dead_puts_its_mirror_on_a_node_that_it_hears() {
+    let mut s = Scenario::new(2);
+    s.strike(Fault::ArbiterCut(0));
+    s.endure(Fault::PowerLoss(1), PROMPT);
+    s.run(PROMISED);
+    let beside = End { process: s.spawn(1), descriptor: Descriptor(0) };
+    let (writer, _) = pipe_beside(&mut s, beside);
+    s.write(writer, 8).unwrap();
+    assert_eq!(s.move_to(writer.process, 0), MoveOutcome::Completed);
     s.finish();
 }

@@ -382,3 +382,34 @@ fn a_cut_off_holder_refuses_no_write_that_its_standby_may_deliver() {
     assert_eq!(s.result(write), Err(CallError::Unknown));
     s.finish();
 }
+
+/// The failover undoes the writer's attach, so its old node must still be able to say where it went.
+#[test]
+fn a_tombstone_outlasts_an_attach_that_a_failover_can_undo() {
+    for delay in (0..8).map(|step| step * 125 * MS) {
+        let (zones, heir) = (vec![0, 0, 1, 2, 3], 1);
+        let mut s = Scenario::with(Setup { zones, lossless: true, ..Setup::plain(5) });
+        let (writer, first, second) = shared_at_home(&mut s);
+        let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+        let target = s.other_than(&[0, standby, heir]);
+        s.start_move(writer.process, target);
+        s.stop_before(frames("prepared").from(target));
+        s.hold(frames("ask"));
+        for reader in [first, second] {
+            assert_eq!(s.move_to(reader.process, heir), MoveOutcome::Completed);
+        }
+        s.share(first, standby);
+        s.run(PROMPT + delay);
+        assert_eq!((s.holder().0, s.mirrors()), (heir, vec![standby]));
+        s.strike(Fault::ArbiterCut(heir));
+        s.hold(all_frames(heir, standby));
+        s.release(frames("ask"));
+        s.release(frames("prepared").from(target));
+        s.stop_on(Mark::StandbyWon);
+        s.run(PROMPT);
+        s.release_all();
+        s.write(writer, 8).unwrap();
+        assert_eq!(s.read(first, 8), Ok(8));
+        s.finish();
+    }
+}
