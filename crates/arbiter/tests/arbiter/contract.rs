@@ -11,7 +11,7 @@ use driftline_core::{Answer, Binding, Duty, Era, Id, InboxId, NodeId, Query};
 use driftline_pki::Authority;
 
 use crate::named;
-use crate::rig::{Contest, Node, Rig, question};
+use crate::rig::{Contest, Delay, Node, Rig, question};
 
 type Test = fn(Rig);
 
@@ -19,6 +19,7 @@ pub const TESTS: &[(&str, Test)] = named![
     a_lease_runs_out_and_the_node_comes_back,
     a_restart_is_a_new_generation_and_keeps_rosters_whole,
     the_first_proposal_stands,
+    the_verdict_of_a_slow_arbiter_is_heard,
     other_eras_are_refused,
     a_name_lasts_as_long_as_its_keepers,
     every_node_learns_the_whole_roster,
@@ -72,6 +73,15 @@ fn a_change_of_duty_reaches_every_node_and_costs_no_name(rig: Rig) {
     a.announce(Duty::Drained);
     drop(a);
     b.wait("it has left", |node| !node.roster.contains_key(&id));
+}
+
+fn the_verdict_of_a_slow_arbiter_is_heard(rig: Rig) {
+    let delay = Delay::before(&rig.addresses);
+    let mut a = Node::start(&rig.authority, &delay.addresses, "a");
+    a.wait("it is registered", |a| a.era.is_some());
+    // Longer than a client waits for any member, or for the answer to one query.
+    delay.set(Duration::from_millis(1300));
+    assert_eq!(a.insist(question(a.era.unwrap(), 1)), Answer::Verdict(a.id()));
 }
 
 fn other_eras_are_refused(rig: Rig) {

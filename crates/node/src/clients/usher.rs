@@ -12,14 +12,17 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{self, Child};
+use std::time::Duration;
 
 use driftline_local::Command;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::users::Warrant;
 use crate::{memory, sys};
 
 /// Run with this argument, the node's own binary must call [`usher`].
 pub const USHER_ARGUMENT: &str = "usher";
+const CONTINUE_EVERY: Duration = Duration::from_millis(500);
 
 /// Blocks until the program runs. If it cannot, says why.
 pub(super) fn start(
@@ -28,7 +31,7 @@ pub(super) fn start(
     connection: &UnixStream,
     log: process::Stdio,
 ) -> io::Result<Child> {
-    let (mut ours, theirs) = UnixStream::pair()?;
+    let (ours, theirs) = UnixStream::pair()?;
     let mut child = (process::Command::new("/proc/self/exe").arg0("driftline"))
         .arg(USHER_ARGUMENT)
         .stdin(OwnedFd::from(connection.try_clone()?))
@@ -36,11 +39,29 @@ pub(super) fn start(
         .stderr(log)
         .spawn()?;
     // If it has died, waiting for it says so.
-    let mut failure = String::new();
+    let mut failure = Vec::new();
     if postcard::to_io(&(command, warrant), io::BufWriter::new(&ours)).is_ok() {
-        ours.shutdown(Shutdown::Write).and_then(|()| ours.read_to_string(&mut failure)).ok();
+        ours.shutdown(Shutdown::Write).and_then(|()| hear_out(&child, &ours, &mut failure)).ok();
     }
+    let failure = String::from_utf8_lossy(&failure);
     if failure.is_empty() { Ok(child) } else { child.wait().and(Err(io::Error::other(failure))) }
+}
+
+/// Reads all that the usher has to say.
+///
+/// A `SIGSTOP` for the node's process group may catch the usher in the very call with which it leaves
+/// that group, and the group's `SIGCONT` then misses it. The node is running if this thread is, so an
+/// usher that keeps it waiting is continued.
+fn hear_out(usher: &Child, mut socket: &UnixStream, into: &mut Vec<u8>) -> io::Result<()> {
+    socket.set_read_timeout(Some(CONTINUE_EVERY))?;
+    loop {
+        match socket.read_to_end(into) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                kill_process(Pid::from_child(usher), Signal::CONT).ok();
+            }
+            read => return read.map(drop),
+        }
+    }
 }
 
 /// Returns only if the program cannot run, and the node has been told.
@@ -82,4 +103,25 @@ fn prepare(command: &Command) -> process::Command {
 
 fn describe_failure(command: &Command, error: &io::Error) -> String {
     format!("cannot run {} in {}: {error}", command.program.display(), command.directory.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_usher_that_missed_its_groups_sigcont_goes_on() {
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        // If nothing continues it, it is killed before it has said anything.
+        let script =
+            "(sleep 30; kill -KILL $$) >/dev/null 2>&1 & kill -STOP $$; kill $!; echo awake";
+        let mut usher = (process::Command::new("sh").args(["-c", script]))
+            .stdout(OwnedFd::from(theirs))
+            .spawn()
+            .unwrap();
+        let mut said = Vec::new();
+        hear_out(&usher, &ours, &mut said).unwrap();
+        usher.wait().unwrap();
+        assert_eq!(said, b"awake\n");
+    }
 }

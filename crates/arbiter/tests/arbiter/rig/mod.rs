@@ -1,6 +1,7 @@
 //! Real arbiters of both kinds and real clients, on loopback addresses that no other test uses.
 
 mod contest;
+mod delay;
 mod members;
 mod node;
 
@@ -12,6 +13,7 @@ use driftline_arbiter::{CERTIFICATE_NAME, Embedded, Survey, survey};
 use driftline_pki::{Authority, Credentials};
 
 pub use contest::Contest;
+pub use delay::Delay;
 pub use members::{Members, become_member_if_asked};
 pub use node::{Node, question};
 
