@@ -13,6 +13,11 @@ const BIRTH_DIGITS_SHOWN: usize = 8;
 pub struct ShownId(pub Id);
 
 impl ShownId {
+    /// Whether `text` has all that `ps` shows, and so can be taken to mean one process.
+    pub fn is_whole(text: &str) -> bool {
+        text.split_once('-').is_some_and(|(birth, _)| birth.len() >= BIRTH_DIGITS_SHOWN)
+    }
+
     /// Whether `text` is this id with any number of digits left off before the dash, or from there on.
     pub fn answers_to(self, text: &str) -> bool {
         let (birth, serial) = text.split_once('-').map_or((text, None), |(b, s)| (b, Some(s)));

@@ -1,5 +1,7 @@
 //! Questions put to the nodes of a cluster, on this machine and beyond.
 
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -73,7 +75,7 @@ pub fn processes_on(dir: &ClusterDir, only: &[String]) -> Result<Vec<Located>> {
 
 /// The one process that answers to `id`.
 pub fn find(dir: &ClusterDir, id: &str) -> Result<Located> {
-    let mut found = processes(dir)?;
+    let mut found = if ShownId::is_whole(id) { first_to_have(dir, id)? } else { processes(dir)? };
     found.retain(|located| ShownId(located.process.id.0).answers_to(id));
     found.dedup_by_key(|located| located.process.id);
     match found.len() {
@@ -83,6 +85,24 @@ pub fn find(dir: &ClusterDir, id: &str) -> Result<Located> {
             bail!("`{id}` could be any of {many} processes; give the id as `driftline ps` shows it")
         }
     }
+}
+
+/// As `processes`, but once a node has the one with this id, no other is waited for.
+fn first_to_have(dir: &ClusterDir, id: &str) -> Result<Vec<Located>> {
+    let (nodes, (sender, news)) = (names(&members(dir, &[])?), mpsc::channel());
+    let (dir, id) = (dir.clone(), id.to_owned());
+    thread::spawn(move || {
+        let asked = dir.visit(nodes, |client| {
+            let mut all = client.processes(TIMEOUT)?.into_iter();
+            if let Some(process) = all.find(|it| ShownId(it.id.0).answers_to(&id)) {
+                let node = client.info(TIMEOUT)?.identity.name;
+                sender.send(Ok(Located { node, process })).ok();
+            }
+            Ok(())
+        });
+        sender.send(Err(asked)).ok();
+    });
+    Ok(Vec::from_iter(news.recv()?.map_err(answered)))
 }
 
 /// The cluster as `node` sees it.

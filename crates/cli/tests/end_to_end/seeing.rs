@@ -179,3 +179,13 @@ fn listings_and_pipelines_survive_each_other_while_nodes_fail() {
     });
     assert!(sandbox.list("ps --node n1,n3").iter().any(|it| it["moves"].as_u64() > Some(100)));
 }
+
+#[test]
+fn a_move_does_not_wait_for_a_node_that_it_does_not_need() {
+    let sandbox = cluster(4);
+    let stages = sandbox.list("spawn --on n0,n3");
+    sandbox.signal_node("n1", Signal::STOP);
+    let moved = sandbox.run(&format!("move {} --to n2", stages[1]["id"].as_str().unwrap()));
+    // Had it waited for the paused node, it would have said that it leaves that out.
+    assert!(moved.status.success() && moved.stderr.is_empty(), "{moved:?}");
+}

@@ -218,3 +218,18 @@ fn a_connection_does_not_wait_for_a_sharer_whose_move_is_in_doubt() {
     s.result(accept).unwrap();
     s.finish();
 }
+
+#[test]
+fn a_connect_ends_though_the_only_listener_is_in_a_move_whose_verdict_is_forgotten() {
+    let mut s = Scenario::new(3);
+    let listener = s.listen(0, 8);
+    s.start_accept(listener);
+    s.start_move(listener.process, 2);
+    s.stop_at(MoveStep::Prepared);
+    s.lose(frames("prepared"));
+    s.strike(Fault::PowerLoss(2));
+    s.strike(Fault::ArbiterForgets);
+    s.run(LONG);
+    let (_, connect) = s.start_connect(0);
+    s.within(PROMISED, connect).ok();
+}

@@ -54,17 +54,17 @@ fn a_loss_is_in_time_for_a_process_that_was_in_doubt_while_its_peer_moved_and_di
 }
 
 #[test]
-#[should_panic(expected = "did not end within")]
-fn a_connect_ends_though_the_only_listener_is_in_a_move_whose_verdict_is_forgotten() {
-    let mut s = Scenario::new(3);
-    let listener = s.listen(0, 8);
-    s.start_accept(listener);
-    s.start_move(listener.process, 2);
-    s.stop_at(MoveStep::Prepared);
-    s.lose(frames("prepared"));
-    s.strike(Fault::PowerLoss(2));
-    s.strike(Fault::ArbiterForgets);
-    s.run(LONG);
-    let (_, connect) = s.start_connect(0);
-    s.within(PROMISED, connect).ok();
+#[should_panic(expected = "nothing was opened")]
+fn an_opening_outwaits_a_slow_keeper_that_is_suspected_for_a_moment() {
+    let mut s = lossless(4);
+    let socket = s.open(0, Request::BindDatagram { name: "web".into() });
+    s.hold(all_frames(0, 1));
+    let (sender, connect) = s.start_connect(1);
+    s.assert_waits(PROMISED, connect);
+    s.endure(Fault::Pause(0), BRIEF);
+    s.release_all();
+    let sender = s.opened(sender, connect);
+    s.write(sender, 8).unwrap();
+    assert_eq!(s.read(socket, 8), Ok(8));
+    s.finish();
 }
