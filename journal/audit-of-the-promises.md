@@ -209,7 +209,7 @@ Each was tried by hand on a few real nodes, at `bf66d97` or soon after.
 | A full disk under the nodes' logs, one member, all members, the output of `run` and of the queries, `certs`, `up` and `bench`. | Streams go on, and commands fail loudly. A full member is out, and comes back by itself once it has room. Reading `certs` showed [another bug](bug-certs-overwrote-the-authoritys-key.md). |
 | A node in a cgroup with little memory. | [Any user could have the daemon killed](bug-a-program-had-its-node-killed-for-memory.md). |
 | A node with 0 to 20 tasks or descriptors to spare. | No daemon ended. Starts fail with status 125, and moves are refused whole. A node with no descriptor keeps a new client waiting, with no message, until it has one. |
-| The README's commands and `driftline demo`, as a user who is not root. | [`bench` failed](bug-bench-of-a-listener-needed-root.md). `serve` ends well on SIGTERM, but may say that its output was cut short. `pip install` had no index, `partitions.toml` did not finish on one core, and the build in `scripts/demo` was not tried. |
+| The README's commands and `driftline demo`, as a user who is not root. | [`bench` failed](bug-bench-of-a-listener-needed-root.md). `serve` ends well on SIGTERM, but could say that its output was cut short, since its own exit ended that stream. It no longer reports that; the race has no test. `pip install` had no index, `partitions.toml` did not finish on one core, and the build in `scripts/demo` was not tried. |
 | Cuts, wrong MTUs and pauses in the middle of a stage's move; relays that are paused, killed or given a wrong MTU. | No byte was lost, and no stream that had a way round. But [such a cut refused every move of a stage](bug-a-cut-with-a-way-round-refused-moves.md). |
 | Reading all packets for a secret; replaying and altering a stopped node's heartbeats; the administrators' commands as a user; every query as a user who is not listed; a stage's reach for its warden, its cgroup and the node's key. | All as SECURITY.md says. The replayed node was lost after 4.3 s. |
 

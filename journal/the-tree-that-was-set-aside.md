@@ -11,4 +11,16 @@ signals and long calls in a move, and the mesh's errors without a cause. [bugs.m
 
 **Left.** The datagram transport, moving a program's own sockets, services, every new command and flag, the renaming and the split, and the work on speed. Its more lenient checker and its longer
 list of known failures were left too. Its cures for errors that a second fault delays were not tried again ([bug-a-second-fault-delays-an-error.md](bug-a-second-fault-delays-an-error.md)).
-The two trees were not compared line by line, so a fix that its journal does not name may have been missed.
+
+**A second pass.** The first missed fixes, some of which lost streams. So that tree's whole journal was read again, and the 80 scenarios of its simulator that this tree lacked were run against this one.
+These were still here, and are now fixed:
+
+- [A passed end was sought on the wrong node](bug-a-passed-end-is-sought-on-the-wrong-node.md), and [a failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md).
+- [A slow arbiter was never heard](bug-a-slow-arbiter-was-never-heard.md), and [a forgotten question was replaced slowly](bug-a-forgotten-question-was-replaced-slowly.md).
+- Waits: of [a caller](bug-callers-waited-for-ever-beside-a-listener.md), [a local write](bug-a-local-write-found-no-mirror.md), [a writer](bug-a-writer-waited-twice-for-a-lost-target.md), [a new program](bug-a-new-program-stayed-stopped.md) and [a command](bug-a-command-waited-for-a-bystander.md).
+
+[A slow opening](bug-a-brief-pause-refuses-a-slow-opening.md) and [a full disk](bug-a-member-on-a-full-disk-never-rested.md) are open, and two more are the late errors above. Three of its scenarios ask for a move to complete, or a name to be awaited, where this tree refuses whole.
+
+Six scenarios no longer reach their subject, because elections and refusals go otherwise here, so **it is not known** whether their bugs remain: a deposed holder that collects a cycle, two stale standbys' mistakes
+(a name that is kept, and redirects in a circle), a standby that loses an old question, a holder that never hears that it has won, and a target that refuses a source which is sealing.
+The two trees were not compared line by line, so a fix that has neither a test nor a line in its journal may still be missing.

@@ -83,7 +83,7 @@ impl Args {
                 },
                 News::Signal(_) => {
                     // The line to a worker that has just been lost cannot close in good order.
-                    crew.node().exit().ok();
+                    crew.exit().ok();
                     return Ok(());
                 }
                 News::Wants { .. } | News::Loss | News::TaskDone => {}

@@ -13,6 +13,7 @@ use std::ffi::OsString;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -66,6 +67,7 @@ pub struct Crew {
     /// Each reason for refusing a move is told once.
     refusals: BTreeSet<String>,
     has_told_of_slow_writes: bool,
+    is_exiting: Arc<AtomicBool>,
     post: Sender<Event>,
     events: Receiver<Event>,
     /// Events that came while this command had no node.
@@ -129,6 +131,7 @@ impl Crew {
             churn,
             refusals,
             has_told_of_slow_writes: false,
+            is_exiting: Arc::default(),
             post,
             events,
             backlog,
@@ -227,11 +230,19 @@ impl Crew {
         Ok(())
     }
 
-    /// Its failure counts as a loss.
+    /// Ends this command's process, and with it the members and the streams of its tasks.
+    pub fn exit(&self) -> driftline_client::Result<()> {
+        self.is_exiting.store(true, Ordering::SeqCst);
+        self.node().exit()
+    }
+
+    /// Its failure counts as a loss, unless `exit` is why.
     pub fn task(&self, work: impl FnOnce() -> Result<()> + Send + 'static) {
-        let post = self.post.clone();
+        let (post, is_exiting) = (self.post.clone(), self.is_exiting.clone());
         thread::spawn(move || {
-            if let Err(error) = work() {
+            if let Err(error) = work()
+                && !is_exiting.load(Ordering::SeqCst)
+            {
                 output::error(&error);
                 post.send(Event::News(News::Loss)).ok();
             }
