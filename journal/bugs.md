@@ -5,86 +5,136 @@ What is left of those that are open or partly fixed is in the [README](../README
 
 ## Open
 
-- [A dead caller holds up an accept](bug-a-dead-caller-holds-up-an-accept.md)
-- [A Python finalizer writes after its stream has ended](bug-a-finalizer-writes-after-the-end.md)
+- [A brief pause has a slow opening refused](bug-a-brief-pause-refuses-a-slow-opening.md)
+- [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
+- [A holder with no verdict leaves its saved bytes to a standby that is dead](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md)
+- [A member of the arbiter on a full disk starts etcd again and again](bug-a-member-on-a-full-disk-never-rested.md)
+- [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
+- [A second standby that loses an election during a renewal drops its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
+- [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
+- [A storm of probes can feed itself](bug-a-storm-of-probes-feeds-itself.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
-- [Blocked UDP and slowness together lose streams](bug-blocked-udp-and-slowness-lose-streams.md)
-- [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
-- [A stream's ends on other nodes are not counted where it is held](bug-far-ends-are-not-counted-at-the-holder.md)
-- [A sharer that was given up misses the bytes that the last other sharer leaves](bug-given-up-sharer-misses-the-last-bytes.md)
 - [A path that passes only heartbeats goes unnoticed while it is idle](bug-idle-path-goes-unnoticed.md)
-- [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
-- [A refused move leaves a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
-- [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
+- [Other programs' writes can stall a stage's moves and signals](bug-others-writes-stall-a-warden.md)
 
 ## Partly fixed
 
-- [A long chain of passed pipes was taken for a cycle](bug-a-long-chain-is-taken-for-a-cycle.md)
-- [A recipe saw a false end of its input](bug-a-recipe-sees-a-false-end-of-input.md)
-- [A reference that turned to a standby in vain went astray](bug-a-reference-that-turns-to-a-standby-goes-astray.md)
+- [A full machine gave living nodes up](bug-a-full-machine-gave-living-nodes-up.md)
+- [A move let a user steer a process of root's](bug-a-move-let-a-user-steer-a-root-process.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
+- [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
+- [Blocked UDP and slowness together lost streams](bug-blocked-udp-and-slowness-lose-streams.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [Commands and the guide said what was not so](bug-commands-say-what-is-not-so.md)
+- [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
-- [An election left one copy, and the winner's crash lost the stream](bug-election-leaves-one-copy.md)
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
-- [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
-- [A shared stream's last reader loses its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
+- [A sharer that was given up missed the bytes that the last other sharer left](bug-given-up-sharer-misses-the-last-bytes.md)
+- [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
 - [The mesh lost living peers in rare sequences of faults](bug-mesh-lost-living-peers.md)
 - [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
 - [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
-- [A move killed the program](bug-move-killed-the-program.md)
-- [A move lifted a Landlock sandbox](bug-move-lifted-landlock.md)
-- [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
-- [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
-- [Openings by name waited too long, or were refused for the wrong reason](bug-openings-waited-or-were-refused-wrongly.md)
+- [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
 - [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
-- [Bytes that one sharer took and never used did not reach the others](bug-read-ahead-bytes-miss-the-other-sharers.md)
-- [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
 - [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
+- [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 
 ## Fixed
 
+- [A write to a closed pipe waited for as long as a filter lasted](bug-a-broken-pipe-waits-for-a-mirror.md)
+- [A cancelled accept took a connection](bug-a-cancelled-accept-took-a-connection.md)
 - [A program that had closed its output could not move](bug-a-closed-output-kept-a-stage-from-moving.md)
+- [`move` and `kill` waited for a paused node that they did not need](bug-a-command-waited-for-a-bystander.md)
+- [A connect waits for a listener whose move is in doubt](bug-a-connect-waits-for-a-listener-in-doubt.md)
 - [A new connection was lost when its first frames overtook its grant](bug-a-connection-overtook-its-grant.md)
+- [A standby that was cut off took over a FIFO that had no reader yet](bug-a-cut-off-standby-takes-an-unread-fifo.md)
+- [A cut that had a way round refused every move of an unmodified program](bug-a-cut-with-a-way-round-refused-moves.md)
+- [A dead caller held up an accept](bug-a-dead-caller-holds-up-an-accept.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
+- [A drain dropped the last copy of a paused reader's bytes](bug-a-drain-drops-a-dormant-copy.md)
 - [A drain left both copies of a shared stream in one zone](bug-a-drain-left-both-copies-in-one-zone.md)
+- [A reader that was being duplicated waited for a verdict on its own node](bug-a-duplicate-at-home-needs-a-verdict.md)
+- [A failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md)
+- [A Python finalizer writes after its stream has ended](bug-a-finalizer-writes-after-the-end.md)
+- [A connection that its client's kernel had forgotten looked like a loss](bug-a-forgotten-connection-looks-like-a-loss.md)
+- [A forgotten question was replaced slowly](bug-a-forgotten-question-was-replaced-slowly.md)
+- [A forked child of a Rust program closed its parent's streams](bug-a-forked-child-closes-its-parents-streams.md)
 - [A frozen process counted as a late error](bug-a-frozen-process-counted-as-a-late-error.md)
+- [A full quota held back the end that could empty it](bug-a-full-quota-held-back-the-end-that-could-empty-it.md)
+- [A holder outbid the node that its reader was moving to](bug-a-holder-outbids-the-target-of-its-reader.md)
+- [A holder waited for ever for a reader that had not been sent](bug-a-holder-waits-for-an-unsent-reader.md)
+- [A holder's question went unanswered, and its inbox was never freed](bug-a-holders-question-goes-unanswered.md)
 - [A holder's question went unanswered, and its reader waited for ever](bug-a-holders-question-went-unanswered.md)
+- [A late feed took a waiting reader's saved bytes](bug-a-late-feed-evicts-a-waiting-reader.md)
+- [A local write found no mirror, or found one late, beside a healthy node](bug-a-local-write-found-no-mirror.md)
+- [A long chain of passed pipes was taken for a cycle](bug-a-long-chain-is-taken-for-a-cycle.md)
 - [A lost worker closed its connection cleanly](bug-a-lost-worker-closes-cleanly.md)
+- [A move took a process to a node that was cut off from its peer](bug-a-move-goes-into-a-cut.md)
+- [A move in doubt dropped its reader's saved bytes](bug-a-move-in-doubt-drops-a-readers-bytes.md)
 - [A move put off the refusal of a connection](bug-a-move-put-off-a-refusal.md)
 - [A move put off the error of a write that could not cross](bug-a-move-put-off-the-error-of-a-stuck-write.md)
+- [A move waited for as long as a stream of its process waited for a verdict](bug-a-move-waited-for-a-verdict.md)
 - [A name had two owners, and nobody was told](bug-a-name-had-two-owners.md)
+- [A program that started as its node was paused stayed stopped](bug-a-new-program-stayed-stopped.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)
+- [A passed end was sought on the wrong node, and lost with no fault](bug-a-passed-end-is-sought-on-the-wrong-node.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
+- [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
+- [A recipe saw a false end of its input](bug-a-recipe-sees-a-false-end-of-input.md)
+- [A reference that turned to a standby in vain went astray](bug-a-reference-that-turns-to-a-standby-goes-astray.md)
+- [A Rust stream ended cleanly without a write that had been refused](bug-a-refused-write-ahead-ends-cleanly.md)
 - [A refused write was read](bug-a-refused-write-was-read.md)
+- [An arbiter that was slower than 300 ms was never heard](bug-a-slow-arbiter-was-never-heard.md)
+- [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
+- [A step of the clock ended a node's heartbeats for good](bug-a-step-of-the-clock-ended-heartbeats.md)
+- [A last reader that had been given up could not recover the bytes whose verdict was forgotten](bug-a-straggler-could-not-recover.md)
+- [A straggler kept a move from ending](bug-a-straggler-keeps-a-move-from-ending.md)
+- [A straggler took bytes that were written long after it was given up](bug-a-straggler-took-later-bytes.md)
+- [A writer in a straggler's message closed cleanly](bug-a-stragglers-parcel-closes-cleanly.md)
+- [A mirror behind a filter was not replaced](bug-a-stuck-mirror-is-not-replaced.md)
+- [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
+- [A holder that woke refused calls for an outage that was over](bug-a-waking-holder-refuses-for-an-old-outage.md)
+- [A writer waited twice for the loss of its reader's new node](bug-a-writer-waited-twice-for-a-lost-target.md)
 - [Aborting one endpoint took the whole process off its node](bug-abort-of-one-stream-loses-all.md)
 - [An administrator of one node had no quota on the others](bug-administrator-elsewhere-had-no-quota.md)
+- [An answer that outlasted a one-way cut put an error off](bug-an-answer-outlasts-a-one-way-cut.md)
 - [An end in a saved message was called gone](bug-an-end-in-a-message-is-called-gone.md)
 - [An end inherited the silence of the node that it moved to](bug-an-end-inherited-a-silence.md)
+- [An end was lost on the node that had its inbox](bug-an-end-is-lost-beside-its-inbox.md)
 - [An end that was sent to a killed reader closed cleanly](bug-an-end-sent-to-a-killed-reader-closes-cleanly.md)
+- [An ending was timed from a fault that had nothing to do with it](bug-an-ending-was-timed-from-the-wrong-fault.md)
 - [An inbox was never freed, and the arbiter was asked with no fault](bug-an-inbox-is-never-freed.md)
 - [An interrupted read of a stage dropped bytes of a shared FIFO](bug-an-interrupted-read-drops-bytes.md)
+- [An old standby made a salvage beside the living inbox](bug-an-old-standby-salvaged-a-living-inbox.md)
+- [An opening that had moved left a lost writer behind](bug-an-opening-that-moved-left-a-lost-writer.md)
 - [The arbiter's key started programs, and a final dot hid a stolen node](bug-arbiters-key-was-a-nodes.md)
 - [Several arrivals counted the same free bytes](bug-arrivals-counted-the-same-free-bytes.md)
+- [`bench` failed every connection unless root ran it](bug-bench-of-a-listener-needed-root.md)
+- [A connection waited without end on a node that was cut off](bug-callers-waited-for-ever-beside-a-listener.md)
+- [`certs` overwrote the authority's key](bug-certs-overwrote-the-authoritys-key.md)
 - [`check` passed a history that was empty or cut short](bug-check-passed-a-cut-history.md)
 - [The checker accused sound runs in which a machine lost its records](bug-checker-accused-runs-that-lost-records.md)
 - [The checker took any reader that had ever moved for one that was away](bug-checker-took-any-moved-reader-for-away.md)
 - [A deposed holder reported a living writer as lost](bug-deposed-holder-reports-a-living-writer.md)
+- [Dismissed mirrors kept each other for ever](bug-dismissed-mirrors-keep-each-other.md)
 - [A door held messages that no quota counted](bug-door-held-messages-outside-the-quota.md)
 - [A door reached its own machine once the UDP ports had run out](bug-door-reached-its-own-machine.md)
 - [Switching off a drained node lost the streams that it relayed](bug-drained-relay-lost-streams.md)
 - [A draining node was never offered a dead mirror's place](bug-draining-node-never-offered-a-mirror.md)
 - [Losing hundreds of peers stopped a full node for seconds](bug-each-reset-walked-all-references.md)
+- [An election left one copy, and the winner's crash lost the stream](bug-election-leaves-one-copy.md)
 - [Two ends that left a dying node never met](bug-ends-that-left-a-dying-node-never-met.md)
+- [Ends waited for a node that both had left](bug-ends-wait-for-a-node-that-both-have-left.md)
+- [A stream's ends on other nodes were not counted where it is held](bug-far-ends-are-not-counted-at-the-holder.md)
 - [A peer's reservation could overflow the budget](bug-forged-reservation-overflowed-the-budget.md)
 - [A peer's forged simulated process could panic a node](bug-forged-simulated-process-panicked-a-node.md)
+- [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
 - [A holder waited for the arbiter, though its standby had heard the verdict](bug-holder-waits-though-its-standby-has-lost.md)
 - [A library program ran its error handlers while its copy might be running](bug-library-program-acts-in-two-places.md)
 - [The libraries tore some writes, and cut others short](bug-library-writes-torn-or-cut-short.md)
@@ -95,22 +145,30 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [One user's many ends of one stream aborted the node that held it](bug-many-ends-of-one-stream-aborted-a-node.md)
 - [Thousands of FIFOs were lost with their standbys' node](bug-many-fifos-lost-with-their-standby.md)
 - [A move dropped POSIX locks on mapped files](bug-move-dropped-posix-locks.md)
+- [A move killed the program](bug-move-killed-the-program.md)
+- [A move lifted a Landlock sandbox](bug-move-lifted-landlock.md)
 - [A move that met an `execve` in a threaded program hung it or killed it](bug-move-met-an-exec.md)
 - [A move scrambled listings and walks of `$TMPDIR`](bug-move-scrambled-tmpdir.md)
 - [A move swallowed a signal handler's write](bug-move-swallowed-a-handlers-write.md)
+- [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
 - [A moving reader missed the failover](bug-moving-reader-misses-the-failover.md)
+- [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
 - [One sharer's death reset a door's connection](bug-one-sharer-resets-a-doors-connection.md)
 - [One user could use up root's fanotify groups](bug-one-user-used-up-roots-fanotify-groups.md)
+- [Openings by name waited too long, or were refused for the wrong reason](bug-openings-waited-or-were-refused-wrongly.md)
 - [Overload and one crash lost a shared stream](bug-overload-and-a-crash-lose-a-stream.md)
 - [A node's key ran programs elsewhere as any user and in any group](bug-peers-claim-taken-for-the-kernels.md)
 - [A user who held a pipe's lock aborted the node](bug-pipe-lock-aborted-the-node.md)
 - [Users' programs shared the node's keyring](bug-programs-shared-the-nodes-keyring.md)
 - [The Python library hung in a signal handler, in the collector and after a fork](bug-python-deadlocks-when-re-entered.md)
 - [Python dropped buffered output at an exit or a move](bug-python-drops-buffered-output.md)
+- [Bytes that one sharer took and never used did not reach the others](bug-read-ahead-bytes-miss-the-other-sharers.md)
+- [A refused move left a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
 - [Refused moves filled a node's memory](bug-refused-moves-filled-the-nodes-memory.md)
 - [A member could end the session of two other nodes](bug-relayed-probe-could-be-forged.md)
 - [Renewing certificates silenced heartbeats](bug-renewed-certificates-silenced-heartbeats.md)
 - [A restarted node was taken for dead for good](bug-restarted-node-taken-for-dead.md)
+- [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
@@ -118,6 +176,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A stage could trace a tool that had the node's terminal, and CRIU could trace root's init](bug-stage-could-trace-the-nodes-helpers.md)
 - [A standby with no reader won, and dropped the saved bytes](bug-standby-without-a-reader-wins.md)
 - [Two nodes that were not in each other's rosters could not meet](bug-strangers-could-not-dial-each-other.md)
+- [Strangers could have work done at a raised priority](bug-strangers-ran-at-a-raised-priority.md)
 - [Five tests failed with no defect behind them](bug-tests-failed-by-chance.md)
 - [A program on tokio that awaited a call outside its `select!` stood still for 10 s in a move](bug-tokio-call-deadlocks-with-a-move.md)
 - [A child that asked to be traced aborted its node](bug-traced-child-aborted-the-node.md)
