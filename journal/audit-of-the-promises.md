@@ -6,32 +6,32 @@ The other is an independent recorder, which is not in this repository and shares
 
 ## The promises
 
-*Broken* means that a recent run or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of `f220333`. *Broken* means that a run at that commit or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Not checked* means that no recorder does; the checklist names the tests of those.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | A few fresh seeds of the simulator. After a forgotten verdict, reads fail and the bytes are only offered to `recover`. |
+| 1 | A saved write is delivered. | **broken** | A last reader that is cut off or fails along with a copy, a duplicate made during a cut, and a second standby during a renewal. No run met these. After a forgotten verdict the bytes are only offered to `recover` (limit C). |
 | 2 | No write is saved on one node. | held | |
 | 3 | Saved bytes, one error, then the end. | held | |
-| 4 | Saved bytes outlive one crash in a move. | held | |
+| 4 | Saved bytes outlive one crash in a move. | held | But see 11. |
 | 5 | What is read is a prefix. | held | A signal in a Python read left a gap at `55c3c08`. What is left of that is under 33. |
 | 6 | A clean end only after every close. | held | But see 62. |
 | 7 | Order among writers. | held | |
 | 8 | Each byte to exactly one sharer. | held | |
 | 9 | Each connection to exactly one sharer. | held | |
 | 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder whose standby is starved. A connection that Python has accepted ahead waits for a stalled sharer. |
-| 11 | Streams go on across moves. | held | |
+| 11 | Streams go on across moves. | **broken** | The source dies at the commit while the target or the holder is starved for over 4 s. No run met it. |
 | 12 | The old node's death harms nothing. | held | |
-| 13 | An error within 5 s. | **broken** | After a second fault or a refused move, on a starved node, and on a path that passes only heartbeats. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. |
-| 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; one relay among very many nodes; the death of the node of `serve`; a few fresh seeds. |
+| 13 | An error within 5 s. | **broken** | After a second fault, on a starved node, after a move in doubt, and on a congested path or one that passes only heartbeats. One run met the last. Waits for a verdict are limit C. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. A passed end waits for a verdict beside its holder, which one run met. |
+| 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; a full one where UDP is blocked; one relay among very many nodes; hundreds of nodes on a core or two; the death of the node of `serve`; a few fresh seeds. |
 | 16 | No byte reaches the wrong stream. | held | |
 | 17 | An error is final. | held | |
 | 18 | A write is whole or nothing. | held | |
 | 19 | A move is whole or nothing, and never runs twice. | held | For unmodified programs see 43. |
-| 20 | Delays and refusals only under faults or overload. | **broken** | A few fresh seeds of the simulator wait for over 5 s. |
-| 21 | A fault never costs a right answer. | **broken** | As 1. No run had a byte twice, changed or out of order. |
+| 20 | Delays and refusals only under faults or overload. | **broken** | Drains that wait, and a warden that others' writes stall. On starved cores, a move and a read ended 5.1 and 5.7 s after a healing. |
+| 21 | A fault never costs a right answer. | **broken** | As 1, and a sharer's status can show the loss of a writer that goes on. No run had a byte twice, changed or out of order. |
 | 22 | An old or empty disk does no harm. | held | By its effects only. |
 | 23 | Saved data is never lost. | **broken** | As 1. |
 | 24 | What is no fault loses no stream. | **broken** | As 15. No run met it. |
@@ -39,13 +39,13 @@ The other is an independent recorder, which is not in this repository and shares
 | 26 | The outcome of `move` is true. | held | |
 | 27 | Verdicts are write-once. | held | By its effects only. |
 | 28 | Streams go on without the arbiter. | held | |
-| 29 | Members need no repair. | held | |
-| 30 | A name leads to one endpoint, and is free after the last. | held | |
+| 29 | Members need no repair. | held | A member on a full disk restarts its etcd, or ends, until there is room. |
+| 30 | A name leads to one endpoint, and is free after the last. | **broken** | An opening that waits for an overloaded node is refused, as if nobody listened, if that node pauses. No run met it. |
 | 31 | A dead node comes back. | held | |
-| 32 | No daemon ends by itself. | held | |
+| 32 | No daemon ends by itself. | **broken** | A member of the arbiter can end on a full disk. No daemon ended in a run. |
 | 33 | A call that fails has had no effect. | **broken** | On Python 3.10, a read that a signal's handler ends just as it returns. |
 | 34 | `close` is saved, and a kill is a loss. | held | |
-| 35 | Messages are whole, and passed descriptors work. | **broken** | A passed reading end, in the fresh seeds of 1. |
+| 35 | Messages are whole, and passed descriptors work. | **broken** | A reading end that is passed on during a cut, as in 1. |
 | 36 | A crashed sharer's bytes can be recovered. | held | |
 | 37 | A move replays a step. | held | |
 | 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | |
@@ -53,7 +53,7 @@ The other is an independent recorder, which is not in this repository and shares
 | 40 | `run` gives a shell's bytes and status. | held | |
 | 41 | A lost stage gives status 125. | held | |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
-| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, and a wait that an ignored signal ends. |
+| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, a wait that an ignored signal ends, and a seccomp sandbox that is entered after a move. |
 | 44 | The jobserver's tokens. | not checked | |
 | 45 | `serve` serves each connection once. | **broken** | Never twice. The death of its node resets connections that did not use that node. |
 | 46 | A drained node can be switched off. | held | |
@@ -61,10 +61,10 @@ The other is an independent recorder, which is not in this repository and shares
 | 48 | A rolling restart causes no error. | held | Other versions are not checked. |
 | 49 | Moves with `from`, batches and events. | not checked | |
 | 50 | Configuration and reloads. | not checked | |
-| 51 | Everything is bounded. | **broken** | A few fresh seeds leak. |
+| 51 | Everything is bounded. | not checked | Only a node's budget of memory is, and it held. The leaks that fresh seeds showed are cured. |
 | 52 | The network can read and forge nothing. | not checked | Tried by hand, below. |
 | 53 | Users are kept apart. | not checked | Tried by hand, below. |
-| 54 | Programs run as their caller. | not checked | |
+| 54 | Programs run as their caller. | **broken** | A set-user-ID program on a file system that is mounted in the middle of a dump. No recorder checks this promise. |
 | 55 | What a node's key gives. | not checked | |
 | 56 | Outbound doors, administrators and floors. | not checked | |
 | 57 | `shutdown`, and what a child inherits. | held | |
@@ -84,7 +84,7 @@ The other is an independent recorder, which is not in this repository and shares
 
 ## Every run
 
-From `16aec8c` on, the independent recorder and the run of all plots used a release build without link-time optimization. All others used a debug build. Each ran on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
+From `16aec8c` on, the independent recorder and the runs of all plots, and at `f220333` every run, used a release build without link-time optimization. All others used a debug build. Each ran on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
 
 ### The independent recorder
 
@@ -127,6 +127,15 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 | `ac5b185` | 70, pairs | 28,038 | 688 | 8 | passed |
 | `0e40a4b` | 60, wrong MTUs | 10,495 | 572 | 3 | **failed:** 2 writes waited for a second copy until the healing |
 | `0e40a4b` | 170, mixed | 39,169 | 1,620 | 32 | **failed:** 212,992 saved bytes unread (23), in a storm; 2 waits of limit C |
+| `f220333` | 270, half of all kinds | 40,220 | 2,691 | 35 | **failed:** 2 calls waited for a second copy until the healing; 1 slow move (20) |
+| `f220333` | 270, the other half | 40,042 | 2,686 | 18 | **failed:** 1 client of `serve` queued for 30 s (14) |
+| `f220333` | 90, wrong MTUs | 10,904 | 743 | 5 | **failed:** 1 read and 1 move ended over 5 s after a healing (20) |
+| `f220333` | 90, pauses | 11,189 | 826 | 6 | **failed:** 1 move was refused as its process's writer crashed |
+| `f220333` | 100, isolations | 13,821 | 936 | 7 | **failed:** 3 waits of limit C |
+| `f220333` | 100, restarts of the arbiter | 9,258 | 1,047 | 11 | **failed:** 11 clients of `serve` queued for 30 s (14); 1 slow move (20) |
+| `f220333` | 130, pairs | 22,147 | 1,152 | 16 | passed |
+| `f220333` | 150, pairs | 22,563 | 1,434 | 18 | **failed:** 3 waits of limit C |
+| `f220333` | 150, storms, and crashes or isolations with the arbiter out | 44,085 | 1,344 | 48 | **failed:** a passed end waited for a verdict beside its holder (14) |
 
 ### The project's recorder
 
@@ -160,6 +169,11 @@ It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are
 | `0e40a4b` | the usual three | 19,113 | 293 | 3 | passed |
 | `0e40a4b` | `partition` twice, `without-arbiter` | 14,059 | 227 | 3 | passed |
 | `0e40a4b` | the usual three | 14,565 | 291 | 3 | passed |
+| soon after `5338440` | `partition` eleven times, `without-arbiter` three times | | | 14 | **failed:** 2 writes stalled for 5.4 and 6.0 s; 1 false alarm. Its counts were not kept |
+| `f220333` | 16 of all 48 | 121,762 | 1,921 | 16 | passed, with 1 late error of a known issue (13) |
+| `f220333` | 16 more | 94,092 | 1,785 | 16 | passed |
+| `f220333` | the last 16 | 79,665 | 1,608 | 16 | passed |
+| `f220333` | the usual three, `partition` twice more, `without-arbiter`, `storm` | 50,128 | 651 | 7 | passed |
 
 ## What the failures were
 
@@ -198,6 +212,22 @@ could get no verdict. The rest was not traced. The next run had the same kinds o
 - Five reads waited while their stream awaited a verdict, as limit C allows. Of the six waits under two faults one job was traced: its holder had the wrong MTU as the arbiter restarted.
 - The two writes were on connections with both ends on the node that had the wrong MTU. A node that reaches no other saves nothing, so they had to wait.
 - The moves that awaited a verdict [now end within 5 s](bug-a-move-waited-for-a-verdict.md), and the audit's rule is as it was.
+
+**The audit of `f220333`** had thirteen runs, and none was repeated. No saved byte went unread, and none came twice, out of order or on the wrong stream. Eight of the independent recorder's nine runs failed,
+all for waits but one, which failed for a refusal. Each cluster had three or four cores, and its daemons waited up to 0.6 s for one.
+
+- A reader on the holder's node waited 6.5 s, until the healing, for the bytes of a pipe that it had just received. That was new: [a passed end needs a verdict](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md).
+- Six reads on a node that was cut off with a copy of a shared stream ended after about 7 s. Each node had logged its wait for a verdict, as limit C allows.
+- Two calls were on a connection with both ends on a node without TCP. A node that reaches no other saves nothing, so they had to wait.
+- Twelve clients of `serve` gave up after 30 s in the queue for its five workers. These went on taking connections, but fewer than came. That is overload.
+- Two moves took 5.1 and 5.5 s with no fault, while those around them took up to 4 s. That looks like overload too.
+- After a wrong MTU had healed, a move to that node took another 5.1 s, and a read, which waited for a move of its writer and then for its own, 5.7 s. Whether only the starved cores did that was not shown,
+  so they are listed as [slow service after a healing](bug-slow-moves-after-a-wrong-mtu-heals.md).
+- The refused move was of a reader whose writer had just crashed. A move gives way to a loss that waits to be told, and the reader had its error 40 ms later. This recorder does not count a process's crash as a fault.
+- The project's recorder met the [path that passes only heartbeats](bug-idle-path-goes-unnoticed.md) once. It put 23 more findings within limits A, B, C and F.
+
+**The rounds after `5338440`** ran on three crowded cores. One write spanned two slow moves, and the other waited behind unread bytes and then for its reader's move, which took 4 s in the partition.
+The false alarm is a fault of the audit that is still there: a reader of datagrams is owed no error, but if all its senders are cut off, one of its polls that takes over 0.5 s counts as a late one.
 
 ## Other hardships
 
