@@ -18,7 +18,7 @@ The verdicts are those of `f220333`. *Broken* means that a run at that commit or
 | 5 | What is read is a prefix. | held | A signal in a Python read left a gap at `55c3c08`. What is left of that is under 33. |
 | 6 | A clean end only after every close. | held | But see 62. |
 | 7 | Order among writers. | held | |
-| 8 | Each byte to exactly one sharer. | held | |
+| 8 | Each byte to exactly one sharer. | **broken** | It held on real nodes, but not in [a few fresh seeds of the simulator](bug-some-fresh-seeds-fail.md), which were not traced. |
 | 9 | Each connection to exactly one sharer. | held | |
 | 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder whose standby is starved. A connection that Python has accepted ahead waits for a stalled sharer. |
 | 11 | Streams go on across moves. | **broken** | The source dies at the commit while the target or the holder is starved for over 4 s. No run met it. |
@@ -26,9 +26,9 @@ The verdicts are those of `f220333`. *Broken* means that a run at that commit or
 | 13 | An error within 5 s. | **broken** | After a second fault, on a starved node, after a move in doubt, and on a congested path or one that passes only heartbeats. One run met the last. Waits for a verdict are limit C. |
 | 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. A passed end waits for a verdict beside its holder, which one run met. |
 | 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; a full one where UDP is blocked; one relay among very many nodes; hundreds of nodes on a core or two; the death of the node of `serve`; a few fresh seeds. |
-| 16 | No byte reaches the wrong stream. | held | |
+| 16 | No byte reaches the wrong stream. | **broken** | It held on real nodes, but not in [a few fresh seeds of the simulator](bug-some-fresh-seeds-fail.md), which were not traced. |
 | 17 | An error is final. | held | |
-| 18 | A write is whole or nothing. | held | |
+| 18 | A write is whole or nothing. | **broken** | It held on real nodes, but not in [a few fresh seeds of the simulator](bug-some-fresh-seeds-fail.md), which were not traced. |
 | 19 | A move is whole or nothing, and never runs twice. | held | For unmodified programs see 43. |
 | 20 | Delays and refusals only under faults or overload. | **broken** | Drains that wait, and a warden that others' writes stall. On starved cores, a move and a read ended 5.1 and 5.7 s after a healing. |
 | 21 | A fault never costs a right answer. | **broken** | As 1, and a sharer's status can show the loss of a writer that goes on. No run had a byte twice, changed or out of order. |

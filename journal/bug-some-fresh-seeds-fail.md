@@ -16,9 +16,29 @@ Status: partly fixed
 Three were false alarms of the checker: a FIFO whose next writer came before its reader looked, a move that ended within five seconds of a healing, and a verdict forgotten with a dead recruit.
 Its own tests have both sides of each. A holder cannot know whether its seed reached a recruit, so that counts as the other copy of limit C, but only if it died at once or stayed out of reach.
 
-**Left.** 2 of the last 26,000 seeds failed, most of which were ordinary runs. That does not count [a starved node's late report](bug-a-starved-node-reports-a-loss-late.md).
-Those that were traced and not cured have tests in `found::open::`: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md), [a stale address](bug-a-stale-address-puts-an-error-off.md),
-and [a listener in doubt](bug-a-connect-waits-for-a-listener-in-doubt.md). No seed is pinned in the tests, since any change to the core gives it another run.
+**Left.** Those that were traced and not cured have tests in `found::open::`: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md) and [a stale address](bug-a-stale-address-puts-an-error-off.md).
+
+At `f220333`, 48 of 483,000 fresh seeds failed, and 109 violations matched known failures besides. One of the 48, 50044693, was a mistake of the simulator's record, which is mended. There was no time to trace the others,
+and some may be the checker's mistakes too. One of each kind is pinned in `still_failing::`, in `crates/sim/tests/random.rs`.
+
+| from | seeds | failed |
+| --: | --: | --: |
+| 50,000,000 | 50,000 | 2 |
+| 51,000,000 | 400,000 | 40 |
+| 1,050,000,000 | 15,000 | 0 |
+| 2,050,000,000 | 4,000 | 0 |
+| 3,050,000,000 | 8,000 | 2 |
+| 4,050,000,000 | 1,000 | 0 |
+| 5,050,000,000 | 5,000 | 4 |
+
+| the worst kinds | seeds |
+| --- | --- |
+| An error in place of saved bytes | 51115777, 51218366, 51242508, 51289306, 51294101, 51365753, 5050002812 |
+| A write got `BrokenPipe`, and was read | 51303848 |
+| A living listener's name was given away | 51290010 |
+| Bytes that had been read were recovered too | 51002191, 5050002338, 5050004134 |
+
+The rest are errors without a cause, late errors, waits of over 5 s, a needless refusal, and things that were not freed.
 
 Some seeds of older cores pass now without having been shown to be cured: 1028001910 and 1029006661 (saved bytes), 1028005789 (a listener's name given away), 600021260 and 3029007966 (a read that waited).
 The first two look like `stragglers::a_read_that_waits_at_the_standby_goes_back_to_a_holder_that_has_given_it_up`.

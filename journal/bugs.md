@@ -9,6 +9,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [A holder with no verdict leaves its saved bytes to a standby that is dead](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md)
 - [A member of the arbiter on a full disk starts etcd again and again](bug-a-member-on-a-full-disk-never-rested.md)
+- [A passed end waits for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
 - [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
 - [A second standby that loses an election during a renewal drops its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
 - [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
@@ -19,6 +20,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [A path that passes only heartbeats goes unnoticed while it is idle](bug-idle-path-goes-unnoticed.md)
 - [Other programs' writes can stall a stage's moves and signals](bug-others-writes-stall-a-warden.md)
+- [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
 
 ## Partly fixed
 

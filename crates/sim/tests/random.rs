@@ -58,3 +58,114 @@ fn trace(seed: u64) -> Vec<String> {
     run_seed(seed, Trace::to(move |line| sender.send(line.to_owned()).unwrap()));
     lines.into_iter().collect()
 }
+
+/// The reader shuts its half down and gives the descriptor away, and only then does its read end.
+#[test]
+fn the_record_names_the_bytes_of_a_read_that_ends_after_a_spawn() {
+    let summary = sweep(50_044_693..50_044_694, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+/// One seed for each kind of failure in `journal/bug-some-fresh-seeds-fail.md`.
+///
+/// A change to the core gives a seed another run. So when one of these stops failing, sweep again
+/// before calling its defect cured.
+mod still_failing {
+    use super::*;
+
+    fn assert_passes(seed: u64) {
+        if let Some(failure) = run_seed(seed, Trace::default()).failure {
+            panic!("seed {seed}: {failure}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "an error came in place of saved bytes")]
+    fn a_reader_gets_its_saved_bytes() {
+        assert_passes(51_115_777);
+    }
+
+    #[test]
+    #[should_panic(expected = "an error came in place of saved bytes")]
+    fn a_reader_gets_its_saved_bytes_where_sharers_borrow() {
+        assert_passes(5_050_002_812);
+    }
+
+    #[test]
+    #[should_panic(expected = "a refused write or connection was delivered")]
+    fn a_write_that_got_a_broken_pipe_is_not_read() {
+        assert_passes(51_303_848);
+    }
+
+    #[test]
+    #[should_panic(expected = "was given away")]
+    fn a_living_listener_keeps_its_name() {
+        assert_passes(51_290_010);
+    }
+
+    #[test]
+    #[should_panic(expected = "set-aside bytes were misreported")]
+    fn bytes_that_were_read_are_not_recovered_too() {
+        assert_passes(51_002_191);
+    }
+
+    #[test]
+    #[should_panic(expected = "an error had no cause")]
+    fn no_error_comes_without_a_cause() {
+        assert_passes(51_208_291);
+    }
+
+    #[test]
+    #[should_panic(expected = "no error without a fault")]
+    fn no_error_comes_without_a_fault_where_sharers_borrow() {
+        assert_passes(5_050_002_547);
+    }
+
+    #[test]
+    #[should_panic(expected = "a loss was reported late or never")]
+    fn a_loss_is_reported_in_time() {
+        assert_passes(51_028_920);
+    }
+
+    #[test]
+    #[should_panic(expected = "something hung: the move")]
+    fn a_move_with_nothing_in_its_way_ends_in_time() {
+        assert_passes(51_397_889);
+    }
+
+    #[test]
+    #[should_panic(expected = "something hung: p1e07-9 called")]
+    fn a_call_with_nothing_in_its_way_ends_in_time() {
+        assert_passes(51_099_347);
+    }
+
+    #[test]
+    #[should_panic(expected = "was not told of the wait for a verdict")]
+    fn a_reader_is_told_of_the_wait_for_a_verdict() {
+        assert_passes(51_223_323);
+    }
+
+    #[test]
+    #[should_panic(expected = "progress: ReferenceView")]
+    fn every_reference_attaches_or_ends() {
+        assert_passes(51_179_895);
+    }
+
+    #[test]
+    #[should_panic(expected = "a refusal had no cause")]
+    fn no_opening_is_refused_without_a_cause() {
+        assert_passes(51_359_130);
+    }
+
+    #[test]
+    #[should_panic(expected = "drained: node")]
+    fn a_drained_node_keeps_no_name() {
+        assert_passes(51_181_140);
+    }
+
+    #[test]
+    #[should_panic(expected = "freed: nodes still have")]
+    fn every_mirror_is_freed() {
+        assert_passes(51_300_203);
+    }
+}

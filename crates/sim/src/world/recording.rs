@@ -156,7 +156,8 @@ impl Recording {
         }
         if let (Request::Spawn { give }, Ok(Reply::Spawned(child))) = (&call.request, result) {
             for (&given, new) in give.iter().zip(0..) {
-                let parser = self.parsers.remove(&(process, given)).unwrap_or_default();
+                // It stays here too: a read of a half that has since been shut down may end later.
+                let parser = self.parsers.get(&(process, given)).cloned().unwrap_or_default();
                 self.parsers.insert((*child, Descriptor(new)), parser);
             }
         }
