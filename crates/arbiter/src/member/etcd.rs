@@ -19,6 +19,9 @@ use crate::service::BATCH_MAX;
 use crate::wire::member::Incarnation;
 
 const CLIENT_SOCKET: &str = "client:0";
+/// etcd cannot start without 64 MB for its log, and a few files.
+const ROOM_MIB: u64 = 72;
+const ROOM_FILES: u64 = 32;
 
 const FLAGS: &[&str] = &[
     "--data-dir=data",
@@ -90,6 +93,19 @@ impl Installation {
         };
         let lock = prepare().map_err(|source| Error::DataDir { path: data_dir.clone(), source })?;
         Ok(Self { program, homes, was_used, _lock: lock })
+    }
+
+    /// Says why a new etcd would only end again, if its disk is the reason.
+    pub fn lack_of_room(&self) -> Option<String> {
+        let directory = self.homes.parent()?;
+        let disk = rustix::fs::statvfs(directory).ok()?;
+        let (free, directory) = ((disk.f_bavail * disk.f_frsize) >> 20, directory.display());
+        // A file system that has no limit on its files gives zero for both.
+        if disk.f_files > 0 && disk.f_favail < ROOM_FILES {
+            return Some(format!("the disk of {directory} can take no more files"));
+        }
+        (free < ROOM_MIB)
+            .then(|| format!("{directory} has {free} MiB free, and etcd needs {ROOM_MIB}"))
     }
 
     pub fn make_home(&self, incarnation: Incarnation) -> Result<Arc<Home>, Error> {

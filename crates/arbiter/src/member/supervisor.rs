@@ -1,6 +1,6 @@
 //! The loop that owns this member's etcd: it watches it, tells the others of it, and replaces it.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use futures_util::future::join_all;
@@ -43,24 +43,53 @@ impl Supervisor {
         Self { member, installation, offered, next, running: None, has_served: false }
     }
 
-    /// Returns only if etcd cannot be started at all.
+    /// Returns only if etcd cannot be started at all, and a full disk is not the reason.
     pub async fn run(mut self) -> Result<(), Error> {
         let mut policy = Policy::default();
         loop {
-            tokio::select! {
-                () = sleep(ROUND) => {}
-                Some(founding) = self.offered.recv() => self.consider(founding)?,
-            }
-            if let Some(reason) = self.running.as_mut().and_then(Running::failure) {
-                tracing::warn!(%reason, "this member starts afresh");
-                self.vacate();
-            }
-            let statuses = self.review();
-            match policy.decide(self.next.seat, &statuses) {
-                Some(Step::Join { generation, sponsor }) => self.join(generation, sponsor).await?,
-                Some(Step::Found) => self.found(&statuses).await?,
-                None => {}
-            }
+            let reason = match self.round(&mut policy).await {
+                Ok(None) => continue,
+                Ok(Some(failure)) => failure,
+                Err(Error::DataDir { source, .. }) if source.kind() == ErrorKind::StorageFull => {
+                    source
+                }
+                Err(error) => return Err(error),
+            };
+            tracing::warn!(%reason, "this member starts afresh");
+            self.vacate();
+            self.await_room().await;
+        }
+    }
+
+    /// Says why the etcd has failed, if it has.
+    async fn round(&mut self, policy: &mut Policy) -> Result<Option<io::Error>, Error> {
+        tokio::select! {
+            () = sleep(ROUND) => {}
+            Some(founding) = self.offered.recv() => self.consider(founding)?,
+        }
+        if let Some(failure) = self.running.as_mut().and_then(Running::failure) {
+            return Ok(Some(failure));
+        }
+        let statuses = self.review();
+        match policy.decide(self.next.seat, &statuses) {
+            Some(Step::Join { generation, sponsor }) => self.join(generation, sponsor).await?,
+            Some(Step::Found) => self.found(&statuses).await?,
+            None => {}
+        }
+        Ok(None)
+    }
+
+    /// On a full disk each new etcd would end at once, and cost the others a change of members.
+    async fn await_room(&mut self) {
+        self.review();
+        // The task that has just been aborted keeps its directory, and that takes room.
+        sleep(ROUND).await;
+        let Some(reason) = self.installation.lack_of_room() else { return };
+        tracing::error!("this member waits for room: {reason}");
+        while self.installation.lack_of_room().is_some() {
+            sleep(ROUND).await;
+            // A founding that it misses is old news by the time that there is room.
+            while self.offered.try_recv().is_ok() {}
         }
     }
 

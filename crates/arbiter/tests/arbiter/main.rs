@@ -1,6 +1,7 @@
 //! The arbiter's contract, run against both kinds, and faults on real etcd processes.
 
 mod contract;
+mod disks;
 mod faults;
 mod partitions;
 mod rig;
@@ -23,9 +24,12 @@ fn main() {
         })
     };
     let mut trials = Vec::new();
-    for &(name, test) in partitions::TESTS {
-        let name = format!("partitions::{name}");
-        trials.push(trial(name.clone(), Box::new(move || partitions::in_own_network(&name, test))));
+    for (module, tests) in [("partitions", partitions::TESTS), ("disks", disks::TESTS)] {
+        for &(name, test) in tests {
+            let name = format!("{module}::{name}");
+            let apart = name.clone();
+            trials.push(trial(name, Box::new(move || partitions::in_own_network(&apart, test))));
+        }
     }
     for &(name, test) in faults::TESTS {
         trials.push(trial(format!("faults::{name}"), Box::new(test)));

@@ -18,20 +18,23 @@ pub const TESTS: &[(&str, fn())] = named![
 
 const INSIDE: &str = "DRIFTLINE_TEST_IN_OWN_NETWORK";
 
-/// Runs the test in a new process, in a network namespace where it may filter packets.
+/// Runs the test in a new process, in namespaces where it may filter packets and mount.
 pub fn in_own_network(name: &str, test: fn()) {
     if env::var_os(INSIDE).is_some() {
         run(Command::new("ip").args(["link", "set", "lo", "up"]));
         nft("add table ip test; add chain ip test input { type filter hook input priority 0; }");
         return test();
     }
-    let mut again = Command::new("unshare");
-    again.args(["--map-root-user", "--net"]).arg(env::current_exe().unwrap());
+    // In a user namespace members cannot raise their priority, and those of other tests would starve
+    // them. Where it cannot be raised here either, `nice` goes on without.
+    let mut again = Command::new("nice");
+    again.args(["-n", "-20", "unshare"]);
+    again.args(["--map-root-user", "--net", "--mount"]).arg(env::current_exe().unwrap());
     let path = format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap_or_default());
     run(again.args(["--exact", name]).env(INSIDE, "1").env("PATH", path));
 }
 
-fn run(command: &mut Command) {
+pub fn run(command: &mut Command) {
     let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
     let [out, err] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(output.status.success(), "{command:?} failed:\n{out}\n{err}");

@@ -146,7 +146,12 @@ impl Members {
         io::read_to_string(stream)
     }
 
-    fn disk(&self, seat: usize) -> PathBuf {
+    /// How often the member's log says this.
+    pub fn logged(&self, seat: usize, words: &str) -> usize {
+        fs::read_to_string(self.log(seat)).unwrap().matches(words).count()
+    }
+
+    pub fn disk(&self, seat: usize) -> PathBuf {
         self.directory.path().join(seat.to_string())
     }
 
