@@ -20,7 +20,8 @@ writes in inboxes, declined writes that waited in outboxes, and mirrors of anoth
 that are saved cannot be refused, so no rule with a hard limit lets every such pipeline through. It should fail with `EDQUOT`, but a node cannot tell it from a
 reader that is merely slow, for which no error is allowed. `pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read` is expected to fail.
 
-No order of admission cures it either: a single pipeline of seventeen such stages needs more than the default quota. Room that is kept for each depth of a pipeline, as routers keep buffers for each hop,
-would cure it up to a depth of about four. That needs every write to carry its depth, and has not been built.
+**Why no rule of admission cures it.** Each such stage needs its input and its output held at once, so a single pipeline of seventeen needs more than the default quota, in whatever order writes are let in.
+Room could be kept for each depth of a pipeline, as routers keep buffers for each hop, which would cure it up to a depth of about four. But that room is taken from the first depth, and a program
+such as `paste`, which has read part of a large write from each of five inputs, goes on today and would then stand still. A node cannot know which of the two a program is. So that would only move the deadlock, and it was not built.
 
 **Cost.** Near the quota, a large write that waits is refused and repeated, and so loses its turn among the writers of its stream.

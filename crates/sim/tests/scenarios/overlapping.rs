@@ -241,6 +241,9 @@ fn a_writers_crash_is_reported_though_the_standby_has_crashed_and_the_arbiter_is
         s.strike(Fault::ArbiterDown);
         s.strike(Fault::Crash(pipe.standby));
         s.within(PROMISED - moment, loss).unwrap();
+        // A forewarned sharer would count the loss by itself, but not every sharer is forewarned.
+        s.run(100 * MS);
+        assert!(s.delivered(frames("notice")) > 0, "the holder has not said so");
         s.finish();
     }
 }
