@@ -31,12 +31,17 @@ and some may be the checker's mistakes too. One of each kind is pinned in `still
 | 4,050,000,000 | 1,000 | 0 |
 | 5,050,000,000 | 5,000 | 4 |
 
-| the worst kinds | seeds |
-| --- | --- |
-| An error in place of saved bytes | 51115777, 51218366, 51242508, 51289306, 51294101, 51365753, 5050002812 |
-| A write got `BrokenPipe`, and was read | 51303848 |
-| A living listener's name was given away | 51290010 |
-| Bytes that had been read were recovered too | 51002191, 5050002338, 5050004134 |
+The worst kinds have been traced since, and have scenarios in `found::losses::`.
+
+| what showed | seeds | cause |
+| --- | --- | --- |
+| An error in place of saved bytes | 51115777, 51242508, 51289306 | [a refused move](bug-a-refused-move-stands-in-for-the-next.md) |
+| | 51218366, 51289306 | [a holder that gave up](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md), for a standby whose seed was lost |
+| | 51294101 | [a lost handover](bug-a-lost-handover-beside-a-second-standby.md) |
+| | 5050002812 | [a standby that drains](bug-a-draining-standby-outbids-a-living-holder.md) |
+| A write got `BrokenPipe`, and was read | 51303848 | [a straggler's read](bug-a-broken-write-is-read-by-a-straggler.md) |
+| A living listener's name was given away | 51290010 | [a move with no keeper](bug-a-moving-listener-has-no-keeper.md) |
+| Bytes that had been read were recovered too | 51002191, 5050002338, 5050004134 | [a copy left behind, and a loan](bug-bytes-that-were-read-are-recovered-too.md) |
 
 The rest are errors without a cause, late errors, waits of over 5 s, a needless refusal, and things that were not freed.
 

@@ -80,36 +80,6 @@ mod still_failing {
     }
 
     #[test]
-    #[should_panic(expected = "an error came in place of saved bytes")]
-    fn a_reader_gets_its_saved_bytes() {
-        assert_passes(51_115_777);
-    }
-
-    #[test]
-    #[should_panic(expected = "an error came in place of saved bytes")]
-    fn a_reader_gets_its_saved_bytes_where_sharers_borrow() {
-        assert_passes(5_050_002_812);
-    }
-
-    #[test]
-    #[should_panic(expected = "a refused write or connection was delivered")]
-    fn a_write_that_got_a_broken_pipe_is_not_read() {
-        assert_passes(51_303_848);
-    }
-
-    #[test]
-    #[should_panic(expected = "was given away")]
-    fn a_living_listener_keeps_its_name() {
-        assert_passes(51_290_010);
-    }
-
-    #[test]
-    #[should_panic(expected = "set-aside bytes were misreported")]
-    fn bytes_that_were_read_are_not_recovered_too() {
-        assert_passes(51_002_191);
-    }
-
-    #[test]
     #[should_panic(expected = "an error had no cause")]
     fn no_error_comes_without_a_cause() {
         assert_passes(51_208_291);

@@ -67,17 +67,29 @@ impl Estates {
     }
 
     /// For a holder that has swapped to `address`, and has then given up its copy. If the handover went
-    /// missing, its successor still takes this node for the holder.
-    pub fn open_for(&mut self, now: Time, inbox: InboxId, address: Address, ticket: Ticket) {
-        let successor =
-            Standby { node: address.node, ticket, is_past_asking: false, was_lost: true };
+    /// missing, its standbys still take this node for the holder.
+    pub fn open_for(
+        &mut self,
+        now: Time,
+        inbox: InboxId,
+        address: Address,
+        standbys: Vec<(NodeId, Ticket)>,
+    ) {
+        let standby =
+            |(node, ticket)| Standby { node, ticket, is_past_asking: false, was_lost: true };
         if self.0.len() < ESTATES_MAX {
-            let standbys = vec![successor];
+            let standbys = standbys.into_iter().map(standby).collect();
             self.0.insert(
                 inbox,
                 Estate { address, standbys, is_unclaimed: true, heir: None, since: now },
             );
         }
+    }
+
+    /// The nodes of the standbys that have not yielded, if the holder was of an earlier term than this.
+    pub fn standbys_before(&self, inbox: InboxId, later: Address) -> impl Iterator<Item = NodeId> {
+        let estate = self.0.get(&inbox).filter(|estate| estate.address.term < later.term);
+        estate.into_iter().flat_map(|estate| &estate.standbys).map(|standby| standby.node)
     }
 
     /// This node holds the inbox again.

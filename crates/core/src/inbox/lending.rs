@@ -58,8 +58,9 @@ impl Holder {
         want: Want,
     ) -> bool {
         let is_new = self.granted(reader).is_some_and(|it| number.checked_sub(it) == Some(1));
+        let has_borrowed = self.ledger.has_loan(reader) || self.ledger.has_loan_set_aside(reader);
         match want {
-            Want::Read { .. } if is_new && self.ledger.has_loan(reader) => {
+            Want::Read { .. } if is_new && has_borrowed => {
                 self.apply(cx, Command::EndLoan { reader, unused: 0 })
             }
             Want::GiveBack { bytes } if is_new && self.ledger.can_take_back(reader, bytes) => {

@@ -52,6 +52,7 @@ impl Ledger {
     }
 
     pub(super) fn end_loan(&mut self, reader: ReferenceId, unused: u32) {
+        self.drop_loan_set_aside(reader);
         let goes_back = self.can_take_back(reader, unused);
         let Some(mut grant) = self.take_loan(reader).filter(|_| goes_back) else { return };
         let mut used = grant.len() - unused as usize;
@@ -79,6 +80,23 @@ impl Ledger {
         let Some(seat) = self.seats.get(reader) else { return };
         if seat.reading().is_some_and(|reading| reading.unconfirmed.is_none()) {
             self.take_back(Unconfirmed { grant, place: None, node: seat.node }, true, None, after);
+            let latest = self.rare.as_mut().and_then(|rare| rare.set_aside.back_mut());
+            latest.into_iter().for_each(|it| it.borrower = Some(reader));
+        }
+    }
+
+    /// Whether the reader's loan was set aside when it was given up, and still is.
+    pub fn has_loan_set_aside(&self, reader: ReferenceId) -> bool {
+        self.rare.iter().flat_map(|rare| &rare.set_aside).any(|it| it.borrower == Some(reader))
+    }
+
+    /// A straggler has used its loan after all, so nobody is to recover it.
+    fn drop_loan_set_aside(&mut self, reader: ReferenceId) {
+        if let Some(rare) = &mut self.rare
+            && let Some(at) = rare.set_aside.iter().position(|it| it.borrower == Some(reader))
+            && let Some(used) = rare.set_aside.remove(at)
+        {
+            self.free(used.grant.len() as u64, false);
         }
     }
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use super::cargo::Unsettled;
 use super::doubt::{Doubt, Other, Winner, is_hopeless, is_silent, seems_dead, stop_expecting};
-use crate::arbiter::Answer;
+use crate::arbiter::{Answer, Name};
 use crate::budget::{Account, Held};
 use crate::call::MoveRefusal;
-use crate::context::Context;
+use crate::context::{Context, Event, Parting};
 use crate::driver::{Effect, MoveStep};
 use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
@@ -160,6 +160,8 @@ impl Arrival {
                     .inboxes
                     .iter()
                     .for_each(|inbox| processes.endpoints.inboxes.expect(inbox.id));
+                // The source may commit and lose this node, which has the process all the same.
+                cx.events.extend(seal.cargo.names().map(Event::KeepName));
                 self.phase = Phase::Prepared { seal, doubt: None, holding: false };
                 self.step(cx, MoveStep::Prepared);
                 self.send(cx, ToSource::Prepared);
@@ -352,7 +354,9 @@ impl Arrival {
             return;
         };
         seal.cargo.charge_to(self.account);
+        let names = seal.cargo.names().collect();
         let unsettled = seal.cargo.install(cx, processes, self.source, self.process, announce);
+        release(cx, names);
         cx.effects.push(Effect::Run { id: self.id, process: self.process });
         processes.thaw(cx, self.process);
         stop_expecting(cx, processes, expected);
@@ -384,6 +388,7 @@ impl Arrival {
 
     fn discard(&mut self, cx: &mut Context, processes: &mut Processes) {
         stop_expecting(cx, processes, self.expected());
+        release(cx, self.cargo().into_iter().flat_map(Cargo::names).collect());
         let phase = replace(&mut self.phase, Phase::Over);
         if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });
@@ -405,4 +410,9 @@ impl Arrival {
     fn step(&self, cx: &mut Context, step: MoveStep) {
         cx.effects.push(Effect::MoveStep { id: self.id, process: self.process, step });
     }
+}
+
+/// Lets go of the names that were kept while the process was prepared.
+fn release(cx: &mut Context, names: Vec<Name>) {
+    cx.events.extend(names.into_iter().map(|name| Event::ReleaseName(name, Parting::ForGood)));
 }

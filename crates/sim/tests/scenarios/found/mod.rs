@@ -5,6 +5,7 @@ mod calls;
 mod copies;
 mod deadlines;
 mod holders;
+mod losses;
 mod moves;
 mod open;
 mod openings;

@@ -1,0 +1,13 @@
+# A listener's name was free while its process was prepared on a target
+
+Status: fixed
+
+**How it showed.** Seed 51290010. A source committed a move and lost its target, which was paused. Another process could then listen on the name, though none of its keepers had failed.
+
+**Cause.** The source keeps the name until the target does, or is lost. The target began to keep it only when it ran the process, which a pause or a missing verdict can put off for long.
+
+**Fix.** The target keeps the names of a process's listeners and inboxes from the moment that it is prepared. So they lapse only as any name does, with that node's lease.
+
+**Tests.** In `found::losses::`: `a_listener_keeps_its_name_while_the_target_of_its_move_is_in_doubt` and `a_listener_whose_target_is_paused_loses_its_name_only_with_that_keeper`.
+
+**Cost.** A move that is undone after it was prepared makes two more queries for each name.
