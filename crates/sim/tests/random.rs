@@ -80,12 +80,6 @@ mod still_failing {
     }
 
     #[test]
-    #[should_panic(expected = "an error had no cause")]
-    fn no_error_comes_without_a_cause() {
-        assert_passes(51_208_291);
-    }
-
-    #[test]
     #[should_panic(expected = "no error without a fault")]
     fn no_error_comes_without_a_fault_where_sharers_borrow() {
         assert_passes(5_050_002_547);
@@ -95,12 +89,6 @@ mod still_failing {
     #[should_panic(expected = "a loss was reported late or never")]
     fn a_loss_is_reported_in_time() {
         assert_passes(51_028_920);
-    }
-
-    #[test]
-    #[should_panic(expected = "something hung: the move")]
-    fn a_move_with_nothing_in_its_way_ends_in_time() {
-        assert_passes(51_397_889);
     }
 
     #[test]
@@ -119,12 +107,6 @@ mod still_failing {
     #[should_panic(expected = "progress: ReferenceView")]
     fn every_reference_attaches_or_ends() {
         assert_passes(51_179_895);
-    }
-
-    #[test]
-    #[should_panic(expected = "a refusal had no cause")]
-    fn no_opening_is_refused_without_a_cause() {
-        assert_passes(51_359_130);
     }
 
     #[test]
