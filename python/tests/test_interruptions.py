@@ -1,7 +1,9 @@
 """Exceptions, signal handlers and finalizers that cut into the library. It needs what test_streams.py does."""
 
 import _thread
+import contextlib
 import faulthandler
+import functools
 import gc
 import itertools
 import logging
@@ -13,9 +15,10 @@ import sys
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import driftline
-from driftline import _pump
+from driftline import _pump, _signals
 
 LIBRARY = os.path.dirname(driftline.__file__)
 
@@ -56,6 +59,20 @@ def at_every_line(handler, work):
     assert line > 5, "nothing was interrupted"
 
 
+@contextlib.contextmanager
+def signalled_as_a_read_returns():
+    def profile(frame, event, _):
+        if (event, frame.f_code.co_name) == ("return", "_read"):
+            sys.setprofile(None)
+            [*map(_thread.interrupt_main, [signal.SIGUSR1])]
+
+    sys.setprofile(profile)
+    try:
+        yield
+    finally:
+        sys.setprofile(None)
+
+
 class Interruptions(unittest.TestCase):
     def setUp(self):
         faulthandler.dump_traceback_later(60, exit=True)
@@ -71,7 +88,9 @@ class Interruptions(unittest.TestCase):
         self.feed.write(b" and more")
         self.assertEqual(self.bystander.read(14), b"saved and more")
 
-    @unittest.skipIf(sys.version_info < (3, 11), "it runs a handler after every return, which is a known issue")
+    def handle(self, number, handler):
+        self.addCleanup(signal.signal, number, signal.signal(number, handler))
+
     def test_a_signal_that_comes_just_as_a_read_has_taken_its_bytes_loses_none(self):
         def in_library(_, frame):
             if frame.f_code.co_filename.startswith(LIBRARY):
@@ -96,7 +115,6 @@ class Interruptions(unittest.TestCase):
                 sys.setprofile(None)
         self.assertEqual(got[0], b"a")
 
-    @unittest.skipIf(sys.version_info < (3, 11), "it runs a handler after every return, which is a known issue")
     def test_a_signal_at_any_return_within_a_call_loses_nothing_that_it_took(self):
         def in_library(_, frame):
             if frame.f_code.co_filename.startswith(LIBRARY):
@@ -180,25 +198,51 @@ class Interruptions(unittest.TestCase):
                 at_every_line(interrupt, lambda: got.append(read(source)))
                 self.assertTrue(b"".join(got) + source.read() == data)
 
-    @unittest.expectedFailure
     def test_an_exception_just_as_a_read_returns_loses_no_byte(self):
-        """Python 3.10 runs a handler there."""
+        def returning(stream):
+            return stream.recv(*[1])
 
-        def profile(frame, event, _):
-            if event == "return" and frame.f_code.co_name == "recv":
-                raise Interrupted
+        ways = {
+            "directly": lambda it: got.append(it.recv(1)),
+            "with *arguments": lambda it: got.append(it.recv(*[1])),
+            "from C": lambda it: got.append(functools.partial(it.recv, 1)()),
+            "through a function": lambda it: got.append(returning(*[it])),
+            "through a text file": lambda it: got.append(text.read(1)),
+        }
+        self.handle(signal.SIGUSR1, lambda *_: interrupt())
+        for way, read in ways.items():
+            with self.subTest(way):
+                (source, sink), got = self.node.pipe(), []
+                text = source.makefile()
+                with sink:
+                    sink.write(b"all")
+                with self.assertRaises(Interrupted), signalled_as_a_read_returns():
+                    read(source)
+                self.assertEqual("".join(map(os.fsdecode, got)) + text.read(), "all")
 
+    def test_a_handler_that_was_put_off_interrupts_the_c_code_that_has_called_the_read(self):
         source, sink = self.node.pipe()
-        with sink:
-            sink.write(b"all")
-        sys.setprofile(profile)
-        try:
-            source.recv(1)
-        except Interrupted:
-            pass
-        finally:
-            sys.setprofile(None)
-        self.assertEqual(source.read(), b"all")
+        sink.write(bytes(signal.SIGUSR1))
+        self.handle(signal.SIGUSR1, lambda *_: interrupt())
+        # No instruction of Python comes between the read, the signal and a wait without end.
+        nothing = map(signal.pthread_kill, [threading.get_ident()], map(len, map(source.recv, [100])))
+        with self.assertRaises(Interrupted):
+            list(map(select.select, [[]], [[]], [[]], nothing))
+
+    def test_the_program_sees_its_own_handlers_and_each_signal_once(self):
+        (source, sink), (woken, waking), calls = self.node.pipe(), socket.socketpair(), []
+        sink.write(b"ab")
+        source.recv(1)
+        self.assertIs(signal.getsignal(signal.SIGINT), signal.default_int_handler)
+        self.handle(signal.SIGUSR1, handler := lambda number, _: calls.append(number))
+        self.assertIs(signal.signal(signal.SIGUSR1, handler), handler)
+        with woken, waking, mock.patch.object(_signals, "_PATIENCE_SECONDS", 60):
+            waking.setblocking(False)
+            signal.set_wakeup_fd(waking.fileno())
+            with signalled_as_a_read_returns():
+                source.recv(*[1])
+            signal.set_wakeup_fd(-1)
+            self.assertEqual((calls, list(woken.recv(9))), ([signal.SIGUSR1], [signal.SIGUSR1]))
 
     def test_an_exception_at_any_line_of_fileno_loses_nothing_that_was_read_ahead(self):
         for line in itertools.count():
