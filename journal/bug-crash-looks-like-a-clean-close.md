@@ -36,6 +36,8 @@ where an exception could replace an error that had been taken already, so that t
 The exit also loses a stream whose `with` block another thread is still in, since it cuts that thread short.
 
 A stream that `subprocess` is given as `stdout` does not end until the child's status is known, and any but zero is a loss, unless the program has seen it and writes on.
+At first the library noticed only a `Popen` that called `fileno()` itself. It now looks at the descriptors with which `subprocess` starts each child, so the number, a duplicate, a file, a detached
+socket and `pass_fds` count too. The kernel tells the status of any other child only to the program's own `wait`, so the close that follows is the program's word.
 
 Those signs at first lost three kinds of good stream. An explicit `close` after `diff` or `grep` was a loss, though the program had seen the status; it now accepts any but a signal's.
 An assignment of a constant just after a handler was taken for the end of `except ... as name`. And a finalizer that failed at the exit on some unrelated path lost every wrapped stream.
@@ -44,13 +46,12 @@ An assignment of a constant just after a handler was taken for the end of `excep
 look how it ended would keep all its other objects alive too. A marker on that frame cannot tell a failure from a frame that some handled exception still refers to, and would lose
 good streams. To lose every dropped stream would break programs that rely on the drop. Under a debugger or a coverage tool, which has the trace function, an exception in flight is not seen.
 Nor is it on Python 3.10, where tracing a frame keeps its variables alive and can undo another thread's assignment.
-A child or a file that has only the descriptor's number, and an `ssl` socket, close it in the same way whether they succeed or fail, and the library does not know who they are.
-`test_endings.py` has an expected failure for each of the two kinds.
+`test_endings.py` has an expected failure for it.
 
 **Tests.** `python/tests/test_endings.py`, `crates/cli/tests/clients/endings.rs`, and
 `moves::closes_stay_required_after_a_move_and_the_end_closes_the_state`.
 
-**Cost.** A stream that Python's main thread drops stays open until its next call. The libraries chain a panic hook, on tokio, and `threading.excepthook`.
+**Cost.** A stream that Python's main thread drops stays open until its next call. The libraries chain a panic hook, on tokio, `threading.excepthook`, and the method by which `subprocess` starts a child.
 The saved state of a movable program has a new format in both. A Python drop takes about 60 µs longer. A child whose status is not zero though its output is whole,
 as `diff`'s can be, makes its stream a loss unless `close` is called. So does an exception that was only meant to end a loop, if it drops the stream, and a finalizer
 that reads or calls `fileno()` at the exit loses every stream that is still open. One that closes its output early holds the end back until it exits.

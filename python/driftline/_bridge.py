@@ -147,6 +147,9 @@ class Bridge(Proxy):
             self._ending = Reply(Kind.END) if reply.cause == Cause.BAD_DESCRIPTOR else reply
         self.stir()
 
+    def is_reached_by(self, stat):
+        return os.path.samestat(stat, self._outer_stat)
+
     def write_now(self, data):
         """As a non-blocking socket's `send`."""
         if self._lane.failure:
@@ -294,7 +297,7 @@ class Bridge(Proxy):
     def _take_out(self):
         """Takes the borrowed bytes that the program has not read out of the socket, if that is still ours."""
         with contextlib.suppress(OSError):
-            if self._lane.borrowed and os.path.samestat(os.fstat(self.outer.fileno()), self._outer_stat):
+            if self._lane.borrowed and self.is_reached_by(os.fstat(self.outer.fileno())):
                 # One call takes them all, so no other reader of the socket can come between.
                 data = self.outer.recv(self._lane.borrowed, socket.MSG_DONTWAIT)
                 self._fed, self._unfed = self._fed - len(data), data + self._unfed

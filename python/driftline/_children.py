@@ -4,11 +4,49 @@ The kernel closes a child's descriptors in the same way whether it succeeds or f
 end until their statuses are known. They are only looked at here, and left for the program to collect.
 """
 
+import contextlib
+import functools
 import os
+import stat
+import subprocess
 import time
+import weakref
 
 #: How long whoever has reaped a child gets to tell its `Popen`. That takes it for a success too, if nobody does.
 _REAPED_SECONDS = 2
+
+#: Where `Popen._execute_child` has `pass_fds`, and the child's standard output.
+_PASSED, _OUTPUT = 4, 13
+
+#: Those in which a stream has a `fileno()`.
+_sessions = weakref.WeakSet()
+
+
+def watch(session):
+    """Has `subprocess` tell the session of each child that is given a socket.
+
+    It may be given the stream, the number, a duplicate of that or a file, so only the kernel knows whose it is.
+    """
+    start = subprocess.Popen._execute_child
+
+    @functools.wraps(start)
+    def execute_child(child, *arguments):
+        if sockets := _sockets([arguments[_OUTPUT], *arguments[_PASSED]]):
+            for it in _sessions.copy():
+                it.tell_of_child(child, sockets)
+        return start(child, *arguments)
+
+    if getattr(start, "__code__", None) is not execute_child.__code__:
+        subprocess.Popen._execute_child = execute_child
+    _sessions.add(session)
+
+
+def _sockets(descriptors):
+    found = []
+    for descriptor in descriptors:
+        with contextlib.suppress(OSError, TypeError, OverflowError):
+            found.append(os.fstat(descriptor))
+    return [it for it in found if stat.S_ISSOCK(it.st_mode)]
 
 
 class Children:

@@ -26,7 +26,6 @@ _INNER = ("buffer", "raw", "fileobj", "_fp")
 _WRAPPING_MAX = 8
 _CONTEXTS_MAX = 100
 _POOL_JOB = "concurrent.futures.thread", "run"
-_POPEN = "subprocess", "_get_handles"
 _CHILD_MAIN = "multiprocessing.process", "_bootstrap"
 
 #: The collector's latest phase is last. Its callback is no Python function, in which a signal's
@@ -264,14 +263,6 @@ def watch_children(on_success):
     # Nothing can be registered once the main thread has ended.
     with contextlib.suppress(RuntimeError, AttributeError):
         threading._register_atexit(on_main_ended)
-
-
-def child_that_writes(stream):
-    """The `Popen` that is asking for a stream's `fileno()`, if that is to be its child's output."""
-    frame = _getframe(2) if _getframe(1).f_back else None
-    if frame and _place(frame) == _POPEN and _chain(frame.f_locals["stdout"])[-1:] == [stream]:
-        return frame.f_locals["self"]
-    return None
 
 
 def is_failure(error):

@@ -14,7 +14,7 @@ from sys import is_finalizing
 from threading import get_ident
 from typing import NamedTuple
 
-from . import _endings, _signals, _wire
+from . import _children, _endings, _signals, _wire
 from ._errors import EXPIRED, NO_ROOM, Cause, cause_of, failure
 from ._socketlike import SocketLike, StreamLike, check_flags
 from ._wire import Kind
@@ -78,7 +78,7 @@ class Endpoint:
     #: The thread that is in its `with` block.
     _entered_by = None
     #: A `close` is to accept the statuses of the children that have written to it. The end of a `with` does not.
-    _has_children = False
+    _may_have_children = False
 
     def __init__(self, session, descriptor, is_given=(True,)):
         self._session, self._descriptor = session, descriptor
@@ -124,7 +124,7 @@ class Endpoint:
         elif _endings.is_finalizing():
             self._drop()
         else:
-            if self._has_children:
+            if self._may_have_children:
                 self._session.attempt("excuse_children", self._number())
             self._close()
 
@@ -139,7 +139,7 @@ class Endpoint:
         return self
 
     def __exit__(self, _kind, error, _traceback):
-        self._entered_by, self._has_children = None, False
+        self._entered_by, self._may_have_children = None, False
         if _endings.is_failure(error):
             self.abort()
         else:
@@ -305,10 +305,9 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                 bridged = _Unread(bridged=unread.first(unread.size))
                 if self._unread is unread: self._unread = bridged  # fmt: skip
             arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared
+            _children.watch(self._session)
+            self._may_have_children = True
             self._fileno = self._session.run("bridge", *arguments).numbers[0]
-        if not self.closed and (child := _endings.child_that_writes(self)):
-            self._session.run("await_child", self._number(), child)
-            self._has_children = True
         return -1 if self.closed else self._fileno
 
     def dup(self):

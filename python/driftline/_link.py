@@ -151,8 +151,10 @@ class Link:
         lane.proxy.sharers.add(sharer)
         job.finish(Reply(Kind.DONE, (lane.proxy.outer.fileno(),)))
 
-    def do_await_child(self, job, descriptor, child):
-        self._proxy(descriptor).children.add(child)
+    def do_await_child(self, job, child, sockets):
+        for lane in self.books.lanes.values():
+            if isinstance(lane.proxy, Bridge) and any(map(lane.proxy.is_reached_by, sockets)):
+                lane.proxy.children.add(child)
         job.finish(DONE)
 
     def do_excuse_children(self, job, descriptor):

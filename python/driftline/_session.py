@@ -92,6 +92,13 @@ class Session:
         for descriptor in self.run("list_ending").numbers:
             self.attempt("flush", descriptor)
 
+    def tell_of_child(self, child, sockets):
+        """This closes nothing that was dropped, as the child may be about to get just that."""
+        if not self.epilogue:
+            job = Job("await_child", (child, sockets))
+            self._pump.post(self._link.begin, job, None)
+            self._await(job, is_posted=True)
+
     def check(self):
         if self.gone:
             raise failure(Cause.DISCONNECTED, self.gone)

@@ -306,10 +306,18 @@ class Endings(unittest.TestCase):
             del kept; node.sleep(0); linger()"""
         self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
 
-    @unittest.expectedFailure
     def test_a_child_that_was_given_only_the_number_and_fails_loses_the_stream(self):
-        program = "with out() as s: subprocess.run('printf half; exit 1', shell=True, stdout=s.fileno())"
-        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
+        ways = {
+            "the number": "with out() as s: run(stdout=s.fileno())",
+            "a dropped stream's number": "run(stdout=out().fileno())",
+            "a duplicate": "with out() as s: run(stdout=(copy := os.dup(s.fileno()))); os.close(copy)",
+            "a file": "with out() as s, open(s.fileno(), 'w', closefd=False) as f: run(stdout=f)",
+            "a detached socket": "with socket.socket(fileno=out().detach()) as s: run(stdout=s)",
+            "pass_fds": "with out() as s: run(f'exec >&{s.fileno()}', pass_fds=[s.fileno()])",
+        }
+        for output, status, error in ("half", 1, driftline.WriterLost), ("all", 0, None):
+            run = f"def run(first=':', **it): subprocess.run(['bash', '-c', first + '; printf {output}; exit {status}'], **it)\n"
+            self.assert_all({f"{way} {status}": run + it for way, it in ways.items()}, (output.encode(), error))
 
     def test_a_child_that_fails_loses_the_stream_whose_fileno_it_has(self):
         program = "with out() as s: subprocess.run('printf half; exit 1', shell=True, stdout=s)"
