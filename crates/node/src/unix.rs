@@ -2,18 +2,30 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use driftline_arbiter::complain;
 use mio::net::{UnixListener, UnixStream};
 use mio::{Interest, Registry};
+use rustix::io::Errno;
 
 use crate::sys;
 use crate::token::Source;
 
+const NO_DESCRIPTOR: &str = "the node is out of file descriptors";
+
 pub(crate) struct Listener {
     path: PathBuf,
     socket: UnixListener,
+    /// Holds a place, so that a node which has run out of descriptors can still tell a caller so.
+    spare: Option<OwnedFd>,
+}
+
+pub(crate) enum Caller {
+    Accepted(UnixStream),
+    TurnedAway,
 }
 
 impl Listener {
@@ -28,12 +40,31 @@ impl Listener {
         sys::refuse_passed_descriptors(&socket).ok();
         fs::set_permissions(path, fs::Permissions::from_mode(mode))?;
         registry.register(&mut socket, source.into(), Interest::READABLE)?;
-        Ok(Self { path: path.to_owned(), socket })
+        let spare = Some(socket.as_fd().try_clone_to_owned()?);
+        Ok(Self { path: path.to_owned(), socket, spare })
     }
 
-    /// One that cannot be taken now waits in the backlog.
-    pub fn accept(&self) -> Option<UnixStream> {
-        self.socket.accept().ok().map(|(socket, _)| socket)
+    /// The next caller, if one waits. If there is no descriptor for it, `turn_away` gives it the reason.
+    pub fn accept(&mut self, turn_away: impl FnOnce(UnixStream, &str)) -> Option<Caller> {
+        self.keep_a_spare();
+        let error = match self.socket.accept() {
+            Ok((socket, _)) => return Some(Caller::Accepted(socket)),
+            Err(error) => Errno::from_io_error(&error),
+        };
+        if !matches!(error, Some(Errno::MFILE | Errno::NFILE)) {
+            return None;
+        }
+        self.spare = None;
+        let caller = self.socket.accept().map(|(socket, _)| turn_away(socket, NO_DESCRIPTOR));
+        self.keep_a_spare();
+        caller.ok()?;
+        complain!("turned a caller away, as {NO_DESCRIPTOR}");
+        Some(Caller::TurnedAway)
+    }
+
+    /// Another thread may have taken its place. It then gets the next that is free.
+    fn keep_a_spare(&mut self) {
+        self.spare = self.spare.take().or_else(|| self.socket.as_fd().try_clone_to_owned().ok());
     }
 }
 

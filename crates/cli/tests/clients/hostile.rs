@@ -7,8 +7,10 @@ use std::time::Duration;
 use driftline_client::{Cause, DATA_BYTES_MAX, Framing, Node};
 use driftline_local::{Kind, VERSION};
 use driftline_node::Config;
+use driftline_node::control::Client;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::rig::{Rig, cause, eventually, pattern};
+use crate::rig::{PATIENCE, Rig, cause, eventually, pattern};
 
 crate::tests! {
     malformed_clients_are_told_why_and_dropped,
@@ -18,6 +20,7 @@ crate::tests! {
     descriptors_are_bounded,
     passed_descriptors_are_bounded,
     clients_are_bounded,
+    a_node_that_is_out_of_descriptors_says_so,
 }
 
 pub fn frame(kind: Kind, numbers: &[u64], data: &[u8]) -> Vec<u8> {
@@ -145,4 +148,35 @@ fn clients_are_bounded() {
     assert!(refusal.contains("clients already"), "{refusal}");
     nodes.pop().unwrap().exit().unwrap();
     is_unharmed(&rig);
+}
+
+fn a_node_that_is_out_of_descriptors_says_so() {
+    let rig = Rig::start();
+    let _linked = rig.connected(0, 1, Framing::Bytes);
+    let pid = rig.0.node(0).pid.unwrap();
+    let open = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    let limit = |current| {
+        prlimit(Pid::from_raw(pid as i32), Resource::Nofile, Rlimit { current, maximum }).unwrap()
+    };
+    limit(Some(open + 8));
+    // The node may free a descriptor of its own at any time, so each kind of caller fills it up anew.
+    let (mut clients, mut controls) = (Vec::new(), Vec::new());
+    let refusal = loop {
+        match Node::connect_at(rig.socket(0)) {
+            Ok(client) => clients.push(client),
+            Err(error) => break error.to_string(),
+        }
+    };
+    assert!(refusal.contains("out of file descriptors"), "{refusal}");
+    let refusal = loop {
+        let mut control = Client::connect(&rig.0.node(0).socket).unwrap();
+        match control.info(PATIENCE) {
+            Ok(_) => controls.push(control),
+            Err(error) => break error.to_string(),
+        }
+    };
+    assert!(refusal.contains("out of file descriptors"), "{refusal}");
+    limit(maximum);
+    rig.node(0).pipe().unwrap();
 }

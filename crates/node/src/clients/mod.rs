@@ -31,7 +31,7 @@ use crate::host::Newborn;
 use crate::peers::Names;
 use crate::program::{CLIENT, Programs};
 use crate::token::Source;
-use crate::unix::Listener;
+use crate::unix::{Caller, Listener};
 use crate::users::{Owner, Quota, Tenants, Work};
 use crate::{Config, Error};
 
@@ -92,8 +92,10 @@ impl Clients {
     /// The next client, if one is waiting. One that may not come in is told why.
     pub fn accept(&mut self, tenants: &Tenants, draining: bool) -> Option<Newborn> {
         let began = std::mem::take(&mut self.knocked).then(Instant::now)?;
-        let socket = self.listener.accept()?.into();
+        let caller = self.listener.accept(|socket, why| wire::turn_away(&socket.into(), why))?;
         self.knocked = true;
+        let Caller::Accepted(socket) = caller else { return None };
+        let socket = socket.into();
         let owner = Owner::of_peer(&socket).ok()?;
         let uid = owner.uid;
         let guest = self.welcome(socket, owner, tenants, draining);
