@@ -1,6 +1,6 @@
 # A move let a user steer a process of root's
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** An ordinary user's program waited in a system call whose instruction was in a mapped file, and another process of that user's kept replacing the instruction
 with a jump. After a move, a set-user-ID program of root's ran from an address, and with registers, that the user had chosen.
@@ -12,14 +12,16 @@ CRIU did the same, and had done so from the start. It puts its own code at the s
 `CAP_SYS_PTRACE` holds only in the stage's namespace, but root's id is mapped there, so that was enough for the kernel.
 
 **Fix.** The warden looks at each such call once the thread has entered it, and lets it run only if it is the very call that was asked for (`warden/injection.rs`).
-For as long as a dump lasts, every mount of a user's stage is `nosuid` (`nosuid.rs`), so nothing that CRIU traces can gain rights. To take the capability from CRIU
-would have done too, but where Yama is on, no user's program would then move.
+CRIU no longer has `CAP_SYS_PTRACE`, so the kernel gives no rights to anything that it traces, and does not let it attach to a process that has gained some. A dump also has
+`no_new_privs`. Where Yama is on, each process first names that CRIU with `PR_SET_PTRACER` (`warden/departure.rs`). The machine on which this was written has no Yama, so that part is untested.
 
-**Open.** A file system that the machine mounts in the middle of a dump, as an automounter does, keeps its own flags. If it is not `nosuid` and has a set-user-ID program, the attack
-still works with that. There was no time for a fix; CRIU could do without the capability if each process were made to name it with `PR_SET_PTRACER`.
-`confinement::nor_does_one_on_a_file_system_that_is_mounted_during_the_dump` is expected to fail.
+The first fix made the stage's mounts `nosuid` for the length of a dump. That missed whatever was mounted meanwhile, and is gone.
 
-**Test.** `confinement::a_program_cannot_put_a_call_of_its_own_in_the_place_of_the_wardens`. It is a race, which the program won in two runs of three without the fix.
-`confinement::no_program_gains_rights_while_criu_could_trace_it_and_each_does_afterwards`. The race against CRIU itself was run by hand: it was won at the first move, and never with the fix.
+There was a third way. A parked thread, which nobody traces, can begin a set-user-ID program. The warden looked for that by `AT_SECURE`, which the commands that such a program
+starts do not have, and would have given one of those the user's registers. It now steers a thread only if that has exactly the owner's ids, no capabilities, and may be dumped (`parking.rs`).
 
-**Cost.** One more request of `ptrace` for each call, and a few system calls for each move. Users' programs move only from Linux 5.12 on.
+**Test.** In `confinement::`: `a_program_cannot_put_a_call_of_its_own_in_the_place_of_the_wardens` (a race, which the program won in two runs of three without the fix),
+`no_program_gains_rights_while_criu_could_trace_it_and_each_does_afterwards`, `nor_does_one_on_a_file_system_that_is_mounted_during_the_dump` and
+`a_warden_gives_no_registers_to_a_process_that_has_become_roots_after_a_restore`.
+
+**Cost.** One more request of `ptrace` for each call, and one more call for each process in a move. Where Yama is on, even a refused move replaces a tracer that the program had named itself.

@@ -147,13 +147,35 @@ fn no_program_gains_rights_while_criu_could_trace_it_and_each_does_afterwards() 
     assert_eq!(fs::read_to_string(rig.path().join("seen")).unwrap(), "65534\n65534\n");
 }
 
+/// Has the process of its first argument begin the program of its second, as that process's user can
+/// by replacing its code. With a third it stays the tracer, and prints the new program's user ids.
+const STEERER: &str = r#"
+#include <sys/ptrace.h>
+#include <sys/user.h>
+int main(int count, char **arguments) {
+    int pid = atoi(arguments[1]);
+    struct user_regs_struct it;
+    if (ptrace(PTRACE_SEIZE, pid, 0, PTRACE_O_TRACEEXEC)) return puts("it cannot be traced");
+    ptrace(PTRACE_INTERRUPT, pid, 0, 0), waitpid(pid, 0, 0), ptrace(PTRACE_GETREGS, pid, 0, &it);
+    if (it.orig_rax == SYS_pause) it.rip -= 2;
+    it.orig_rax = -1, it.rax = SYS_execve, it.rdi = it.rsp - 999, it.rsi = it.rdx = 0;
+    for (int at = 0; at <= strlen(arguments[2]); at++) ptrace(PTRACE_POKEDATA, pid, it.rdi + at, (long)arguments[2][at]);
+    ptrace(PTRACE_SETREGS, pid, 0, &it);
+    if (count < 4) return ptrace(PTRACE_DETACH, pid, 0, 0);
+    ptrace(PTRACE_CONT, pid, 0, 0), waitpid(pid, 0, 0);
+    char command[99];
+    sprintf(command, "grep -E '^(Name|Uid)' /proc/%d/status", pid), system(command);
+    kill(pid, SIGKILL);
+}
+"#;
+
 /// As an automounter would. The mount is made in a namespace that only this cluster has.
 #[test]
-#[should_panic(expected = "it has gained rights")]
 fn nor_does_one_on_a_file_system_that_is_mounted_during_the_dump() {
     const WRAPPER: &str = "#!/bin/bash\nPATH=/usr/local/sbin:/usr/sbin:$PATH; cd \"${0%/*}\"
         [ $1 = dump ] || exec criu \"$@\"
-        : >began; until [ -e go ]; do sleep 0.05; done; auto/late/whose -u >seen; exit 1";
+        : >began; until [ -e go ]; do sleep 0.05; done; auto/late/whose -u >seen
+        ./steerer $(<pid) auto/late/whose traced >>seen; exit 1";
     let rig = Rig::with(|sandbox| {
         sandbox.write("criu.sh", WRAPPER);
         let script = "install criu.sh wrapper && mkdir auto && mount -t tmpfs --make-shared none auto && \
@@ -165,11 +187,12 @@ fn nor_does_one_on_a_file_system_that_is_mounted_during_the_dump() {
         apart.env("DRIFTLINE_CRIU", sandbox.path().join("wrapper")).current_dir(sandbox.path());
         apart
     });
-    let mut job = Job::start(as_nobody(&rig, "run").arg("cat"));
+    compile_with(&rig, "steerer", STEERER, &[]);
+    let mut job = Job::start(as_nobody(&rig, "run").arg("{ echo $$ >pid; exec cat; }"));
     job.feed(b"ready\n");
     assert_eq!(job.read_line(), "ready");
     let node = rig.processes().into_iter().find(|it| it.command.contains(" node ")).unwrap();
-    let mut mover = rig.0.start(&rig.move_command("cat"));
+    let mut mover = rig.0.start(&rig.move_command("{ echo"));
     eventually("the dump to begin", || rig.path().join("began").exists());
     let script = "cd $0/auto && mkdir late && mount -t tmpfs none late && \
                   install -m 4755 /usr/bin/id late/whose";
@@ -178,8 +201,47 @@ fn nor_does_one_on_a_file_system_that_is_mounted_during_the_dump() {
     assert!(enter.status().unwrap().success());
     rig.write("go", "");
     mover.wait().unwrap();
-    job.finish().expect(0, &[]);
-    assert_ne!(fs::read_to_string(rig.path().join("seen")).unwrap(), "0\n", "it has gained rights");
+    job.finish();
+    let seen = fs::read_to_string(rig.path().join("seen")).unwrap();
+    let powerless = "65534\nName:\twhose\nUid:\t65534\t65534\t65534\t65534\n";
+    assert_eq!(seen, powerless, "it has gained rights");
+}
+
+/// The program waits at the very address at which root's will. That has been started by a set-user-ID
+/// program, as a command is by `sudo`, so it is not marked as one itself.
+#[test]
+fn a_warden_gives_no_registers_to_a_process_that_has_become_roots_after_a_restore() {
+    const PROGRAM: &str = r#"
+int main(void) {
+    if (getuid() != geteuid()) setuid(0), execl("./twin", "./twin", (char *)0);
+    if (getuid()) write(1, "ready\n", 6); else mkdir("begun", 0777);
+    pause();
+}
+"#;
+    // Where Yama is on, only an ancestor may trace the restored program.
+    const ADOPTER: &str = r#"
+int main(int count, char **arguments) {
+    prctl(36, 1L, 0L, 0L, 0L);
+    if (!fork()) execvp("criu", arguments);
+    wait(0), execlp("bash", "bash", "-c", "exec ./steerer $(<pid) ./raiser >seen", (char *)0);
+}
+"#;
+    let rig = around_criu(
+        "[ $1 = dump ] && exec criu \"$@\"; ./adopter \"$@\"
+         [ -s seen ] || until [ -e begun ] && grep -q ') S ' /proc/$(<pid)/stat; do sleep 0.05; done",
+    );
+    compile_with(&rig, "adopter", ADOPTER, &[]);
+    compile_with(&rig, "steerer", STEERER, &[]);
+    for name in ["twin", "raiser"] {
+        compile_with(&rig, name, PROGRAM, &["-static"]);
+    }
+    fs::set_permissions(rig.path().join("raiser"), fs::Permissions::from_mode(0o4755)).unwrap();
+    let mut job = Job::start(as_nobody(&rig, "run").arg("{ echo $$ >pid; exec ./twin; }"));
+    assert_eq!(job.read_line(), "ready");
+    rig.await_blocked("./twin", 34);
+    rig.fails(&rig.move_command("{ echo"), 1, &["something made it run"]);
+    job.signal(Signal::KILL);
+    job.finish();
 }
 
 #[test]

@@ -1,4 +1,8 @@
 //! One run of CRIU, as the program's user.
+//!
+//! CRIU runs code in the program's memory, which the program's user can replace at any moment, as by an
+//! `execve` of a set-user-ID program. The kernel grants that its rights only if the tracer has
+//! `CAP_SYS_PTRACE`, so CRIU must never have that: it would go on to steer a process of root's.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -12,7 +16,7 @@ use bytes::Bytes;
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::Pid;
-use rustix::thread::CapabilitySet;
+use rustix::thread::{CapabilitySet, set_no_new_privs};
 
 use super::images::Images;
 use super::user::User;
@@ -65,9 +69,12 @@ impl Criu {
         external: &[String],
         deleted: &BTreeMap<String, OwnedFd>,
     ) -> io::Result<Command> {
-        // Some systems let only the second capability trace what is not a descendant.
-        let mut shell =
-            self.user.tool("sh", CapabilitySet::CHECKPOINT_RESTORE | CapabilitySet::SYS_PTRACE);
+        let mut shell = self.user.tool("sh", CapabilitySet::CHECKPOINT_RESTORE);
+        if !self.user.is_root() {
+            // A restore must do without this flag, which the program would inherit.
+            // SAFETY: the closure only makes a system call.
+            unsafe { shell.pre_exec(|| Ok(set_no_new_privs(true)?)) };
+        }
         shell
             .args(["-c", r#"read -r _; exec "$@""#, "sh"])
             .arg(&self.program)

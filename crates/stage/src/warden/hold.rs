@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use rustix::process::Pid;
 
 use super::holdings::field;
-use super::nosuid::Nosuid;
 use super::trace::Thread;
 use super::{Warden, signals};
 
@@ -57,7 +56,6 @@ impl Warden {
     /// acts on signals only there. So such a thread takes what has come meanwhile before the others go on.
     pub(super) fn release(&mut self) -> io::Result<()> {
         self.guards.remove(&mut self.threads)?;
-        self.nosuid.take().map_or(Ok(()), Nosuid::lift)?;
         if let Some(writes) = self.writes.as_mut().filter(|writes| writes.is_moving) {
             writes.catch_up()?;
             writes.is_moving = false;

@@ -5,7 +5,8 @@
 //! with every signal blocked. CRIU dumps and restores it like that, and only a warden, which has what
 //! was put aside, can make either copy go on.
 
-use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
@@ -73,10 +74,21 @@ impl Parked {
     }
 }
 
-/// Whether the thread's program gained rights when it started, as a set-user-ID one does. The warden
+/// Whether the thread has anything that this user and group could not get at with a debugger. The warden
 /// must never give such a thread registers that its user or another node has chosen.
-pub(super) fn is_privileged(thread: Thread) -> bool {
-    thread.auxiliary(libc::AT_SECURE) != Some(0)
+///
+/// `AT_SECURE` marks a set-user-ID program, but not the programs that such a one starts.
+pub(super) fn is_privileged(thread: Thread, [uid, gid]: [u32; 2]) -> bool {
+    let status = thread.text("status");
+    let are_all = |name: &str, id: u32| {
+        let ids = status.lines().find_map(|line| line.strip_prefix(name));
+        ids.is_some_and(|ids| ids.split_whitespace().all(|it| it.parse() == Ok(id)))
+    };
+    // These files are root's if the process may not be dumped.
+    let file = fs::metadata(format!("/proc/{}/auxv", thread.0));
+    !(are_all("Uid:", uid) && are_all("Gid:", gid) && are_all("CapPrm:", 0))
+        || !file.is_ok_and(|it| it.uid() == uid)
+        || thread.auxiliary(libc::AT_SECURE) != Some(0)
 }
 
 pub(super) fn is_filtered(thread: Thread) -> bool {

@@ -31,8 +31,8 @@ const WRITES: [i64; 3] = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwritev2]
 #[derive(Default)]
 pub(super) struct Threads {
     pub clocks: Clocks,
-    /// The stage is root's, so its threads have no rights that its owner lacks.
-    is_roots: bool,
+    /// The user and the group of the stage's owner, unless that is root.
+    owner: Option<[u32; 2]>,
     /// A thread that stops is to stay stopped.
     is_holding: bool,
     traced: BTreeMap<Thread, Traced>,
@@ -69,8 +69,8 @@ struct Held {
 }
 
 impl Threads {
-    pub fn new(is_roots: bool) -> Self {
-        Self { is_roots, ..Self::default() }
+    pub fn new(owner: Option<[u32; 2]>) -> Self {
+        Self { owner, ..Self::default() }
     }
 
     /// A thread that cannot be traced is dying, or has a debugger, and gets the plain `EINTR`.
@@ -108,7 +108,8 @@ impl Threads {
         let plan = |(thread, held): (Thread, &Held)| match &held.context {
             None => Err(io::Error::other("it has a 32-bit program, which cannot move")),
             Some(_) if !self.may_steer(thread) => Err(io::Error::other(
-                "it has a set-user-ID or set-group-ID program, with which only root's stages move",
+                "it has a set-user-ID or set-group-ID program, or one that has capabilities, a user \
+                 namespace of its own or a ban on debuggers, with which only root's stages move",
             )),
             Some(context) => Ok((thread, Parked::plan(thread, context)?)),
         };
@@ -407,6 +408,6 @@ impl Threads {
     }
 
     fn may_steer(&self, thread: Thread) -> bool {
-        self.is_roots || !parking::is_privileged(thread)
+        self.owner.is_none_or(|owner| !parking::is_privileged(thread, owner))
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use driftline_node::users::Warrant;
 use rustix::fs::{Gid, Uid};
-use rustix::process::geteuid;
+use rustix::process::{getegid, geteuid};
 use rustix::thread::{
     CapabilitySet, CapabilitySets, capabilities, configure_capability_in_ambient_set,
     move_into_link_name_space, set_capabilities, set_keep_capabilities, set_thread_res_uid,
@@ -39,9 +39,12 @@ impl User {
         self.warrant.owner.uid == 0
     }
 
-    /// The stage of a node that is not root has no ids but its own.
-    pub fn could_gain_rights(&self) -> bool {
-        self.namespace.is_some()
+    /// The user and the group that its program starts with, unless that is root and may have any.
+    pub fn confined_ids(&self) -> Option<[u32; 2]> {
+        let owner = &self.warrant.owner;
+        // A node leaves its own user's programs in its own group.
+        let gid = if owner.uid == geteuid().as_raw() { getegid().as_raw() } else { owner.gid };
+        (!self.is_root()).then_some([owner.uid, gid])
     }
 
     /// What to give `chown`. A node that is not root has only its own ids to give.
