@@ -2,6 +2,9 @@
  *
  * It is linked against no C library, and takes `syscall` from whichever one the program has. On the
  * 64-bit machines that Driftline runs on, the kernel's `struct stat` is the C library's.
+ *
+ * A seccomp sandbox may kill its program for any system call that the program itself never makes. So
+ * all that is known of earlier nodes is in memory, and so are the caller's ids.
  */
 
 #include <asm/stat.h>
@@ -15,24 +18,41 @@ int waitpid(int pid, int *status, int options);
 /* The C library's own `clock_gettime` needs no system call. glibc has this name for it, and musl `dlsym`. */
 __attribute__((weak)) int __clock_gettime(int clock, long *time);
 __attribute__((weak)) void *dlsym(void *handle, const char *name);
+/* Versions of glibc differ in the system call that they make for this. */
+__attribute__((weak)) int __fstat64(int descriptor, struct stat *it);
+__attribute__((weak)) void *pthread_self(void);
+__attribute__((weak)) int pthread_getcpuclockid(void *thread, int *clock);
+/* The first is glibc's, and the second musl's. */
+__attribute__((weak)) int __register_atfork(void (*before)(void), void (*parent)(void), void (*child)(void), void *library);
+__attribute__((weak)) int pthread_atfork(void (*before)(void), void (*parent)(void), void (*child)(void));
 
-enum { MARK_NANOSECONDS = 271828183, EXCHANGES_MAX = 32, NOTES_PATH_BYTES = 64, NOTE_NUMBERS_MAX = 5 };
+enum { MARK_NANOSECONDS = 271828183, EXCHANGES_MAX = 32, NOTE_NUMBERS = 3 };
 static const long SECOND = 1000000000;
 /* A bit of the minor number that no machine has enough file systems to need. */
 static const unsigned long ASIDE = 1ul << 31;
 
 /* Each node writes this into its own copy of the file, and finds the place by the mark. A program never
  * writes to the page, so CRIU does not carry it, and after a move it has the target's contents. */
-__attribute__((section(".rodata.exchanges"))) static const volatile struct {
+static const struct exchanges {
     char mark[24];
     /* Differs on each node, so that a move in the middle of a call is noticed. */
     unsigned long edition;
-    /* The device of $TMPDIR, and the directory of warden/past.rs. They are empty before the first move. */
+    /* The device of $TMPDIR, once the program has moved. */
     unsigned long scratch;
-    char notes[NOTES_PATH_BYTES];
     unsigned long count;
     struct { unsigned long real, shown; } devices[EXCHANGES_MAX];
-} exchanges = {"driftline devices"};
+} blank_exchanges = {"driftline devices"};
+
+/* The same goes for these, which are in the order of their keys. warden/past.rs lists their kinds. */
+static const struct notes {
+    char mark[24];
+    unsigned long count;
+    struct { unsigned long key; long numbers[NOTE_NUMBERS]; } all[NOTES_MAX];
+} blank_notes = {"driftline notes"};
+
+/* Were they volatile themselves, they would be put among the pages that the program does write to. */
+#define exchanges (*(const volatile struct exchanges *)&blank_exchanges)
+#define notes (*(const volatile struct notes *)&blank_notes)
 
 static unsigned long shown(unsigned long device) {
     for (unsigned long i = 0; i < exchanges.count; i++)
@@ -43,26 +63,23 @@ static unsigned long shown(unsigned long device) {
     return device;
 }
 
-/* Says whether there is such a note. warden/past.rs lists the kinds and their numbers. */
-static int read_note(char kind, unsigned long key, long numbers[NOTE_NUMBERS_MAX]) {
-    char path[NOTES_PATH_BYTES + 20], text[16 * NOTE_NUMBERS_MAX];
-    int length = 0, error = *__errno_location();
-    while (length < NOTES_PATH_BYTES && (path[length] = exchanges.notes[length])) length++;
-    if (!length) return 0;
-    path[length++] = '/';
-    path[length++] = kind;
-    for (int shift = 60; shift >= 0; shift -= 4) path[length++] = "0123456789abcdef"[key >> shift & 15];
-    path[length] = 0;
-    long count = syscall(__NR_readlinkat, (long)AT_FDCWD, path, text, sizeof text);
-    *__errno_location() = error;
-    for (unsigned long i = 0, number = 0; (long)i < count; i++)
-        numbers[i / 16] = number = number << 4 | (text[i] - (text[i] > '9' ? 'a' - 10 : '0'));
-    return count > 0;
+/* Says whether there is such a note. */
+static int read_note(char kind, unsigned long id, long numbers[NOTE_NUMBERS]) {
+    unsigned long key = (unsigned long)kind << 56 | id;
+    for (unsigned long low = 0, high = notes.count; low < high;) {
+        unsigned long middle = (low + high) / 2, found = notes.all[middle].key;
+        if (found == key) {
+            for (int i = 0; i < NOTE_NUMBERS; i++) numbers[i] = notes.all[middle].numbers[i];
+            return 1;
+        }
+        if (found < key) low = middle + 1; else high = middle;
+    }
+    return 0;
 }
 
 /* Both times are in nanoseconds. */
 static void recall_file(unsigned long inode, long *changed, long *born) {
-    long note[NOTE_NUMBERS_MAX];
+    long note[NOTE_NUMBERS];
     if (!read_note('f', inode, note)) return;
     if (*changed == note[0]) *changed = note[1];
     *born = note[2];
@@ -77,8 +94,9 @@ static int look(int descriptor, const char *path, struct stat *it, int flags, in
     unsigned long edition;
     do {
         edition = exchanges.edition;
-        if (has_path ? syscall(__NR_newfstatat, (long)descriptor, path, it, (long)flags)
-                     : syscall(__NR_fstat, (long)descriptor, it))
+        if (has_path    ? syscall(__NR_newfstatat, (long)descriptor, path, it, (long)flags)
+            : __fstat64 ? __fstat64(descriptor, it)
+                        : syscall(__NR_fstat, (long)descriptor, it))
             return -1;
         if (it->st_dev == exchanges.scratch) {
             long changed = it->st_ctime * SECOND + it->st_ctime_nsec, born;
@@ -133,31 +151,35 @@ DEFINE(lstat, __lxstat, look(AT_FDCWD, path, it, AT_SYMLINK_NOFOLLOW, 1), const 
 DEFINE(fstatat, __fxstatat, look(directory, path, it, flags, 1), int directory, const char *path,
        struct stat *it, int flags)
 
-enum { SELF = 0, CHILDREN = -1, THREAD = 1, PROCESS_CLOCK = 2, THREAD_CLOCK = 3, ESRCH = 3 };
+enum { SELF = 0, CHILDREN = -1, THREAD = 1, PROCESS_CLOCK = 2, THREAD_CLOCK = 3 };
 /* The low bits of a negative clock say that it is a thread's, and whether it counts only user time or
  * is a device's. */
 enum { OF_THREAD = 4, KIND = 3, USER_ONLY = 1, ALL_TIME = 2, OF_DEVICE = 3 };
 static const long TICK = 10000000;
 
-/* How much user and system time the kernel has forgotten in moves. An id of zero is the caller's. */
-static void forgotten(int whose, long id, long time[2]) {
-    long note[NOTE_NUMBERS_MAX];
-    time[0] = time[1] = 0;
-    if (!exchanges.notes[0]) return;
-    if (!id) id = syscall(whose == THREAD ? __NR_gettid : __NR_getpid);
-    if (!read_note(whose == THREAD ? 't' : 'p', id, note)) return;
-    if (whose != CHILDREN) return (void)(time[0] = note[0], time[1] = note[1]);
-    int error = *__errno_location();
-    time[0] = note[2], time[1] = note[3];
-    for (long child = note[4]; child && read_note('c', child, note); child = note[2])
-        if (syscall(__NR_kill, child, 0L) && *__errno_location() == ESRCH) time[0] += note[0], time[1] += note[1];
-    *__errno_location() = error;
+/* Zero if the C library cannot tell. */
+static long known_thread_id(void) {
+    int clock;
+    return pthread_getcpuclockid && !pthread_getcpuclockid(pthread_self(), &clock) ? ~(clock >> 3) : 0;
 }
 
-/* `time` has seconds, and then parts of so many nanoseconds. */
-static void advance(long time[2], long unit, long nanoseconds) {
-    long sum = time[0] * SECOND + time[1] * unit + nanoseconds;
-    if (sum >= 0) time[0] = sum / SECOND, time[1] = sum % SECOND / unit;
+static long known_pid, last_ticks[4];
+
+/* A process begins with one thread, which has its id. */
+static void begin_process(void) {
+    known_pid = known_thread_id();
+    for (int i = 0; i < 4; i++) last_ticks[i] = 0;
+}
+
+__attribute__((constructor)) static void follow_forks(void) {
+    begin_process();
+    if (__register_atfork) __register_atfork(0, 0, begin_process, 0);
+    else if (pthread_atfork) pthread_atfork(0, 0, begin_process);
+}
+
+static long own_id(int whose) {
+    long known = whose == THREAD ? known_thread_id() : known_pid;
+    return known ? known : syscall(whose == THREAD ? __NR_gettid : __NR_getpid);
 }
 
 static int read_clock(int clock, long *time) {
@@ -165,6 +187,31 @@ static int read_clock(int clock, long *time) {
     if (__clock_gettime) return __clock_gettime(clock, time);
     if (!next && dlsym) next = dlsym((void *)-1, "clock_gettime");
     return next ? next(clock, time) : syscall(__NR_clock_gettime, (long)clock, time);
+}
+
+/* Only the kernel knows this. It is asked by the one call that a sandbox must allow whatever its program
+ * does, since the C library falls back on that to tell the time of day. */
+static int is_reaped(long child) {
+    int error = *__errno_location(), is_gone = read_clock(~child * 8 | ALL_TIME, (long[2]){0}) != 0;
+    *__errno_location() = error;
+    return is_gone;
+}
+
+/* How much user and system time the kernel has forgotten in moves. An id of zero is the caller's. */
+static void forgotten(int whose, long id, long time[2]) {
+    long note[NOTE_NUMBERS];
+    time[0] = time[1] = 0;
+    if (!notes.count) return;
+    if (!read_note(whose == THREAD ? 't' : whose == SELF ? 'p' : 'r', id ? id : own_id(whose), note)) return;
+    time[0] = note[0], time[1] = note[1];
+    for (long child = note[2]; child && read_note('c', child, note); child = note[2])
+        if (is_reaped(child)) time[0] += note[0], time[1] += note[1];
+}
+
+/* `time` has seconds, and then parts of so many nanoseconds. */
+static void advance(long time[2], long unit, long nanoseconds) {
+    long sum = time[0] * SECOND + time[1] * unit + nanoseconds;
+    if (sum >= 0) time[0] = sum / SECOND, time[1] = sum % SECOND / unit;
 }
 
 static int read_processor_clock(int clock, long *time) {
@@ -211,7 +258,7 @@ int getrusage(int whose, long *usage) {
 }
 
 static int await_child(int pid, int *status, int options, long *usage) {
-    long note[NOTE_NUMBERS_MAX];
+    long note[NOTE_NUMBERS];
     /* The C library's own call can be cancelled. */
     if (!usage) return waitpid(pid, status, options);
     pid = syscall(__NR_wait4, (long)pid, status, (long)options, usage);
@@ -228,10 +275,19 @@ int wait3(int *status, int options, long *usage) {
 }
 
 long times(long ticks[4]) {
-    long now = syscall(__NR_times, ticks), usage[18];
-    for (int i = 0; i < 4 && ticks && now != -1 && exchanges.notes[0]; i++) {
-        read_usage(i < 2 ? SELF : CHILDREN, usage);
-        ticks[i] = (usage[i % 2 * 2] * SECOND + usage[i % 2 * 2 + 1] * 1000) / TICK;
+    unsigned long edition;
+    long now, more[4];
+    do {
+        edition = exchanges.edition;
+        now = syscall(__NR_times, ticks);
+        if (!ticks || now == -1) return now;
+        forgotten(SELF, 0, more), forgotten(CHILDREN, 0, more + 2);
+    } while (edition != exchanges.edition);
+    for (int i = 0; i < 4; i++) {
+        ticks[i] += more[i] / TICK;
+        /* Two counts that were each rounded down can add up to one tick less than was shown before. */
+        if (notes.count && ticks[i] + 1 == last_ticks[i]) ticks[i]++;
+        last_ticks[i] = ticks[i];
     }
     return now;
 }
@@ -333,7 +389,7 @@ int timer_create(int clock, void *event, void **id) {
     /* The list outlasts a fork, which the timers do not. */
     forget_timer(find_timer(*id));
     /* Another thread may set the timer, and "this thread's clock" would be another to that. */
-    if (clock == THREAD_CLOCK) clock = ~syscall(__NR_gettid) * 8 | OF_THREAD | ALL_TIME;
+    if (clock == THREAD_CLOCK) clock = ~own_id(THREAD) * 8 | OF_THREAD | ALL_TIME;
     if (!entry) return 0;
     entry->id = *id;
     entry->clock = clock;

@@ -8,24 +8,38 @@
 //! It also keeps device numbers as they were before a move (`warden/devices.rs`), and so the times of
 //! files and of the processor (`warden/past.rs`).
 
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, Permissions};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 pub(crate) const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
 /// Our FUSE files are known by this time of modification. `preload.c` has the same number.
 pub(crate) const MARK_NANOSECONDS: u32 = 271_828_183;
 pub(crate) const FILE_NAME: &str = "driftline-preload.so";
 const VARIABLE: &str = "LD_PRELOAD";
-/// These three describe the table `exchanges` in `preload.c`.
+/// These two describe the table `exchanges` in `preload.c`.
 const TABLE_MARK: &[u8; 24] = b"driftline devices\0\0\0\0\0\0\0";
 const EXCHANGES_MAX: usize = 32;
-const NOTES_PATH_BYTES: usize = 64;
+/// These describe its `notes`. `build.rs` has cut the room for those out of `LIBRARY`, after the mark.
+const NOTES_MARK: &[u8] = b"driftline notes\0";
+const NOTES_COUNT_AT: u64 = 24;
+const NOTE_BYTES: usize = 32;
+const NOTES_MAX: usize = match usize::from_str_radix(env!("NOTES_MAX"), 10) {
+    Ok(count) => count,
+    Err(_) => panic!("build.rs gives a number"),
+};
 /// The kind and the owner of the note that Go's linker puts at the start of a program.
 const GO_NOTE: &[u8] = b"\x04\0\0\0Go\0\0";
+
+/// A node's copy of the library.
+pub(crate) struct Installed {
+    file: fs::File,
+    notes_at: u64,
+}
 
 /// Makes `environment` load the library at `path`. It may come from a stage, and name one already.
 pub(crate) fn set(environment: &mut Vec<(OsString, OsString)>, path: Option<&Path>) {
@@ -41,38 +55,51 @@ pub(crate) fn set(environment: &mut Vec<(OsString, OsString)>, path: Option<&Pat
 }
 
 /// Writes this node's copy, which shows the second device number of each pair for the first. A program
-/// that has moved also has `past`: the device of its `TMPDIR`, and the directory of the notes.
+/// that has moved also has `scratch`, the device of its `TMPDIR`.
 pub(crate) fn install(
     library: &[u8],
     path: &Path,
     exchanges: &[(u64, u64)],
-    past: Option<(u64, PathBuf)>,
-) -> io::Result<()> {
+    scratch: Option<u64>,
+) -> io::Result<Installed> {
     if exchanges.len() > EXCHANGES_MAX {
         return Err(io::Error::other("too many of the --shared-paths have other device numbers"));
     }
-    let (scratch, notes) = past.unwrap_or_default();
-    let mut notes = notes.as_os_str().as_bytes().to_vec();
-    notes.resize(NOTES_PATH_BYTES, 0);
-    let head = [fastrand::u64(..), scratch].map(u64::to_ne_bytes).concat();
+    let head = [fastrand::u64(..), scratch.unwrap_or(0), exchanges.len() as u64];
     let pairs = exchanges.iter().flat_map(|&(real, shown)| [real, shown]);
-    let devices = [exchanges.len() as u64].into_iter().chain(pairs).flat_map(u64::to_ne_bytes);
-    let (table, mut copy) = ([head, notes, devices.collect()].concat(), library.to_vec());
-    let place = find(library, TABLE_MARK)
-        .and_then(|at| copy[at + TABLE_MARK.len()..].get_mut(..table.len()));
-    place
-        .ok_or_else(|| io::Error::other("its preloaded library is damaged"))?
-        .copy_from_slice(&table);
-    fs::write(path, copy)
-        .and_then(|()| fs::set_permissions(path, Permissions::from_mode(0o555)))
-        .map_err(|error| io::Error::other(format!("cannot make {}: {error}", path.display())))
+    let table: Vec<_> = head.into_iter().chain(pairs).flat_map(u64::to_ne_bytes).collect();
+    let (before, after) = library.split_at(find_mark(library, NOTES_MARK)? + NOTES_MARK.len());
+    let room = NOTES_MAX * NOTE_BYTES;
+    let table_at = match find_mark(library, TABLE_MARK)? + TABLE_MARK.len() {
+        at if at < before.len() => at,
+        at => at + room,
+    };
+    let write = || {
+        let file = fs::File::create(path)?;
+        for (bytes, at) in [(before, 0), (after, before.len() + room), (&table, table_at)] {
+            file.write_all_at(bytes, at as u64)?;
+        }
+        file.set_permissions(Permissions::from_mode(0o555))?;
+        let notes_at = (before.len() - NOTES_MARK.len()) as u64 + NOTES_COUNT_AT;
+        io::Result::Ok(Installed { file, notes_at })
+    };
+    write().map_err(|error| io::Error::other(format!("cannot make {}: {error}", path.display())))
 }
 
-/// Keeps the copy at `path`, which may be in use, from making the system calls that read the notes.
-pub(crate) fn hide_notes(path: &Path) -> io::Result<()> {
-    let table = find(&fs::read(path)?, TABLE_MARK).ok_or(io::ErrorKind::InvalidData)?;
-    let notes = table + TABLE_MARK.len() + 2 * size_of::<u64>();
-    fs::File::options().write(true).open(path)?.write_all_at(&[0], notes as u64)
+impl Installed {
+    /// Each note goes by its kind and an id. The programs that have the library must be held.
+    pub fn write_notes(&self, notes: &BTreeMap<(u8, u64), [i64; 3]>) -> io::Result<()> {
+        if notes.len() > NOTES_MAX {
+            return Err(io::Error::other(
+                "it has too many files in its $TMPDIR for them to keep their times; it can move once \
+                 it has removed some, or with a TMPDIR under the node's --shared-paths",
+            ));
+        }
+        let key = |&(kind, id): &(u8, u64)| (u64::from(kind) << 56 | id).cast_signed();
+        let words = notes.iter().flat_map(|(it, &[one, two, three])| [key(it), one, two, three]);
+        let bytes = [notes.len() as i64].into_iter().chain(words).flat_map(i64::to_ne_bytes);
+        self.file.write_all_at(&bytes.collect::<Vec<_>>(), self.notes_at)
+    }
 }
 
 /// Whether the `stat` of the process at this place in `/proc` goes through the library. That of a
@@ -92,6 +119,11 @@ pub(crate) fn reaches(process: &Path) -> io::Result<bool> {
     let mut start = Vec::new();
     fs::File::open(process.join("exe"))?.take(4096).read_to_end(&mut start)?;
     Ok(find(&start, GO_NOTE).is_none())
+}
+
+/// The library may have come from another node.
+fn find_mark(library: &[u8], mark: &[u8]) -> io::Result<usize> {
+    find(library, mark).ok_or_else(|| io::Error::other("its preloaded library is damaged"))
 }
 
 fn find(bytes: &[u8], wanted: &[u8]) -> Option<usize> {

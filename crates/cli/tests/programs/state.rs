@@ -189,10 +189,77 @@ fn the_preloaded_library_makes_no_call_that_a_moved_programs_sandbox_forbids() {
 }
 
 #[test]
-#[should_panic(expected = "its sandbox has killed it")]
 fn nor_one_that_a_sandbox_forbids_which_is_entered_after_a_move() {
     let status = status_after_moves(&format!("pause(){FORBID_NOTES}"));
     assert_ne!(status, 128 + libc::SIGSYS, "its sandbox has killed it");
+}
+
+/// The sandbox allows the very calls that the program makes, and the times must still be the old ones.
+#[test]
+fn a_sandbox_that_allows_only_the_programs_own_calls_changes_none_of_its_times() {
+    const PROGRAM: &str = r#"
+#include <linux/filter.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/times.h>
+#define ALLOW(call) {21, 0, 1, SYS_##call}, {6, 0, 0, 0x7fff0000}
+static void confine(void) {
+    struct sock_filter code[] = {{32}, ALLOW(read), ALLOW(write), ALLOW(exit_group), ALLOW(clock_gettime),
+        ALLOW(times), ALLOW(newfstatat), ALLOW(wait4), {6, 0, 0, 1u << 31}};
+    if (prctl(22, 2L, &(struct sock_fprog){sizeof code / 8, code})) exit(9);
+}
+static long used(clockid_t clock) {
+    struct timespec it;
+    return clock_gettime(clock, &it), it.tv_sec * 1000 + it.tv_nsec / 1000000;
+}
+int main(int is_early, char **_) {
+    struct stat was, now;
+    struct tms ticks;
+    siginfo_t ended;
+    int child = fork();
+    while (used(CLOCK_THREAD_CPUTIME_ID) < 300) {}
+    if (!child) _exit(0);
+    waitid(0, 0, &ended, 4 | 0x1000000);
+    chdir(getenv("TMPDIR")), creat("f", 0600), stat("f", &was);
+    if (--is_early) confine();
+    write(1, "ready\n", 6), read(0, &(char){0}, 1);
+    if (!is_early) confine();
+    waitpid(child, 0, 0), stat("f", &now), times(&ticks);
+    if (memcmp(&was.st_ctim, &now.st_ctim, sizeof now.st_ctim)) _exit(1);
+    if (used(CLOCK_PROCESS_CPUTIME_ID) < 300 || used(CLOCK_THREAD_CPUTIME_ID) < 300) _exit(2);
+    _exit(ticks.tms_utime + ticks.tms_stime < 27 ? 3 : ticks.tms_cutime + ticks.tms_cstime < 27 ? 4 : 0);
+}
+"#;
+    let rig = Rig::new();
+    super::signals::compile(&rig, "program", PROGRAM);
+    for command in ["./program", "./program early"] {
+        let mut job = Job::start(rig.command("run").arg(command).env_remove("TMPDIR"));
+        assert_eq!(job.read_line(), "ready");
+        (0..2).for_each(|_| drop(rig.ok(&rig.move_command(command))));
+        job.finish().expect(0, &[]);
+    }
+}
+
+#[test]
+fn a_child_that_is_forked_after_a_move_begins_with_no_processor_time() {
+    let code = "
+while time.process_time() < 0.5: pass
+pause()
+if not os.fork(): os._exit(max(time.process_time(), time.thread_time(), sum(os.times()[:4])) > 0.4)
+assert os.wait()[1] == 0";
+    moves(&rig(), code);
+}
+
+#[test]
+fn a_limit_on_processor_time_does_not_begin_anew() {
+    let code = "import resource; resource.setrlimit(resource.RLIMIT_CPU, (600, 600))";
+    stays(&rig(), code, &["limit on its processor time", "ulimit -t"]);
+}
+
+#[test]
+fn a_program_with_more_files_than_can_keep_their_times_stays() {
+    let code = "for name in range(1 << 16): os.mknod(f'{tmp}/{name}')";
+    stays(&rig(), code, &["too many files in its $TMPDIR"]);
 }
 
 #[test]

@@ -20,9 +20,9 @@ use super::past::Past;
 use super::scratch::Scratch;
 use super::trace::Thread;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
-use super::{Root, Warden, copies, file_table, locks, parking};
+use super::{Root, Warden, copies, file_table, locks};
 use crate::leash::Tree;
-use crate::preload;
+use crate::preload::Installed;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const INODES: &str = "inodes";
@@ -34,6 +34,7 @@ impl Warden {
         tree: &Tree,
         mut given: Vec<OwnedFd>,
         tunnel: OwnedFd,
+        library: Option<Installed>,
     ) -> io::Result<()> {
         self.cell.check_movable()?;
         self.paths.check_covers(&tree.paths).map_err(io::Error::other)?;
@@ -87,12 +88,9 @@ impl Warden {
         }
         self.discard_traps_from(restorer)?;
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
-        if let Some(scratch) = &self.scratch {
+        if let Some((scratch, library)) = self.scratch.as_ref().zip(library) {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
-            // A seccomp sandbox may kill its program for a call that the program itself never makes.
-            if self.threads.all_held().into_iter().any(parking::is_filtered) {
-                preload::hide_notes(&scratch.preload())?;
-            }
+            library.write_notes(&self.past.notes())?;
         }
         tree.guards.clone().remove(&mut self.threads)?;
         self.cell.set_last_pid(tree.last_pid);

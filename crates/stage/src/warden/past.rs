@@ -1,13 +1,14 @@
 //! The times that the kernel lets nobody set: a program's processor time, and when each file in its
 //! `TMPDIR` was made and last changed. The preloaded library shows them as they were before a move.
 //!
-//! The target's warden leaves it *notes*. Each is a symbolic link, which the library can read without
-//! a descriptor. Its name is a letter and a number, and it holds numbers; `preload.c` has the same list.
+//! The target's warden writes *notes* into the library's file, which every program has mapped. Each has
+//! a letter, an id and three numbers.
 //!
-//! | name | numbers, in nanoseconds |
+//! | letter and id | numbers, with times in nanoseconds |
 //! | --- | --- |
 //! | `t`, a thread | What to add to its user and system time. |
-//! | `p`, a process | The same for itself and for its reaped children, and then its first child. |
+//! | `p`, a process | The same. |
+//! | `r`, a process | The same for its reaped children, and then its first child. |
 //! | `c`, a child | What its parent is to add once it has been reaped, and then the next child. |
 //! | `f`, an inode | The `ctime` that the move gave it, the one to show for that, and its birth. |
 
@@ -32,7 +33,7 @@ use super::trace::Thread;
 use super::user::User;
 use crate::leash::Tree;
 
-/// No kernel's clock ticks more slowly.
+/// The unit of times in `/proc`. No kernel's clock ticks more slowly.
 const TICK: Duration = Duration::from_millis(10);
 
 /// User and system time, in nanoseconds.
@@ -109,7 +110,7 @@ impl Past {
         Ok(FileTimes(paths.into_iter().chain(nameless).filter_map(times).collect()))
     }
 
-    /// Leaves the notes for a program that has been restored, and is held with its guards.
+    /// The program has been restored, and is held with its guards.
     pub fn resume(
         tree: &Tree,
         times: &FileTimes,
@@ -128,7 +129,6 @@ impl Past {
             ahead: ProcessorTime::measure(threads, &tree.guards)?.lag_behind(&tree.processor_time),
             files,
         };
-        past.write(&scratch.notes())?;
         // A change in the same tick as the move's would be taken for that.
         let now = clock_gettime(ClockId::RealtimeCoarse);
         if past.files.values().any(|it| it[0] >= now.tv_sec * 1_000_000_000 + now.tv_nsec) {
@@ -137,24 +137,37 @@ impl Past {
         Ok(past)
     }
 
-    fn write(&self, directory: &Path) -> io::Result<()> {
-        let note = |kind: char, key: i64, numbers: &[i64]| {
-            let text: String = numbers.iter().map(|it| format!("{it:016x}")).collect();
-            std::os::unix::fs::symlink(text, directory.join(format!("{kind}{key:016x}")))
+    pub fn notes(&self) -> BTreeMap<(u8, u64), [i64; 3]> {
+        let files = self.files.iter().map(|(&inode, &times)| ((b'f', inode), times));
+        let mut notes: BTreeMap<_, _> = files.collect();
+        let mut note = |kind, id: i32, [user, system]: Usage, next: i32| {
+            notes.insert((kind, id as u64), [user, system, next.into()]);
         };
-        for (&thread, usage) in &self.ahead.threads {
-            note('t', thread.into(), usage)?;
+        for (&thread, &usage) in &self.ahead.threads {
+            note(b't', thread, usage, 0);
         }
-        for (&pid, Process { own, children, .. }) in &self.ahead.processes {
+        for (&pid, &Process { own, children, .. }) in &self.ahead.processes {
             let mut next = 0;
             for child in self.ahead.children(pid) {
-                let [user, system] = self.ahead.total(child);
-                note('c', child.into(), &[user, system, next])?;
-                next = child.into();
+                note(b'c', child, self.ahead.total(child), next);
+                next = child;
             }
-            note('p', pid.into(), &[own[0], own[1], children[0], children[1], next])?;
+            note(b'p', pid, own, 0);
+            note(b'r', pid, children, next);
         }
-        self.files.iter().try_for_each(|(&inode, times)| note('f', inode as i64, times))
+        notes
+    }
+}
+
+impl Process {
+    /// One that has ended can be asked nothing, so its time is rounded to ticks.
+    fn ended(process: Thread) -> Option<Self> {
+        let stat = process.text("../../stat");
+        let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
+        (*fields.first()? == "Z").then_some(())?;
+        let time = |at: usize| Some(fields.get(at)?.parse::<i64>().ok()? * TICK.as_nanos() as i64);
+        let (own, children) = ([time(11)?, time(12)?], [time(13)?, time(14)?]);
+        Some(Self { parent: fields[1].parse().ok()?, own, children })
     }
 }
 
@@ -163,6 +176,10 @@ impl ProcessorTime {
     fn measure(threads: &mut Threads, guards: &Guards) -> io::Result<Self> {
         let mut time = Self::default();
         for thread in threads.all_held() {
+            let children = thread.text("children");
+            let children = children.split_whitespace().flat_map(str::parse);
+            time.processes
+                .extend(children.filter_map(|it| Some((it, Process::ended(Thread(it))?))));
             let status = thread.text("status");
             let number = |name| field(&status, name).and_then(|it| it.parse().ok()).unwrap_or(0);
             let Some(answer) = guards.spare_memory(number("Tgid:")) else { continue };

@@ -53,15 +53,6 @@ impl Scratch {
             DirBuilder::new().mode(0o700).create(&directory)?;
             chown(directory, uid, gid)?;
         }
-        // On a file system of their own, the notes use up none of the program's inode numbers.
-        fs::create_dir(scratch.notes())?;
-        mount(
-            "tmpfs",
-            scratch.notes(),
-            "tmpfs",
-            MountFlags::NOSUID | MountFlags::NODEV,
-            c"mode=755",
-        )?;
         Ok(scratch)
     }
 
@@ -76,11 +67,6 @@ impl Scratch {
     /// Where the files that are open and have no name are made again after a move.
     pub fn nameless(&self) -> PathBuf {
         self.path.join("deleted")
-    }
-
-    /// Where `past` leaves its notes for the preloaded library.
-    pub fn notes(&self) -> PathBuf {
-        self.path.join("past")
     }
 
     pub fn preload(&self) -> PathBuf {

@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use rustix::fs::{Dir, Mode, OFlags, openat};
 
-use super::holdings::{Holdings, Objection, Rules};
+use super::holdings::{Holdings, Objection, Rules, field};
 use super::lock_table::LockTable;
 use super::mapping::Mapping;
 use super::plumbing::mount_detached;
@@ -70,6 +70,12 @@ fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Ob
     let is_apart = |kind: &&str| link(&process.0.to_string(), kind) != link("self", kind);
     Ok(if maps.split(|&byte| byte == b'\n').any(is_wiped) {
         Some("has memory that a fork is to wipe (MADV_WIPEONFORK), which cannot move".to_owned())
+    } else if field(&process.text("limits"), "Max cpu time").is_some_and(|it| it != "unlimited") {
+        Some(
+            "has a limit on its processor time (`ulimit -t`), which would count from zero again; it \
+             moves if it is run without that"
+                .to_owned(),
+        )
     } else if let Some(kind) = NAMESPACES.into_iter().find(is_apart) {
         Some(format!("is in a {kind} namespace of its own, which cannot move"))
     } else if held.uses_tmpdir && !preload::reaches(Path::new(&format!("/proc/{}", process.0)))? {
