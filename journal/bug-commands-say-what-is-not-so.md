@@ -1,6 +1,6 @@
 # Commands and the guide said what was not so
 
-Status: partly fixed
+Status: fixed
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -11,15 +11,10 @@ Status: partly fixed
 A program whose node had crashed before is no longer a descendant, so the first attempt missed it. It is now found by the environment that its node gave it, unless it has
 replaced that by an `exec`. Its descendants are stopped and killed with it, whatever their environment; at first they were missed (`down_ends_those_of_a_node_that_has_crashed_too`).
 
-**Still open.** Without the preloaded library, `cmp -s` takes a FUSE input for a regular file, and answers by its size without reading. Each way out has been looked at:
+**`cmp -s`.** Without the preloaded library it took a FUSE input for a regular file, and answered by its size without reading. No size is right, the kernel lets FUSE serve only regular
+files, a kernel pipe would have to be filled ahead with other sharers' bytes, and only root's programs move with a seccomp filter. But the node is asked for every `stat` of such a file.
+It now lets the warden know first, which has the thread stop as the call returns, and corrects the answer in its memory (`warden/disguise.rs`). That takes x86-64 and namespaces, as moves do,
+and a thread that no debugger is tracing. Tests, in `descriptors::`: `cmp_compares_a_shared_input_even_without_the_preloaded_library` and
+`a_static_program_is_told_by_each_kind_of_stat_that_its_shared_input_is_a_pipe_while_it_moves`.
 
-- No size is right. Only the true one would do, and that is known at the stream's end, for which `fstat` cannot wait.
-- The kernel sends FUSE the reads of regular files only, and marks an inode bad if its server later calls it something else.
-- An `fstat` that fails would make `cmp` fail loudly, and `cat` and every other such program with it.
-- A kernel pipe does not say when somebody reads or polls it, or for how much. It would have to be filled ahead, which takes bytes from the other sharers.
-- A seccomp filter could answer `fstat`, but only root's programs move with one.
-- A character device of CUSE would do, but many kernels are built without it, and it needs a node in `/dev` for each stream.
-
-`cmp_compares_a_shared_input_even_without_the_preloaded_library` is expected to fail.
-
-**Cost.** None.
+**Cost.** A `stat` of a FUSE input waits for the warden as well as for the node.

@@ -3,7 +3,8 @@
 //! The kernel calls a FUSE file regular, and programs choose their ways by that: `tail -f` does not
 //! look whether its reader has gone, `cp` seeks over holes, and event loops refuse the descriptor. So
 //! the library calls those files pipes, but no byte passes through it. A program that it does not
-//! reach, such as a static one, relies on `hosted/fuse.rs` to fail what a pipe cannot do.
+//! reach, such as a static one, relies on `hosted/fuse.rs` to fail what a pipe cannot do, and on
+//! `warden/disguise.rs` for the `stat` of an input.
 //!
 //! It also keeps device numbers as they were before a move (`warden/devices.rs`), and so the times of
 //! files and of the processor (`warden/past.rs`).
@@ -19,6 +20,10 @@ use std::path::Path;
 pub(crate) const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
 /// Our FUSE files are known by this time of modification. `preload.c` has the same number.
 pub(crate) const MARK_NANOSECONDS: u32 = 271_828_183;
+/// The size that a FUSE input claims. At size zero the kernel would tell `splice` and `sendfile` that
+/// the input has ended, and programs that trust `fstat` would take it for empty. At this size they fail.
+/// It is a whole number of pages, as `wc -c` believes any other size without reading.
+pub(crate) const INPUT_BYTES: u64 = 1 << 62;
 pub(crate) const FILE_NAME: &str = "driftline-preload.so";
 const VARIABLE: &str = "LD_PRELOAD";
 /// These two describe the table `exchanges` in `preload.c`.

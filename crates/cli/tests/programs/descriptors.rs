@@ -178,7 +178,6 @@ fn an_idle_writer_learns_that_its_reader_has_gone() {
 
 /// `cmp -s` takes two regular files of different sizes to differ, and reads neither.
 #[test]
-#[should_panic(expected = "equal bytes compare equal")]
 fn cmp_compares_a_shared_input_even_without_the_preloaded_library() {
     let rig = Rig::new();
     rig.write("same", "same\n");
@@ -187,4 +186,35 @@ fn cmp_compares_a_shared_input_even_without_the_preloaded_library() {
     assert_eq!(reader.read_line(), "ready");
     rig.start("--stdout-fifo jobs", "printf 'first\\nsame\\n'").finish().expect(0, &[]);
     assert_eq!(reader.finish().status, 0, "equal bytes compare equal");
+}
+
+#[test]
+fn a_static_program_is_told_by_each_kind_of_stat_that_its_shared_input_is_a_pipe_while_it_moves() {
+    const ASKER: &str = r#"
+#include <sys/stat.h>
+static void expect_pipe(long result, unsigned mode, long size) {
+    if (result || mode != (S_IFIFO | 0600) || size) printf("%ld %o %ld", result, mode, size), exit(1);
+}
+static void *asks(void *_) {
+    struct stat it;
+    struct statx more;
+    do {
+        long result = syscall(SYS_fstat, 0, &it);
+        expect_pipe(result, it.st_mode, it.st_size), result = syscall(SYS_stat, "/dev/stdin", &it);
+        expect_pipe(result, it.st_mode, it.st_size), result = fstatat(0, "", &it, AT_EMPTY_PATH);
+        expect_pipe(result, it.st_mode, it.st_size), result = statx(0, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &more);
+        expect_pipe(result, more.stx_mode, more.stx_size);
+    } while (access("enough", F_OK));
+}
+int main(void) {
+    pthread_t other;
+    pthread_create(&other, 0, asks, 0), asks(0), pthread_join(other, 0);
+}
+"#;
+    let rig = Rig::new();
+    super::signals::compile_with(&rig, "asker", ASKER, &["-static"]);
+    let job = rig.start("--churn 20 --stdin-fifo jobs", "./asker");
+    job.await_moves(5);
+    rig.write("enough", "");
+    assert_eq!(job.finish().expect(0, &[]), "");
 }

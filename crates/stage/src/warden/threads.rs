@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::calls::{EINTR, ERESTARTNOINTR, ERESTARTSYS, Rest};
 use super::clocks::Clocks;
+use super::disguise;
 use super::injection::Injector;
 use super::parking::{self, Context, Parked};
 use super::reaper::Reaper;
@@ -79,13 +80,18 @@ impl Threads {
         if failure.cause == Cause::BrokenPipe {
             return thread.send(libc::SIGPIPE);
         }
-        self.interrupt(&[thread], |_| Sleep::default());
+        self.stop_after_call(thread);
         if let Some(
             Traced::Stopping(_, failing) | Traced::Finishing(Finishing { failure: failing, .. }),
         ) = self.traced.get_mut(&thread)
         {
             *failing = Some(failure);
         }
+    }
+
+    /// The thread must be waiting for the node, which no signal interrupts.
+    pub fn stop_after_call(&mut self, thread: Thread) {
+        self.interrupt(&[thread], |_| Sleep::default());
     }
 
     /// Sets about holding these threads, and says whether all of them are held by now.
@@ -243,6 +249,7 @@ impl Threads {
             return is_sound.then_some((parked.context, None));
         }
         let (mut registers, mask) = found?;
+        disguise::apply(thread, &registers);
         let mend = failure.and_then(|it| self.undo_failure(it, &mut registers));
         let rest = Rest::of(thread, &mut registers, sleep, &self.clocks);
         Some((Context { registers, mask, rest }, mend))
