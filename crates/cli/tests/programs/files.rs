@@ -255,9 +255,36 @@ fn a_warden_does_not_hear_what_others_read() {
 }
 
 #[test]
-#[should_panic(expected = "another program has made work for the warden")]
 fn a_warden_does_not_hear_what_others_write() {
     assert!(!is_heard("a"), "another program has made work for the warden");
+}
+
+/// Names that others make are still heard, and here the stage's own write comes after thousands of them.
+#[test]
+fn a_warden_that_is_far_behind_misses_no_write_of_its_stage() {
+    const FLOOD: &str = "
+import os
+for name in range(10_000): os.mkdir(f'{name:200}'); os.rmdir(f'{name:200}')";
+    let apart = Apart::new();
+    let mut job = apart.start("", "{ cat; : >local/mine; echo done; exec sleep 600; }");
+    job.feed(b"ready\n");
+    assert_eq!(job.read_line(), "ready");
+    let name = apart.stage("{ cat")["node"].as_str().unwrap().as_bytes()[0];
+    let node = apart.nodes[usize::from(name - b'a')].id();
+    let shell = super::large::figure(pid_of(&apart, "cat"), "status", "PPid:");
+    let warden = Pid::from_raw(super::large::figure(shell, "status", "PPid:") as i32).unwrap();
+    kill_process(warden, Signal::STOP).unwrap();
+    let mut flood = Command::new("/usr/bin/python3");
+    flood.current_dir(format!("/proc/{node}/root{}/local", apart.path().display()));
+    assert!(flood.args(["-c", FLOOD]).status().unwrap().success());
+    kill_process(pid_of(&apart, "cat"), Signal::PIPE).unwrap();
+    assert_eq!(job.read_line(), "done");
+    let mover = apart.command(&apart.move_command("{ cat")).stderr(Stdio::piped()).spawn().unwrap();
+    kill_process(warden, Signal::CONT).unwrap();
+    let said = text(&mover.wait_with_output().unwrap().stderr);
+    assert!(said.contains("has written") && said.contains("/local/mine"), "{said}");
+    job.signal(Signal::KILL);
+    job.finish();
 }
 
 /// Whether a warden is told that a program outside its stage has opened a local file in this mode.

@@ -6,7 +6,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
 use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
@@ -50,7 +50,8 @@ impl Warden {
         copies::check(&tree.copies, &self.user)?;
         copies::check_read(&tree.read, &self.user)?;
         if let Some(writes) = &mut self.writes {
-            (writes.read, writes.is_moving) = (tree.read.keys().map(Into::into).collect(), true);
+            writes.read = tree.read.keys().map(Into::into).collect();
+            writes.fence(true)?;
         }
         if let Some(locks) = &tree.locks {
             let (twin, files) = locks::take(locks, self)?;
@@ -173,8 +174,12 @@ impl Warden {
                 .map(String::from)
         };
         loop {
-            let before = sleep();
-            self.watch(&[], Some(LOOK_EVERY))?;
+            let (before, due) = (sleep(), Instant::now() + LOOK_EVERY);
+            while self.has_succeeded(restorer).is_none()
+                && let Some(left) = due.checked_duration_since(Instant::now())
+            {
+                self.watch(&[], Some(left))?;
+            }
             if let Some(verdict) = self.has_succeeded(restorer) {
                 return Ok(verdict);
             }

@@ -56,10 +56,7 @@ impl Warden {
     /// acts on signals only there. So such a thread takes what has come meanwhile before the others go on.
     pub(super) fn release(&mut self) -> io::Result<()> {
         self.guards.remove(&mut self.threads)?;
-        if let Some(writes) = self.writes.as_mut().filter(|writes| writes.is_moving) {
-            writes.catch_up()?;
-            writes.is_moving = false;
-        }
+        self.writes.iter_mut().try_for_each(|writes| writes.fence(false))?;
         let firsts = self.cell.processes()?.map(Thread);
         let takers: Vec<_> =
             firsts.map(|it| (it, self.threads.takes(it))).filter(|(_, it)| *it != 0).collect();

@@ -44,6 +44,11 @@ impl NodesProc {
         Ok(LockTable { proc: self, list: fs::read_to_string(self.path("locks"))? })
     }
 
+    /// Those of the node and of the machine's first process, by paths that lead out of the stage's mounts.
+    pub fn roots(&self) -> [String; 2] {
+        ["..", "1/root"].map(|it| self.path(it))
+    }
+
     fn path(&self, name: &str) -> String {
         format!("/proc/self/fd/{}/{name}", self.directory.as_raw_fd())
     }

@@ -3,9 +3,11 @@
 //! Only a watch on a whole file system hears of names being made and removed. It hears of every
 //! process on the machine, but the kernel gives a pid of zero for those outside our pid namespace.
 //! Reads are far more common, so they are watched on the mounts, which are the stage's own.
+//! Writes through the node's and the machine's own mounts are left out. The rest can still come faster than
+//! it is read, so the queue is read in small parts, and whoever needs its news puts a *fence* in it.
 //! What is written through a mapping is not reported until that ends; `holdings` finds those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::{CString, OsStr, OsString};
 use std::fs::{self, File};
 use std::io;
@@ -15,9 +17,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Buf;
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, mkdirat, openat2, unlinkat};
 use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
+use super::plumbing::mount_detached;
 use super::user::User;
 use crate::Paths;
 
@@ -26,6 +30,8 @@ const REMOVED: u64 = libc::FAN_DELETE | libc::FAN_MOVED_FROM;
 /// `truncate` by path, and setting only the time of modification, are reported as `FAN_MODIFY` alone.
 const CHANGED: u64 =
     libc::FAN_MODIFY | libc::FAN_CLOSE_WRITE | libc::FAN_ATTRIB | libc::FAN_MOVED_TO;
+/// Only these come with the mount through which they were done.
+const WRITTEN: u64 = libc::FAN_MODIFY | libc::FAN_CLOSE_WRITE;
 /// A file that is still open is found by `holdings`.
 const READ: u64 = libc::FAN_CLOSE_NOWRITE;
 /// What a stage has read is read again on both nodes, while it is held.
@@ -42,7 +48,11 @@ const KERNEL_FILE_SYSTEMS: &str = "autofs binfmt_misc bpf cgroup cgroup2 configf
 pub(super) struct Writes {
     /// Whatever is written under these is on the target too.
     portable: Vec<PathBuf>,
-    group: io::Result<OwnedFd>,
+    group: io::Result<Group>,
+    /// For each fence that has yet to be read, what `is_moving` is to be from there on.
+    fences: VecDeque<bool>,
+    /// The last reading may have left something in the queue.
+    is_behind: bool,
     /// The device of each watched file system, by the id that events give it.
     watched: BTreeMap<u64, String>,
     mounts: Vec<Mount>,
@@ -54,9 +64,16 @@ pub(super) struct Writes {
     /// The names that need not be looked up when they are read again.
     resolved: BTreeSet<(Handle, OsString)>,
     /// Whatever is read meanwhile is read by the tools of a move.
-    pub is_moving: bool,
+    is_moving: bool,
     /// Devices that are not watched, and need not be, as the user cannot get at them.
     unreachable: BTreeSet<String>,
+}
+
+struct Group {
+    events: OwnedFd,
+    /// A watched file system that is mounted nowhere. Making a directory there is a fence.
+    fences: OwnedFd,
+    fences_id: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,57 +94,85 @@ struct Mount {
 }
 
 impl Writes {
-    /// `None` if every path is shared.
-    pub fn watch(paths: &Paths, scratch: Option<&Path>, user: &User) -> io::Result<Option<Self>> {
+    /// `None` if every path is shared. `outside` has the roots of mount namespaces that are not the stage's.
+    pub fn watch(
+        paths: &Paths,
+        scratch: Option<&Path>,
+        outside: &[String],
+        user: &User,
+    ) -> io::Result<Option<Self>> {
         if paths.is_shared(Path::new("/")) {
             return Ok(None);
         }
-        let portable = paths.shared().iter().map(PathBuf::as_path).chain(scratch);
-        let portable = portable.map(PathBuf::from).collect();
-        let (group, mounts) = (user.on_account(open_group), mounts()?);
-        let (watched, changes, read, resolved, unreachable) = Default::default();
-        let (paths, is_moving) = (paths.clone(), false);
-        let mut writes = Self {
-            portable,
-            group,
-            watched,
-            mounts,
-            changes,
-            paths,
-            read,
-            resolved,
-            is_moving,
-            unreachable,
-        };
+        let mut writes =
+            Self::new(user.on_account(open_group).and_then(Group::new), paths, scratch)?;
         if let Ok(group) = &writes.group {
             let local = writes.mounts.iter().filter(|it| !writes.is_portable(&it.point));
             let local = local.filter(|it| it.is_writable || !writes.paths.is_same(&it.point));
-            let marked = local.filter_map(|it| Some((mark(group, &it.point)?, it.device.clone())));
+            let marked =
+                local.filter_map(|it| Some((group.watch(&it.point, outside)?, it.device.clone())));
             writes.watched = marked.collect();
         }
         Ok(Some(writes))
     }
 
-    /// Takes in what the kernel has queued, which must be done now and then to bound the queue.
-    pub fn catch_up(&mut self) -> io::Result<()> {
-        let mut buffer = vec![0; 64 << 10];
-        while let Ok(group) = &self.group {
-            let mut events = match rustix::io::read(group, &mut buffer) {
-                Err(Errno::AGAIN) => break,
-                size => &buffer[..size?],
-            };
-            while !events.is_empty() {
-                let (event, rest) = events.split_at((&events[..]).get_u32_ne() as usize);
-                self.on_event(event);
-                events = rest;
-            }
+    fn new(group: io::Result<Group>, paths: &Paths, scratch: Option<&Path>) -> io::Result<Self> {
+        let portable = paths.shared().iter().map(PathBuf::as_path).chain(scratch);
+        Ok(Self {
+            portable: portable.map(PathBuf::from).collect(),
+            group,
+            fences: VecDeque::new(),
+            is_behind: false,
+            watched: BTreeMap::new(),
+            mounts: mounts()?,
+            changes: BTreeMap::new(),
+            paths: paths.clone(),
+            read: BTreeSet::new(),
+            resolved: BTreeSet::new(),
+            is_moving: false,
+            unreachable: BTreeSet::new(),
+        })
+    }
+
+    /// Takes in a part of what the kernel has queued, which must be done now and then to bound the queue.
+    pub fn read_some(&mut self) -> io::Result<()> {
+        let (Ok(group), mut buffer) = (&self.group, vec![0; 64 << 10]) else { return Ok(()) };
+        let mut events = match rustix::io::read(&group.events, &mut buffer) {
+            Err(Errno::AGAIN) => &[],
+            size => &buffer[..size?],
+        };
+        self.is_behind = events.len() > buffer.len() / 2;
+        while !events.is_empty() {
+            let (event, rest) = events.split_at((&events[..]).get_u32_ne() as usize);
+            self.on_event(event);
+            events = rest;
         }
         Ok(())
     }
 
+    /// Whether `read_some` should be called again at once.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind || self.awaits_fence()
+    }
+
+    /// Marks this moment in the queue. If `is_moving`, whatever is read until the next is read by the
+    /// tools of a move.
+    pub fn fence(&mut self, is_moving: bool) -> io::Result<()> {
+        let Ok(Group { fences, .. }) = &self.group else { return Ok(()) };
+        // The kernel would merge two of one name.
+        let name = fastrand::u128(..).to_string();
+        mkdirat(fences, &name, Mode::empty())?;
+        self.fences.push_back(is_moving);
+        Ok(unlinkat(fences, &name, AtFlags::REMOVEDIR)?)
+    }
+
+    pub fn awaits_fence(&self) -> bool {
+        !self.fences.is_empty()
+    }
+
     /// Fails, with the path, if the stage has left a trace on this node that it would miss elsewhere.
+    /// That is sure only as far as the last fence that has been read.
     pub fn check(&mut self, user: &User) -> io::Result<()> {
-        self.catch_up()?;
         let is_full = self.changes.len() >= CHANGES_MAX;
         // A file may have been changed through a second name, which is gone again.
         let is_linked = |handle: &Handle| {
@@ -199,7 +244,7 @@ impl Writes {
     /// handle, for the directory with a name after it, and for the file.
     fn on_event(&mut self, event: &[u8]) {
         let (mask, pid) = ((&event[8..]).get_u64_ne(), (&event[20..]).get_i32_ne());
-        if pid == 0 || self.changes.len() >= CHANGES_MAX {
+        if pid == 0 {
             return;
         }
         let (mut records, mut place, mut file) = (&event[24..], None, None);
@@ -215,6 +260,12 @@ impl Writes {
         }
         // A change to a file's count of links comes without a place, beside an event that has one.
         let Some((directory, name)) = place else { return };
+        if self.group.as_ref().is_ok_and(|it| it.fences_id == directory.0) {
+            self.is_moving = self.fences.pop_front().unwrap_or(self.is_moving);
+            return;
+        } else if self.changes.len() >= CHANGES_MAX {
+            return;
+        }
         let name = OsStr::from_bytes(name.split(|&byte| byte == 0).next().unwrap_or_default());
         let is_change = mask & (MADE | REMOVED | CHANGED) != 0;
         let is_read = mask & READ != 0
@@ -265,6 +316,46 @@ impl Writes {
     }
 }
 
+impl Group {
+    fn new(events: OwnedFd) -> io::Result<Self> {
+        let fences = mount_detached("tmpfs", &[("mode", "700")])?;
+        let place = link_to(&fences);
+        let group = Self { events, fences, fences_id: rustix::fs::statvfs(&place)?.f_fsid };
+        group.mark(&place, libc::FAN_MARK_FILESYSTEM, MADE | libc::FAN_ONDIR).map(|()| group)
+    }
+
+    /// Returns the id of the file system, if it can be watched.
+    fn watch(&self, point: &Path, outside: &[String]) -> Option<u64> {
+        let changes = MADE | REMOVED | CHANGED | libc::FAN_ONDIR;
+        self.mark(point, libc::FAN_MARK_FILESYSTEM, changes).ok()?;
+        self.mark(point, libc::FAN_MARK_MOUNT, READ | libc::FAN_ONDIR).ok()?;
+        let ignore =
+            libc::FAN_MARK_MOUNT | libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
+        for root in outside {
+            // A symbolic link there could lead back to a mount of the stage's.
+            let root = File::open(root).ok();
+            let (flags, way) =
+                (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::IN_ROOT | ResolveFlags::NO_SYMLINKS);
+            if let Some(mount) =
+                root.and_then(|it| openat2(it, point, flags, Mode::empty(), way).ok())
+            {
+                self.mark(&link_to(&mount), ignore, WRITTEN).ok();
+            }
+        }
+        Some(rustix::fs::statvfs(point).ok()?.f_fsid)
+    }
+
+    fn mark(&self, path: &Path, flags: u32, events: u64) -> io::Result<()> {
+        let (group, flags) = (self.events.as_raw_fd(), libc::FAN_MARK_ADD | flags);
+        let path = CString::new(path.as_os_str().as_bytes())?;
+        // SAFETY: the path ends in a zero, and outlives the call.
+        match unsafe { libc::fanotify_mark(group, flags, events, libc::AT_FDCWD, path.as_ptr()) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
 fn open_group() -> io::Result<OwnedFd> {
     let flags = libc::FAN_CLOEXEC | libc::FAN_NONBLOCK | libc::FAN_UNLIMITED_QUEUE;
     // SAFETY: the call takes two numbers, and returns a new descriptor.
@@ -274,21 +365,6 @@ fn open_group() -> io::Result<OwnedFd> {
             group => Ok(OwnedFd::from_raw_fd(group)),
         }
     }
-}
-
-/// Returns the id of the file system, if it can be watched.
-fn mark(group: &OwnedFd, point: &Path) -> Option<u64> {
-    let path = CString::new(point.as_os_str().as_bytes()).ok()?;
-    let add = |(kind, events): (u32, u64)| {
-        let (flags, mask) = (libc::FAN_MARK_ADD | kind, events | libc::FAN_ONDIR);
-        // SAFETY: the path ends in a zero, and outlives the call.
-        unsafe {
-            libc::fanotify_mark(group.as_raw_fd(), flags, mask, libc::AT_FDCWD, path.as_ptr()) == 0
-        }
-    };
-    let marks =
-        [(libc::FAN_MARK_FILESYSTEM, MADE | REMOVED | CHANGED), (libc::FAN_MARK_MOUNT, READ)];
-    marks.into_iter().all(add).then(|| Some(rustix::fs::statvfs(point).ok()?.f_fsid))?
 }
 
 fn open_handle(point: &Path, handle: &[u8]) -> Option<File> {
@@ -306,9 +382,13 @@ fn open_handle(point: &Path, handle: &[u8]) -> Option<File> {
 
 /// `None` if the directory is not under the mount through which it was opened.
 fn path_of(directory: &File) -> Option<PathBuf> {
-    let path = fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).ok()?;
+    let path = fs::read_link(link_to(directory)).ok()?;
     let identity = |it: fs::Metadata| (it.dev(), it.ino());
     (identity(path.metadata().ok()?) == identity(directory.metadata().ok()?)).then_some(path)
+}
+
+fn link_to(file: &impl AsRawFd) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
 fn mounts() -> io::Result<Vec<Mount>> {
@@ -334,4 +414,30 @@ fn unescape(word: &[u8]) -> PathBuf {
         path.extend(rest);
     }
     OsStr::from_bytes(&path).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If it read until the queue was empty, others could keep a warden from its signals and its moves.
+    #[test]
+    fn a_long_queue_is_read_in_parts_and_only_as_far_as_the_fence_is_waited_for() {
+        let group = open_group().and_then(Group::new).expect("this test needs root");
+        let busy = mount_detached("tmpfs", &[]).unwrap();
+        group.mark(&link_to(&busy), libc::FAN_MARK_FILESYSTEM, MADE | libc::FAN_ONDIR).unwrap();
+        let flood = |names: std::ops::Range<u32>| {
+            names.for_each(|name| mkdirat(&busy, name.to_string(), Mode::empty()).unwrap());
+        };
+        let mut writes = Writes::new(Ok(group), &Paths::default(), None).unwrap();
+        flood(0..5_000);
+        writes.fence(true).unwrap();
+        flood(5_000..10_000);
+        writes.read_some().unwrap();
+        assert!(writes.awaits_fence() && !writes.is_moving);
+        while writes.awaits_fence() {
+            writes.read_some().unwrap();
+        }
+        assert!(writes.is_moving && writes.is_behind());
+    }
 }
