@@ -86,9 +86,9 @@ pub(super) fn is_privileged(thread: Thread, [uid, gid]: [u32; 2]) -> bool {
     };
     // These files are root's if the process may not be dumped.
     let file = fs::metadata(format!("/proc/{}/auxv", thread.0));
-    !(are_all("Uid:", uid) && are_all("Gid:", gid) && are_all("CapPrm:", 0))
-        || !file.is_ok_and(|it| it.uid() == uid)
-        || thread.auxiliary(libc::AT_SECURE) != Some(0)
+    let has_only_these = are_all("Uid:", uid) && are_all("Gid:", gid) && are_all("CapPrm:", 0);
+    let is_open = file.is_ok_and(|it| it.uid() == uid);
+    !(has_only_these && is_open && thread.auxiliary(libc::AT_SECURE) == Some(0))
 }
 
 pub(super) fn is_filtered(thread: Thread) -> bool {
