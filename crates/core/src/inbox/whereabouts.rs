@@ -118,6 +118,18 @@ impl Holder {
         }
     }
 
+    /// Corrects a reader that has counted a writer lost by itself. To have no suspects is not enough,
+    /// since a holder that has just taken over has none either.
+    pub(super) fn vouch_for_writers(&mut self, cx: &mut Context, reader: ReferenceId) {
+        let is_missed = |seat: &Seat| {
+            seat.writing().is_some_and(|writing| !writing.closed)
+                && (!seat.is_attached() || cx.suspects(seat.node))
+        };
+        if !self.ledger.seats.values().any(is_missed) {
+            self.answer(cx, reader, ToReference::WritersPresent(self.ledger.losses()));
+        }
+    }
+
     /// Dismisses the stragglers that have nothing left to come back for, or whose nodes are dead.
     pub(super) fn dismiss_stragglers(&mut self, cx: &mut Context) {
         let is_dead = |seat: &Seat| seat.presence == Presence::Lost && cx.peers.is_dead(seat.node);

@@ -4,7 +4,7 @@
 //! then, and the sharer would have to wait out that one as well. So the sharer watches those nodes too.
 //! When the mesh loses one it asks the holder, and counts the loss itself if no answer comes. That ends
 //! no read, since only the holder knows whether saved bytes are left. Nor does it decide how the stream
-//! ends, since the writer may have gone on while this node was cut off.
+//! ends, since the writer may have gone on while this node was cut off. The holder then says so.
 
 use super::outbox::Line;
 use crate::context::Context;

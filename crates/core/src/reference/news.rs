@@ -7,6 +7,7 @@ use crate::call::Status;
 use crate::context::Context;
 use crate::id::NodeId;
 use crate::stream::Ending;
+use crate::wire::ToInbox;
 
 impl Reference {
     /// How many losses it knows of. A broken pipe is none, since it needs no fault.
@@ -27,6 +28,15 @@ impl Reference {
     /// It has lost a writer's node, and is asking the holder about that.
     pub fn misses_writer(&self) -> bool {
         self.forewarning().is_some_and(Forewarning::is_due)
+    }
+
+    /// Asks the holder whether the writers that it has counted lost by itself really are.
+    pub(super) fn question_presumed_loss(&self, cx: &mut Context) {
+        if matches!(&self.side, Side::Reader(intake) if intake.presumes_a_loss())
+            && self.tether.is_attached()
+        {
+            self.tether.send(cx, ToInbox::AskWriters);
+        }
     }
 
     pub(super) fn suspects(&self) -> impl Iterator<Item = NodeId> {

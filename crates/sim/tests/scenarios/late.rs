@@ -265,13 +265,30 @@ fn a_loss_that_only_a_sharer_has_counted_does_not_spoil_a_clean_end() {
     }
 }
 
-/// An open defect, asserted to fail: what a sharer has counted stays in its status until the end.
+/// The sharer has counted the writer lost during its cut, and the holder corrects that.
 #[test]
-#[should_panic(expected = "a living writer shows as lost")]
 fn a_sharers_status_shows_no_loss_of_a_writer_that_goes_on() {
     let (mut s, pipe) = pause_the_writer_and_then_cut_a_sharer_off();
     s.write(pipe.writer, 24).unwrap();
     assert_eq!(s.status(pipe.elsewhere).writers_lost, 0, "a living writer shows as lost");
+    s.finish();
+}
+
+/// The standby that takes over suspects nobody at first, though the writer is dead.
+#[test]
+fn a_new_holder_does_not_take_back_the_loss_of_a_dead_writer() {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    let loss = s.watch_for_loss(pipe.elsewhere);
+    s.strike(Fault::PowerLoss(1));
+    s.run(3_900 * MS);
+    s.strike(Fault::PowerLoss(0));
+    s.within(PROMISED - 3_900 * MS, loss).unwrap();
+    for _ in 0..LONG / PROMPT {
+        assert_eq!(s.status(pipe.elsewhere).writers_lost, 1);
+        s.run(PROMPT);
+    }
+    s.finish();
 }
 
 #[test]
