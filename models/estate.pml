@@ -2,7 +2,7 @@
  * A shared inbox with two standbys: who stays for a second round, and who may
  * go on without a verdict.
  *
- * Node 0 holds the inbox, and may swap once with node 1. Any node may suspect
+ * Node 0 holds the inbox, and may swap once with node 1 or renew its question. Any node may suspect
  * any other at any moment, and one that has crashed or can get no verdict is
  * one that takes no more such steps. succession.pml has the pins, the heirs and
  * the new standbys.
@@ -16,24 +16,28 @@
  *     -DLEAVE_TO_ANY     a holder that has given up does the same for a standby that has won nothing
  *     -DLOSER_STAYS      a standby stays for a second round even if it has lost to its holder
  *     -DNO_GUARD         the holder after a swap does not add the guard of its question
+ *     -DNO_LATER         a standby that has lost during a renewal does not ask its later question
+ *     -DPASS_ANY         it goes on past that question whoever has won it
  *     -DONLY_THE_LOST    an outbid holder has no second round for the questions that it had yet to ask
  */
 
 #define NODES 3
 #define NONE 255
-#define ROUNDS_END 256
+#define RENEWED (1 << 16)
+#define ROUNDS_END (256 | 512 | 1024 | 2048)
 
 mtype = { IDLE, HOLDER, STANDBY };
 
 /* A question is a bit. Its guard is the next one, and its second round the one after that. */
 mtype role[NODES];
-short questions[NODES], won[NODES];
-short asked[NODES];             /* the question whose verdict it has yet to hear */
-short decided, verdicts[NODES]; /* the questions that went to each node */
+int   questions[NODES], won[NODES];
+int   asked[NODES];             /* the question whose verdict it has yet to hear */
+int   decided, verdicts[NODES]; /* the questions that went to each node */
+int   later[NODES];             /* those that it may lose to the winner, and passes then */
 byte  term[NODES], holder[NODES], successor[NODES] = NONE;
 bool  outbid[NODES], provisional[NODES];
 byte  members[NODES], fed;      /* a bit for each node; `fed` have heard from the holder after the swap */
-bool  swapped, handover;
+bool  swapped, renewed, handover;
 
 /* What a holder that has stopped remembers. */
 byte estate[NODES] = NONE;      /* the term in which it held the inbox */
@@ -47,7 +51,6 @@ bool gone_on;
 #define BIT(n)    (1 << (n))
 #define open      (questions[me] & ~won[me])
 #define oldest    (open & -open)
-#define is_single (!(questions[me] & (questions[me] - 1)))
 #define has_won   (role[me] != IDLE && questions[me] && !open)
 #define has_lost  (asked[me] && !(verdicts[me] & asked[me]))
 #define winner    ((verdicts[0] & asked[me]) -> 0 : ((verdicts[1] & asked[me]) -> 1 : 2))
@@ -68,14 +71,24 @@ bool gone_on;
 #else
 #define lost_to_standby (winner != (successor[me] == NONE -> holder[me] : successor[me]))
 #endif
-#define stays (!outbid[me] && lost_to_standby && is_single)
+#define stays (!outbid[me] && lost_to_standby)
+#ifdef NO_LATER
+#define unasked 0
+#else
+#define unasked (open & ~asked[me])
+#endif
+#ifdef PASS_ANY
+#define is_passed (later[me] & asked[me])
+#else
+#define is_passed ((later[me] & asked[me]) && winner == holder[me])
+#endif
 #ifdef ONLY_THE_LOST
 #define unsettled asked[me]
 #else
 #define unsettled open
 #endif
 
-inline bid_for(next) { questions[me] = next; won[me] = 0; asked[me] = 0 }
+inline bid_for(next) { questions[me] = next; won[me] = 0; asked[me] = 0; later[me] = 0 }
 inline go() {
     if :: is_first[me] -> yielded = yielded | BIT(me) :: else fi;
     role[me] = IDLE; bid_for(0)
@@ -100,7 +113,7 @@ active [NODES] proctype Node() {
     }
 end:
     do
-    :: d_step { me == 0 && role[me] == HOLDER && !swapped && !term[me] && !won[me] && !asked[me] ->
+    :: d_step { me == 0 && role[me] == HOLDER && !swapped && !renewed && !term[me] && !won[me] && !asked[me] ->
                 swapped = true; handover = true; fed = 0;
                 role[me] = STANDBY; is_first[me] = true; holder[me] = 1; members[me] = 0 }
     :: d_step { me == 2 && swapped && role[me] == STANDBY && !outbid[me] && holder[me] == 0 -> successor[me] = 1 }
@@ -111,11 +124,13 @@ end:
 #endif
               }
     :: feed(0) :: feed(1) :: feed(2)
-    :: d_step { role[me] == HOLDER && !provisional[me] && questions[me] == 3 && fed == members[me] ->
-                questions[me] = 2; won[me] = won[me] & 2; asked[me] = asked[me] & 2 }
+    :: d_step { role[me] == HOLDER && !provisional[me] && questions[me] > 1 && (questions[me] & 1) && fed == members[me] ->
+                questions[me]--; won[me] = won[me] & ~1; asked[me] = asked[me] & ~1 }
+    :: d_step { me == 0 && role[me] == HOLDER && !swapped && !renewed && !term[me] ->
+                renewed = true; fed = 0; questions[me] = 1 | RENEWED }
 
     /* Asking and hearing are separate steps. */
-    :: d_step { role[me] != IDLE && open && !asked[me] && questions[me] < ROUNDS_END ->
+    :: d_step { role[me] != IDLE && open && !asked[me] && !(questions[me] & (ROUNDS_END | ROUNDS_END * RENEWED)) ->
                 asked[me] = oldest;
                 if :: !(decided & asked[me]) -> verdicts[me] = verdicts[me] | asked[me] :: else fi;
                 decided = decided | asked[me] }
@@ -130,8 +145,10 @@ end:
                 estate[me] = term[me]; unclaimed[me] = false; outbid_by(winner); bid_for(unsettled << 2) }
     :: d_step { role[me] == STANDBY && has_lost ->
                 if
+                :: is_passed -> questions[me] = questions[me] & ~asked[me]; later[me] = 0; asked[me] = 0
                 :: stays -> printf("standby %d has lost, and stays\n", me);
-                   outbid_by(winner); bid_for(asked[me] << 1 | asked[me] << 2)
+                   outbid_by(winner); later[me] = unasked;
+                   questions[me] = later[me] | asked[me] << 1 | open << 2; won[me] = 0; asked[me] = 0
                 :: else -> printf("standby %d has lost\n", me); go()
                 fi }
 

@@ -643,7 +643,6 @@ fn a_second_standby_outlives_the_holder_and_the_standby_that_has_won() {
 
 /// The holder dies just after a swap, while its ledger has two questions.
 #[test]
-#[should_panic(expected = "the saved bytes are gone")]
 fn a_second_standby_that_loses_during_a_renewal_outlives_the_standby_that_has_won() {
     let mut s = Scenario::with(Setup { zones: vec![0, 0, 1, 0], ..Setup::plain(4) });
     let (writer, reader) = s.pipe(0, 0);
