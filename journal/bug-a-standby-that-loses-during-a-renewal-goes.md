@@ -1,13 +1,15 @@
-# A second standby that loses an election during a renewal drops its copy
+# A second standby that lost an election during a renewal dropped its copy
 
-Status: open
+Status: fixed
 
-**How it shows.** A shared stream has two standbys, and its holder dies while the question is being renewed. That takes two round trips, and follows every swap that leaves two standbys.
-If the standby that wins dies too before it has seeded an heir, the saved bytes are lost, though the other standby had them all and lives.
+**How it showed.** A shared stream had two standbys, and its holder died while the question was being renewed. That takes two round trips, and follows every swap that leaves two standbys.
+If the standby that won died too before it had seeded an heir, the saved bytes were lost, though the other standby had them all and lived.
 
-**Cause.** The loser has two questions, and has lost the first. The holder may have dropped that one, won the second, and gone on. If the loser stayed, it could win the second round unopposed, and deliver the bytes again.
+**Cause.** The loser had two questions, and had lost the first. The holder might have dropped that one, won the second, and gone on. Had the loser stayed, it could have won the second round unopposed, and delivered the bytes again.
 
-**Why it is still open.** No fix has been built. To stay, the loser would have to learn who has won the later questions. It can do that only by bidding for them, and a win would then depose the winner of the first.
-That needs new rules in [estate.pml](../models/estate.pml), and a mistake in them would repeat bytes.
+**Fix.** It stays, and if the winner fails it bids for the later questions before the second round. It goes on past one that the winner has won, and goes if anybody else has.
+A holder no longer swaps during a renewal, since the guard after a swap covers one question. [estate.pml](../models/estate.pml) now has a renewal, and fails if either half of the rule is left out.
 
-**Test.** `surviving_copy::a_second_standby_that_loses_during_a_renewal_outlives_the_standby_that_has_won` is expected to fail.
+**Test.** `surviving_copy::a_second_standby_that_loses_during_a_renewal_outlives_the_standby_that_has_won`.
+
+**Cost.** A swap that meets a renewal waits for it, up to a quarter of a second.

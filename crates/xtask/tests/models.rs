@@ -64,8 +64,15 @@ fn the_succession_holds_and_needs_each_of_its_rules() {
 #[test]
 fn the_estate_holds_and_needs_each_of_its_rules() {
     assert_eq!(errors("estate", &[], Search::Safety), 0);
-    let broken =
-        ["-DYIELD_ALONE", "-DLEAVE_TO_ANY", "-DLOSER_STAYS", "-DNO_GUARD", "-DNO_LATER", "-DPASS_ANY", "-DONLY_THE_LOST"];
+    let broken = [
+        "-DYIELD_ALONE",
+        "-DLEAVE_TO_ANY",
+        "-DLOSER_STAYS",
+        "-DNO_GUARD",
+        "-DNO_LATER",
+        "-DPASS_ANY",
+        "-DONLY_THE_LOST",
+    ];
     broken
         .par_iter()
         .for_each(|flag| assert_eq!(errors("estate", &[flag], Search::Safety), 1, "{flag}"));

@@ -2,8 +2,10 @@
 //!
 //! It keeps its saved bytes, says that it waits, and goes on as soon as it may.
 
+use driftline_sim::FaultId;
+
 use crate::support::*;
-use crate::surviving_copy::{fifo, fifo_with_one_reader, with_seed};
+use crate::surviving_copy::{fifo, fifo_with_one_reader, holds_for_every_seed, with_seed};
 
 const MINUTE: Micros = 60 * SECOND;
 
@@ -529,9 +531,8 @@ fn bytes_that_wait_to_be_recovered_outlast_a_cut_of_their_last_reader() {
     s.finish();
 }
 
-/// The holder leaves the bytes to its standby, which it takes to be on the reader's side of a cut.
+/// The holder cannot tell this from a cut with the standby and the reader on its other side.
 #[test]
-#[should_panic(expected = "the saved bytes are gone")]
 fn a_holder_with_no_verdict_keeps_the_bytes_of_a_last_reader_that_fails_with_its_standby() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
@@ -543,4 +544,50 @@ fn a_holder_with_no_verdict_keeps_the_bytes_of_a_last_reader_that_fails_with_its
     s.heal(outage);
     s.run(PROMISED);
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
+}
+
+/// The standby and the last reader fail as the other readers close, and the arbiter is down.
+fn dormant_holder(seed: u64, fault: fn(Machine) -> Fault) -> (Scenario, SharedPipe, [FaultId; 3]) {
+    let mut s = with_seed(seed, 5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    let loss = s.watch_for_loss(pipe.writer);
+    s.start_close(pipe.at_holder);
+    let reader = Fault::Pause(s.machine_of(pipe.elsewhere.process));
+    let faults = [Fault::ArbiterDown, fault(pipe.standby), reader].map(|it| s.strike(it));
+    s.within(PROMISED, loss).unwrap();
+    s.run(LONG);
+    (s, pipe, faults)
+}
+
+/// The arbiter, the standby's machine and the reader come back in every order.
+#[test]
+fn a_dormant_holder_tells_its_writers_in_time_and_keeps_the_bytes() {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for fault in [Fault::PowerLoss, Fault::Crash, Fault::Pause] {
+        holds_for_every_seed(|seed| {
+            let (mut s, pipe, faults) = dormant_holder(seed, fault);
+            let order = orders[seed as usize % orders.len()];
+            for at in order {
+                s.heal(faults[at]);
+                s.run(seed / 6 * 2 * SECOND);
+            }
+            s.run(PROMISED);
+            let got = s.drain(pipe.elsewhere);
+            (got == "24 bytes, Lost").then(|| s.finish()).ok_or(format!("{order:?}: {got}"))
+        });
+    }
+}
+
+#[test]
+fn a_dormant_holder_hands_its_bytes_on_when_it_is_drained() {
+    let (mut s, pipe, [outage, _, pause]) = dormant_holder(0, Fault::PowerLoss);
+    s.heal(outage);
+    s.start(pipe.at_holder.process, Request::Exit);
+    assert!(s.drains_within(60 * SECOND, &[0]));
+    s.strike(Fault::PowerLoss(0));
+    s.heal(pause);
+    s.run(PROMISED);
+    assert_eq!(s.drain(pipe.elsewhere), "24 bytes, Lost");
 }
