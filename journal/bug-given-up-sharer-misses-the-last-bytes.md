@@ -1,6 +1,6 @@
 # A sharer that was given up missed the bytes that the last other sharer left
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A sharer's node was paused or cut off for over 4 s. The queue went on with another sharer, and gave the first one up. When the other's node then died, the queue's saved bytes
 were dropped, though the first sharer lived and would have read them. The independent recorder met it once, with 296,192 bytes unread.
@@ -12,14 +12,13 @@ went if no reader answered at once. And the reader itself ended for good when it
 stays dormant for it, and a holder that others hear bids for its sake. It ends only when one of its reads fails, and a read first looks for the inbox. A grant that it never got is given to it again, unless another reader has recovered that.
 It does not become a sharer again: it was parted from its writers, and guarantee 13 owes it an error for that, after the saved bytes.
 
-**What no fix can do.** A read that waits while its node is cut off from every copy must fail within 5 s (13). It cannot be given the bytes, since another sharer may get them (8), and its error is final (17).
-That descriptor reads no more, whatever becomes of the other sharers later. A read that waits through a pause is not affected.
+A read that finds no copy at all is [refused, and can be made again](bug-last-reader-away-from-both-copies.md).
 
 **Duplicates.** At first a straggler's duplicate was lost, also one that was asked for just before the fault, as in 1 of 12,000 fresh seeds. It is now seated as a straggler with the same claim,
 and looks for the inbox as a read does. Tests: `stragglers::a_stragglers_duplicate_gets_its_bytes` and the four that follow it.
 
-**Left.** A duplicate that finds no copy of the inbox in that time is lost, since only a holder can seat it and the call may not hang. Its original keeps its claim, but a program that closes that loses the bytes.
-`stragglers::a_duplicate_that_is_made_during_a_cut_gets_the_bytes` is asserted to fail. The duplicate would have to carry its original's claim to the holder later, which was not tried.
+A duplicate that found no copy of the inbox in that time used to be made all the same, and was lost, so a program that then closed the original lost the bytes. Only a holder can seat one, and the call may not hang.
+So it is now refused whole with `CutOff`, as is a write that would pass the end. Tests: `stragglers::a_duplicate_is_refused_during_a_cut_and_gets_the_bytes_afterwards` and the one that follows it.
 
 **Tests.** `surviving_copy::a_sharer_that_was_paused_gets_the_bytes_that_the_last_other_sharer_left`, and the rest of `stragglers::`.
 

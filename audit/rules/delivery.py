@@ -7,6 +7,8 @@ from ..model import DEADLINE, Finding
 
 #: A queue has followed its only reader within this.
 _SETTLING = 1.0
+#: What a sharer's read gets if a fault has parted it from the queue.
+_PARTED = ("LOST", "CUT_OFF")
 
 Write = collections.namedtuple("Write", "hold call cells fate")
 
@@ -153,7 +155,7 @@ class Stream:
 
         What a sharer was granted as it was cut off is set aside, and only one that stays to the end recovers it.
         """
-        taking = (None,) if witness else (None, "LOST")
+        taking = (None,) if witness else (None, *_PARTED)
         lasts = (next((it for it in reads if it.outcome != "OK"), None) for reads in self.reads.values())
         lasts = sorted(
             (it for it in lasts if self.shared and it and it.outcome in taking), key=lambda it: -it.began
@@ -181,7 +183,7 @@ class Stream:
             if actor.outside:
                 excused = self.harm.death(actor.name)[0] < ending.ended
             else:
-                excused = self.shared and ending.outcome == "LOST" and self._may_be_parted(hold, ending)
+                excused = self.shared and ending.outcome in _PARTED and self._may_be_parted(hold, ending)
             if ending.outcome == "END" or not excused:
                 return ending
         return None
@@ -200,7 +202,7 @@ class Stream:
 
     def _has_just_moved(self, witness):
         """Whether a reader of a shared stream was lost to a fault that struck as it came to a node."""
-        if not (witness and self.shared and witness.outcome == "LOST"):
+        if not (witness and self.shared and witness.outcome in _PARTED):
             return False
         blow = self.harm.blow_to(self.played.holds[witness.hold], witness.ended)
         moves = (it for it in self.played.actors[witness.actor].moves if it.outcome != "Refused")
@@ -213,6 +215,9 @@ class Stream:
         for reads in self.reads.values():
             for call, after in zip(reads, reads[1:]):
                 follows = {"OK": after.outcome, "WRITER_LOST": "END"}.get(call.outcome, call.outcome)
+                # A sharer that was refused for being cut off may yet get the bytes that were saved before.
+                if self.shared and call.outcome == "CUT_OFF" and after.outcome == "OK":
+                    continue
                 # A reader that is itself lost after the end learns nothing wrong from hearing so.
                 if after.outcome not in (follows, None, "LOST"):
                     yield self._found("resumed", after, f"after {call.outcome}")

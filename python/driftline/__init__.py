@@ -10,12 +10,13 @@ A subclass of `Movable` can be moved. docs/client.md is the guide.
 """
 
 from ._endpoints import Listener, Status, Stream
-from ._errors import Cause, WriterLost, WriteUnknown
+from ._errors import Cause, CutOff, WriterLost, WriteUnknown
 from ._movable import Movable, run
 from ._node import Interest, Node, connect
 
 __all__ = [
     "Cause",
+    "CutOff",
     "Interest",
     "Listener",
     "Movable",

@@ -36,6 +36,7 @@ class Cause(enum.IntEnum):
     DISCONNECTED = 22, errno.ECONNABORTED
     DENIED = 23, errno.EACCES
     OVER_QUOTA = 24, errno.EDQUOT
+    CUT_OFF = 25, errno.ENETUNREACH
 
 
 #: The call ended before it had done anything.
@@ -55,10 +56,17 @@ class WriterLost(ConnectionResetError):
     """A writer died, or another reader left with bytes unused. This comes once; then the stream ends."""
 
 
+class CutOff(ConnectionError):
+    """The nodes that keep a shared stream are out of reach. A later read may still get its saved bytes."""
+
+
+#: The causes that have an exception of their own.
+_KINDS = {Cause.UNKNOWN: WriteUnknown, Cause.WRITER_LOST: WriterLost, Cause.CUT_OFF: CutOff}
+
+
 def failure(cause, message):
     cause = Cause(cause)
-    kind = {Cause.UNKNOWN: WriteUnknown, Cause.WRITER_LOST: WriterLost}.get(cause, OSError)
-    error = kind(cause.errno, message)
+    error = _KINDS.get(cause, OSError)(cause.errno, message)
     error.cause = cause
     return error
 

@@ -150,6 +150,7 @@ pub enum Failure {
     ConnectionRefused,
     BacklogFull,
     ArbiterUnavailable,
+    CutOff,
 }
 
 impl Request {
@@ -170,6 +171,6 @@ impl Request {
 impl Failure {
     /// Whether it says that the other end, or the way to it, is gone without an orderly close.
     pub(crate) fn is_loss(self) -> bool {
-        matches!(self, Self::Lost | Self::Unknown | Self::WriterLost)
+        matches!(self, Self::Lost | Self::Unknown | Self::WriterLost | Self::CutOff)
     }
 }

@@ -46,6 +46,9 @@ numbered! {
         Denied = 23,
         /// The user holds all the streams or processes that this node allows.
         OverQuota = 24,
+        /// The nodes that keep a shared stream are out of reach. Its writers are lost to this reader,
+        /// but a later try may still get the bytes that were saved before.
+        CutOff = 25,
     }
 }
 
@@ -72,6 +75,7 @@ impl Cause {
             Self::Disconnected => Errno::CONNABORTED,
             Self::Denied => Errno::ACCESS,
             Self::OverQuota => Errno::DQUOT,
+            Self::CutOff => Errno::NETUNREACH,
         };
         errno.raw_os_error()
     }

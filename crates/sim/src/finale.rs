@@ -156,7 +156,10 @@ impl Finale {
         result: &Result<Reply, CallError>,
     ) -> Option<ProcessId> {
         match (request, result) {
-            (Request::Read { from, .. } | Request::Borrow { from, .. }, Err(CallError::Lost)) => {
+            (
+                Request::Read { from, .. } | Request::Borrow { from, .. },
+                Err(CallError::Lost | CallError::CutOff),
+            ) => {
                 self.lost.insert((process, *from));
             }
             (Request::Recover(from), Err(_)) if self.lost.contains(&(process, *from)) => {

@@ -166,7 +166,8 @@ fn failure(error: &core::CallError) -> history::Failure {
         error, core::CallError => history::Failure:
         BadDescriptor Busy NoSuchProcess TooLarge Invalid WouldBlock TimedOut Cancelled
         EarlierRefused Overloaded BrokenPipe Lost Unknown WriterLost NameInUse NoSuchName WrongKind
-        ConnectionRefused BacklogFull ArbiterUnavailable; OverQuota => Overloaded; Skipped => WriterLost
+        ConnectionRefused BacklogFull ArbiterUnavailable CutOff;
+        OverQuota => Overloaded; Skipped => WriterLost
     )
 }
 

@@ -100,7 +100,7 @@ impl Ledger {
         }
     }
 
-    fn loan(&self, reader: ReferenceId) -> Option<&Loan> {
+    pub(super) fn loan(&self, reader: ReferenceId) -> Option<&Loan> {
         self.seats.get(reader)?.reading()?.loan.as_deref()
     }
 

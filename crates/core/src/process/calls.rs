@@ -86,7 +86,7 @@ impl Calls<'_> {
                 self.complete(call, result);
             }
             &Task::Duplicating(descriptor) => {
-                if self.is_seated(descriptor) && !self.refuse_if_over_quota(call, descriptor) {
+                if self.is_seated(descriptor) && !self.refuse_if_denied(call, descriptor) {
                     self.complete(call, self.opened(descriptor).map(Reply::Opened));
                 }
             }
@@ -231,15 +231,17 @@ impl Calls<'_> {
             .is_none_or(|found| self.endpoints.halves(found).all(|half| half.tether.is_seated()))
     }
 
-    /// For a call that was to give `descriptor`. Says whether an inbox had no seat for that.
-    pub fn refuse_if_over_quota(&mut self, call: CallId, descriptor: Descriptor) -> bool {
-        let is_over = |found| self.endpoints.halves(found).any(|half| half.tether.is_over_quota);
-        let is_over = self.process.descriptors.get(descriptor).is_some_and(is_over);
-        if is_over && let Some(description) = self.process.descriptors.remove(descriptor) {
+    /// For a call that was to give `descriptor`. Says whether that has been denied a seat.
+    pub fn refuse_if_denied(&mut self, call: CallId, descriptor: Descriptor) -> bool {
+        let denial = |found| self.endpoints.halves(found).find_map(|half| half.tether.denial);
+        let denial = self.process.descriptors.get(descriptor).and_then(denial);
+        if let Some(denial) = denial
+            && let Some(description) = self.process.descriptors.remove(descriptor)
+        {
             self.release(&description, None);
-            self.complete(call, Err(CallError::OverQuota(self.cx.budget.quota.references)));
+            self.complete(call, Err(denial.error(self.cx)));
         }
-        is_over
+        denial.is_some()
     }
 
     pub fn owner(&self) -> (ProcessId, Account) {

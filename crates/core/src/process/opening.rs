@@ -375,7 +375,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     if calls.process.descriptors.get(descriptor).is_some_and(seated) {
         return calls.complete(call, calls.opened(descriptor).map(Reply::Opened));
     }
-    if calls.refuse_if_over_quota(call, descriptor) {
+    if calls.refuse_if_denied(call, descriptor) {
         return;
     }
     // A long wait for a node that has answered in the end does not count against the opening,

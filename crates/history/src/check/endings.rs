@@ -28,10 +28,10 @@ pub fn check(delivery: &Delivery) -> Verdict {
             breach(broken, at, format!("{} got {:?} {why}", model.name(hold), read.got))
         };
         match (read.got, ending.map(|ending| ending.got)) {
-            (Got::Data(_) | Got::End, _) if read.during.from > hold.told_lost && !hold.outside => {
+            (Got::Data(_) | Got::End, _) if read.during.from > hold.failed && !hold.outside => {
                 return wrong(
                     Broken::ErrorNotFinal,
-                    &format!("after it was lost at {}", Seconds(hold.told_lost)),
+                    &format!("after it was lost at {}", Seconds(hold.failed)),
                 );
             }
             (Got::Data(_) | Got::Failed(Failure::WriterLost), Some(ending)) => {
@@ -54,7 +54,7 @@ pub fn check(delivery: &Delivery) -> Verdict {
                 );
             }
             // A reader that has shut down reads the end, as in POSIX.
-            (Got::End, _) if hold.closing < at || hold.told_lost < at => {}
+            (Got::End, _) if hold.closing < at || hold.failed < at => {}
             (Got::End, None) => {
                 // A copy of a descriptor need not repeat the news that its original was given.
                 if hold.asked < first_loss {

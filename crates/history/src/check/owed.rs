@@ -25,16 +25,22 @@ const FOLLOWING: Nanos = SECOND;
 pub fn check(case: &Case, delivery: &Delivery) -> Verdict {
     let mut told = FxHashSet::default();
     let is_loss = |read: &&Read| {
-        matches!((read.asks, read.got), (Asks::Bytes(_), Got::Failed(Failure::Lost)))
+        matches!(read.asks, Asks::Bytes(_))
+            && match read.got {
+                Got::Failed(Failure::Lost) => told.insert(read.hold),
+                Got::Failed(Failure::CutOff) => true,
+                _ => false,
+            }
     };
-    for read in delivery.stream.reads.iter().filter(is_loss).filter(|it| told.insert(it.hold)) {
+    for read in delivery.stream.reads.iter().filter(is_loss) {
         let (reader, at) = (&case.holds[read.hold], read.during.to);
         let Some(write) = last_unread(delivery, read) else { continue };
         if reader.closing > at && !may_be_withheld(case, delivery, read, write) {
+            let told = if read.got == Got::Failed(Failure::Lost) { "Lost" } else { "CutOff" };
             return Err(Breach {
                 broken: Broken::ErrorBeforeSaved,
                 at,
-                evidence: format!("{} got Lost, and nobody got {write}", case.name(reader)),
+                evidence: format!("{} got {told}, and nobody got {write}", case.name(reader)),
                 late: None,
                 written: Some(write.during.from),
             });
@@ -95,10 +101,15 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
     let was_sharer = |other: &Hold| {
         other.process != reader.process && attracting(case, other).to > write.during.from
     };
+    // A reader that is out of reach of the bytes may be put off for that long, but never for good.
+    let is_in_the_way = |fault: Span| {
+        loss.got == Got::Failed(Failure::CutOff)
+            && fault.to.saturating_add(PROMISED) >= loss.during.from
+    };
     let mut readers = case.holds_of(&stream.readers);
     readers.clone().any(|other| is_rival(case, reader, other, window))
         || line.skip(1).any(|it| exposure(it).meets(window) && case.owner(it).dying <= at)
-        || faults_while_away(case, reader, window).next().is_some()
+        || faults_while_away(case, reader, window).any(is_in_the_way)
             && readers.clone().any(was_sharer)
         || readers.any(|hold| hit_adrift(case, hold, lately))
         || lasts(&in_doubt(case, owner, lately))

@@ -125,6 +125,8 @@ pub struct Hold {
     /// Stands for the node where a reader closed, if its process then moved on.
     pub remains: Option<usize>,
     pub told_lost: Nanos,
+    /// The same, but for `Failure::CutOff`, after which a reader may still get saved bytes.
+    pub failed: Nanos,
     /// When the write that carried it ended with its outcome unknown.
     pub stranded: Nanos,
     /// When the latest write that was saved began.
@@ -322,6 +324,7 @@ impl Hold {
             close_failed: false,
             remains: None,
             told_lost: NEVER,
+            failed: NEVER,
             stranded: NEVER,
             last_saved: 0,
             last_sound: 0,

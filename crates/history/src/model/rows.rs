@@ -139,6 +139,9 @@ pub fn complete(
                 }
                 note_soundness(hold, read.during, denies_loss && !matches!(got, Got::Data(_)));
             }
+            if takes_bytes && failure == Some(Failure::CutOff) {
+                model.holds[read.hold].told_lost = model.holds[read.hold].told_lost.min(at);
+            }
             lost &= takes_bytes || stream.kind == super::Kind::Listener;
         }
         Row::Look { hold, row, descriptor } => {
@@ -171,7 +174,8 @@ pub fn complete(
         Row::Copy(_) => {}
     }
     for hold in row.holds(model).filter(|_| lost) {
-        model.holds[hold].told_lost = model.holds[hold].told_lost.min(at);
+        let hold = &mut model.holds[hold];
+        (hold.told_lost, hold.failed) = (hold.told_lost.min(at), hold.failed.min(at));
     }
 }
 

@@ -271,6 +271,7 @@ impl Stage {
             Cause::BrokenPipe => Failure::BrokenPipe,
             Cause::Lost | Cause::Disconnected => Failure::Lost,
             Cause::Unknown => Failure::Unknown,
+            Cause::CutOff => Failure::CutOff,
             Cause::WriterLost => Failure::WriterLost,
             Cause::Overloaded => Failure::Overloaded,
             // Nothing that this process does can rightly fail in another way.

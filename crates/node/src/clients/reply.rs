@@ -76,6 +76,7 @@ impl From<CallError> for Failure {
             CallError::ConnectionRefused => Cause::ConnectionRefused,
             CallError::BacklogFull => Cause::BacklogFull,
             CallError::ArbiterUnavailable => Cause::ArbiterUnavailable,
+            CallError::CutOff => Cause::CutOff,
         };
         Self(cause, error.to_string())
     }

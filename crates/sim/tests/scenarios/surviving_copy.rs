@@ -800,7 +800,7 @@ fn a_standby_that_has_missed_a_swap_does_not_go_on_beside_the_new_holder() {
     s.heal(late);
     assert_eq!(s.read(reader, 64), Ok(24));
     s.run(2 * LONG);
-    assert_eq!(s.read(stranded, 64), Err(CallError::Lost));
+    assert_eq!(s.read(stranded, 64), Err(CallError::CutOff));
 }
 
 /// Guarantee 13. Neither the reader nor its duplicate has left the holder's node, at whichever step
