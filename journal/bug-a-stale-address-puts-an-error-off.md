@@ -1,13 +1,15 @@
 # A stale address puts an error off
 
-Status: open
+Status: fixed
 
-**How it showed.** A writer's move is in doubt while its reader moves to a node that dies. The reader's former node fails a second later. The writer's error comes 4.4 s after the second fault.
+**How it showed.** A writer's move is in doubt while its reader moves to a node that dies. The reader's former node fails a second later. The writer's error came 4.4 s after the second fault.
 
-**Cause.** The sealed reference missed the new address, and so waits for the loss of the node that it still names.
+**Cause.** The sealed reference missed the new address, and so waited for the loss of the node that it still named.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** An inbox [knows where an end is prepared](bug-a-starved-node-loses-a-moved-end.md), and pushes its new address to that node too. Both the sealed and the prepared copy of the reference take it, and their nodes watch the new one from then on.
 
-**Test.** `found::open::a_loss_is_in_time_for_a_process_that_was_in_doubt_while_its_peer_moved_and_died`, which is expected to fail.
+A push can still be lost to a partition. An error that is late for that reason is among [the failures of fresh seeds](bug-some-fresh-seeds-fail.md), as in 51028920 and 51043498.
 
-**Cost.** None.
+**Test.** `found::slowness::a_loss_is_in_time_for_a_process_that_was_in_doubt_while_its_peer_moved_and_died`.
+
+**Cost.** One more frame for each end that is moving just as its inbox does.

@@ -1,14 +1,20 @@
 # A starved node loses an end that has moved
 
-Status: open
+Status: fixed
 
-**How it showed.** The source of a move dies or is filtered just at the commit. The target, or the holder of one of the process's streams, is starved of CPU for over 4 s. The stream is lost, though both its ends live.
+**How it showed.** The source of a move dies or is filtered just at the commit. The target, or the holder of one of the process's streams, is starved of CPU for over 4 s. The stream was lost, though both its ends lived.
 
-**Cause.** The other end still names the source, and gives the stream up when the mesh loses that node. A starved target has not yet said that it runs the process. A starved holder is told of the loss before it reads the attach that has waited for it.
+**Cause.** The other end still named the source, and gave the stream up when the mesh lost that node. A starved target had not yet said that it runs the process. A starved holder was told of the loss before it read the attach that had waited for it.
 
-**Fix.** None was tried, for lack of time. To wait for a starved target would put the error off when that target never got the process, so the two promises pull against each other. The holder's case needs a loss to be handed to the core behind the frames that other nodes sent before it.
+**Fix.** The target tells the other ends in the very step in which it becomes prepared. One that then loses the source asks the target instead, unless that is out of reach too. No error is put off for a target that never got the process,
+since such a one has said nothing. If the target answers that it does not have the end, that counts as the loss of the source, so a reader that has resumed there keeps its claim to the saved bytes.
 
-**Test.** `found::open::a_stream_outlives_the_source_of_a_move_though_the_target_is_starved` and
-`a_stream_outlives_a_filter_on_the_source_of_a_move_though_its_peer_is_starved`, which are expected to fail.
+A node that has stood still for 2.5 s takes the frames of other nodes before it acts on a loss (`catching_up.rs`). That ends when none has come for 5 ms, and after 50 ms at the latest.
+To do so after every stall was tried, and put errors off into the next one.
 
-**Cost.** None.
+The word has to arrive. If the link from the target holds it up for the whole 4.4 s as well, the other end cannot tell this from a process that died with its source.
+
+**Tests,** in `found::slowness::`: `a_stream_outlives_the_source_of_a_move_though_the_target_is_starved`, `a_stream_outlives_a_filter_on_the_source_of_a_move_though_its_peer_is_starved`
+and `every_kind_of_end_is_awaited_from_a_starved_target`. The other side: `a_target_that_dies_with_the_source_puts_no_error_off`, `a_reader_that_never_ran_on_its_target_still_gets_its_saved_bytes`.
+
+**Cost.** Two new messages, and two fields in a seat. A move sends one more small frame for each end on a third node, and waits for none of them. An error comes up to 50 ms later on a node that has just stood still.

@@ -16,7 +16,7 @@ Status: fixed
 | A move was refused as its target could not reach a peer. | That was a dead keeper, to which an opening had been sent. | The target need not reach it. | `naming::a_move_is_not_refused_because_an_opening_has_been_sent_to_a_dead_node` |
 | Readers were told of a lost writer that no process had had. | An opening that was given up said so once, and the word was lost in a swap. | Its node remembers it for 30 s, and says so again when asked. | `naming::a_writer_that_gave_its_opening_up_is_not_reported_lost_though_its_last_word_is` |
 
-An opening keeps one deadline, after 4.4 s, and that ends only a wait for a node which is suspected and silent. To end on an answer or a loss alone was tried. An opening that was sent from one dead keeper
+An opening [that has met a fault](bug-a-brief-pause-refuses-a-slow-opening.md) keeps one deadline, after 4.4 s, and that ends only a wait for a node which is suspected and silent. To end on an answer or a loss alone was tried. An opening that was sent from one dead keeper
 to another then failed after more than 5 s, so the deadline stays.
 
 **Cost.** A node that stands still for 5 s, and not only for 10 s, can [lose a name](bug-a-name-had-two-owners.md) to another that wants it. A sealed reference has one more field.

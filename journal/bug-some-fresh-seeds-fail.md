@@ -16,7 +16,7 @@ Status: partly fixed
 Three were false alarms of the checker: a FIFO whose next writer came before its reader looked, a move that ended within five seconds of a healing, and a verdict forgotten with a dead recruit.
 Its own tests have both sides of each. A holder cannot know whether its seed reached a recruit, so that counts as the other copy of limit C, but only if it died at once or stayed out of reach.
 
-**Left.** Those that were traced and not cured have tests in `found::open::`: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md) and [a stale address](bug-a-stale-address-puts-an-error-off.md).
+**Left.** Two more that were traced have been cured since: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md) and [a stale address](bug-a-stale-address-puts-an-error-off.md).
 
 At `f220333`, 48 of 483,000 fresh seeds failed, and 109 violations matched known failures besides. One of the 48, 50044693, was a mistake of the simulator's record, which is mended. There was no time to trace the others,
 and some may be the checker's mistakes too. One of each kind is pinned in `still_failing::`, in `crates/sim/tests/random.rs`.

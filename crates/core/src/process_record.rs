@@ -118,10 +118,11 @@ pub(crate) struct Opening {
     pub stage: Stage,
     pub started: Time,
     /// When it last asked a node for a seat.
-    #[serde(skip)]
     pub asked: Option<Time>,
     /// The arbiter has failed to answer it, so the names there may be out of date.
     pub unanswered: bool,
+    /// A fault has held it up, so it has no time left to wait for the loss of a keeper.
+    pub has_met_fault: bool,
     /// What a connection last found its name to stand for. Its next node may not be able to ask.
     pub known: Option<Listener>,
     /// What it proposed in the tries that went unanswered, and from where. Each may have taken effect.
@@ -180,6 +181,7 @@ impl Process {
             pending.deadline.iter_mut().for_each(|(time, _)| *time = time.rebased(from, to));
             if let Task::Opening(opening) = &mut pending.task {
                 opening.started = opening.started.rebased(from, to);
+                opening.asked = opening.asked.map(|asked| asked.rebased(from, to));
                 if !matches!(opening.stage, Stage::Joining(_)) {
                     opening.stage = Stage::Due(to);
                 }

@@ -1,15 +1,22 @@
 //! What an inbox that travels with its sole reader tells those who stay behind.
 
 use crate::context::{Context, Event};
+use crate::id::NodeId;
 use crate::stream::{Custody, Parcel, Party};
 use crate::wire::{Message, SealedInbox, ToMirror, ToReference};
 
 impl SealedInbox {
     /// Tells every reference but the reader that it travels with.
     pub fn tell_writers(&self, cx: &mut Context, body: ToReference) {
-        for (reference, seat) in self.ledger.seats.iter().filter(|(_, it)| it.writing().is_some()) {
-            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body.clone());
-        }
+        self.writers().for_each(|(node, party)| cx.tell(node, self.id, party, body.clone()));
+    }
+
+    /// Each of them, with every node that may have it.
+    pub fn writers(&self) -> impl Iterator<Item = (NodeId, Party)> {
+        let seats = self.ledger.seats.iter().filter(|(_, seat)| seat.writing().is_some());
+        seats.flat_map(|(reference, seat)| {
+            seat.nodes().map(move |node| (node, Party { reference, epoch: seat.epoch }))
+        })
     }
 
     pub fn end_local_writers(&self, cx: &mut Context) {

@@ -3,6 +3,9 @@
 //! Every seat names one node, and is attached there or waits for that node's answer: an attach,
 //! "left for another node" or "gone". The node answers however late, or the mesh finds it lost. So
 //! a seat needs no deadline.
+//!
+//! The target of a move says so as soon as it is prepared. If the source is then lost, the target is
+//! asked in its place, since it may be too busy to have run the process yet.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +31,7 @@ impl Holder {
             if seat.presence == Presence::Unasked {
                 seat.presence = Presence::Asked;
                 let body = ToReference::Ask { address: self.address, salvages };
-                cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+                cx.tell(seat.named(), self.id, Party { reference, epoch: seat.epoch }, body);
             }
         }
     }
@@ -44,9 +47,54 @@ impl Holder {
         lost.retain(|&id| {
             self.ledger.seats.get(id).is_some_and(|it| it.presence != Presence::Lost)
         });
+        for seat in self.ledger.seats.values_mut() {
+            seat.target.take_if(|&mut target| target == node && !seat.has_lost_source);
+        }
+        let count = lost.len();
+        lost.retain(|&id| !self.turn_to_target(cx, id));
+        if lost.len() < count {
+            self.ask_seats(cx);
+        }
+        self.evict_with(cx, lost, node);
+    }
+
+    /// The target that was asked in place of a lost source does not run the process. A reader may
+    /// have resumed on that source, so it must become a straggler.
+    pub(super) fn on_not_arrived(&mut self, cx: &mut Context, id: ReferenceId) {
+        if let Some(source) = self.ledger.seats.get(id).map(|seat| seat.node) {
+            self.evict_with(cx, vec![id], source);
+        }
+    }
+
+    /// Keeps heartbeats going with the targets that may soon be asked. One that is out of reach too
+    /// would otherwise put the error off by a deadline of its own.
+    pub(super) fn watch_targets(&self, cx: &mut Context) {
+        for seat in self.ledger.seats.values() {
+            if let Some(target) = seat.target.filter(|&it| it != cx.id && cx.misses(seat.node)) {
+                cx.heartbeat(target, TICK);
+            }
+        }
+    }
+
+    /// Returns whether the seat has a target to name in place of the node that is lost.
+    fn turn_to_target(&mut self, cx: &Context, id: ReferenceId) -> bool {
+        let Some(seat) = self.ledger.seats.get_mut(id) else { return false };
+        if seat.has_lost_source || seat.target.is_none_or(|target| cx.misses(target)) {
+            return false;
+        }
+        seat.has_lost_source = true;
+        self.detach(id);
+        true
+    }
+
+    /// Evicts the references that are `lost` with `node`.
+    fn evict_with(&mut self, cx: &mut Context, lost: Vec<ReferenceId>, node: NodeId) {
         for &id in &lost {
             cx.mark(Mark::SeatLost);
-            self.ledger.seats.get_mut(id).into_iter().for_each(|it| it.presence = Presence::Lost);
+            if let Some(seat) = self.ledger.seats.get_mut(id) {
+                seat.presence = Presence::Lost;
+                seat.forget_target();
+            }
         }
         let has_crashed = cx.peers.has_crashed(node);
         self.evict(cx, lost, has_crashed);
@@ -214,8 +262,9 @@ impl Holder {
             .filter(|(_, it)| it.presence != Presence::Lost)
             .partition(|(_, seat)| seat.writing().is_some());
         let seats = writers.into_iter().chain(readers);
-        let seated =
-            seats.map(|(reference, seat)| (seat.node, Party { reference, epoch: seat.epoch }));
+        let seated = seats.flat_map(|(reference, seat)| {
+            seat.nodes().map(move |node| (node, Party { reference, epoch: seat.epoch }))
+        });
         let unseated = |&(node, party): &(NodeId, Party)| {
             let seat = self.ledger.seats.get(party.reference);
             seat.is_none_or(|seat| (seat.node, seat.epoch) != (node, party.epoch))
@@ -227,10 +276,15 @@ impl Holder {
     pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let mirrors = self.replication.mirrors.iter().map(|member| member.node);
         let offered = self.replication.offers.nodes().iter().copied();
-        self.ledger.seats.values().map(|seat| seat.node).chain(mirrors).chain(offered)
+        self.ledger.seats.values().flat_map(Seat::nodes).chain(mirrors).chain(offered)
     }
 
     fn seats_on(&self, node: NodeId) -> Vec<ReferenceId> {
-        self.ledger.seats.iter().filter(|(_, seat)| seat.node == node).map(|(id, _)| id).collect()
+        self.ledger
+            .seats
+            .iter()
+            .filter(|(_, seat)| seat.named() == node)
+            .map(|(id, _)| id)
+            .collect()
     }
 }

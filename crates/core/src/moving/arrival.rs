@@ -107,6 +107,14 @@ impl Arrival {
         if let Phase::Prepared { seal, .. } = &self.phase { Some(&seal.cargo) } else { None }
     }
 
+    pub fn cargo_mut(&mut self) -> Option<&mut Cargo> {
+        if let Phase::Prepared { seal, .. } = &mut self.phase {
+            Some(&mut seal.cargo)
+        } else {
+            None
+        }
+    }
+
     /// The cargo, unless its peers have been told not to wait for it.
     pub fn awaited_cargo(&self) -> Option<&Cargo> {
         let forsaken = matches!(
@@ -162,9 +170,10 @@ impl Arrival {
                     .for_each(|inbox| processes.endpoints.inboxes.expect(inbox.id));
                 // The source may commit and lose this node, which has the process all the same.
                 cx.events.extend(seal.cargo.names().map(Event::KeepName));
-                self.phase = Phase::Prepared { seal, doubt: None, holding: false };
                 self.step(cx, MoveStep::Prepared);
                 self.send(cx, ToSource::Prepared);
+                seal.cargo.announce_prepared(cx, self.source, &seal.peers);
+                self.phase = Phase::Prepared { seal, doubt: None, holding: false };
             }
             (Phase::Prepared { .. }, ToTarget::Seal(_)) => self.send(cx, ToSource::Prepared),
             (Phase::Prepared { .. }, ToTarget::Commit) => self.run(cx, processes, false),

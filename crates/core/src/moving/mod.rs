@@ -23,6 +23,7 @@ use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::roster::Duty;
+use crate::stream::Address;
 use crate::time::Time;
 use crate::timing::CACHE_LIFE;
 use crate::wire::{Cargo, Message, ToSource, ToTarget};
@@ -226,6 +227,16 @@ impl Moves {
             _ => return,
         };
         cx.send(from, Message::ToSource { id, body });
+    }
+
+    /// The inbox of a reference that is not on this node has moved. It may be sealed or prepared here.
+    pub fn on_moved(&mut self, cx: &mut Context, inbox: InboxId, id: ReferenceId, to: Address) {
+        for cargo in self.departures.values_mut().filter_map(Departure::sealed_cargo_mut) {
+            cargo.readdress(cx, inbox, id, to);
+        }
+        for cargo in self.arrivals.values_mut().filter_map(Arrival::cargo_mut) {
+            cargo.readdress(cx, inbox, id, to).inspect(|it| it.announce_prepared(cx, to.node));
+        }
     }
 
     pub fn on_frozen(

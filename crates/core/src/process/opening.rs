@@ -26,6 +26,7 @@ impl Calls<'_> {
             started: self.cx.now,
             asked: None,
             unanswered: false,
+            has_met_fault: false,
             known: None,
             strays: Vec::new(),
             evicted: Vec::new(),
@@ -350,22 +351,29 @@ fn join(calls: &mut Calls, call: CallId, inbox: InboxId, keeper: NodeId, end: Di
 }
 
 /// The arbiter may go on naming a dead keeper, and each try would wait for that node's loss anew.
+///
+/// An opening that has only met slowness has no deadline. Its keeper's first fault ends it in time.
 fn watch_join(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
-    let Some(started) = opening(calls, call).map(|opening| opening.started) else { return };
     let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
-    let halves = description.into_iter().flat_map(Description::halves);
-    for half in halves.filter(|_| now >= started + LAST_TRY).collect::<Vec<_>>() {
+    let halves = Vec::from_iter(description.into_iter().flat_map(Description::halves));
+    let keeper = |&half| calls.endpoints.references.get(half)?.tether.holder();
+    let is_failing = halves.iter().filter_map(keeper).any(|it| calls.cx.peers.is_failing(now, it));
+    let Some(opening) = opening(calls, call) else { return };
+    opening.has_met_fault |= is_failing;
+    let (is_late, has_met_fault) = (now >= opening.started + LAST_TRY, opening.has_met_fault);
+    let next = (opening.started + LAST_TRY).clamp(now + FAST_TICK, now + RETRY);
+    for half in halves.into_iter().filter(|_| is_late) {
         calls.endpoints.references.update(calls.cx, half, |reference, cx| {
             let Some(node) = reference.tether.holder().filter(|&node| node != cx.id) else {
                 return;
             };
             let is_silent = cx.heartbeat(node, FAST_TICK).length >= OPENING_DEADLINE - LAST_TRY;
-            if is_silent && reference.tether.may_be_astray(cx) {
+            if has_met_fault && is_silent && reference.tether.may_be_astray(cx) {
                 reference.abandon(cx);
             }
         });
     }
-    calls.shared.retries.insert(calls.caller(call), (started + LAST_TRY).max(now + FAST_TICK));
+    calls.shared.retries.insert(calls.caller(call), next);
 }
 
 fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Descriptor) {
@@ -387,6 +395,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     let has_answered = keeper.is_none_or(|node| calls.cx.peers.is_answering(node));
     let was_away = keeper.is_some_and(|node| !calls.cx.peers.is_in_step(node));
     let was_only_slow = has_answered && !calls.cx.peers.has_just_lost_any(now);
+    opening(calls, call).into_iter().for_each(|it| it.has_met_fault |= !was_only_slow || was_away);
     if let Some(opening) = opening(calls, call).filter(|_| was_only_slow) {
         let mut waited = now.since(opening.asked.unwrap_or(now)).saturating_sub(SWEEP / 2);
         // An answer that a fault has held up leaves time for a few more tries, and no more.

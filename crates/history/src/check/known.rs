@@ -19,6 +19,9 @@ use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
 /// A holder has warned its readers of a writer's node that has been silent for this long.
 const FOREWARNED: Nanos = 2_500 * MILLISECOND;
 
+/// A node that has stood still needs this long for the work that has waited ahead of a loss.
+const CATCHING_UP: Nanos = 100 * MILLISECOND;
+
 pub struct KnownFailure {
     pub name: &'static str,
     /// What goes wrong, and why.
@@ -94,10 +97,11 @@ impl Finding<'_> {
         KNOWN_FAILURES.iter().find(fits).map(|known| known.name)
     }
 
-    /// The caller's own node was starved from when the error was due until it came.
+    /// The caller's own node was starved from when the error was due until just before it came.
     fn was_starved_until_told(&self) -> bool {
         let Some(late) = self.breach.late else { return false };
-        let overdue = span(self.breach.at, late.during.to);
+        let overdue =
+            span(self.breach.at, self.breach.at.max(late.during.to.saturating_sub(CATCHING_UP)));
         let mut nodes = self.model.processes.all[late.caller].nodes_in(overdue);
         let is_starved = |node| {
             let mut strikes = self.model.faults.of(node, overdue).filter(|it| it.strains(node));

@@ -82,6 +82,20 @@ fn an_error_is_late_for_a_reader_a_writer_or_a_watcher() {
 }
 
 #[test]
+fn a_late_error_is_put_down_to_starvation_only_until_just_after_that() {
+    let story = |s: &mut Script, after| {
+        let (_, reader) = s.pipe(0, 1);
+        s.crash(0);
+        let read = s.begin_read(reader);
+        s.suffer(Fault::Overload(only(&[1])), 7_000);
+        s.wait(after);
+        s.end(read, Err(Failure::WriterLost));
+    };
+    known("a_starved_node_reports_a_loss_late", |s| story(s, 80));
+    fails_anew(LateError, |s| story(s, 120));
+}
+
+#[test]
 fn an_error_never_comes() {
     planted(LateError, |s, bug| {
         let (_, reader) = s.pipe(0, 1);

@@ -7,9 +7,9 @@ mod deadlines;
 mod holders;
 mod losses;
 mod moves;
-mod open;
 mod openings;
 mod parcels;
+mod slowness;
 
 use crate::support::*;
 

@@ -1,0 +1,166 @@
+//! A fault strikes while a move or an opening waits for a node that is only slow.
+
+use super::*;
+
+#[test]
+fn a_stream_outlives_the_source_of_a_move_though_the_target_is_starved() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(1, 0);
+    s.run(2 * SECOND);
+    s.start_move(reader.process, 2);
+    s.stop_at(MoveStep::Prepared);
+    s.strike(Fault::PowerLoss(0));
+    s.endure(Fault::Starve(2, 60 * SECOND), 6 * SECOND);
+    assert_eq!(s.write(writer, 24), Ok(()), "the stream was lost");
+    s.finish();
+}
+
+/// Moves the process to machine 5, which is starved from the moment that it is prepared.
+fn move_to_a_starved_target(s: &mut Scenario, process: ProcessId, fault: fn(Machine) -> Fault) {
+    s.run(2 * SECOND);
+    let source = s.machine_of(process);
+    s.start_move(process, 5);
+    s.stop_at(MoveStep::Prepared);
+    s.strike(fault(source));
+    s.endure(Fault::Starve(5, 60 * SECOND), 6 * SECOND);
+}
+
+#[test]
+fn every_kind_of_end_is_awaited_from_a_starved_target() {
+    let ends: [fn(&mut Scenario) -> (End, End, End); 4] = [
+        |s| {
+            let (writer, reader) = s.pipe(1, 0);
+            (writer, reader, writer)
+        },
+        |s| {
+            let pipe = s.shared_pipe();
+            (pipe.writer, pipe.at_holder, pipe.writer)
+        },
+        |s| {
+            let pipe = s.shared_pipe();
+            (pipe.writer, pipe.elsewhere, pipe.elsewhere)
+        },
+        // The holder dies with the source, so it is the standby that must know of the target.
+        |s| {
+            let pipe = s.shared_pipe();
+            let writer = s.hand_over(pipe.writer, 0);
+            (writer, pipe.at_standby, writer)
+        },
+    ];
+    for (kind, set_up) in ends.into_iter().enumerate() {
+        for fault in [Fault::PowerLoss, Fault::Crash] {
+            let mut s = Scenario::new(6);
+            let (writer, reader, moving) = set_up(&mut s);
+            move_to_a_starved_target(&mut s, moving.process, fault);
+            assert_eq!(s.write(writer, 24), Ok(()), "kind {kind}");
+            assert_eq!(s.read(reader, 64), Ok(24), "kind {kind}");
+            assert!(!s.status(reader).shows_loss(), "kind {kind}");
+            s.finish();
+        }
+    }
+}
+
+#[test]
+fn a_target_that_dies_with_the_source_puts_no_error_off() {
+    for moves_writer in [false, true] {
+        let mut s = Scenario::new(4);
+        let (writer, reader) = s.pipe(0, 1);
+        let (moving, staying) = if moves_writer { (writer, reader) } else { (reader, writer) };
+        s.run(2 * SECOND);
+        let (source, loss) = (s.machine_of(moving.process), s.watch_for_loss(staying));
+        s.start_move(moving.process, 2);
+        s.stop_before(frames("commit"));
+        s.strike(Fault::PowerLoss(source));
+        s.strike(Fault::PowerLoss(2));
+        s.within(PROMISED, loss).unwrap();
+        s.finish();
+    }
+}
+
+/// The target says that it does not have the reader, which has resumed on a source that is cut off.
+#[test]
+fn a_reader_that_never_ran_on_its_target_still_gets_its_saved_bytes() {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    let source = s.machine_of(pipe.elsewhere.process);
+    let moving = s.start_move(pipe.elsewhere.process, 5);
+    s.stop_at(MoveStep::Prepared);
+    let cuts = [s.strike(isolation(source, 6)), s.strike(Fault::ArbiterCut(5))];
+    s.run(SECOND);
+    s.close(pipe.at_holder).unwrap();
+    s.run(2_500 * MS);
+    s.heal(cuts[1]);
+    assert!(matches!(s.outcome(moving), MoveOutcome::Refused(_)));
+    s.run(LONG);
+    s.heal(cuts[0]);
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_stream_outlives_a_filter_on_the_source_of_a_move_though_its_peer_is_starved() {
+    let mut s = Scenario::new(4);
+    let (writer, _) = s.pipe(0, 1);
+    s.run(2 * SECOND);
+    s.start_move(writer.process, 2);
+    s.stop_at(MoveStep::Prepared);
+    let starvation = s.strike(Fault::Starve(1, 60 * SECOND));
+    s.stop_at(MoveStep::Committed);
+    s.strike(Fault::Cut { from: vec![1], to: vec![0], one_way: false, traffic: Traffic::Links });
+    s.strike(Fault::Cut { from: vec![0], to: vec![2, 3], one_way: false, traffic: Traffic::Large });
+    s.run(LONG);
+    s.heal(starvation);
+    assert_eq!(s.write(writer, 24), Ok(()), "the stream was lost");
+    s.finish();
+}
+
+#[test]
+fn a_loss_is_in_time_for_a_process_that_was_in_doubt_while_its_peer_moved_and_died() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 1);
+    s.run(2 * SECOND);
+    let loss = s.watch_for_loss(writer);
+    s.start_move(writer.process, 2);
+    s.stop_before(frames("commit").to(2));
+    s.start_move(reader.process, 0);
+    s.next("the arrival", |notice| *notice == Notice::Running(reader.process));
+    let limit = s.now() + PROMISED;
+    s.strike(Fault::PowerLoss(0));
+    s.run(SECOND);
+    s.strike(Fault::PowerLoss(1));
+    s.within(limit - s.now(), loss).unwrap();
+    s.finish();
+}
+
+#[test]
+fn an_opening_outwaits_a_slow_keeper_that_is_suspected_for_a_moment() {
+    for wait in (2_500..=5_000).step_by(500).map(|millis| millis * MS) {
+        let mut s = lossless(4);
+        let socket = s.open(0, Request::BindDatagram { name: "web".into() });
+        s.hold(all_frames(0, 1));
+        let (sender, connect) = s.start_connect(1);
+        s.assert_waits(wait, connect);
+        s.endure(Fault::Pause(0), BRIEF);
+        s.release_all();
+        let sender = s.opened(sender, connect);
+        s.write(sender, 8).unwrap();
+        assert_eq!(s.read(socket, 8), Ok(8));
+        s.finish();
+    }
+}
+
+#[test]
+fn an_opening_ends_in_time_when_its_slow_keeper_dies() {
+    for wait in (0..=6).map(|seconds| seconds * SECOND) {
+        let mut s = Scenario::new(4);
+        s.open(0, Request::BindDatagram { name: "web".into() });
+        s.hold(all_frames(0, 1));
+        let (_, connect) = s.start_connect(1);
+        s.assert_waits(wait, connect);
+        s.strike(Fault::PowerLoss(0));
+        s.within(PROMISED, connect).unwrap_err();
+    }
+}
