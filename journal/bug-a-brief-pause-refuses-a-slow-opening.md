@@ -9,6 +9,8 @@ Status: fixed
 **Fix.** The deadline is there for an opening that goes from one dead keeper to the next, and to drop it [made those errors late](bug-openings-waited-or-were-refused-wrongly.md). So it now holds only for an opening that has
 met a fault: a try has ended with a loss or a cut, or its keeper has been in trouble for 2 s. Any other waits for its keeper's answer or loss, which comes within 5 s of that node's fault.
 
+The time at which an opening last asked now moves with it. It used to be dropped, or in the simulator read on the wrong clock.
+
 **Tests,** in `found::slowness::`: `an_opening_outwaits_a_slow_keeper_that_is_suspected_for_a_moment`, and for the other side `an_opening_ends_in_time_when_its_slow_keeper_dies`.
 
 **Cost.** An opening that moves has two more fields. One that waits for a seat is looked at five times a second.

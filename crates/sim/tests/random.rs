@@ -80,33 +80,9 @@ mod still_failing {
     }
 
     #[test]
-    #[should_panic(expected = "no error without a fault")]
-    fn no_error_comes_without_a_fault_where_sharers_borrow() {
-        assert_passes(5_050_002_547);
-    }
-
-    #[test]
     #[should_panic(expected = "a loss was reported late or never")]
     fn a_loss_is_reported_in_time() {
         assert_passes(51_028_920);
-    }
-
-    #[test]
-    #[should_panic(expected = "something hung: p1e07-9 called")]
-    fn a_call_with_nothing_in_its_way_ends_in_time() {
-        assert_passes(51_099_347);
-    }
-
-    #[test]
-    #[should_panic(expected = "was not told of the wait for a verdict")]
-    fn a_reader_is_told_of_the_wait_for_a_verdict() {
-        assert_passes(51_223_323);
-    }
-
-    #[test]
-    #[should_panic(expected = "progress: ReferenceView")]
-    fn every_reference_attaches_or_ends() {
-        assert_passes(51_179_895);
     }
 
     #[test]

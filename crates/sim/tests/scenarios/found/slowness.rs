@@ -27,7 +27,9 @@ fn move_to_a_starved_target(s: &mut Scenario, process: ProcessId, fault: fn(Mach
 
 #[test]
 fn every_kind_of_end_is_awaited_from_a_starved_target() {
-    let ends: [fn(&mut Scenario) -> (End, End, End); 4] = [
+    /// Returns a writer, a reader, and the one of them that is to move.
+    type SetUp = fn(&mut Scenario) -> (End, End, End);
+    let ends: [SetUp; 4] = [
         |s| {
             let (writer, reader) = s.pipe(1, 0);
             (writer, reader, writer)
@@ -163,4 +165,19 @@ fn an_opening_ends_in_time_when_its_slow_keeper_dies() {
         s.strike(Fault::PowerLoss(0));
         s.within(PROMISED, connect).unwrap_err();
     }
+}
+
+#[test]
+fn a_standby_that_is_cut_off_leaves_an_unread_fifo_to_its_starved_holder() {
+    let mut s = Scenario::new(3);
+    let writer = s.open(0, fifo(Direction::Write));
+    s.run(SECOND);
+    let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+    s.open(standby, fifo(Direction::Write));
+    s.run(2 * SECOND);
+    s.strike(isolation(standby, 3));
+    s.endure(Fault::Starve(0, 60 * SECOND), 6 * SECOND);
+    s.run(PROMISED);
+    assert!(!s.status(writer).shows_loss());
+    s.finish();
 }
