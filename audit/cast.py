@@ -74,6 +74,7 @@ class Cast:
         self._pipe("fan-in", ["writer"] * 3, ["reader"])
         self._pipe("fan-out", ["writer"], ["reader"] * 3, {"pace": 0.01}, {"pace": 0.03})
         self._pipe("stalled-sharers", ["writer"], ["stalled reader"] * 2, {"sizes": "large"})
+        self._pipe("idle-sharers", ["idle writer"], ["reader"] * 2)
         self._pipe("mesh", ["writer"] * 2, ["reader"] * 2)
         self._pipe("polled", ["writer"], ["polling reader"], {"pace": 0.1})
         self._pipe("interrupted", ["writer"], ["interrupted reader"])

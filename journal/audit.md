@@ -17,6 +17,7 @@ and shares no code or format with it. The first two sections describe it as it i
 | An error within 5 s of the peer's loss, for idle and blocked calls, on both sides | `late-error` |
 | No error from a move, a fault under 1.5 s, a cut with a way round, a bystander's or one sharer's death, a lost zone or a missing arbiter | `needless-error` |
 | Nothing hangs: no write, no read beside saved bytes, no opening and no move; service and the roster are back 5 s after healing | `stall`, `slow-opening`, `slow-move`, `hang` |
+| A shared stream waits for a verdict only with saved bytes to keep, and 5 s on refuses each new call | `stall`, `late-error`, `needless-refusal` |
 | A process acts in one place, and dies only with the one node that has it | `two-places`, `process-lost` |
 | A move's outcome is true, and none is refused without a fault | `false-outcome`, `needless-refusal` |
 | No daemon ends by itself | `crash` |
@@ -31,7 +32,7 @@ and shares no code or format with it. The first two sections describe it as it i
 ## Method
 
 `scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 48
-rounds has a fresh cast of 57 programs. Dice give each a library: Python, blocking Rust, or tokio, whose actors drop their futures all the
+rounds has a fresh cast of 60 programs. Dice give each a library: Python, blocking Rust, or tokio, whose actors drop their futures all the
 time and cannot move (`crates/audit`). They use pipes (idle, stalled, local, polled, interrupted by signals, with a duplicate, with many writers, with many readers), half-closed sockets,
 descriptors in messages, two FIFOs, a datagram socket, a shared listener and two outbound doors, one to a slow server, under about 12 moves a second. Beside them run
 plain TCP clients and a server, 3 shell pipelines under `driftline run`, and a shell echo service under `driftline serve`. Each call is

@@ -27,10 +27,12 @@ of a stream that needed none. The known loss after a move had covered a gap, and
 **Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
 
 **What the checkers still let through.** An end that lies in a message may be lost to any crash near it. After a forgotten verdict, any further fault near a reader excuses a `recover` that fails. A run with a small budget counts as overloaded throughout, so it checks no wait.
-A crashed keeper's name may be stale for 11 s. The audit lets a stream with no saved bytes wait for a verdict, and does not ask that one which waits refuses new calls. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
+A crashed keeper's name may be stale for 11 s. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
 
 `check/stalls.rs` used to excuse more than limit C does: the wait of a stream with no saved bytes, or with no reader. It no longer does, and it requires a stream that waits to refuse new calls.
 Three planted histories show that. In one run in 300 the narrower rule then found a holder that refused calls with `ArbiterUnavailable` a moment before it gave an empty stream up. And one whose
 standby had said that it was gone waited with an empty stream for as long as the arbiter was away. Both now end the stream with `Lost`: `no_verdict::a_winner_with_no_saved_bytes_does_not_wait_for_its_second_verdict`.
+
+The audit now asks the same (`Harm._may_have_bytes` and `_silent_waits`), also across a cut, and its cast has a shared pipe that is empty all through the fault. Four rounds in `audit/strictness.py` show the two rules.
 
 **Cost.** An empty shared stream whose holder fails just as the arbiter goes away now ends, as limit C says, where it used to wait.

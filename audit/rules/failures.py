@@ -121,8 +121,9 @@ def _deadline(played, harm, hold):
     if leaky:
         yield from _unnoticed(played, hold, since, told)
     for call in calls_owed_an_error(hold, since):
-        # A call that begins at the last moment, or later, still needs a moment.
-        due = max(since + DEADLINE, call.began + PROMPTLY)
+        # A call that begins at the last moment, or later, still needs a moment. A mailbox is owed no error,
+        # so each of its polls has the five seconds that any call has.
+        due = max(since + DEADLINE, call.began + (DEADLINE if hold.is_mailbox else PROMPTLY))
         text = f"{hold.stream}: {call.ended - since:.3f} s after the {'first byte' if leaky else 'fault'}: {call}"
         ended = min(call.ended, played.over, harm.death(call.actor)[0] if call.outcome is None else math.inf)
         # Overload may delay the calls of one who has been told, or could have been.

@@ -14,12 +14,14 @@ from ..model import DEADLINE, PROMPTLY
 Blow = collections.namedtuple("Blow", "began struck ended limit", defaults=[None])
 #: A standby learns within this that every reader has come to rest with the holder.
 _PINNING = 2.0
+#: Every copy knows within this that a read has returned, unless a fault or overload is in the way.
+_CONFIRMING = 1.0
 
 
 class Harm:
     def __init__(self, played):
         self._played, self._timeline = played, played.timeline
-        for name in ("death", "_blows_to_hold", "sharers"):
+        for name in ("death", "_blows_to_hold", "sharers", "_may_have_bytes"):
             setattr(self, name, functools.cache(getattr(self, name)))
 
     # Where things were.
@@ -152,8 +154,8 @@ class Harm:
     def verdict_due(self, stream, actor, since, until):
         """Limit C: until when an actor may have waited for a verdict on a shared stream, if it did so in that time.
 
-        That takes an outage of a node with a copy, a reader away from the holder, and a copy on the actor's own side
-        of the outage that could get no verdict.
+        That takes an outage of a node with a copy, a reader away from the holder, saved bytes to keep, and a copy on
+        the actor's own side of the outage that could get no verdict.
         """
         due = -math.inf
         for outage in self._timeline.outages if self.is_shared(stream) else ():
@@ -163,7 +165,8 @@ class Harm:
             for roles in self.copies(stream, outage.began, outage.struck):
                 pair = roles["Holder"] | roles["Standby"]
                 struck = roles["Standby"] and outage.nodes <= pair and outage.began < until
-                if struck and self._has_reader_away(stream, roles["Holder"], *span):
+                is_split = struck and self._has_reader_away(stream, roles["Holder"], *span)
+                if is_split and self._may_have_bytes(stream, *span):
                     for node in itertools.filterfalse(is_beyond, pair):
                         due = max(due, self._timeline.has_arbiter_again(node, *span) + DEADLINE)
         return due if since < due else -math.inf
@@ -194,6 +197,23 @@ class Harm:
             or any(it.began < until and since < it.ended for it in moves)
             or len(self.places(self._readers(stream), since, until) | holders) > 1
         )
+
+    def _may_have_bytes(self, stream, since, until):
+        """Whether a copy may have had bytes in that time of which it did not know that they had been read."""
+        calls = [call for hold in self._played.streams[stream] for call in hold.calls]
+        is_taken = lambda call: call.outcome in ("OK", "UNKNOWN", None) or len(call.writes) > 1
+        writes = (it for it in calls if it.op == "write" and it.began < until and is_taken(it))
+        reads = [it for it in calls if it.op == "read" and it.runs and it.ended < since]
+        if sum(write[2] for it in writes for write in it.writes) != sum(run[3] for it in reads for run in it.runs):
+            return True
+        for read in {it.hold: it for it in reads}.values():
+            span = read.ended, read.ended + _CONFIRMING
+            nodes = self.depended_on(stream, *span)
+            if span[1] > since or self._timeline.disturbs(nodes, *span) or self._played.strains_at(*span):
+                return True
+            if self._played.starvation(nodes, *span) > PROMPTLY:
+                return True
+        return False
 
     def _blows_to_hold(self, hold):
         holds, shared = self._played.streams[hold.stream], self.is_shared(hold.stream)

@@ -9,6 +9,8 @@ from .failures import is_benign
 #: Reads that time out at least this often make one long wait.
 _POLLING = 1.0
 _PUT_OFF = ("TIMED_OUT", "ARBITER_UNAVAILABLE")
+#: A stream that has said that it waits for a verdict refuses a new call within this.
+_REFUSING = 1.0
 
 
 def check(played, harm):
@@ -18,6 +20,8 @@ def check(played, harm):
             for call in slow:
                 if (began := _unblocked(played, harm, hold, call)) < math.inf:
                     yield from _stall(played, harm, name, call, began)
+            if played.faults and harm.is_shared(name):
+                yield from _silent_waits(played, harm, hold)
     for call in played.calls:
         if call.op in ("open", "accept") and call.began < played.stopped and call.outcome:
             yield from _slow_opening(played, harm, call)
@@ -77,6 +81,41 @@ def _stall(played, harm, stream, call, began):
         found = _late(played, harm, "stall", f"{stream}: {call}", call, nodes, due)
         awaits_verdict = ended <= harm.verdict_due(stream, call.actor, began, due)
         yield found._replace(limit="C") if awaits_verdict else found
+
+
+def _silent_waits(played, harm, hold):
+    """Limit C lets a stream wait for a verdict, but five seconds on it must say so to each new call."""
+    answered = math.inf
+    for call in (it for it in reversed(hold.calls) if it.op == ("write" if hold.writes else "read")):
+        # A call that has timed out has been told nothing.
+        if call.outcome != "TIMED_OUT" or answered == math.inf:
+            answered = _end(played, harm, call)
+        due = call.began + _REFUSING
+        if answered > due and _is_owed_a_refusal(played, harm, hold, call, due):
+            text = f"{hold.stream}: it was not told of the wait for a verdict: {call}"
+            yield Finding("stall", due, text, None, answered - due, [call.node])
+            return
+
+
+def _is_owed_a_refusal(played, harm, hold, call, due):
+    since = call.began - DEADLINE
+    if harm.verdict_due(hold.stream, hold.actor, call.began, since) < due + DEADLINE:
+        return False
+    # Each fault, healing or move gives the stream five seconds anew.
+    changes = [t for it in played.faults for t in (it.began, it.struck, it.healing, it.ended)]
+    moves = [it for it in played.actors[hold.actor].moves if it.began < due and since < it.ended]
+    is_paused = any(call.node in it.paused and it.began < due and since < it.ended for it in played.faults)
+    is_frozen = any(it.outcome != "Refused" or call.began < it.ended for it in moves)
+    if any(since < t < due for t in changes) or is_paused or is_frozen or played.strains_at(since, due):
+        return False
+    if not hold.writes:
+        # The stream may not be waiting after all. A read must then get the bytes that are there.
+        return _unblocked(played, harm, hold, call) == call.began
+    # A write may wait for room, but not on a stream that refuses other calls before and after it.
+    is_beside = lambda it: not played.timeline.among({call.node, it.node}, since, due)
+    calls = (it for other in played.streams[hold.stream] for it in other.calls)
+    refused = [it.ended for it in calls if it.outcome == "ARBITER_UNAVAILABLE" and is_beside(it)]
+    return any(since < t < call.began for t in refused) and any(due < t < due + _REFUSING for t in refused)
 
 
 def _slow_opening(played, harm, call):
