@@ -30,7 +30,8 @@ that programs on private connections relied on. So Python borrows only where the
 checker judges the bytes that were used. One showed that a stalled borrower could give bytes back after another reader had been told of a lost writer and had its end. Those bytes then
 followed the end, or were dropped although the borrower had been told that they had gone back. The end now counts as a later grant, so they stay with the borrower.
 Three rules know of loans: a lost borrower explains an error at the end, a read that does not wait may find bytes held up by a loan, and bytes that go back into a private
-inbox get their second copy a moment later.
+inbox get their second copy a moment later. That loses nothing: until then they are on the node of their only reader, a move takes them along, and no duplicate is seated
+before the copy is made. `loans::bytes_that_went_back_into_a_private_inbox_outlive_any_crash_that_a_reader_outlives` tries a crash at every step of such a move.
 
 **Tests.** `sharers_that_borrow_pass`, `loans::` and `sharing::a_dropped_grant_is_set_aside_if_a_later_one_was_made` in the simulator, `endings::bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end`,
 `fifos::bytes_that_a_sharer_leaves_in_its_kernel_pipe_go_to_the_others`, and in `python/tests/test_endings.py` those on sharers, such as `test_fileno_takes_no_bytes_from_other_sharers`.

@@ -38,6 +38,8 @@ The worst kinds have been traced since, and have scenarios in `found::losses::`.
 | An error in place of saved bytes | 51115777, 51242508, 51289306 | [a refused move](bug-a-refused-move-stands-in-for-the-next.md) |
 | | 51218366, 51289306 | [a holder that gave up](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md), for a standby whose seed was lost |
 | | 51294101 | [a lost handover](bug-a-lost-handover-beside-a-second-standby.md) |
+| | 51365753 | [a duplicate beside a salvage](bug-a-duplicate-cannot-recover-a-salvage.md) |
+| | 60060922 | [a reader that moved from a standby](bug-a-moved-reader-forgets-its-holder.md) |
 | | 5050002812 | [a standby that drains](bug-a-draining-standby-outbids-a-living-holder.md) |
 | A write got `BrokenPipe`, and was read | 51303848 | [a straggler's read](bug-a-broken-write-is-read-by-a-straggler.md) |
 | A living listener's name was given away | 51290010 | [a move with no keeper](bug-a-moving-listener-has-no-keeper.md) |

@@ -66,7 +66,10 @@ impl Questions {
         }
         let body = match moves.has_in_doubt(party.reference) {
             true => ToInbox::Lapse,
-            false => endpoints.inboxes.true_keeper(party).map_or(ToInbox::Gone, ToInbox::Left),
+            false => endpoints
+                .inboxes
+                .true_keeper(party)
+                .map_or(ToInbox::Gone, |to| ToInbox::Left { to, rank: 0 }),
         };
         cx.send(address.node, Message::ToInbox { inbox, from: party, body });
     }

@@ -22,6 +22,8 @@ pub(super) struct Forward {
     pub successor: Successor,
     /// The inbox has been told, and its answer is awaited. Most moves settle before that is needed.
     pub told: bool,
+    /// The rank of the last address that it was redirected to. An older one would lead round in a circle.
+    pub redirected: u64,
 }
 
 impl Forwards {
@@ -76,7 +78,7 @@ impl Forwards {
             // A salvage asks, or a holder whose standby may never have won. The one that the reference
             // named may live on, and must still be told.
             let from = Party { epoch: forward.epoch, ..party };
-            let body = ToInbox::Left(forward.successor);
+            let body = ToInbox::Left { to: forward.successor, rank: 0 };
             cx.send(address.node, Message::ToInbox { inbox, from, body });
         } else if address.rank() >= forward.hint.rank() {
             forward.hint = address;
@@ -90,7 +92,10 @@ impl Forwards {
         let answers = forward.told && forward.hint.node == from && forward.epoch == to.epoch;
         match *body {
             ToReference::Gone | ToReference::Lost if answers => drop(self.0.remove(&to.reference)),
-            ToReference::Redirect { address } if answers => forward.follow(cx, to, address),
+            ToReference::Redirect { address } if answers => {
+                forward.redirected = address.rank();
+                forward.follow(cx, to, address)
+            }
             ToReference::Moved { address } if address.rank() > forward.hint.rank() => {
                 forward.follow(cx, to, address)
             }
@@ -124,7 +129,8 @@ impl Forward {
 
     fn tell(&mut self, cx: &mut Context, reference: ReferenceId) {
         self.told = true;
-        let (from, body) = (Party { reference, epoch: self.epoch }, ToInbox::Left(self.successor));
+        let from = Party { reference, epoch: self.epoch };
+        let body = ToInbox::Left { to: self.successor, rank: self.redirected };
         cx.send(self.hint.node, Message::ToInbox { inbox: self.inbox, from, body });
     }
 }

@@ -134,3 +134,31 @@ fn the_loan_of_a_lost_reader_is_reported() {
     assert_eq!(s.drain(pipe.at_holder), "16 bytes, Skipped, end");
     assert_eq!(s.status(pipe.at_holder).set_aside, 1);
 }
+
+/// A private inbox copies such bytes only afterwards. Until then they are where their only reader is.
+#[test]
+fn bytes_that_went_back_into_a_private_inbox_outlive_any_crash_that_a_reader_outlives() {
+    let mut outlived = 0;
+    for (crashed, steps) in [0, 2].into_iter().flat_map(|it| (0..80).map(move |steps| (it, steps)))
+    {
+        let mut s = Scenario::new(4);
+        let (writer, reader) = s.pipe(1, 0);
+        s.write(writer, 24).unwrap();
+        let borrow = Request::Borrow { from: reader.descriptor, max: 64 };
+        assert_eq!(bytes(s.call(reader.process, borrow)), 24);
+        s.close(writer).unwrap();
+        s.run(PROMPT);
+        s.lose(frames("offer"));
+        let back = give_back(&mut s, reader, 16);
+        assert_eq!(s.result(back), Ok(Reply::Done));
+        s.start_move(reader.process, 2);
+        (0..steps).for_each(|_| _ = s.step(Micros::MAX));
+        s.strike(Fault::PowerLoss(crashed));
+        s.run(LONG);
+        if s.can_act(reader.process) {
+            outlived += 1;
+            assert_eq!(s.drain(reader), "16 bytes, end", "machine {crashed}, after {steps} steps");
+        }
+    }
+    assert!(outlived >= 40, "the reader outlived only {outlived} crashes");
+}
