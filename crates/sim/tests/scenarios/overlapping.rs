@@ -311,9 +311,7 @@ fn two_resets_and_a_partition_end_no_read_before_its_saved_bytes() {
     }
 }
 
-/// An open defect, asserted to fail: the standby is too slow to take over before the deadline.
 #[test]
-#[should_panic(expected = "an end lost a stream that had a healthy copy")]
 fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu() {
     for seed in 0..12 {
         let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
@@ -325,6 +323,41 @@ fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu() {
             Ok(()),
             "an end lost a stream that had a healthy copy"
         );
+        assert_eq!(s.read(pipe.elsewhere, 4_000), Ok(4_000));
+        s.finish();
+    }
+}
+
+/// Three nodes, so that the starved standby is all that the holder can compare the writer's with.
+#[test]
+fn a_holder_does_not_give_way_for_the_wrong_mtu_of_another_node() {
+    for seed in 0..12 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
+        let (writer, reader) = s.pipe(1, 0);
+        s.share(reader, 2);
+        s.run(2 * SECOND);
+        let standby = s.mirrors()[0];
+        s.strike(Fault::Starve(standby, 2 * SECOND));
+        s.strike(all_but(1, 3, false, Traffic::Large));
+        let write = s.start_write(writer, 4_000);
+        s.run(4 * SECOND);
+        assert_eq!((standby, s.holder().0), (2, 0));
+        s.result(write).unwrap_err();
+    }
+}
+
+/// An open defect, asserted to fail: the holder keeps its saved bytes, and so outbids the slow standby.
+#[test]
+#[should_panic(expected = "an end lost a stream that had a healthy copy")]
+fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu_and_saved_bytes() {
+    for seed in 0..12 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 8).unwrap();
+        s.strike(Fault::Starve(pipe.standby, 2 * SECOND));
+        s.strike(all_but(0, 5, false, Traffic::Large));
+        let result = s.write(pipe.writer, 4_000);
+        assert_eq!(result, Ok(()), "an end lost a stream that had a healthy copy");
     }
 }
 
