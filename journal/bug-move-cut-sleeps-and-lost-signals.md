@@ -12,16 +12,21 @@ The kernel does not say how much of a `poll` is left, so that is taken from when
 
 That fix had two faults of its own. The warden read the program's clock before it worked out how long the thread had slept, so waits ended early by as long as that took, up to 4 ms under load (`signals::the_time_that_a_warden_takes_is_not_counted_as_slept`, which without the fix fails in most runs). And it set the mask again before it passed on a signal, so that a signal which only `epoll_pwait` let in ended the call without running its handler.
 
+Tracing itself showed too. The kernel does not drop an ignored signal for a traced thread, and if that is stopped it wakes another, whose `epoll_wait` then says `EINTR`. That could happen for as long as a moved
+wait lasted. Signals are addressed only to a process's first thread and to those that have children, so only the waits of those matter (`warden/escort.rs`):
+
+- A sleep, a `poll` or a futex is begun with the time that is left, interrupted at once, and left to the kernel's own restart, untraced. The warden remembers the deadline for the next move.
+- The kernel has no such restart for a timed `epoll_wait`, `sigtimedwait` or a long write. While one of those lasts, the other threads stop at each system call, and one that was cut short for no handler is finished.
+
+Tracing the others without those stops would not do, as it misses an `EINTR` for a signal that a third thread has taken.
+
 **Open.** A thread that wakes and is just entering its next wait as it is interrupted has the old wait's length counted against the new one. That seems to have happened once in about 700 moves of a program that sleeps thousands of times a second. The warden now looks again just before it interrupts each thread, which leaves a gap of microseconds. No test can choose that moment. The kernel counts the same switches whether the interruption woke the thread or found it awake, and a tracer can be told of a thread's calls only after it has stopped it once, so nothing tells the two apart. The only safe answer would be to begin every such wait anew, and then a wait that is moved often enough would never end.
 
-One effect of tracing is left too. The kernel does not drop an ignored signal for a thread that is stopped by a tracer, and may wake another thread for it, whose `epoll_wait` then says `EINTR`. A program that forks a thousand times a second met that once in 200 moves. It meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does. Three fixes were worked out, and none was built, as none closes the gap:
+For the same reason the ignored signal keeps a gap of microseconds. Threads can be attached to and stopped only one by one, so one may be traced while another is not yet. That is also so when the warden stops a
+single thread to correct a call on a FUSE file. The program meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
 
-- To trace the other threads as well shows the warden their signals, but not an `EINTR` for a signal that a third thread has taken. Only a stop at each of their system calls shows that, and would slow the program many times over for as long as the moved wait lasts.
-- To leave the rest of the wait to the kernel's own restart works for sleeps, `poll` and futexes. It has no such restart for `epoll_wait`, `sigtimedwait` or a long write, and a signal that stops the program would lose the deadline for the next move.
-- To resume the call untraced, and interrupt it at its deadline, needs a tracer at that moment, with the same effect.
+**Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move`, `signals::an_ignored_signal_interrupts_no_other_thread_after_a_move`, and the others of `programs/signals.rs`.
 
-Every move must also stop each thread by tracing, for CRIU, and let them go one by one.
-
-**Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move` and the others of `programs/signals.rs`, where `an_ignored_signal_interrupts_no_other_thread_after_a_move` is expected to fail.
-
-**Cost.** The warden traces a thread until the wait that was moved ends, so no debugger can attach to it meanwhile. A process that was stopped twice in one timed wait moves only once it has been continued.
+**Cost.** The warden traces a thread until the wait that was moved ends, so no debugger can attach to it meanwhile. If that is one of the second kind above, the same goes for the other threads, and each of their
+system calls takes tens of microseconds longer. A wait that was left to the kernel, and is then stopped and moved again, begins anew unless it asks to be told what is left. A process that was stopped twice in
+one timed wait moves only once it has been continued.

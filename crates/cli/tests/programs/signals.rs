@@ -416,41 +416,128 @@ int main(void) {
     assert_eq!(job.finish().expect(0, &[]), "-1 1 1");
 }
 
-/// The warden is stopped, so that the thread that it traces is still stopped when the second comes.
-#[test]
-#[should_panic(expected = "an ignored signal ended a wait")]
-fn an_ignored_signal_interrupts_no_other_thread_after_a_move() {
-    const WAITER: &str = r#"
+/// The first thread waits in the way that replaces `FIRST_WAIT`. The other begins its wait after the move.
+const TWO_WAITERS: &str = r#"
 static void *waits(void *_) {
     int poller = epoll_create1(0);
-    while (access("go", F_OK)) usleep(1000);
-    printf("%d", epoll_wait(poller, &(struct epoll_event){0}, 1, 30000));
+    struct epoll_event event = {EPOLLIN};
+    epoll_ctl(poller, EPOLL_CTL_ADD, 0, &event);
+    printf("%d", epoll_wait(poller, &event, 1, 600000));
     exit(0);
 }
-int main(void) {
+static void *starts(void *_) {
+    while (access("go", F_OK)) usleep(1000);
     pthread_create(&(pthread_t){0}, 0, waits, 0);
-    sleep(600);
+}
+int main(void) {
+    static char bytes[1 << 20];
+    int ends[2];
+    pipe(ends), pthread_create(&(pthread_t){0}, 0, starts, 0);
+    FIRST_WAIT;
+    puts("the first wait has ended");
+}
+"#;
+
+/// The warden is stopped, so that a thread that it traces is still stopped when the second signal comes.
+#[test]
+fn an_ignored_signal_interrupts_no_other_thread_after_a_move() {
+    for (wait, call) in [
+        ("sleep(600)", libc::SYS_clock_nanosleep),
+        ("sigtimedwait(&(sigset_t){0}, 0, &(struct timespec){600})", libc::SYS_rt_sigtimedwait),
+        ("write(ends[1], bytes, sizeof bytes)", libc::SYS_write),
+    ] {
+        let rig = Rig::new();
+        compile(&rig, "waiter", &TWO_WAITERS.replace("FIRST_WAIT", wait));
+        let job = rig.start("", "exec ./waiter");
+        rig.await_blocked("./waiter", call);
+        rig.ok(&rig.move_command("exec"));
+        let is_back = |it: &String| {
+            [call, libc::SYS_restart_syscall].iter().any(|call| it.starts_with(&format!("{call} ")))
+        };
+        eventually(
+            "the first thread to wait on",
+            || matches!(&rig.calls("./waiter")[..], [it] if is_back(it)),
+        );
+        let pid = super::confinement::pid_of(&rig, "./waiter");
+        let threads = |file: &str| -> Vec<_> {
+            let all = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+            all.filter_map(|it| fs::read_to_string(it.path().join(file)).ok()).collect()
+        };
+        let is_waiting = || threads("wchan").iter().any(|it| it.contains("poll"));
+        rig.write("go", "");
+        eventually("the other thread to wait", || is_waiting() && threads("stat").len() == 2);
+        let warden = Pid::from_raw(super::large::figure(pid, "status", "PPid:") as i32).unwrap();
+        let is_in = |pid: Pid, state: &str| {
+            fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(state)
+        };
+        kill_process(warden, Signal::STOP).unwrap();
+        eventually("the warden to stop", || is_in(warden, ") T "));
+        let is_traced = super::large::figure(pid, "status", "TracerPid:") != 0;
+        kill_process(pid, Signal::WINCH).unwrap();
+        eventually("the first thread to stop", || !is_traced || is_in(pid, ") t "));
+        kill_process(pid, Signal::URG).unwrap();
+        eventually("the other thread to wake", || !is_traced || !is_waiting());
+        kill_process(warden, Signal::CONT).unwrap();
+        assert_eq!(job.finish().expect(0, &[]), "1", "an ignored signal ended a wait");
+    }
+}
+
+/// Each of the other waits has a new thread, and the first thread's are of each kind in turn. All the while
+/// the process sends itself signals that it ignores.
+#[test]
+fn no_wait_of_any_thread_notices_a_hail_of_ignored_signals_while_it_moves() {
+    const MAIN: &str = r#"
+static void *repeats(void *way) {
+    for (pthread_t thread;; pthread_join(thread, 0)) pthread_create(&thread, 0, waits, way);
+}
+static void *hails(void *_) {
+    for (;; usleep(300)) kill(getpid(), SIGURG), kill(getpid(), SIGWINCH);
+}
+static void *busies(void *_) { for (;;) getppid(), usleep(50); }
+int main(void) {
+    pthread_t thread;
+    seconds = 1;
+    for (long way = 0; way < 7; way++) pthread_create(&thread, 0, repeats, (void *)way);
+    pthread_create(&thread, 0, hails, 0), pthread_create(&thread, 0, busies, 0);
+    for (long way = 2; poll(&(struct pollfd){0, POLLIN}, 1, 0) < 1; way++) waits((void *)(way % 7)), puts("");
 }
 "#;
     let rig = Rig::new();
-    let (job, pid) = move_in_call(&rig, WAITER, libc::SYS_clock_nanosleep);
-    let any_thread = |file: &str, phrase: &str| {
-        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
-        threads.any(|it| {
-            fs::read_to_string(it.unwrap().path().join(file)).is_ok_and(|it| it.contains(phrase))
+    compile(&rig, "hail", &format!("{}{MAIN}", WAITS.split("int main").next().unwrap()));
+    let job = rig.start("--churn 20", "./hail");
+    job.await_moves(15);
+    assert_eq!(job.finish().expect(0, &[]).trim(), "");
+}
+
+#[test]
+fn a_first_threads_sleep_keeps_its_deadline_through_moves_and_leaves_no_thread_traced() {
+    const SLEEPER: &str = r#"
+static void *idles(void *_) { pause(); }
+int main(void) {
+    pthread_create(&(pthread_t){0}, 0, idles, 0);
+    poll(0, 0, 1500), write(1, "woken\n", 6), poll(&(struct pollfd){0, POLLIN}, 1, 600000);
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "sleeper", SLEEPER);
+    let mut job = rig.start("", "exec ./sleeper");
+    let command = rig.move_command("exec");
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| job.read_line());
+        let moves =
+            (0..200).take_while(|_| !reader.is_finished()).map(|_| rig.ok(&command)).count();
+        assert!(moves < 200, "its wait began anew with each move");
+    });
+    eventually("a move to find it in its second wait", || {
+        rig.ok(&command);
+        rig.calls("./sleeper").iter().any(|it| it.starts_with("219 "))
+    });
+    let pid = super::confinement::pid_of(&rig, "./sleeper");
+    eventually("each thread to be let go", || {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        threads.all(|it| {
+            fs::read_to_string(it.path().join("status")).unwrap().contains("TracerPid:\t0")
         })
-    };
-    rig.write("go", "");
-    eventually("the other thread to wait", || any_thread("wchan", "poll"));
-    let warden = Pid::from_raw(super::large::figure(pid, "status", "PPid:") as i32).unwrap();
-    let is_in = |pid: Pid, state: &str| {
-        fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(state)
-    };
-    kill_process(warden, Signal::STOP).unwrap();
-    eventually("the warden to stop", || is_in(warden, ") T "));
-    kill_process(pid, Signal::WINCH).unwrap();
-    eventually("the first thread to stop", || is_in(pid, ") t "));
-    kill_process(pid, Signal::URG).unwrap();
-    kill_process(warden, Signal::CONT).unwrap();
-    assert_eq!(job.finish().expect(0, &[]), "0", "an ignored signal ended a wait");
+    });
+    job.finish().expect(0, &[]);
 }

@@ -20,15 +20,23 @@ use super::trace::{Registers, Thread};
 /// any case, unless a handler runs, and from a deadline that it has kept.
 pub(super) const ERESTARTSYS: i64 = -512;
 pub(super) const ERESTARTNOINTR: i64 = -513;
-const ERESTARTNOHAND: i64 = -514;
-const ERESTART_RESTARTBLOCK: i64 = -516;
+pub(super) const ERESTARTNOHAND: i64 = -514;
+pub(super) const ERESTART_RESTARTBLOCK: i64 = -516;
 pub(super) const EINTR: i64 = -(libc::EINTR as i64);
 
 /// Their numbers on x86-64. Other processors do not have these calls.
 const SYS_POLL: i64 = 7;
 const SYS_EPOLL_WAIT: i64 = 232;
-/// These end with `EINTR` on a socket that has a timeout, and have then done nothing.
-const TRANSFERS: [i64; 8] = [
+/// These end with `EINTR`, most of them only on a socket that has a timeout, and have then done nothing.
+const TRANSFERS: [i64; 16] = [
+    libc::SYS_accept,
+    libc::SYS_accept4,
+    libc::SYS_connect,
+    libc::SYS_recvmmsg,
+    libc::SYS_sendmmsg,
+    libc::SYS_semop,
+    libc::SYS_semtimedop,
+    libc::SYS_io_uring_enter,
     libc::SYS_read,
     libc::SYS_readv,
     libc::SYS_recvfrom,
@@ -183,6 +191,22 @@ impl Timeout {
             _ if TRANSFERS.contains(&number) => Self::Absent,
             _ => return None,
         })
+    }
+}
+
+/// Whether the kernel can resume this timed wait by itself.
+pub(super) fn keeps_deadline(number: i64) -> bool {
+    [SYS_POLL, libc::SYS_nanosleep, libc::SYS_clock_nanosleep, libc::SYS_futex].contains(&number)
+}
+
+/// `None` unless a thread with the registers `now` is resuming a wait like the one that it was left to
+/// resume with `then`. Otherwise this says whether it has entered the kernel again for that.
+pub(super) fn is_resuming(now: &Registers, then: &Registers) -> Option<bool> {
+    (now.arguments() == then.arguments() && now.stack() == then.stack()).then_some(())?;
+    match then.instruction().wrapping_sub(now.instruction()) {
+        0 if now.result() == ERESTART_RESTARTBLOCK => Some(now.call() == libc::SYS_restart_syscall),
+        SYSCALL_BYTES if now.result() == libc::SYS_restart_syscall => Some(false),
+        _ => None,
     }
 }
 

@@ -4,7 +4,7 @@
 //! reads the same clock by running there itself. That clock leaves out interrupts and stolen time, so
 //! the answer errs on the short side, and a wait that is resumed from it never ends early.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -21,6 +21,8 @@ pub(super) struct Sleep {
     /// The function of the kernel's in which it slept.
     pub place: String,
     began: Option<Beginning>,
+    /// When the warden saw it enter its call, if it did.
+    pub entered: Option<Instant>,
 }
 
 struct Beginning {
@@ -42,7 +44,11 @@ impl Sleep {
                 sleeps: figure(&figures, "nr_voluntary_switches")?,
             })
         };
-        Self { place: thread.text("wchan"), began: began() }
+        Self { place: thread.text("wchan"), began: began(), entered: None }
+    }
+
+    pub fn since(entered: Option<Instant>) -> Self {
+        Self { entered, ..Self::default() }
     }
 
     /// For the last moment before the interruption. A thread that is awake may be entering its next
@@ -62,7 +68,7 @@ impl Sleep {
             let milliseconds = clock_of(began.processor)? - began.milliseconds;
             Duration::try_from_secs_f64(milliseconds * (1.0 - DRIFT) / 1e3).ok()
         };
-        length().unwrap_or_default()
+        self.entered.map(|it| it.elapsed()).or_else(length).unwrap_or_default()
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A move *holds* each thread by `ptrace`, which no signal undoes and which neither the thread nor its
 //! parent can see. While CRIU traces them they are parked instead (`parking`). When they go on, here
-//! or on another node, each first does the rest of the call that it was in (`calls`).
+//! or on another node, each first does the rest of the call that it was in (`calls`). The others of its
+//! process must not notice that either (`escort`).
 //!
 //! A pipe raises `SIGPIPE` before it says `EPIPE`, and when it is interrupted it lets the kernel
 //! decide whether the call starts again. FUSE can only say `EINTR`, on which most programs give up,
@@ -11,13 +12,17 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Instant;
 
 use rustix::process::{Pid, WaitStatus};
 use serde::{Deserialize, Serialize};
 
-use super::calls::{EINTR, ERESTARTNOINTR, ERESTARTSYS, Rest};
+use super::calls::{
+    self, EINTR, ERESTART_RESTARTBLOCK, ERESTARTNOHAND, ERESTARTNOINTR, ERESTARTSYS, Rest,
+};
 use super::clocks::Clocks;
 use super::disguise;
+use super::escort::{Addressees, HandedOver, Tracing};
 use super::injection::Injector;
 use super::parking::{self, Context, Parked};
 use super::reaper::Reaper;
@@ -37,6 +42,8 @@ pub(super) struct Threads {
     /// A thread that stops is to stay stopped.
     is_holding: bool,
     traced: BTreeMap<Thread, Traced>,
+    addressees: Addressees,
+    handed_over: HandedOver,
     parked: Lot,
     /// A parked thread was found somewhere else, so the program may have run when it must not.
     has_strayed: bool,
@@ -52,6 +59,8 @@ enum Traced {
     Stopping(Sleep, Option<Failure>),
     Held(Held),
     Finishing(Finishing),
+    /// It runs, as a thread of this process, and has been in a call since then.
+    Escorted(Thread, Option<Instant>),
 }
 
 /// A thread that does the rest of its call.
@@ -59,6 +68,12 @@ struct Finishing {
     context: Context,
     is_in_call: bool,
     failure: Option<Failure>,
+}
+
+impl Finishing {
+    fn new(context: Context) -> Self {
+        Self { context, is_in_call: false, failure: None }
+    }
 }
 
 struct Held {
@@ -75,10 +90,14 @@ impl Threads {
     }
 
     /// A thread that cannot be traced is dying, or has a debugger, and gets the plain `EINTR`.
-    pub fn prepare(&mut self, failure: Failure) {
+    pub fn prepare(&mut self, mut failure: Failure) {
         let thread = Thread(failure.thread);
         if failure.cause == Cause::BrokenPipe {
             return thread.send(libc::SIGPIPE);
+        }
+        // Even a signal that it ignores interrupts a thread that is traced, and that must not show.
+        if self.traced.contains_key(&thread) && !self.is_holding && !thread.has_caught_signal() {
+            failure.cause = Cause::Move;
         }
         self.stop_after_call(thread);
         if let Some(
@@ -197,13 +216,35 @@ impl Threads {
     /// Lets these threads go on, in this order. One that has yet to stop goes on as soon as it has.
     pub fn release(&mut self, threads: impl Iterator<Item = Thread>) {
         self.is_holding = false;
-        threads.for_each(|thread| self.let_go(thread));
+        let threads: Vec<_> = threads.collect();
+        for &thread in threads.iter().filter(|it| self.traced.contains_key(it)) {
+            self.addressees.consider(thread);
+        }
+        threads.into_iter().for_each(|thread| self.let_go(thread));
+        self.dismiss_escorts();
+    }
+
+    /// The threads that run under tracing, and so may keep the warden busy for ever.
+    pub fn running(&self) -> Vec<Thread> {
+        self.traced.keys().copied().filter(|_| !self.is_holding).collect()
+    }
+
+    /// Sets about letting go of the threads that no longer need their escort.
+    pub fn dismiss_escorts(&mut self) {
+        self.addressees.retain(|it| self.traced.contains_key(&it));
+        let is_safe = |(&thread, traced): (&Thread, &Traced)| match *traced {
+            Traced::Escorted(process, _) if !self.is_endangered(thread, process) => Some(thread),
+            _ => None,
+        };
+        let safe: Vec<_> = self.traced.iter().filter_map(is_safe).collect();
+        self.interrupt(&safe, Sleep::of);
     }
 
     pub fn on_mended(&mut self, thread: i32) {
         if let Some(Traced::Held(held)) = self.traced.get_mut(&Thread(thread)) {
             held.awaits_mend = false;
             self.let_go(Thread(thread));
+            self.dismiss_escorts();
         }
     }
 
@@ -219,16 +260,36 @@ impl Threads {
                 self.keep(thread, Held { context, is_paused, awaits_mend: mend.is_some() });
                 return mend;
             }
-            (Some(stopping @ Traced::Stopping(..)), 0) => {
+            (Some(Traced::Stopping(mut sleep, failure)), 0) => {
+                if signal == CALL_STOP && thread.entered_call().is_some() {
+                    sleep = Sleep::default();
+                }
                 thread.interrupt();
-                thread.go_on(signal);
-                self.traced.insert(thread, stopping);
+                thread.go_on(if signal == CALL_STOP { 0 } else { signal });
+                self.traced.insert(thread, Traced::Stopping(sleep, failure));
             }
             (Some(Traced::Finishing(Finishing { context, .. })), libc::PTRACE_EVENT_STOP) => {
                 self.keep(thread, Held { context: Some(context), is_paused, awaits_mend: false });
             }
             (Some(Traced::Finishing(finishing)), 0) => self.on_step(thread, finishing, signal),
-            // It has begun another program, perhaps under the id of its process's first thread.
+            (Some(Traced::Escorted(process, entered)), 0) if signal == CALL_STOP => {
+                self.on_escorted_call(thread, process, entered);
+            }
+            (Some(escorted @ Traced::Escorted(..)), _) if event != libc::PTRACE_EVENT_EXEC => {
+                match event {
+                    0 => thread.step(signal),
+                    libc::PTRACE_EVENT_STOP if is_paused => thread.listen(),
+                    _ => thread.step(0),
+                }
+                self.traced.insert(thread, escorted);
+            }
+            // An escorted thread has started this one.
+            (None, libc::PTRACE_EVENT_STOP) => {
+                self.traced.insert(thread, Traced::Stopping(Sleep::default(), None));
+                return self.on_change(Pid::from_raw(thread.0)?, status);
+            }
+            // It has started a thread, or begun another program, perhaps under the id of its process's
+            // first thread.
             _ => self.leave(thread, 0),
         }
         None
@@ -251,8 +312,35 @@ impl Threads {
         let (mut registers, mask) = found?;
         disguise::apply(thread, &registers);
         let mend = failure.and_then(|it| self.undo_failure(it, &mut registers));
+        let deadline = self.handed_over.take_back(thread, &mut registers);
         let rest = Rest::of(thread, &mut registers, sleep, &self.clocks);
-        Some((Context { registers, mask, rest }, mend))
+        Some((Context { registers, mask, rest: deadline.map_or(rest, Rest::Until) }, mend))
+    }
+
+    /// An escorted thread has entered or left a call.
+    fn on_escorted_call(&mut self, thread: Thread, process: Thread, entered: Option<Instant>) {
+        let mut next = Traced::Escorted(process, None);
+        if let Some((number, _)) = thread.entered_call() {
+            let is_new = number != libc::SYS_restart_syscall;
+            next = Traced::Escorted(process, is_new.then(Instant::now).or(entered));
+        } else if let Some((mut registers, mask)) = thread.registers().zip(thread.mask()) {
+            match registers.result() {
+                ERESTART_RESTARTBLOCK => next = Traced::Escorted(process, entered),
+                EINTR | 1.. => {
+                    let sleep = Sleep::since(entered);
+                    let rest = Rest::of(thread, &mut registers, &sleep, &self.clocks);
+                    let context = Context { registers, mask, rest };
+                    if self.set_next_call(thread, &context) {
+                        next = Traced::Finishing(Finishing::new(context));
+                    } else if registers.result() == ERESTARTNOHAND {
+                        thread.set_registers(registers);
+                    }
+                }
+                _ => {}
+            }
+        }
+        thread.step(0);
+        self.traced.insert(thread, next);
     }
 
     /// Gives a call on a FUSE file the result that it would have had on a pipe.
@@ -296,10 +384,21 @@ impl Threads {
             if is_again && !WRITES.contains(&context.registers.call()) {
                 return self.leave(thread, 0);
             }
+            // The kernel keeps the deadline of a wait that has been interrupted.
+            if self.can_hand_over(thread, &context) {
+                thread.interrupt();
+            } else {
+                self.escort_others(thread);
+            }
         } else if is_again {
             return self.on_written_again(thread, context.mask, failure);
         } else {
             let result = thread.registers().map_or(0, |it| it.result());
+            if result == ERESTART_RESTARTBLOCK && self.can_hand_over(thread, &context) {
+                end(&mut context, result);
+                self.handed_over.insert(thread, &context);
+                return self.leave(thread, 0);
+            }
             if !(context.rest.goes_on(result) && self.set_next_call(thread, &context)) {
                 end(&mut context, result);
                 return self.leave(thread, 0);
@@ -314,7 +413,35 @@ impl Threads {
             .insert(thread, Traced::Finishing(Finishing { context, is_in_call, failure: None }));
     }
 
-    /// Even a signal that it ignores interrupts a thread that is traced, and that must not show.
+    fn can_hand_over(&self, thread: Thread, context: &Context) -> bool {
+        let process = self.addressees.process_of(thread).filter(|_| !self.is_holding);
+        matches!(context.rest, Rest::Until(_))
+            && calls::keeps_deadline(context.registers.call())
+            && process.is_some_and(|process| !self.is_endangered(thread, process))
+    }
+
+    /// The thread is to stay traced for as long as a call lasts. Each of the others gets its escort
+    /// once it has stopped.
+    fn escort_others(&mut self, thread: Thread) {
+        if let Some(process) = self.addressees.process_of(thread) {
+            let is_free = |it: &Thread| *it != thread && !self.traced.contains_key(it);
+            self.interrupt(
+                &process.siblings().into_iter().filter(is_free).collect::<Vec<_>>(),
+                Sleep::of,
+            );
+        }
+    }
+
+    fn is_endangered(&self, thread: Thread, process: Thread) -> bool {
+        self.addressees.endanger(thread, process, |other| {
+            self.traced.get(&other).map(|traced| match traced {
+                Traced::Held(_) | Traced::Finishing(_) => Tracing::Needed,
+                Traced::Stopping(..) | Traced::Escorted(..) => Tracing::Idle,
+            })
+        })
+    }
+
+    /// A write that was interrupted for no handler is made once more.
     fn on_written_again(&mut self, thread: Thread, mask: u64, failure: Option<Failure>) {
         let Some(mut failure) = failure else { return self.leave(thread, 0) };
         let pending = thread.signals("SigPnd:") | thread.signals("ShdPnd:");
@@ -328,6 +455,9 @@ impl Threads {
 
     fn keep(&mut self, thread: Thread, held: Held) {
         self.traced.insert(thread, Traced::Held(held));
+        if !self.is_holding {
+            self.addressees.consider(thread);
+        }
         self.let_go(thread);
     }
 
@@ -345,7 +475,7 @@ impl Threads {
         if !self.set_next_call(thread, &context) {
             thread.set_registers(context.registers);
             thread.set_mask(context.mask);
-            return self.detach(thread, 0);
+            return self.set_free(thread, 0, is_paused);
         }
         // No handler may run until the thread is back in its call. One that wrote to the same stream
         // would be taken for the call that starts again, and one that only set a flag would go unseen.
@@ -355,8 +485,7 @@ impl Threads {
         } else {
             thread.step(0)
         }
-        let finishing = Finishing { context, is_in_call: false, failure: None };
-        self.traced.insert(thread, Traced::Finishing(finishing));
+        self.traced.insert(thread, Traced::Finishing(Finishing::new(context)));
     }
 
     fn set_next_call(&self, thread: Thread, context: &Context) -> bool {
@@ -367,11 +496,26 @@ impl Threads {
     /// The thread needs nothing more, unless it is to be held.
     fn leave(&mut self, thread: Thread, signal: i32) {
         if !self.is_holding {
-            return self.detach(thread, signal);
+            return self.set_free(thread, signal, false);
         }
         thread.interrupt();
         thread.go_on(signal);
         self.traced.insert(thread, Traced::Stopping(Sleep::default(), None));
+    }
+
+    fn set_free(&mut self, thread: Thread, signal: i32, is_paused: bool) {
+        let process = if self.addressees.is_empty() { None } else { thread.first() };
+        let Some(process) = process.filter(|&it| self.is_endangered(thread, it)) else {
+            return self.detach(thread, signal);
+        };
+        thread.trace_new_threads();
+        let entered = thread.entered_call().map(|_| Instant::now());
+        if is_paused {
+            thread.listen()
+        } else {
+            thread.step(signal)
+        }
+        self.traced.insert(thread, Traced::Escorted(process, entered));
     }
 
     /// One that has just been killed stays traced, and the `Reaper` must know of it.
@@ -384,6 +528,15 @@ impl Threads {
     /// All are traced before any stops. An ignored signal for a thread that a tracer has stopped is not
     /// dropped, and would interrupt another thread unseen.
     fn interrupt(&mut self, threads: &[Thread], look: fn(Thread) -> Sleep) {
+        for &thread in threads {
+            if let Some(traced) = self.traced.get_mut(&thread)
+                && let Traced::Escorted(_, entered) = *traced
+            {
+                let mut sleep = Sleep::since(entered);
+                sleep.place = thread.text("wchan");
+                *traced = Traced::Stopping(sleep, None);
+            }
+        }
         // A thread that is not traced can take over the id of one that is, by `execve`.
         let is_new = |it: &&Thread| !(self.traced.contains_key(it) && it.interrupt());
         let mut new: Vec<_> = threads.iter().filter(is_new).map(|&it| (it, look(it))).collect();
@@ -410,7 +563,7 @@ impl Threads {
     fn held(&self) -> impl Iterator<Item = (Thread, &Held)> {
         self.traced.iter().filter_map(|(&thread, traced)| match traced {
             Traced::Held(held) => Some((thread, held)),
-            Traced::Stopping(..) | Traced::Finishing(_) => None,
+            Traced::Stopping(..) | Traced::Finishing(_) | Traced::Escorted(..) => None,
         })
     }
 

@@ -125,6 +125,11 @@ impl Thread {
         self.exchange_set(libc::PTRACE_SETREGSET, NT_X86_XSTATE, bytes).is_some()
     }
 
+    /// The threads that it starts are traced from their beginning, until it is let go.
+    pub fn trace_new_threads(self) -> bool {
+        self.ask(libc::PTRACE_SETOPTIONS, OPTIONS | libc::PTRACE_O_TRACECLONE)
+    }
+
     /// Only root may suspend it.
     pub fn suspend_seccomp(self, is_suspended: bool) -> bool {
         let more = if is_suspended { libc::PTRACE_O_SUSPEND_SECCOMP } else { 0 };
@@ -286,6 +291,18 @@ impl Thread {
     /// The first thread of its process.
     pub fn first(self) -> Option<Self> {
         field(&self.text("status"), "Tgid:")?.parse().ok().map(Self)
+    }
+
+    /// The threads of its process, with itself.
+    pub fn siblings(self) -> Vec<Self> {
+        let entries = fs::read_dir(format!("/proc/{}/task", self.0)).into_iter().flatten();
+        entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok().map(Self)).collect()
+    }
+
+    /// Whether a signal waits for which it would run a handler.
+    pub fn has_caught_signal(self) -> bool {
+        let pending = self.signals("SigPnd:") | self.signals("ShdPnd:");
+        pending & self.signals("SigCgt:") & !self.signals("SigBlk:") != 0
     }
 
     /// A value that the kernel gave its program at the start, such as `AT_BASE`.
