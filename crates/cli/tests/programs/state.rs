@@ -102,6 +102,59 @@ fn what_criu_would_drop_keeps_a_program_where_it_is() {
 }
 
 #[test]
+fn keys_and_seals_keep_a_program_where_it_is() {
+    let rig = rig();
+    let key = |ring| {
+        format!("is_had = libc.syscall(248, b'user', b'x', b'y', ctypes.c_long(1), {ring}) > 0")
+    };
+    let seal = "libc.mmap.restype = word = ctypes.c_void_p; page = word(libc.mmap(None, 4096, 3, 34, -1, None))\n\
+                is_had = libc.syscall(462, page, word(4096), None) == 0";
+    for (code, said) in [(&*key(-2), "keyring"), (&key(-3), "keyring"), (seal, "mseal")] {
+        let mut job =
+            start(&rig, &format!("{code}\nprint('ready'); print(is_had); sys.stdin.read()"));
+        // Not every kernel has these, and then there is nothing to lose.
+        match job.read_line().as_str() {
+            "True" => rig.fails(&rig.move_command(COMMAND), 1, &[said]),
+            _ => drop(rig.ok(&rig.move_command(COMMAND))),
+        }
+        job.finish().expect(0, &[]);
+    }
+}
+
+#[test]
+fn what_each_thread_has_asked_of_the_kernel_for_itself_is_kept() {
+    let code = "
+import threading
+call = lambda *arguments: libc.syscall(*[ctypes.c_long(it) if type(it) is int else it for it in arguments + (0,) * 5][:7])
+def look():
+    policy, page = ctypes.create_string_buffer(4), mmap.mmap(-1, 4096)
+    call(239, policy); is_locked = call(26, ctypes.addressof(ctypes.c_char.from_buffer(page)), 1, 2)
+    return (os.sched_getaffinity(0), policy.raw, call(252, 1), call(135, 0xffffffff), is_locked,
+            [call(157, it) for it in (30, 34, 66)])
+def work():
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))]); call(238, 3, struct.pack('Q', 1), 64)
+    call(251, 1, 0, 3 << 13); call(135, 0x40000); call(157, 29, 123456); call(157, 33, 1, 1)
+    call(157, 65, 1); assert call(151, 2) == 0
+    looks.append(look()); step.wait(); step.wait(); looks.append(look())
+looks, step = [], threading.Barrier(2); thread = threading.Thread(target=work); thread.start()
+step.wait(); was = look(); pause(); step.wait(); thread.join()
+assert looks[0] == looks[1] != was == look(), (looks, was, look())";
+    moves(&rig(), code);
+}
+
+#[test]
+#[should_panic(expected = "the kernel's records of it have changed")]
+fn the_kernels_other_records_of_a_process_are_kept_too() {
+    let rig = rig();
+    let code = "import resource; len(b'x' * (100 << 20)); pipe = os.pipe()[0]\n\
+                look = lambda: (resource.getrusage(0).ru_maxrss > 90_000, os.fstat(pipe).st_ino)\n\
+                was = look(); pause(); print(look() == was)";
+    let job = start(&rig, code);
+    rig.ok(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "True\n", "the kernel's records of it have changed");
+}
+
+#[test]
 fn a_file_made_with_o_tmpfile_can_still_be_given_a_name() {
     let code = "
 import tempfile

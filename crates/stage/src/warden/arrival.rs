@@ -93,6 +93,7 @@ impl Warden {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
             library.write_notes(&self.past.notes())?;
         }
+        tree.settings.restore(&mut self.threads, &tree.guards)?;
         tree.guards.clone().remove(&mut self.threads)?;
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, group, exited: false });

@@ -63,13 +63,12 @@ pub(super) fn own_mounts() -> io::Result<BTreeSet<String>> {
 }
 
 fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Objection> {
-    let is_wiped = |line: &[u8]| {
-        line.starts_with(b"VmFlags:") && line.split(|&byte| byte == b' ').any(|flag| flag == b"wf")
-    };
     let link = |owner: &str, kind: &str| fs::read_link(format!("/proc/{owner}/ns/{kind}")).ok();
     let is_apart = |kind: &&str| link(&process.0.to_string(), kind) != link("self", kind);
-    Ok(if maps.split(|&byte| byte == b'\n').any(is_wiped) {
+    Ok(if has_flag(maps, b"wf") {
         Some("has memory that a fork is to wipe (MADV_WIPEONFORK), which cannot move".to_owned())
+    } else if has_flag(maps, b"sl") {
+        Some("has sealed some of its memory (`mseal`), which a move would undo".to_owned())
     } else if field(&process.text("limits"), "Max cpu time").is_some_and(|it| it != "unlimited") {
         Some(
             "has a limit on its processor time (`ulimit -t`), which would count from zero again; it \
@@ -87,6 +86,19 @@ fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Ob
         )
     } else {
         None
+    })
+}
+
+/// Whether an area in `smaps` has this flag, apart from the kernel's own, such as `[vdso]`.
+fn has_flag(maps: &[u8], wanted: &[u8]) -> bool {
+    let mut is_kernels = false;
+    maps.split(|&byte| byte == b'\n').any(|line| {
+        let mut words = line.split(|&byte| byte == b' ');
+        if words.next() == Some(b"VmFlags:") {
+            return !std::mem::take(&mut is_kernels) && words.any(|flag| flag == wanted);
+        }
+        is_kernels |= words.next_back().is_some_and(|name| name.starts_with(b"[v"));
+        false
     })
 }
 
