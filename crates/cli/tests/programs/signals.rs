@@ -524,9 +524,10 @@ int main(void) {
     let command = rig.move_command("exec");
     std::thread::scope(|scope| {
         let reader = scope.spawn(|| job.read_line());
-        let moves =
-            (0..200).take_while(|_| !reader.is_finished()).map(|_| rig.ok(&command)).count();
-        assert!(moves < 200, "its wait began anew with each move");
+        for moves in (0..).take_while(|_| !reader.is_finished()) {
+            assert!(moves < 200, "its wait began anew with each move");
+            rig.ok(&command);
+        }
     });
     eventually("a move to find it in its second wait", || {
         rig.ok(&command);
