@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::rc::Rc;
 use std::time::Instant;
 
 use driftline_arbiter::complain;
@@ -19,6 +20,9 @@ use crate::tcp::{self, unless_blocked};
 /// This many new connections are taken on each time that all the others have been served. Any
 /// faster, and a busy door would have ever more under way, and finish none.
 const CONNECTS_PER_ROUND: usize = 8;
+/// A strained node lets only so many of a door's connections wait for a sharer. One that moved here
+/// could accept them all in an instant, and the node's other streams would wait behind their work.
+const UNACCEPTED_MAX: usize = 64;
 
 pub(crate) struct InboundDoor {
     listener: TcpListener,
@@ -27,6 +31,8 @@ pub(crate) struct InboundDoor {
     /// Connections that have left the kernel's backlog, and that the node has no time for yet.
     taken: VecDeque<(TcpStream, SocketAddr, Share)>,
     connected_at: Instant,
+    /// Each connection that waits for a sharer holds a clone.
+    unaccepted: Rc<()>,
 }
 
 impl InboundDoor {
@@ -36,20 +42,24 @@ impl InboundDoor {
         tcp::set_reset_on_close(&listener, true)?;
         let address = listener.local_addr()?;
         let (taken, connected_at) = (VecDeque::new(), Instant::now());
-        Ok((Self { listener, name, pool, taken, connected_at }, address))
+        Ok((Self { listener, name, pool, taken, connected_at, unaccepted: Rc::new(()) }, address))
     }
 
     /// Returns when to look again, unless no connection waits. At the node's limits, they wait in
     /// the kernel's backlog.
     fn accept(&mut self, cx: &mut Context) -> Option<Instant> {
         let again = self.empty_backlog(cx);
+        if self.pool.is_strained() && Rc::strong_count(&self.unaccepted) > UNACCEPTED_MAX {
+            return Some(Instant::now() + RETRY);
+        }
         if self.pool.has_served(self.connected_at) {
             self.connected_at = Instant::now();
             let count = self.taken.len().min(CONNECTS_PER_ROUND);
             for (socket, client, share) in self.taken.drain(..count) {
                 let command = format!("connection {client} to {}", self.name);
                 let (name, outside) = (self.name.clone(), Some((socket, share)));
-                let visitor = Box::new(Visitor::Connecting { name, outside });
+                let _unaccepted = Rc::clone(&self.unaccepted);
+                let visitor = Box::new(Visitor::Connecting { name, outside, _unaccepted });
                 cx.spawn_pinned(Vec::new(), command, visitor);
             }
         }
@@ -107,7 +117,7 @@ impl Program for InboundDoor {
 
 /// One connection from outside.
 enum Visitor {
-    Connecting { name: String, outside: Option<(TcpStream, Share)> },
+    Connecting { name: String, outside: Option<(TcpStream, Share)>, _unaccepted: Rc<()> },
     Joined(Bridge),
 }
 
@@ -118,7 +128,9 @@ impl Program for Visitor {
 
     fn start(&mut self, cx: &mut Context) {
         match self {
-            Self::Connecting { name, outside: Some((socket, _)) } if cx.watch(socket).is_ok() => {
+            Self::Connecting { name, outside: Some((socket, _)), .. }
+                if cx.watch(socket).is_ok() =>
+            {
                 cx.call(Request::Connect { name: name.clone() });
             }
             _ => cx.abort(),
@@ -128,7 +140,7 @@ impl Program for Visitor {
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
         match self {
             Self::Joined(bridge) => bridge.completed(cx, call, result),
-            Self::Connecting { name, outside } => match (outside.take(), result) {
+            Self::Connecting { name, outside, .. } => match (outside.take(), result) {
                 // A message is read whole, so each connection could hold megabytes that no quota counts.
                 (_, Ok(Reply::Opened(Opened { framing: Some(Framing::Messages), .. }))) => {
                     complain!("reset a connection to `{name}`: a door carries bytes, not messages");

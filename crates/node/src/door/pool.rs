@@ -15,6 +15,7 @@ use crate::users::Quota;
 #[derive(Clone)]
 pub(crate) struct Pool(Rc<RefCell<Counts>>);
 
+#[derive(Default)]
 struct Counts {
     bytes: usize,
     connections_max: usize,
@@ -23,6 +24,7 @@ struct Counts {
     of_users: usize,
     /// Since when the node has kept a connection waiting for its turn.
     waiting_since: Option<Instant>,
+    is_strained: bool,
 }
 
 /// One connection's part of a pool.
@@ -34,14 +36,20 @@ pub(super) struct Share {
 impl Pool {
     pub fn new(bytes: usize, descriptors: usize) -> Self {
         let connections_max = descriptors.min(bytes / (2 * CHUNK_BYTES_MIN));
-        let (connections, by_user, of_users, waiting_since) = Default::default();
-        let counts =
-            Counts { bytes, connections_max, connections, by_user, of_users, waiting_since };
+        let counts = Counts { bytes, connections_max, ..Counts::default() };
         Self(Rc::new(counts.into()))
     }
 
     pub fn set_waiting_since(&self, since: Option<Instant>) {
         self.0.borrow_mut().waiting_since = since;
+    }
+
+    pub fn set_strained(&self, is_strained: bool) {
+        self.0.borrow_mut().is_strained = is_strained;
+    }
+
+    pub(super) fn is_strained(&self) -> bool {
+        self.0.borrow().is_strained
     }
 
     /// Whether every connection that waited at `time` has had its turn.

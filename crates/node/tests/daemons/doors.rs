@@ -333,6 +333,31 @@ fn a_connection_that_nobody_can_accept_is_reset() {
     assert_only_the_door_is_left(&mut cluster);
 }
 
+/// A sharer that came to the door's node would accept them all at once, and swamp it.
+#[test]
+fn a_strained_door_lets_few_connections_wait_for_a_sharer_and_loses_none() {
+    let mut cluster = Cluster::start(2);
+    let worker = cluster.puppet(WORKER);
+    let listen = Call::Listen { name: "web".to_owned(), framing: Framing::Bytes, backlog: 1024 };
+    let listener = cluster.open(worker, listen);
+    let door = open_door(&mut cluster, "web");
+    let glutton = cluster.launch(Role::Glutton, DOOR);
+    let clients: Vec<_> = (0..120).map(|_| TcpStream::connect(door).unwrap()).collect();
+    let waiting = |cluster: &Cluster| {
+        cluster.processes(DOOR).iter().filter(|it| it.command.starts_with("connection")).count()
+    };
+    eventually("connections to wait", || (waiting(&cluster) >= 64).then_some(()));
+    // Each answer takes the node a turn, in which it would let eight more in.
+    for _ in 0..4 {
+        assert!(waiting(&cluster) <= 72, "the door does not hold back");
+    }
+
+    cluster.ask(DOOR, Request::Kill(glutton));
+    for _ in &clients {
+        cluster.open(worker, Call::Accept(listener.1));
+    }
+}
+
 #[test]
 fn a_door_needs_a_free_port_or_name_and_stays_where_it_is() {
     let mut cluster = Cluster::start(2);

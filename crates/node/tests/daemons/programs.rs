@@ -25,6 +25,8 @@ pub enum Role {
     Echo,
     /// Takes 5 ms of the node's time whenever it can.
     Hog,
+    /// Takes 200 ms, so that the node's ticks are late.
+    Glutton,
     /// Never gives the node its thread back.
     Hang,
     /// Has a state of 64 KiB, which takes 10 ms to restore.
@@ -96,8 +98,9 @@ impl Actor {
             Role::Source { size } => write(cx, pattern(self.carried, size)),
             Role::Puppet | Role::Sluggard | Role::Sink { stalled: true } => {}
             Role::Hang => std::thread::sleep(Duration::MAX),
-            Role::Hog => {
-                std::thread::sleep(Duration::from_millis(5));
+            Role::Hog | Role::Glutton => {
+                let millis = if matches!(self.role, Role::Hog) { 5 } else { 200 };
+                std::thread::sleep(Duration::from_millis(millis));
                 self.back_off(cx, Duration::ZERO);
             }
             Role::Sink { stalled: false } | Role::Echo => {
