@@ -18,8 +18,7 @@ Its own tests have both sides of each. A holder cannot know whether its seed rea
 
 **Left.** Two more that were traced have been cured since: [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md) and [a stale address](bug-a-stale-address-puts-an-error-off.md).
 
-At `f220333`, 48 of 483,000 fresh seeds failed, and 109 violations matched known failures besides. One of the 48, 50044693, was a mistake of the simulator's record, which is mended. There was no time to trace the others,
-and some may be the checker's mistakes too. One of each kind is pinned in `still_failing::`, in `crates/sim/tests/random.rs`.
+At `f220333`, 48 of 483,000 fresh seeds failed, and 109 violations matched known failures besides. One of the 48, 50044693, was a mistake of the simulator's record, which is mended.
 
 | from | seeds | failed |
 | --: | --: | --: |
@@ -45,7 +44,25 @@ The worst kinds have been traced since, and have scenarios in `found::losses::`.
 | A living listener's name was given away | 51290010 | [a move with no keeper](bug-a-moving-listener-has-no-keeper.md) |
 | Bytes that had been read were recovered too | 51002191, 5050002338, 5050004134 | [a copy left behind, and a loan](bug-bytes-that-were-read-are-recovered-too.md) |
 
-The rest are errors without a cause, late errors, waits of over 5 s, a needless refusal, and things that were not freed.
+So have the rest.
+
+| what showed | seeds | cause |
+| --- | --- | --- |
+| An error with no cause | 51011618, 51101184, 51188934, 51208291 | [a move out of reach](bug-a-move-takes-a-stream-out-of-reach.md) |
+| | 3050004078 | [a starved node beside a move](bug-a-starved-node-loses-a-moved-end.md) |
+| | 5050002547 | [a slow keeper](bug-a-brief-pause-refuses-a-slow-opening.md) |
+| A call or a move waited | 51024984, 51052363, 51078448, 51099347, 51257456, 51315509, 51346729 | [a standby that nobody needs](bug-calls-wait-at-a-standby-that-nobody-needs.md) |
+| | 51014421, 51069998, 51109635 | [a lost keeper](bug-an-opening-goes-back-to-a-lost-keeper.md) |
+| | 3050004061 | [a lost demotion](bug-a-lost-demotion-stops-a-stream.md) |
+| A refusal, a hang or a leak | 51179895, 51181140, 51300203, 51359130, 51372205 | [old memories](bug-old-memories-mislead-and-leak.md) |
+| A late error | 50033652, 51028920, 51043498, 51076984 | [a stale address](bug-a-stale-address-puts-an-error-off.md) |
+| | 51101900, 51182767, 51276688 | [a second fault](bug-a-second-fault-delays-an-error.md) |
+
+Four were the checker's mistakes, and `strictness.rs` has both sides of each rule.
+
+- 51067323 and 51092774: it took a write that waited for a verdict as a sign that an earlier fault had done no harm. Only the verdict can show that.
+- 51355596: it took a read that was turned away as such a sign, though a straggler's earlier read was still looking for the inbox.
+- 51223323: it wanted a write refused beside a holder that had its verdict, and only lacked a second node.
 
 Some seeds of older cores pass now without having been shown to be cured: 1028001910 and 1029006661 (saved bytes), 1028005789 (a listener's name given away), 600021260 and 3029007966 (a read that waited).
 The first two look like `stragglers::a_read_that_waits_at_the_standby_goes_back_to_a_holder_that_has_given_it_up`.

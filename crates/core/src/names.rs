@@ -56,6 +56,11 @@ impl Names {
         self.names.len()
     }
 
+    /// How many names the arbiter may be giving to this node for openings, which may have been given up.
+    pub fn proposals(&self) -> usize {
+        self.proposals.len()
+    }
+
     pub fn keep(&mut self, name: Name) {
         let keeping = self.entry(name);
         keeping.users += 1;

@@ -65,35 +65,3 @@ fn the_record_names_the_bytes_of_a_read_that_ends_after_a_spawn() {
     let summary = sweep(50_044_693..50_044_694, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
-
-/// One seed for each kind of failure in `journal/bug-some-fresh-seeds-fail.md`.
-///
-/// A change to the core gives a seed another run. So when one of these stops failing, sweep again
-/// before calling its defect cured.
-mod still_failing {
-    use super::*;
-
-    fn assert_passes(seed: u64) {
-        if let Some(failure) = run_seed(seed, Trace::default()).failure {
-            panic!("seed {seed}: {failure}");
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "a loss was reported late or never")]
-    fn a_loss_is_reported_in_time() {
-        assert_passes(51_028_920);
-    }
-
-    #[test]
-    #[should_panic(expected = "drained: node")]
-    fn a_drained_node_keeps_no_name() {
-        assert_passes(51_181_140);
-    }
-
-    #[test]
-    #[should_panic(expected = "freed: nodes still have")]
-    fn every_mirror_is_freed() {
-        assert_passes(51_300_203);
-    }
-}

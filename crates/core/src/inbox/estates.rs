@@ -97,6 +97,13 @@ impl Estates {
         self.0.remove(&inbox);
     }
 
+    /// A holder at `address` has made this node a mirror. If it is a successor, nothing is left to inherit.
+    pub fn on_seed(&mut self, inbox: InboxId, address: Address) {
+        if let Some(estate) = self.0.get_mut(&inbox) {
+            estate.is_unclaimed &= address.rank() < estate.address.rank();
+        }
+    }
+
     /// One whose holder was outbid and `keeps_copy` stays for as long as that does.
     pub fn sweep(&mut self, now: Time, keeps_copy: impl Fn(InboxId) -> bool) {
         let has_room = self.0.len() < ESTATES_MAX;

@@ -13,7 +13,8 @@ use crate::driver::{Effect, MoveStep};
 use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
 use crate::process::Processes;
-use crate::timing::{FAST_TICK, TARGET_HANDICAP};
+use crate::time::Time;
+use crate::timing::{FAST_TICK, PROOF_PATIENCE, TARGET_HANDICAP};
 use crate::wire::*;
 
 pub(super) struct Arrival {
@@ -26,9 +27,11 @@ pub(super) struct Arrival {
     pub account: Account,
     reserved: Held,
     phase: Phase,
-    /// A seal that names a suspected peer, until that has been cleared or has failed to answer.
+    /// A seal that names a doubtful peer, until that has answered or has failed to.
     waiting_seal: Option<Box<Seal>>,
-    /// The nodes of its peers that have been lost while the process was prepared.
+    /// When the seal began to wait for a peer's answer, and a serial number from then.
+    sealed: Option<(Time, u64)>,
+    /// The nodes of its peers that have been lost while the process was prepared, or once while linking.
     lost_peers: Vec<NodeId>,
     /// Those that the source has lost since the seal. The fault may be the source's alone, so each is
     /// given up only once this node misses it too.
@@ -76,6 +79,7 @@ impl Arrival {
             reserved,
             phase,
             waiting_seal: None,
+            sealed: None,
             lost_peers: Vec::new(),
             lost_to_source: Vec::new(),
             winner: None,
@@ -159,6 +163,10 @@ impl Arrival {
                     if is_silent(cx, peer, Duration::ZERO, seal.urgent) {
                         return self.give_way(cx, processes, MoveRefusal::PeerUnreachable(peer));
                     }
+                    self.waiting_seal = Some(seal);
+                    return;
+                }
+                if !seal.urgent && self.awaits_proof(cx, &seal.peers) {
                     self.waiting_seal = Some(seal);
                     return;
                 }
@@ -263,6 +271,14 @@ impl Arrival {
 
     pub fn on_lost(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
         match &mut self.phase {
+            // That is only the end of the session from before this node's pause.
+            Phase::Linking(peers)
+                if peers.contains(&node)
+                    && cx.peers.has_just_woken(cx.now)
+                    && !self.lost_peers.contains(&node) =>
+            {
+                self.lost_peers.push(node)
+            }
             Phase::Linking(peers) if peers.contains(&node) => {
                 self.refuse(cx, processes, MoveRefusal::PeerUnreachable(node))
             }
@@ -301,6 +317,7 @@ impl Arrival {
                 peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));
                 peers.iter().for_each(|&peer| cx.ping(peer));
                 if peers.is_empty() && cx.peers.is_in_step(self.source) {
+                    self.lost_peers.clear();
                     self.phase = Phase::Reserved;
                     self.send(cx, ToSource::Ticket(self.ticket));
                 }
@@ -355,6 +372,24 @@ impl Arrival {
             }
             Phase::Over => {}
         }
+    }
+
+    /// Whether a peer has yet to answer that this node may be about to lose. The mesh counts a pause of
+    /// this node against it too, and says nothing at first of one that it has only begun to watch.
+    fn awaits_proof(&mut self, cx: &mut Context, peers: &[NodeId]) -> bool {
+        let mut unproven = peers.to_vec();
+        unproven.retain(|&peer| peer != cx.id && !cx.peers.is_linked(cx.now, peer));
+        if unproven.is_empty() {
+            return false;
+        }
+        let (since, serial) = *self.sealed.get_or_insert_with(|| {
+            cx.effects.extend(unproven.iter().copied().map(Effect::Probe));
+            (cx.now, cx.mint.serial())
+        });
+        unproven.retain(|&peer| !cx.peers.has_echoed(peer, serial));
+        unproven.iter().for_each(|&peer| cx.ping(peer));
+        cx.tick_next();
+        !unproven.is_empty() && cx.now.since(since) < PROOF_PATIENCE
     }
 
     fn run(&mut self, cx: &mut Context, processes: &mut Processes, announce: bool) {

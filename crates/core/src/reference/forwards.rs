@@ -42,10 +42,11 @@ impl Forwards {
         }
     }
 
-    /// The reference has come here in this epoch. Returns the address that its forward knew.
-    pub fn on_return(&mut self, party: Party) -> Option<Address> {
+    /// The reference has come here in this epoch. Returns the address that its forward knew for
+    /// `inbox`. It knew none if the reference has turned to a salvage since it left.
+    pub fn on_return(&mut self, inbox: InboxId, party: Party) -> Option<Address> {
         self.0.get(&party.reference).filter(|forward| forward.epoch <= party.epoch)?;
-        self.0.remove(&party.reference).map(|forward| forward.hint)
+        self.0.remove(&party.reference).filter(|it| it.inbox == inbox).map(|forward| forward.hint)
     }
 
     /// The reference that left in this epoch has attached from its new node.

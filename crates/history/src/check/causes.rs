@@ -92,7 +92,7 @@ pub fn may_harm(model: &Model, hold: &Hold, at: Nanos) -> Span {
         }
     });
     let sound = hold.last_sound.max(served).min(at);
-    let sound = before_running(model, model.owner(hold), sound, HARM_SHOWS);
+    let sound = before_running(model, hold, sound, HARM_SHOWS);
     exposure(hold).within(span(saved.max(sound), at))
 }
 

@@ -126,18 +126,23 @@ pub fn complete(
         }
         Row::Read { stream, row } => {
             let stream = &mut model.streams[stream];
-            let got = got(stream, answer);
+            let (got, is_shared) = (got(stream, answer), stream.is_shared());
             let read = &mut stream.reads[row];
             (read.during.to, read.got) = (at, got);
             let takes_bytes = matches!(read.asks, Asks::Bytes(_));
+            let hold = &mut model.holds[read.hold];
+            hold.open_reads -= 1;
             if takes_bytes {
-                let hold = &mut model.holds[read.hold];
                 let piece =
                     if let Ok(Reply::Data { pieces, .. }) = answer { pieces.last() } else { None };
                 if let Some(piece) = piece.filter(|_| hold.told_lost.min(hold.closing) == NEVER) {
                     hold.last_served = Some((read.during, piece.record));
                 }
-                note_soundness(hold, read.during, denies_loss && !matches!(got, Got::Data(_)));
+                // A sharer that has been given up looks for its saved bytes with one read at a time.
+                // Those behind that one are turned away without having looked.
+                let proves_nothing =
+                    matches!(got, Got::Data(_)) || is_shared && hold.open_reads > 0;
+                note_soundness(hold, read.during, denies_loss && !proves_nothing);
             }
             if takes_bytes && failure == Some(Failure::CutOff) {
                 model.holds[read.hold].told_lost = model.holds[read.hold].told_lost.min(at);
@@ -210,6 +215,7 @@ fn read(model: &mut Model, handle: Handle, asks: Asks, at: Nanos) -> Option<Row>
     }
     let (process, reads) = (model.holds[hold].process, &mut model.streams[stream].reads);
     reads.push(Read { hold, process, during: span(at, NEVER), asks, got: Got::Nothing });
+    model.holds[hold].open_reads += 1;
     Some(Row::Read { stream, row: reads.len() - 1 })
 }
 

@@ -2,11 +2,6 @@
 
 use super::*;
 
-fn arrive(s: &mut Scenario, process: ProcessId, target: Machine) {
-    s.start_move(process, target);
-    s.next("the arrival", |notice| *notice == Notice::Running(process));
-}
-
 fn cut_from_all(s: &Scenario, machine: Machine, one_way: bool, traffic: Traffic) -> Fault {
     let to = (0..s.machines()).filter(|&other| other != machine).collect();
     Fault::Cut { from: vec![machine], to, one_way, traffic }
@@ -109,6 +104,58 @@ fn a_move_is_refused_if_its_target_has_lost_touch_with_a_peer_since_the_reservat
     s.run(LONG);
     s.write(writer, 24).unwrap();
     assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn the_last_readers_of_a_shared_stream_do_not_move_out_of_their_writers_reach() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(1, 0);
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    // The target reaches only the source, which reaches the writer through a fourth node.
+    let (from, to) = (vec![3], vec![1, 2]);
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::All });
+    s.strike(Fault::cut(0, 1));
+    s.run(LONG);
+    s.write(writer, 24).unwrap();
+    let refusal = MoveRefusal::PeerUnreachable(s.node(1).id());
+    assert_eq!(s.move_to(reader.process, 3), MoveOutcome::Refused(refusal));
+    s.run(LONG);
+    s.write(writer, 8).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(32));
+    s.finish();
+}
+
+/// The target has heard nothing of the peer during its own pause, so it would lose that within a second.
+#[test]
+fn a_move_to_a_node_that_has_just_woken_costs_no_stream_whose_peer_pauses_briefly() {
+    for length in (3_000..4_200).step_by(100) {
+        let mut s = Scenario::new(4);
+        let (writer, reader) = s.pipe(0, 0);
+        s.run(2 * SECOND);
+        let pause = s.strike(Fault::Pause(2));
+        s.run(length * MS);
+        let moving = s.start_move(writer.process, 2);
+        assert_eq!(s.move_to(reader.process, 1), MoveOutcome::Completed);
+        s.heal(pause);
+        s.endure(Fault::Pause(1), BRIEF);
+        s.outcome(moving);
+        assert_eq!(s.write(writer, 24), Ok(()), "after a pause of {length} ms");
+        s.finish();
+    }
+}
+
+/// Only the frames of another stream show that the holder's large packets do not pass.
+#[test]
+fn an_idle_writer_outlives_a_wrong_mtu_at_the_holder_of_a_shared_pipe() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let (other, _) = s.pipe(0, 1);
+    s.strike(cut_from_all(&s, 0, true, Traffic::Large));
+    s.start_write(other, 4_096);
+    s.run(LONG);
+    assert_eq!(s.write(pipe.writer, 24), Ok(()));
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
     s.finish();
 }
 

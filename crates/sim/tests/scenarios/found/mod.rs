@@ -5,11 +5,13 @@ mod calls;
 mod copies;
 mod deadlines;
 mod holders;
+mod leftovers;
 mod losses;
 mod moves;
 mod openings;
 mod parcels;
 mod slowness;
+mod waits;
 
 use crate::support::*;
 
@@ -18,6 +20,11 @@ fn shared_at_home(s: &mut Scenario) -> (End, End, End) {
     let (writer, first) = s.pipe(0, 0);
     let second = s.share(first, 0);
     (writer, first, second)
+}
+
+fn arrive(s: &mut Scenario, process: ProcessId, target: Machine) {
+    s.start_move(process, target);
+    s.next("the arrival", |notice| *notice == Notice::Running(process));
 }
 
 fn fifo(end: Direction) -> Request {

@@ -1,0 +1,151 @@
+//! What a node remembers of an inbox or a name must neither mislead nor stay for ever.
+
+use super::*;
+
+#[test]
+fn a_drain_waits_for_a_name_that_a_dead_process_has_asked_for() {
+    for delay in (0..1_000).step_by(100) {
+        let mut s = Scenario::new(3);
+        let process = s.spawn(2);
+        s.set_duty(2, Duty::Draining);
+        s.run(LONG + delay * MS);
+        let cut = s.strike(Fault::ArbiterCut(2));
+        s.start(process, Request::BindDatagram { name: "web".into() });
+        s.run(10 * MS);
+        s.strike(Fault::Kill(process));
+        s.run(2 * SECOND);
+        assert_eq!(s.node(2).duty(), Duty::Draining, "the name may be its own");
+        s.heal(cut);
+        assert!(s.drains_within(2 * PROMISED, &[2]));
+        s.finish();
+    }
+}
+
+/// The first holder gives its copy up in a partition, unsure whether its handover has arrived.
+#[test]
+fn a_former_holder_that_is_a_standby_again_sends_joiners_to_the_present_one() {
+    let mut s = Scenario::new(3);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.run(2 * SECOND);
+    let second = s.mirrors()[0];
+    let third = s.other_than(&[0, second]);
+    s.lose(frames("feed").from(second).to(0));
+    arrive(&mut s, reader.process, second);
+    s.stop_after(frames("handover"));
+    s.endure(Fault::Partition(vec![0]), LONG);
+    s.release_and_reset();
+    s.run(PROMISED);
+    assert_eq!(s.move_to(reader.process, third), MoveOutcome::Completed);
+    // Only the first holder is left to be the standby.
+    s.set_duty(second, Duty::Draining);
+    let keeper = s.spawn(second);
+    s.run(PROMISED);
+    assert_eq!((s.holder().0, s.mirrors()), (third, vec![0]));
+    let open = s.start(keeper, fifo(Direction::Write));
+    s.within(SECOND, open).unwrap();
+    s.finish();
+}
+
+#[test]
+fn a_reader_keeps_its_salvage_when_it_returns_to_a_node_that_remembers_the_lost_inbox() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let (reader, home) = (pipe.elsewhere, s.machine_of(pipe.elsewhere.process));
+    let lost = s.holder().1.id;
+    s.lose(frames("settled"));
+    s.lose(frames("left"));
+    arrive(&mut s, reader.process, 1);
+    s.run(PROMPT);
+    // The inbox leaves the node that the forward names, and so does its standby.
+    s.close(pipe.at_holder).unwrap();
+    [0, 1, home].into_iter().for_each(|machine| s.set_duty(machine, Duty::Draining));
+    s.run(3 * SECOND);
+    [0, 1, home].into_iter().for_each(|machine| s.set_duty(machine, Duty::Open));
+    s.run(2 * SECOND);
+    let standby = s.mirrors()[0];
+    assert!(![0, 1, home].contains(&standby));
+    s.strike(Fault::ArbiterForgets);
+    s.endure(Fault::Crash(standby), PROMPT);
+    s.until("the salvage", |s| {
+        s.node(1).references().iter().any(|it| it.attached && it.inbox != lost)
+    });
+    arrive(&mut s, reader.process, home);
+    let recovery = s.start(reader.process, Request::Recover(reader.descriptor));
+    assert!(matches!(s.within(PROMPT, recovery), Ok(Reply::SetAside { .. })));
+    s.release_and_reset();
+    s.finish();
+}
+
+#[test]
+fn a_reader_finds_a_salvage_that_has_been_swapped_to_the_node_that_it_names() {
+    let mut s = Scenario::new(5);
+    let (writer, first) = s.pipe(1, 0);
+    let late = s.share(first, 1);
+    s.write(writer, 24).unwrap();
+    // The late reader hears nothing of the inbox's travels, and its attach is under way throughout.
+    s.hold(frames("attach").from(4).to(0));
+    s.lose(frames("moved").to(4));
+    s.lose(frames("ask").to(4));
+    arrive(&mut s, late.process, 4);
+    s.set_duty(0, Duty::Draining);
+    assert_eq!(s.move_to(first.process, 2), MoveOutcome::Completed);
+    s.run(3 * SECOND);
+    s.set_duty(0, Duty::Open);
+    s.run(SECOND);
+    let standby = s.mirrors()[0];
+    s.strike(Fault::ArbiterForgets);
+    s.endure(Fault::Crash(standby), PROMPT);
+    s.release(frames("ask").to(4));
+    s.run(3 * SECOND);
+    assert_eq!(s.move_to(first.process, 0), MoveOutcome::Completed);
+    s.run(SECOND);
+    assert_eq!(s.holder().0, 0);
+    s.release_all();
+    let recovery = s.start(late.process, Request::Recover(late.descriptor));
+    assert!(matches!(s.within(PROMISED, recovery), Ok(Reply::SetAside { .. })));
+    s.finish();
+}
+
+#[test]
+fn a_holder_frees_the_bytes_of_a_reader_whose_node_died_before_its_own_started() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 0);
+    let other = s.share(reader, 0);
+    let machine = s.other_than(&[0, s.mirrors()[0]]);
+    assert_eq!(s.move_to(other.process, machine), MoveOutcome::Completed);
+    s.write(writer, 24).unwrap();
+    s.close(writer).unwrap();
+    s.run(SECOND);
+    // So the new node never sees the old one in the roster.
+    let cut = s.strike(Fault::ArbiterCut(machine));
+    s.run(2 * LONG);
+    let death = s.strike(Fault::PowerLoss(machine));
+    [cut, death].into_iter().for_each(|fault| s.heal(fault));
+    s.run(PROMPT);
+    s.start_move(reader.process, machine);
+    s.run(LONG);
+    assert_eq!(s.holder().0, machine);
+    s.close(reader).unwrap();
+    s.run(PROMISED);
+    assert_eq!(s.node(machine).usage().inboxes, 0, "the bytes are kept for a dead reader");
+    s.finish();
+}
+
+#[test]
+fn a_holder_that_was_outbid_does_not_call_its_reader_back_from_the_winner() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    // So the winner still counts as lost when the verdict comes.
+    s.lose(frames("mirror-gone"));
+    s.endure(Fault::Pause(0), LONG);
+
+    s.run(PROMISED);
+    s.close(pipe.at_holder).unwrap();
+    s.run(SECOND);
+    let ends = s.holder().1.ends;
+    assert!(ends.iter().all(|end| end.node != s.node(0).id()), "it keeps a seat: {ends:?}");
+    s.release_and_reset();
+    s.finish();
+}
