@@ -69,7 +69,7 @@ class Books:
     def make(self, kind, numbers, data=b"", then=None):
         """Makes a call, whose reply goes to `then` later on. Returns its number."""
         self.tell(kind, numbers, data)
-        delivers = kind in (Kind.WRITE, Kind.CLOSE, Kind.EXIT) and not self.gone
+        delivers = kind in (Kind.WRITE, Kind.CLOSE, Kind.EXIT, Kind.GIVE_BACK) and not self.gone
         self._pending[self.calls_made] = then, delivers
         self.calls_made += 1
         return self.calls_made - 1
@@ -235,7 +235,7 @@ class Lane:
         return slot.call
 
     def give_back(self, count, then):
-        """Tells `then` whether the last `count` borrowed bytes have gone back to the stream."""
+        """Tells `then` whether the last `count` borrowed bytes have gone back to the stream, or may have."""
 
         def offer(_=None):
             self.books.make(Kind.GIVE_BACK, (self.descriptor, count), then=on_answer)
@@ -244,8 +244,9 @@ class Lane:
             if reply.cause in (Cause.OVERLOADED, Cause.ARBITER_UNAVAILABLE) and self._mourners is None:
                 return self.books.rest(offer)
             self._is_giving_back = False
-            self.borrowed = self.borrowed if reply.cause else 0
-            then(not reply.cause)
+            is_back = reply.cause in (None, Cause.UNKNOWN)
+            self.borrowed = 0 if is_back else self.borrowed
+            then(is_back)
             self._advance()
 
         self._is_giving_back = True

@@ -480,6 +480,26 @@ class Endings(unittest.TestCase):
             self.assertEqual(self.drain(staying), (b"", driftline.WriterLost))
             self.assertEqual(staying.recover(), (b"never read", True))
 
+    def test_a_borrower_that_loses_its_node_as_it_gives_back_does_not_use_the_bytes_too(self):
+        # It hangs up once the other sharer has the bytes, and has not heard that they went back.
+        program = """
+            from driftline._books import Books
+            s, make = node.open(name), Books.make
+            def unanswered(books, kind, *arguments, **options):
+                call = make(books, kind, *arguments, **options)
+                if kind.name == 'GIVE_BACK': books.on_reply = lambda *_: None
+                return call
+            Books.make = unanswered
+            select.select([s], [], []); print(flush=True); os.read(0, 1)
+            del node._session._link.books.on_reply; node.abort()
+            with contextlib.suppress(ConnectionResetError): os.write(1, os.read(s.fileno(), 9))"""
+        with self.node.open(self.id()) as staying, self.node.open(self.id(), "w") as sink:
+            sink.write(b"once")
+            with self.start(program, self.id(), stdout=subprocess.PIPE) as child:
+                child.stdout.readline()
+                self.assertEqual(staying.recv(9), b"once")
+                self.assertEqual((child.communicate()[0], child.returncode), (b"", 0))
+
     def test_a_shutdown_does_not_hide_what_a_sharer_never_used(self):
         staying, sink = self.node.pipe()
         with sink, staying.dup() as leaving:

@@ -45,7 +45,7 @@ impl Loans {
             (Request::GiveBack { .. }, Ok(_)) => {
                 self.offers.entry(call).and_modify(|offer| offer.is_taken = true);
             }
-            (Request::GiveBack { .. }, Err(CallError::Lost | CallError::Cancelled)) => {}
+            (Request::GiveBack { .. }, Err(CallError::Unknown | CallError::Cancelled)) => {}
             (Request::GiveBack { .. }, Err(_)) => _ = self.offers.remove(&call),
             _ => {}
         }

@@ -164,6 +164,7 @@ impl Recording {
         self.loans.complete(process, (call.id, &call.request), result, self.events.len());
         let result = match (&call.request, result) {
             (Request::GiveBack { .. }, Ok(_)) => &Err(CallError::WouldBlock),
+            (Request::GiveBack { .. }, Err(CallError::Unknown)) => &Err(CallError::Lost),
             _ => result,
         };
         let mut read = Vec::new();

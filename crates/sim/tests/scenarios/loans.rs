@@ -162,3 +162,35 @@ fn bytes_that_went_back_into_a_private_inbox_outlive_any_crash_that_a_reader_out
     }
     assert!(outlived >= 40, "the reader outlived only {outlived} crashes");
 }
+
+#[test]
+fn a_borrower_that_is_lost_as_it_gives_back_is_not_told_to_keep_what_another_has_read() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    let machine = s.machine_of(pipe.elsewhere.process);
+    s.lose(frames("granted").to(machine));
+    let back = give_back(&mut s, pipe.elsewhere, 8);
+    s.assert_waits(PROMPT, back);
+    let pause = s.strike(Fault::Pause(machine));
+    assert_eq!(s.drain(pipe.at_holder), "24 bytes, end");
+    s.run(2 * PROMISED);
+    s.release_all();
+    s.heal(pause);
+    assert_eq!(s.within(PROMISED, back), Err(CallError::Unknown));
+}
+
+#[test]
+fn a_borrower_that_was_given_up_learns_that_its_bytes_are_still_its_own() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    let machine = s.machine_of(pipe.elsewhere.process);
+    s.lose(frames("claim").from(machine));
+    let back = give_back(&mut s, pipe.elsewhere, 8);
+    s.assert_waits(PROMPT, back);
+    let pause = s.strike(Fault::Pause(machine));
+    assert_eq!(s.drain(pipe.at_holder), "16 bytes, Skipped, end");
+    s.run(2 * PROMISED);
+    s.release_all();
+    s.heal(pause);
+    assert_eq!(s.within(PROMISED, back), Err(CallError::WouldBlock));
+}

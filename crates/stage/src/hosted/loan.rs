@@ -98,7 +98,7 @@ impl Loan {
             return false;
         }
         self.state = match result {
-            Ok(_) => {
+            Ok(_) | Err(CallError::Unknown) => {
                 *unused = Bytes::new();
                 State::Returned
             }
@@ -106,5 +106,20 @@ impl Loan {
             Err(_) => State::Kept,
         };
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_that_may_have_gone_back_are_not_fed_to_the_program() {
+        for (error, left) in [(CallError::Unknown, 0), (CallError::Lost, 5)] {
+            let mut loan = Loan { state: State::GoingBack(CallId(1)), ..Loan::default() };
+            let mut unused = Bytes::from_static(b"bytes");
+            assert!(loan.completed(CallId(1), &Err(error), &mut unused));
+            assert_eq!(unused.len(), left);
+        }
     }
 }
