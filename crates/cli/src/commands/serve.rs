@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use driftline_client::{Framing, Listener, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::{NodeId, ProcessId};
+use driftline_local::socket_beside;
 use driftline_node::control::{Client, Request, Response};
 use driftline_stage::{Input, Plan};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -54,11 +55,11 @@ impl Args {
         let mut crew = Crew::join(dir, &homes, "worker", options)?;
         crew.catch(&[SIGHUP, SIGINT, SIGTERM])?;
         let plan = crew.plan(program.into(), command, Input::Listener)?;
-        let mut service = Service::new(&crew, dir)?;
+        let mut service = Service::new(&crew, dir, None)?;
         for (address, home) in listen.iter_mut().zip(homes.iter().cycle()) {
             *address = service.open_door(dir, home, *address)?;
         }
-        service.hire(&mut crew, &title, &plan, workers.get())?;
+        service.hire(&mut crew, dir, &title, &plan, workers.get())?;
 
         let mut started = 0;
         loop {
@@ -69,46 +70,64 @@ impl Args {
                         listen.iter().try_for_each(output::line)?;
                     }
                 }
-                News::Ended(..) => match service.hire(&mut crew, &title, &plan, 1) {
-                    Ok(()) => {}
-                    Err(error) if crew.node().nodes().is_ok() => {
-                        return Err(error.context("cannot replace the worker"));
+                News::Ended(..) | News::TaskDone => {
+                    while let Err(error) =
+                        service.hire(&mut crew, dir, &title, &plan, workers.get())
+                    {
+                        if crew.node().nodes().is_ok() {
+                            return Err(error.context("cannot replace the worker"));
+                        }
+                        let lost = format!("cannot go on without node {}", crew.node().name());
+                        service = service.reopen(&mut crew, dir, &listen).context(lost)?;
                     }
-                    Err(_) => {
-                        let dead = crew.node().name().to_owned();
-                        let lost = || format!("cannot go on without node {dead}");
-                        service = service.reopen(&mut crew, dir, &listen).with_context(lost)?;
-                        service.hire(&mut crew, &title, &plan, workers.get()).with_context(lost)?;
-                    }
-                },
+                }
                 News::Signal(_) => {
                     // The line to a worker that has just been lost cannot close in good order.
                     crew.exit().ok();
                     return Ok(());
                 }
-                News::Wants { .. } | News::Loss | News::TaskDone => {}
+                News::Wants { .. } | News::Loss => {}
             }
         }
     }
 }
 
-/// What the workers share, all of which is lost with this command's own node.
+/// What this command has on its own node, and its doors.
 struct Service {
     home: NodeId,
     name: String,
     listener: Listener,
     errors: Stream,
-    /// Each stays open as long as its client does.
-    doors: Vec<(Client, ProcessId)>,
+    doors: Vec<Door>,
+}
+
+struct Door {
+    node: String,
+    address: SocketAddr,
+    process: ProcessId,
+    /// The door stays open as long as this does.
+    client: Client,
 }
 
 impl Service {
-    fn new(crew: &Crew, dir: &ClusterDir) -> Result<Self> {
-        let name = format!("serve {}", crew.node().process());
-        let listener = crew.node().listen(&name, Framing::Bytes, BACKLOG)?;
+    /// With the listener that the workers have, and its name, if any have outlived a node of this command's.
+    fn new(crew: &Crew, dir: &ClusterDir, old: Option<(Listener, String)>) -> Result<Self> {
+        let node = crew.node().clone();
+        let (listener, name) = match old {
+            Some(old) => old,
+            None => {
+                let name = format!("serve {}", node.process());
+                (node.listen(&name, Framing::Bytes, BACKLOG)?, name)
+            }
+        };
         let (complaints, errors) = crew.pipe_from_members()?;
         crew.task(|| stdio::drain(complaints, io::stderr()));
-        let home = dir.client(crew.node().name())?.info(survey::TIMEOUT)?.identity.id;
+        let home = dir.client(node.name())?.info(survey::TIMEOUT)?.identity.id;
+        // This ends with the node, whose death may take no worker along.
+        crew.task(move || {
+            node.wait(&[], None).ok();
+            Ok(())
+        });
         Ok(Self { home, name, listener, errors, doors: Vec::new() })
     }
 
@@ -124,31 +143,50 @@ impl Service {
         match client.call(request, survey::TIMEOUT)? {
             Response::Door { process, address } => {
                 client.call(Request::Tie(process), survey::TIMEOUT)?;
-                self.doors.push((client, process));
+                self.doors.push(Door { node: home.to_owned(), address, process, client });
                 Ok(address)
             }
             other => bail!("{home} sent {other:?} for a door; do versions match?"),
         }
     }
 
-    fn hire(&self, crew: &mut Crew, title: &str, plan: &Plan, count: usize) -> Result<()> {
-        crew.places(count)?.into_iter().try_for_each(|place| {
+    /// Starts as many workers as `wanted` lacks.
+    fn hire(
+        &self,
+        crew: &mut Crew,
+        dir: &ClusterDir,
+        title: &str,
+        plan: &Plan,
+        wanted: usize,
+    ) -> Result<()> {
+        for place in crew.places(wanted - crew.living())? {
             let streams = vec![self.errors.duplicate()?.into(), self.listener.duplicate()?.into()];
-            crew.launch(title, plan, streams, place)
-        })
+            crew.launch(title, plan, streams, place)?;
+        }
+        // Only a connection at another node's door could outlive this node.
+        let others = self.doors.iter().filter(|door| door.node != crew.node().name());
+        let sockets: Vec<_> = others.map(|door| socket_beside(&dir.socket(&door.node))).collect();
+        crew.keep_a_deputy(&sockets, &self.name);
+        Ok(())
     }
 
     /// For when this command's own node has died. An address that only that node could open does
     /// not take the others with it.
     fn reopen(self, crew: &mut Crew, dir: &ClusterDir, listen: &[SocketAddr]) -> Result<Self> {
-        crew.rejoin(self.home)?;
-        output::warning(format_args!("starting again through node {}", crew.node().name()));
+        let (dead, mut doors) = (crew.node().name().to_owned(), self.doors);
+        let listener = crew.rejoin(self.home)?;
+        let how = if listener.is_some() { "going on" } else { "starting again" };
+        output::warning(format_args!("{how} through node {}", crew.node().name()));
         // Each port is free once this returns. That of a dead node is so already.
-        for (mut client, door) in self.doors {
-            client.call(Request::Kill(door), survey::TIMEOUT).ok();
+        for mut door in doors.extract_if(.., |door| listener.is_none() || door.node == dead) {
+            door.client.call(Request::Kill(door.process), survey::TIMEOUT).ok();
         }
-        let (mut service, homes) = (Self::new(crew, dir)?, dir.live_here(survey::TIMEOUT)?);
+        let mut service = Self { doors, ..Self::new(crew, dir, listener.zip(Some(self.name)))? };
+        let homes = dir.live_here(survey::TIMEOUT)?;
         for (index, &address) in listen.iter().enumerate() {
+            if service.doors.iter().any(|door| door.address == address) {
+                continue;
+            }
             let mut homes = homes.iter().cycle().skip(index).take(homes.len());
             let mut problem = None;
             let opens = |home: &String| {

@@ -15,7 +15,7 @@ use super::portable::{Receipt, Streams};
 use super::sockets::{self, Found, Sockets};
 use crate::{output, survey};
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+pub const LOOK_EVERY: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
 
 pub struct Home {
@@ -45,6 +45,12 @@ impl Home {
         }
         self.streams = Arc::default();
         Ok(())
+    }
+
+    /// Goes on as a process that it has on another node already, and which shares its streams.
+    pub fn hand_to(&mut self, node: Node, socket: PathBuf) {
+        (self.node, self.socket) = (node, socket);
+        self.streams.turn_to_spares();
     }
 
     /// Until `leave_if_drained` has something to do.

@@ -3,6 +3,7 @@
 //! This command is one Driftline process, and its stages die with it.
 
 mod churn;
+mod deputy;
 mod home;
 mod portable;
 mod sockets;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result};
-use driftline_client::{Endpoint, Framing, Node, Stream};
+use driftline_client::{Endpoint, Framing, Listener, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::{Input, Order, Plan, Report};
@@ -29,6 +30,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use self::churn::Churn;
+use self::deputy::Deputy;
 use self::home::Home;
 pub use self::portable::Portable;
 use self::sockets::Sockets;
@@ -57,6 +59,7 @@ pub struct Options {
 
 pub struct Crew {
     home: Home,
+    deputy: Option<Deputy>,
     /// The roster lists a dead node until its lease has run out.
     dead_homes: Vec<NodeId>,
     options: Options,
@@ -124,6 +127,7 @@ impl Crew {
         let backlog = VecDeque::new();
         Ok(Self {
             home,
+            deputy: None,
             dead_homes: Vec::new(),
             options,
             noun,
@@ -142,11 +146,38 @@ impl Crew {
         &self.home.node
     }
 
-    /// For when this command's own node has died. Its members are lost with that.
-    pub fn rejoin(&mut self, dead: NodeId) -> Result<()> {
-        self.members.iter_mut().for_each(|member| member.line = None);
+    /// Sees to it that a deputy on one of the nodes with these `sockets` shares every stream, and the
+    /// listener called `name`. If none can, the members will be lost with this command's own node.
+    pub fn keep_a_deputy(&mut self, sockets: &[PathBuf], name: &str) {
+        let Self { home, deputy, .. } = self;
+        let appointed = sockets.iter().filter_map(|it| Deputy::appoint(home, it, name).ok());
+        for candidate in deputy.take().into_iter().chain(appointed) {
+            // If it is the own node that has died, the deputy is needed now.
+            if candidate.brief(&home.streams).is_ok() || home.node.nodes().is_err() {
+                *deputy = Some(candidate);
+                return;
+            }
+            home.streams.drop_spares();
+        }
+    }
+
+    /// For when this command's own node has died. It goes on as its deputy, and returns that one's
+    /// listener. Without a deputy it joins another node, and its members are lost.
+    pub fn rejoin(&mut self, dead: NodeId) -> Result<Option<Listener>> {
         self.dead_homes.push(dead);
-        self.home.rejoin()
+        if let Some(Deputy { node, socket, listener, .. }) = self.deputy.take()
+            && node.nodes().is_ok()
+        {
+            self.home.hand_to(node, socket);
+            return Ok(Some(listener));
+        }
+        self.members.iter_mut().for_each(|member| member.line = None);
+        self.home.rejoin().map(|()| None)
+    }
+
+    /// How many members have not ended.
+    pub fn living(&self) -> usize {
+        self.members.iter().filter(|member| member.line.is_some()).count()
     }
 
     pub fn pipe_from_members(&self) -> Result<(Portable, Stream)> {

@@ -32,6 +32,8 @@ pub struct Streams {
 #[derive(Default)]
 struct Table {
     streams: BTreeMap<u64, Arc<Stream>>,
+    /// A deputy's duplicates of those.
+    spares: BTreeMap<u64, Arc<Stream>>,
     made: u64,
     /// Counts the times that the streams have been handed over.
     handovers: u64,
@@ -59,6 +61,39 @@ impl Streams {
         let key = table.made;
         table.streams.insert(key, Arc::new(stream));
         Portable { streams: self.clone(), key }
+    }
+
+    /// Has `duplicate` make a spare of each stream that has none.
+    pub fn keep_spares(
+        &self,
+        duplicate: impl Fn(&Stream) -> anyhow::Result<Stream>,
+    ) -> anyhow::Result<()> {
+        let table = self.lock();
+        let bare = table.streams.iter().filter(|(key, _)| !table.spares.contains_key(key));
+        let bare: Vec<_> = bare.map(|(&key, stream)| (key, stream.clone())).collect();
+        drop(table);
+        for (key, stream) in bare {
+            let spare = Arc::new(duplicate(&stream)?);
+            let mut table = self.lock();
+            if table.streams.contains_key(&key) {
+                table.spares.insert(key, spare.clone());
+            }
+        }
+        Ok(())
+    }
+
+    pub fn drop_spares(&self) {
+        let spares = std::mem::take(&mut self.lock().spares);
+        drop(spares);
+    }
+
+    /// For when their node has died. Those without a spare are lost with it.
+    pub fn turn_to_spares(&self) {
+        let mut table = self.lock();
+        let spares = std::mem::take(&mut table.spares);
+        let dead = std::mem::replace(&mut table.streams, spares);
+        drop(table);
+        drop(dead);
     }
 
     /// Exits from `node`, unless this fails, and then nothing has changed.
@@ -127,10 +162,24 @@ impl Portable {
         loop {
             let Some((stream, handovers)) = self.current() else { return Ok(None) };
             let result = stream.receive(max);
-            let table = self.streams.lock();
-            let is_current = table.handovers == handovers && table.streams.contains_key(&self.key);
-            if is_current || matches!(result, Ok(Some(_))) {
-                return result;
+            let mut table = self.streams.lock();
+            let is_same = |it: &Arc<Stream>| Arc::ptr_eq(it, &stream);
+            let is_current =
+                table.handovers == handovers && table.streams.get(&self.key).is_some_and(is_same);
+            match result.as_ref().map_err(|error| error.cause()) {
+                Ok(Some(_)) => return result,
+                _ if !is_current => {}
+                Err(Cause::Disconnected) => {
+                    let spare = table.spares.get(&self.key).filter(|it| !is_same(it)).cloned();
+                    let Some(spare) = spare else { return result };
+                    table.streams.insert(self.key, spare);
+                }
+                // A stream that has a spare is shared, and so may have to wait for a verdict.
+                Err(Cause::ArbiterUnavailable) => {
+                    drop(table);
+                    thread::sleep(RETRY);
+                }
+                _ => return result,
             }
         }
     }
@@ -159,14 +208,19 @@ impl Portable {
 
     /// Its writers get a broken pipe, and a read in progress ends.
     pub fn close(&self) {
-        let stream = self.streams.lock().streams.remove(&self.key);
-        stream.into_iter().for_each(|stream| _ = stream.half_close(Direction::Read));
+        self.remove().into_iter().flatten().for_each(|it| _ = it.half_close(Direction::Read));
     }
 
     /// Its reader hears of a loss.
     pub fn abort(self) {
         let stream = self.streams.lock_when_here().streams.remove(&self.key);
         stream.and_then(Arc::into_inner).into_iter().for_each(Stream::abort);
+    }
+
+    /// The stream and its spare. Closing them can wait, so it must come after the table is unlocked.
+    fn remove(&self) -> [Option<Arc<Stream>>; 2] {
+        let mut table = self.streams.lock();
+        [table.streams.remove(&self.key), table.spares.remove(&self.key)]
     }
 
     fn current(&self) -> Option<(Arc<Stream>, u64)> {
@@ -177,8 +231,6 @@ impl Portable {
 
 impl Drop for Portable {
     fn drop(&mut self) {
-        // Closing can wait, so it must come after the table is unlocked.
-        let stream = self.streams.lock().streams.remove(&self.key);
-        drop(stream);
+        self.remove();
     }
 }

@@ -3,7 +3,6 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -145,13 +144,14 @@ fn a_worker_that_is_killed_in_mid_answer_resets_its_connection() {
 /// Returns the server, its two doors, and a connection through the second, once the first's node is killed.
 fn lose_the_first_node(rig: &Rig, flags: &str) -> (Job, [String; 2], TcpStream) {
     let (mut server, first) =
-        serve(rig, &format!("{flags} --listen 127.0.0.2:0 --workers 1"), &["cat"]);
+        serve(rig, &format!("{flags} --listen 127.0.0.2:0 --workers 1"), &["tee", "/dev/stderr"]);
     let doors = [first, server.read_line()];
     let mut socket = TcpStream::connect(&doors[1]).unwrap();
     socket.write_all(b"x").unwrap();
     socket.read_exact(&mut [0]).unwrap();
-    rig.signal_node(rig.stage("driftline")["node"].as_str().unwrap(), Signal::KILL);
-    server.await_said(&["worker 2", "started on"], 1);
+    rig.signal_node("n0", Signal::KILL);
+    server.await_said(&["going on through node n1"], 1);
+    eventually("the first door is open again", || TcpStream::connect(&doors[0]).is_ok());
     (server, doors, socket)
 }
 
@@ -179,14 +179,45 @@ fn it_does_so_on_a_machine_whose_nodes_have_no_supervisor() {
 }
 
 #[test]
-#[should_panic(expected = "the connection goes on")]
+fn it_starts_again_with_new_workers_if_all_its_doors_were_on_that_node() {
+    let rig = Rig::new();
+    let (server, address) = serve(&rig, "--workers 1", &["cat"]);
+    rig.signal_node("n0", Signal::KILL);
+    server.await_said(&["worker 2", "started on"], 1);
+    assert_eq!(exchange(&address, "again"), "again");
+    stop(server);
+}
+
+#[test]
 fn a_connection_that_does_not_use_the_node_of_serve_outlives_that() {
     let rig = Rig::new();
     let (server, _, mut socket) = lose_the_first_node(&rig, "");
-    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-    let ending = socket.read(&mut [0]).map_err(|error| error.kind());
+    socket.write_all(b"still here\n").unwrap();
+    socket.read_exact(&mut [0; 11]).expect("the connection goes on");
+    server.await_said(&["still here"], 1);
+    server.signal(Signal::KILL);
+    assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn serve_holds_up_no_drain_of_a_node_on_which_it_has_only_a_door() {
+    let rig = Rig::new();
+    let (server, address) = serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
+    rig.ok("drain n1 --close-doors");
+    assert_eq!(exchange(&address, "still"), "still");
     stop(server);
-    assert_eq!(ending, Err(ErrorKind::WouldBlock), "the connection goes on");
+}
+
+/// Its exit waits for the paused node, which gives its other threads time to speak, and then fails.
+#[test]
+fn serve_reports_no_error_of_its_own_exit() {
+    let rig = Rig::new();
+    let (server, _) = serve(&rig, "--workers 1", &["cat"]);
+    rig.signal_node(rig.stage("cat")["node"].as_str().unwrap(), Signal::STOP);
+    server.signal(Signal::TERM);
+    let ended = server.finish();
+    ended.expect(0, &[]);
+    assert!(!ended.stderr.contains("cut short"), "{}", ended.stderr);
 }
 
 #[test]

@@ -1,0 +1,79 @@
+//! A second process of this command, on another node of its machine, which shares its streams.
+//!
+//! A member cannot tell the death of this command's node from that of the command, and must not outlive
+//! the latter. With a deputy its line has two ends here, and only the command's death takes both.
+
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use driftline_client::{Framing, Listener, Node, Stream};
+
+use super::home::{Home, LOOK_EVERY};
+use super::portable::Streams;
+use super::sockets;
+use crate::survey::TIMEOUT;
+
+pub struct Deputy {
+    pub(super) node: Node,
+    pub(super) socket: PathBuf,
+    pub(super) listener: Listener,
+    /// The ends, at home and here, of the connection over which it is passed its duplicates.
+    channel: Arc<(Stream, Stream)>,
+}
+
+impl Deputy {
+    /// It becomes a sharer of the listener called `name`.
+    pub(super) fn appoint(home: &Home, socket: &Path, name: &str) -> Result<Self> {
+        let (home, socket, name) = (home.node.clone(), socket.to_owned(), name.to_owned());
+        in_time(move || {
+            let node = Node::connect_at(&socket)?;
+            let listener = node.join_listener(&name)?;
+            let name = format!("deputy {}", node.process());
+            let mut reception = node.listen(&name, Framing::Messages, 1)?;
+            reception.set_timeout(Some(TIMEOUT));
+            let far = thread::spawn(move || reception.accept());
+            let near = home.connect_to(&name, Some(TIMEOUT))?;
+            let channel = Arc::new((near, far.join().expect("an accept does not panic")?));
+            let (watched, path, post) = (node.clone(), socket.clone(), Arc::downgrade(&channel));
+            thread::spawn(move || resign_if_drained(&watched, &path, &post));
+            Ok(Self { node, socket, listener, channel })
+        })
+    }
+
+    /// Passes it each of the streams that it does not share yet.
+    pub(super) fn brief(&self, streams: &Arc<Streams>) -> Result<()> {
+        let (streams, channel) = (streams.clone(), self.channel.clone());
+        in_time(move || {
+            let (near, far) = &*channel;
+            // Even with nothing to pass, this shows that both nodes are there.
+            near.send(&[0])?;
+            far.receive(1)?;
+            streams.keep_spares(|stream| {
+                near.send_with(&[0], &[stream.as_ref()])?;
+                let passed = far.receive(1)?.and_then(|mut message| message.passed.pop());
+                Ok(passed.context("the duplicate has not arrived")?.into())
+            })
+        })
+    }
+}
+
+/// A client cannot move, so it would hold the drain up. It stays once it is the command's own process.
+fn resign_if_drained<T>(node: &Node, socket: &Path, post: &Weak<T>) {
+    while node.sleep(LOOK_EVERY).is_ok() && post.strong_count() > 0 {
+        if sockets::name_if_leaving(socket).is_some() && post.strong_count() > 0 {
+            node.exit().ok();
+        }
+    }
+}
+
+/// The clients of a node that is paused wait with it, and the command must not.
+fn in_time<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    const PATIENCE: Duration = TIMEOUT.saturating_mul(2);
+    let (done, result) = mpsc::channel();
+    thread::spawn(move || done.send(work()).ok());
+    result.recv_timeout(PATIENCE).context("its node gives no answer")?
+}
