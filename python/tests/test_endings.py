@@ -163,6 +163,28 @@ CLEAN = {
             def __del__(self, remove=os.remove): remove('/no/such/file')
         scratch, f = Scratch(), out().makefile('w'); f.write('all')""",
     "a write after a child has failed": "s = out(); subprocess.run('printf a; exit 1', shell=True, stdout=s); s.write(b'll')",
+    "sys.exit(0) in a function": "def main(): s = out(); s.write(b'all'); sys.exit(0)\nmain()",
+    "sys.exit(0) in a loop over a temporary": """
+        def written(): s = out(); s.write(b'all'); return s
+        for _ in iter([written()]): sys.exit(0)""",
+    "a drop at an instruction that has failed before": """
+        def put(stream): stream.write(b'all')
+        def work(kept=[]):
+            for streams in [None], [out()]:
+                try: list(map(put, [streams.pop()]))
+                except AttributeError as error: kept.append(error)
+        work(); node.sleep(0); linger()""",
+    "a kept SystemExit(0)": """
+        def work(): s = out(); s.write(b'all'); sys.exit(0)
+        try: work()
+        except SystemExit as exit: kept = exit
+        del kept; node.sleep(0); linger()""",
+    "a kept exception that does not hold the stream": """
+        def work(): s.write(b'all'); raise EOFError
+        s = out()
+        try: work()
+        except EOFError as error: kept = error
+        del s; node.sleep(0); linger()""",
     "a movable program's drop": """
         class Program(driftline.Movable):
             def __init__(self, node): node.open(name, 'w').write(b'all')
@@ -290,21 +312,53 @@ class Endings(unittest.TestCase):
     def test_an_end_in_good_order_is_a_close_after_all_that_was_written(self):
         self.assert_all(CLEAN, (b"all", None))
 
+    def test_so_it_is_under_a_debugger(self):
+        debugger = "sys.settrace(lambda *_: None); threading.settrace(sys.gettrace())\n"
+        traced = {f"{name}, traced": debugger + textwrap.dedent(it) for name, it in CLEAN.items() if "gettrace" not in it}
+        self.assert_all(traced, (b"all", None))
+
     def test_every_other_end_is_a_loss(self):
         self.assert_all(LOST, (b"half", driftline.WriterLost))
 
-    @(unittest.expectedFailure if sys.version_info < (3, 11) else lambda test: test)
     def test_a_stream_that_a_caught_exception_has_dropped_is_lost(self):
         program = "with contextlib.suppress(Exception): out().writelines(failing(b'half'))\nnode.sleep(0); linger()"
-        self.assert_all({self.id(): program, **DROPPED_IN_FLIGHT}, (b"half", driftline.WriterLost))
+        programs = {self.id(): program, **DROPPED_IN_FLIGHT}
+        debugger = "sys.settrace(lambda *_: None)\n"
+        traced = {f"{name}, under a debugger": debugger + textwrap.dedent(it) for name, it in programs.items()}
+        self.assert_all({**programs, **traced}, (b"half", driftline.WriterLost))
 
-    @unittest.expectedFailure
     def test_a_stream_that_a_stored_exception_drops_later_is_lost(self):
-        program = """
-            try: fail_halfway()
-            except ZeroDivisionError as error: kept = error
-            del kept; node.sleep(0); linger()"""
-        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
+        self.assert_all(self.storing("failing"), (b"half", driftline.WriterLost))
+
+    def test_a_call_that_has_dealt_with_an_exception_and_stored_it_loses_no_stream(self):
+        self.assert_all(self.storing("coping"), (b"half", None))
+
+    def storing(self, work):
+        prologue = """
+            kept = []
+            def keep(work):
+                try: work()
+                except ZeroDivisionError as error: kept.append(error)
+            def failing(): s = half(); 1 / 0
+            def coping(): s = half(); keep(lambda: 1 / 0)
+            def wrapped(work): f = out().makefile('w'); f.write('half'); f.flush(); work()
+            async def awaiting(work): s = half(); await asyncio.sleep(0); work()
+            async def keep_awaiting(work):
+                try: await awaiting(work)
+                except ZeroDivisionError as error: kept.append(error)
+            step = lambda: 1 / 0
+            """
+        prologue += "step = lambda: keep(lambda: 1 / 0)\n" if work == "coping" else "\n"
+        ways = {
+            "let go": f"keep({work}); kept.clear(); node.sleep(0); linger()",
+            "after other drops and calls": f"keep({work}); node.pipe(); node.sleep(0); kept.clear(); node.sleep(0); linger()",
+            "collected": f"keep({work}); kept[0].cycle = kept[0]; kept.clear(); gc.collect(); node.sleep(0); linger()",
+            "kept until the exit": f"keep({work})",
+            "in a thread": f"in_a_thread(lambda: keep({work})); kept.clear(); node.sleep(0); linger()",
+            "with a wrapper": "keep(lambda: wrapped(step)); kept.clear(); node.sleep(0); linger()",
+            "in a coroutine": "asyncio.run(keep_awaiting(step)); kept.clear(); node.sleep(0); linger()",
+        }
+        return {f"{work}, {way}": textwrap.dedent(prologue) + it for way, it in ways.items()}
 
     def test_a_child_that_was_given_only_the_number_and_fails_loses_the_stream(self):
         ways = {
