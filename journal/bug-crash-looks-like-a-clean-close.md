@@ -40,6 +40,7 @@ At first the library noticed only a `Popen` that called `fileno()` itself. It no
 socket and `pass_fds` count too. The kernel tells the status of any other child only to the program's own `wait`, so the close that follows is the program's word.
 
 Those signs at first lost three kinds of good stream. An explicit `close` after `diff` or `grep` was a loss, though the program had seen the status; it now accepts any but a signal's.
+That went too far at first: it also accepted a shell's report of a signal, and the end of a wrapper's `with` passed for an explicit `close`.
 An assignment of a constant just after a handler was taken for the end of `except ... as name`. And a finalizer that failed at the exit on some unrelated path lost every wrapped stream.
 
 **Exceptions that are kept.** An exception that the program stores and lets go later drops its frames' streams at a place like any other, and so does one in a cycle. To keep the writer's frame and

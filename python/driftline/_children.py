@@ -7,6 +7,7 @@ end until their statuses are known. They are only looked at here, and left for t
 import contextlib
 import functools
 import os
+import signal
 import stat
 import subprocess
 import time
@@ -15,6 +16,8 @@ import weakref
 #: How long whoever has reaped a child gets to tell its `Popen`. That takes it for a success too, if nobody does.
 _REAPED_SECONDS = 2
 
+#: How a shell reports that a signal has killed a command.
+_SIGNALLED = range(128 + 1, 128 + signal.NSIG)
 #: Where `Popen._execute_child` has `pass_fds`, and the child's standard output.
 _PASSED, _OUTPUT = 4, 13
 
@@ -63,8 +66,9 @@ class Children:
         self._missing_since = {it: since for it, since in self._missing_since.items() if it.returncode is None}
 
     def excuse(self):
-        """For an explicit close, which accepts the statuses that the program has seen. A signal's is never one to accept."""
-        self._missing_since = {it: since for it, since in self._missing_since.items() if (it.returncode or 0) <= 0}
+        """For an explicit close, which accepts the statuses that the program has seen. A signal's is never one of those."""
+        for child in [it for it in self._missing_since if (it.returncode or 0) > 0 and it.returncode not in _SIGNALLED]:
+            del self._missing_since[child]
 
     def have_failed(self):
         """`None` until that is known."""

@@ -326,6 +326,13 @@ def is_leaving_a_with(born_in):
     return any(_instruction(frame) == _WITH_EXCEPT_START for frame in _frames())
 
 
+def is_ending_a_with():
+    """Whether a `close` comes from the end of a wrapper's `with` block, whose call has arguments."""
+    if not (frame := _program_frame()):
+        return False
+    return frame.f_code is contextlib.closing.__exit__.__code__ or frame.f_code.co_code[frame.f_lasti + 1] >= 2
+
+
 def is_finalizing():
     """Whether the caller is a finalizer, which runs just as well when an exception unwinds a stack."""
     return this_thread.is_finalizing or any(frame.f_code.co_name == "__del__" for frame in _frames())

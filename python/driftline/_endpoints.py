@@ -126,7 +126,7 @@ class Endpoint:
         elif _endings.is_finalizing():
             self._drop()
         else:
-            if self._may_have_children:
+            if self._may_have_children and not _endings.is_ending_a_with():
                 self._session.attempt("excuse_children", self._number())
             self._close()
 

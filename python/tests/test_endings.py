@@ -147,6 +147,8 @@ CLEAN = {
             assert await child.wait() == 0
         asyncio.run(main())""",
     "a close after a child's status": "with out() as s: subprocess.run('printf all; exit 1', shell=True, stdout=s); s.close()",
+    "a wrapper's close after a child's status": """
+        f = io.TextIOWrapper(out()); subprocess.run('printf all; exit 1', shell=True, stdout=f); f.close()""",
     "a close after a child could not start": """
         s = out(); s.write(b'all')
         with contextlib.suppress(FileNotFoundError): subprocess.run('/no/such/program', stdout=s)
@@ -252,6 +254,12 @@ LOST = {
         with out() as s: subprocess.Popen('printf half; exec >&-; sleep 0.1; exit 1', shell=True, stdout=s)
         linger()""",
     "a close after a child was killed": "s = out(); subprocess.run('printf half; kill -9 $$', shell=True, stdout=s); s.close()",
+    "a close after a shell's command was killed": """
+        s = out(); subprocess.run("printf half; sh -c 'kill -9 $$'; exit $?", shell=True, stdout=s); s.close()""",
+    "a child that fails in a wrapper's with": """
+        with io.TextIOWrapper(out()) as f: subprocess.run('printf half; exit 1', shell=True, stdout=f)""",
+    "a child that fails in closing": """
+        with contextlib.closing(out()) as s: subprocess.run('printf half; exit 1', shell=True, stdout=s)""",
     "a child that fails, and the exit": "s = out(); subprocess.run('printf half; exit 1', shell=True, stdout=s)",
     "a child of multiprocessing": "in_a_child(lambda: out().writelines(failing(b'half'))); linger()",
     "an asyncio task": """
