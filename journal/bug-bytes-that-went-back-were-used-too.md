@@ -10,10 +10,6 @@ and both borrowers took any failure to mean that the bytes were still theirs. Py
 **Fix.** An offer that has been sent and loses its answer fails as `Unknown`, and its bytes are not used. If they had not gone back, they lie aside for `recover`, and the other readers are told.
 So that a borrower which was only paused still learns the truth and keeps its bytes, its seat stays for as long as its loan lies aside. The simulator now counts only an `Unknown` offer as open.
 
-**Records that reached nobody.** One earlier run with a paused node had lost 984 records, with an error for the other readers. The runs above lost records in one way only. A stage was killed, because
-its node or that of its `run` had been paused for over 4.4 s, and the unread part of its loan went with it. That is a sharer's death: the others were told, and `recover` gave every such record to those that called it.
-No record was lost in a shorter pause, nor by a sharer that lived.
-
 **Tests.** `loans::a_borrower_that_is_lost_as_it_gives_back_is_not_told_to_keep_what_another_has_read` and the one after it in the simulator,
 `bytes_that_may_have_gone_back_are_not_fed_to_the_program` in `crates/stage`, and `test_a_borrower_that_loses_its_node_as_it_gives_back_does_not_use_the_bytes_too`.
 

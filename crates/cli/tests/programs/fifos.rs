@@ -113,6 +113,25 @@ fn bytes_that_a_sharer_leaves_in_its_kernel_pipe_go_to_the_others() {
 }
 
 #[test]
+fn so_they_do_if_it_is_killed_because_its_run_is_lost() {
+    let rig = Rig::new();
+    let command = "dd bs=2 count=1 status=none; exec sleep 600";
+    let mut sipper = rig.start("--buffered-writes --stdin-fifo jobs", command);
+    let mut writer = rig.start("--stdout-fifo jobs", "cat");
+    writer.feed(b"1\n2\n");
+    assert_eq!(sipper.read_line(), "1");
+    let late = "sh -c 'echo ready; until [ -e read ]; do sleep 0.1; done; exec cat'";
+    let mut rest = rig.start("--stdin-fifo jobs", late);
+    assert_eq!(rest.read_line(), "ready");
+    sipper.signal(Signal::KILL);
+    let is_sipper = |it: &Value| it["command"].as_str().unwrap().starts_with("dd ");
+    eventually("the stage has gone", || !rig.list("ps").iter().any(is_sipper));
+    rig.write("read", "");
+    writer.finish().expect(0, &[]);
+    assert_eq!(rest.finish().expect(0, &[]), "2\n");
+}
+
+#[test]
 fn a_reader_fails_if_a_writer_of_its_fifo_is_lost() {
     let rig = Rig::new();
     for (index, flags) in MODES.into_iter().enumerate() {
