@@ -20,9 +20,32 @@ use crate::survey::TIMEOUT;
 pub struct Deputy {
     pub(super) node: Node,
     pub(super) socket: PathBuf,
-    pub(super) listener: Listener,
+    pub(super) listener: Unawaited<Listener>,
     /// The ends, at home and here, of the connection over which it is passed its duplicates.
-    channel: Arc<(Stream, Stream)>,
+    channel: Arc<Unawaited<(Stream, Stream)>>,
+}
+
+/// It is dropped on a thread of its own, since a close waits for as long as its node is paused.
+pub(super) struct Unawaited<T: Send + 'static>(Option<T>);
+
+impl<T: Send> Unawaited<T> {
+    pub fn new(value: T) -> Self {
+        Self(Some(value))
+    }
+
+    pub fn get(&self) -> &T {
+        self.0.as_ref().expect("only its end takes the value")
+    }
+
+    pub fn into_inner(mut self) -> T {
+        self.0.take().expect("only its end takes the value")
+    }
+}
+
+impl<T: Send> Drop for Unawaited<T> {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(|value| _ = thread::spawn(move || drop(value)));
+    }
 }
 
 impl Deputy {
@@ -31,13 +54,14 @@ impl Deputy {
         let (home, socket, name) = (home.node.clone(), socket.to_owned(), name.to_owned());
         in_time(move || {
             let node = Node::connect_at(&socket)?;
-            let listener = node.join_listener(&name)?;
+            let listener = Unawaited::new(node.join_listener(&name)?);
             let name = format!("deputy {}", node.process());
             let mut reception = node.listen(&name, Framing::Messages, 1)?;
             reception.set_timeout(Some(TIMEOUT));
             let far = thread::spawn(move || reception.accept());
             let near = home.connect_to(&name, Some(TIMEOUT))?;
-            let channel = Arc::new((near, far.join().expect("an accept does not panic")?));
+            let far = far.join().expect("an accept does not panic")?;
+            let channel = Arc::new(Unawaited::new((near, far)));
             let (watched, path, post) = (node.clone(), socket.clone(), Arc::downgrade(&channel));
             thread::spawn(move || resign_if_drained(&watched, &path, &post));
             Ok(Self { node, socket, listener, channel })
@@ -48,7 +72,7 @@ impl Deputy {
     pub(super) fn brief(&self, streams: &Arc<Streams>) -> Result<()> {
         let (streams, channel) = (streams.clone(), self.channel.clone());
         in_time(move || {
-            let (near, far) = &*channel;
+            let (near, far) = channel.get();
             // Even with nothing to pass, this shows that both nodes are there.
             near.send(&[0])?;
             far.receive(1)?;

@@ -169,7 +169,7 @@ impl Crew {
             && node.nodes().is_ok()
         {
             self.home.hand_to(node, socket);
-            return Ok(Some(listener));
+            return Ok(Some(listener.into_inner()));
         }
         self.members.iter_mut().for_each(|member| member.line = None);
         self.home.rejoin().map(|()| None)

@@ -17,6 +17,8 @@ use driftline_client::{
 use driftline_stage::stand_in;
 use rand::seq::IndexedRandom;
 
+use super::deputy::Unawaited;
+
 /// A write that has to wait is called back this often, so that the streams can be handed over.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(20);
@@ -33,7 +35,7 @@ pub struct Streams {
 struct Table {
     streams: BTreeMap<u64, Arc<Stream>>,
     /// A deputy's duplicates of those.
-    spares: BTreeMap<u64, Arc<Stream>>,
+    spares: BTreeMap<u64, Unawaited<Arc<Stream>>>,
     made: u64,
     /// Counts the times that the streams have been handed over.
     handovers: u64,
@@ -73,24 +75,24 @@ impl Streams {
         let bare: Vec<_> = bare.map(|(&key, stream)| (key, stream.clone())).collect();
         drop(table);
         for (key, stream) in bare {
-            let spare = Arc::new(duplicate(&stream)?);
+            let spare = Unawaited::new(Arc::new(duplicate(&stream)?));
             let mut table = self.lock();
             if table.streams.contains_key(&key) {
-                table.spares.insert(key, spare.clone());
+                table.spares.insert(key, spare);
             }
         }
         Ok(())
     }
 
     pub fn drop_spares(&self) {
-        let spares = std::mem::take(&mut self.lock().spares);
-        drop(spares);
+        self.lock().spares.clear();
     }
 
     /// For when their node has died. Those without a spare are lost with it.
     pub fn turn_to_spares(&self) {
         let mut table = self.lock();
         let spares = std::mem::take(&mut table.spares);
+        let spares = spares.into_iter().map(|(key, spare)| (key, spare.into_inner())).collect();
         let dead = std::mem::replace(&mut table.streams, spares);
         drop(table);
         drop(dead);
@@ -170,8 +172,8 @@ impl Portable {
                 Ok(Some(_)) => return result,
                 _ if !is_current => {}
                 Err(Cause::Disconnected) => {
-                    let spare = table.spares.get(&self.key).filter(|it| !is_same(it)).cloned();
-                    let Some(spare) = spare else { return result };
+                    let spare = table.spares.get(&self.key).map(|it| it.get().clone());
+                    let Some(spare) = spare.filter(|it| !is_same(it)) else { return result };
                     table.streams.insert(self.key, spare);
                 }
                 // A stream that has a spare is shared, and so may have to wait for a verdict.
@@ -208,7 +210,7 @@ impl Portable {
 
     /// Its writers get a broken pipe, and a read in progress ends.
     pub fn close(&self) {
-        self.remove().into_iter().flatten().for_each(|it| _ = it.half_close(Direction::Read));
+        self.remove().into_iter().for_each(|stream| _ = stream.half_close(Direction::Read));
     }
 
     /// Its reader hears of a loss.
@@ -217,10 +219,11 @@ impl Portable {
         stream.and_then(Arc::into_inner).into_iter().for_each(Stream::abort);
     }
 
-    /// The stream and its spare. Closing them can wait, so it must come after the table is unlocked.
-    fn remove(&self) -> [Option<Arc<Stream>>; 2] {
+    /// Closing can wait, so it must come after the table is unlocked.
+    fn remove(&self) -> Option<Arc<Stream>> {
         let mut table = self.streams.lock();
-        [table.streams.remove(&self.key), table.spares.remove(&self.key)]
+        table.spares.remove(&self.key);
+        table.streams.remove(&self.key)
     }
 
     fn current(&self) -> Option<(Arc<Stream>, u64)> {

@@ -208,6 +208,14 @@ fn serve_holds_up_no_drain_of_a_node_on_which_it_has_only_a_door() {
     stop(server);
 }
 
+#[test]
+fn serve_ends_though_the_node_of_its_second_door_is_paused() {
+    let rig = Rig::new();
+    let (server, _) = serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
+    rig.signal_node("n1", Signal::STOP);
+    stop(server);
+}
+
 /// Its exit waits for the paused node, which gives its other threads time to speak, and then fails.
 #[test]
 fn serve_reports_no_error_of_its_own_exit() {
