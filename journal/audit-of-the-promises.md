@@ -222,7 +222,7 @@ all for waits but one, which failed for a refusal. Each cluster had three or fou
 - Twelve clients of `serve` gave up after 30 s in the queue for its five workers. These went on taking connections, but fewer than came. That is overload.
 - Two moves took 5.1 and 5.5 s with no fault, while those around them took up to 4 s. That looks like overload too.
 - After a wrong MTU had healed, a move to that node took another 5.1 s, and a read, which waited for a move of its writer and then for its own, 5.7 s. Whether only the starved cores did that was not shown,
-  so they are listed as [slow service after a healing](bug-slow-moves-after-a-wrong-mtu-heals.md).
+  until [later runs](bug-slow-moves-after-a-wrong-mtu-heals.md) did.
 - The refused move was of a reader whose writer had just crashed. A move gives way to a loss that waits to be told, and the reader had its error 40 ms later. This recorder does not count a process's crash as a fault.
 - The project's recorder met the [path that passes only heartbeats](bug-idle-path-goes-unnoticed.md) once. It put 23 more findings within limits A, B, C and F.
 

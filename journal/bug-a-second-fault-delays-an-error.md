@@ -32,7 +32,13 @@ In the other saved bytes are waiting for this reader, and to end the read would 
 
 In the first two the answer comes with the failover, whose round trips can be made to outlast whatever is left of the five seconds. A writer waits in the same way for a standby that may have a reader.
 
-That argument is about the final error. A read could be refused in time with an error that is not final, as it is in the wait for a verdict. That has not been built: a library would only repeat the read, and a stage's program would never hear of it.
+That argument is about the final error. A read could be refused in time with one that is not final. That was weighed and not built, since neither kind of refusal would help:
+
+- `CutOff` tells the program. But it ends the input of an unmodified program, and of any that stops at its first error. Such a reader would lose the saved bytes that it now gets a few seconds late. And in the other run of the third row
+  it would break a stream that two short faults leave whole, which `late::a_loss_that_only_a_sharer_has_counted_does_not_spoil_a_clean_end` forbids.
+- A refusal like that of the wait for a verdict is repeated in silence for stages and doors, so they would hear no sooner. A library's caller would be told to try again, which says less than its status does already.
+
+The wait for a verdict has no end, and so must be announced. This one ends within 5 s of the second fault. A write that has reached the holder cannot be refused whole at all.
 
 A status is still late if the second fault comes before the warning, and cuts the reader off or takes both copies. After a crash that leaves no gap, since a broken link is suspected at once. After a loss of power or a cut it can take 2 s,
 and the error up to 6.5 s. To tell readers of every writer's node at all times was built, and closes that gap. But a reader that is merely cut off then reports healthy writers lost, also in the wait of limit C, which it would otherwise

@@ -13,6 +13,7 @@ A node that has stood still for 2.5 s takes the frames of other nodes before it 
 To do so after every stall was tried, and put errors off into the next one.
 
 The word has to arrive. If the link from the target holds it up for the whole 4.4 s as well, the other end cannot tell this from a process that died with its source.
+A listener's desks are not told. If its only sharer is the one that moves, connections are refused from the source's loss until the target runs it, as they may be under a fault.
 
 **Tests,** in `found::slowness::`: `a_stream_outlives_the_source_of_a_move_though_the_target_is_starved`, `a_stream_outlives_a_filter_on_the_source_of_a_move_though_its_peer_is_starved`
 and `every_kind_of_end_is_awaited_from_a_starved_target`. The other side: `a_target_that_dies_with_the_source_puts_no_error_off`, `a_reader_that_never_ran_on_its_target_still_gets_its_saved_bytes`.

@@ -181,3 +181,27 @@ fn a_standby_that_is_cut_off_leaves_an_unread_fifo_to_its_starved_holder() {
     assert!(!s.status(writer).shows_loss());
     s.finish();
 }
+
+/// TCP has backed off by the healing, and the two nodes have been out of step.
+#[test]
+fn a_move_that_a_wrong_mtu_held_up_ends_soon_after_the_healing() {
+    for (source, target) in [(0, 1), (1, 0)] {
+        for wait in (0..=4).map(|seconds| seconds * SECOND) {
+            let mut s = Scenario::new(4);
+            let ((writer, _), (bystander, _)) = (s.pipe(source, 2), s.pipe(0, 1));
+            s.run(2 * SECOND);
+            let (from, to, traffic) = (vec![0], vec![1, 2, 3], Traffic::Large);
+            let fault = s.strike(Fault::Cut { from, to, one_way: false, traffic });
+            s.start_write(bystander, 4_000);
+            s.run(6 * SECOND);
+            s.start_write(writer, 4_000);
+            let moving = s.start_move(writer.process, target);
+            s.run(wait);
+            s.heal(fault);
+            let healed = s.now();
+            s.outcome(moving);
+            assert_eq!(s.move_to(bystander.process, 1), MoveOutcome::Completed);
+            assert!(s.now() - healed < PROMISED, "from {source}, after {wait} us");
+        }
+    }
+}
