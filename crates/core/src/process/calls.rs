@@ -10,7 +10,7 @@ use crate::call::*;
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
-use crate::id::{ListenerId, NodeId, ProcessId, ReferenceId};
+use crate::id::{InboxId, ListenerId, NodeId, ProcessId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
 use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, Task, can_expire};
@@ -187,7 +187,8 @@ impl Calls<'_> {
     pub fn on_read(&mut self, call: CallId, chunks: Vec<Bytes>, parcels: Vec<Parcel>) {
         let mut passed = Vec::new();
         for parcel in parcels {
-            let description = self.endpoints.unpack(self.cx, parcel, self.owner());
+            let description =
+                self.endpoints.unpack(self.cx, parcel, self.inbox_of(call), self.owner());
             passed.push(self.open(description));
         }
         self.complete(call, Ok(Reply::Data { chunks, passed: passed.clone() }));
@@ -250,6 +251,12 @@ impl Calls<'_> {
 
     pub fn caller(&self, call: CallId) -> Caller {
         Caller { process: self.id, call }
+    }
+
+    /// The inbox that a read or a write is made on.
+    fn inbox_of(&self, call: CallId) -> Option<InboxId> {
+        let Task::Transfer(id) = self.process.calls.get(call)?.task else { return None };
+        Some(self.endpoints.references.get(id)?.tether.inbox)
     }
 
     fn calls_where(&self, chosen: impl Fn(&Task) -> bool) -> Vec<CallId> {
