@@ -22,7 +22,7 @@ The checker of histories no longer excuses `Lost` for such a reader.
 
 **Tests.** In `surviving_copy::`: `a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off`, `a_last_reader_waits_for_its_queue_to_cross_a_slow_link`,
 `a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off` and `a_reading_end_that_was_just_passed_gets_its_bytes_during_a_cut`. In `stragglers::`:
-`a_last_reader_moves_away_from_both_copies`, and `a_last_reader_that_reads_during_a_cut_gets_its_bytes_afterwards` with the five that follow it.
+`a_last_reader_moves_away_from_both_copies`, and `a_last_reader_that_reads_during_a_cut_gets_its_bytes_afterwards` with the six that follow it.
 
 **Cost.** The protocol has changed. Such a move starts two round trips later, and later still by the time that its queue takes to cross. So does a message that carries the only reading end of unread bytes.
 If the move is refused, or the sender keeps its own end, a copy has been sent in vain.
