@@ -26,7 +26,7 @@ of a stream that needed none. The known loss after a move had covered a gap, and
 
 **Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
 
-**What the checkers still let through.** An end that lies in a message may be lost to any crash near it. After a forgotten verdict, any further fault near a reader excuses a `recover` that fails. A run with a small budget counts as overloaded throughout, so it checks no wait.
+**What the checkers still let through.** An end that lies in a message may be lost to any crash near it. After a forgotten verdict, only a further crash excuses a `recover` that fails, but any on a node that the stream depends on does. A run with a small budget counts as overloaded throughout, so it checks no wait.
 A crashed keeper's name may be stale for 11 s. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
 
 `check/stalls.rs` used to excuse more than limit C does: the wait of a stream with no saved bytes, or with no reader. It no longer does, and it requires a stream that waits to refuse new calls.
@@ -36,3 +36,7 @@ standby had said that it was gone waited with an empty stream for as long as the
 The audit now asks the same (`Harm._may_have_bytes` and `_silent_waits`), also across a cut, and its cast has a shared pipe that is empty all through the fault. Four rounds in `audit/strictness.py` show the two rules.
 
 **Cost.** An empty shared stream whose holder fails just as the arbiter goes away now ends, as limit C says, where it used to wait.
+
+**Loans.** Only another reader's loan now excuses a poll that finds nothing, and a borrower explains skipped bytes only once it may have been lost. One rule was too strict: a read long after the last close had a second,
+though it may rightly wait two for another reader's loan. It now has three in just that case. The simulator's count of copies still passes over lent writes: a loan that was made before its stream was shared has one copy
+if it goes back before the standby is seeded, and to count it failed 6 of 2,000 sound runs.

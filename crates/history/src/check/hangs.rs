@@ -145,7 +145,9 @@ fn asking_in_calm(hindrances: &mut Hindrances, stream: &Stream) -> Timeline<Aske
         polling.insert(read.hold, asked);
         // However seldom it asks, a reader that is at rest is not turned away from what has long been there.
         // But those bytes may be behind a loan, which is recalled only now.
-        let is_lent = || model.holds_of(&stream.readers).any(|it| it.has_borrowed);
+        let may_lend = |other: &Hold| other.has_borrowed && other.opened < read.during.to;
+        let is_lent =
+            || stream.readers.iter().any(|&it| it != read.hold && may_lend(&model.holds[it]));
         let lately = Span::at(read.during.to).widened(PROMISED + 1, 0);
         if matches!(read.asks, Asks::Bytes(_))
             && read.got != Got::Failed(Failure::Cancelled)

@@ -64,7 +64,7 @@ fn last_unread<'a>(delivery: &Delivery<'a>, read: &Read) -> Option<&'a Write> {
     writes.last().map(|(write, _)| write)
 }
 
-/// Whether the reader that `loss` was told to could not recover the write, with no further fault to
+/// Whether the reader that `loss` was told to could not recover the write, with no further crash to
 /// explain that, and nobody else did.
 fn is_denied_recovery(delivery: &Delivery, loss: &Read, write: &Write) -> bool {
     let Delivery { model, stream, .. } = delivery;
@@ -79,7 +79,8 @@ fn is_denied_recovery(delivery: &Delivery, loss: &Read, write: &Write) -> bool {
     let reader = &model.holds[loss.hold];
     let since = span(given_up.saturating_sub(PROMISED), denial.during.to);
     let needs = Dependencies::new(model, since).process(model.owner(reader)).stream(stream);
-    let is_further = |strike: &Strike| !strike.is_crash() || strike.maybe.from >= given_up;
+    // Any other fault only puts a recovery off.
+    let is_further = |strike: &Strike| strike.is_crash() && strike.maybe.from >= given_up;
     // A copy that is made of a lost descriptor has nothing to recover.
     reader.opened < given_up
         && !delivery.is_recovered(write)

@@ -17,6 +17,8 @@ use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 const PROMPT: Nanos = SECOND;
 /// A process that was paused or frozen at its deadline must be told once it has run for this long.
 const WAKING: Nanos = 500 * MILLISECOND;
+/// A read waits this long at most for another reader's loan to come back.
+const RECALL: Nanos = 2 * SECOND;
 const WATCH: &str = "watch for a loss";
 
 /// What one hold must be told.
@@ -149,6 +151,12 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     // The descriptor may have been given to a child since.
     let (caller, stream) = (&case.processes.all[chance.caller], &case.streams[hold.stream]);
     let (mut due, mut patience) = (chance.since + PROMISED, chance.during.from + PROMPT);
+    if hold.direction == Direction::Read
+        && chance.what != WATCH
+        && is_behind_a_loan(case, hold, chance.during.from)
+    {
+        patience += RECALL;
+    }
     // Saved bytes come before the news of a loss, and may be waiting for a verdict.
     for wait in awaiting_verdict(case, stream, span(chance.since, NEVER)).iter() {
         if wait.from < due.max(patience) && case.allows(Limit::CopiesFailed) {
@@ -173,6 +181,22 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     } else {
         (due, patience)
     }
+}
+
+/// Whether another reader had borrowed bytes by `at`, and had neither read on nor closed.
+fn is_behind_a_loan(model: &Model, hold: &Hold, at: Nanos) -> bool {
+    let stream = &model.streams[hold.stream];
+    let mut others = stream.readers.iter().filter(|&&row| {
+        let other = &model.holds[row];
+        other.has_borrowed && other.closed > at && !std::ptr::eq(other, hold)
+    });
+    others.any(|&row| {
+        let is_earlier = |read: &&Read| {
+            read.hold == row && matches!(read.asks, Asks::Bytes(_)) && read.during.to <= at
+        };
+        let last = stream.reads.iter().rfind(is_earlier);
+        last.is_some_and(|read| read.borrows && matches!(read.got, Got::Data(_)))
+    })
 }
 
 /// Whether what left the hold without a peer at `at` was an orderly close.

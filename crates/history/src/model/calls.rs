@@ -44,7 +44,8 @@ impl Calls {
         let keep = |row| if first.is_none() { first = Some(row) } else { more.push(row) };
         let held = rows::open(&mut self.descriptors, model, key.0, &request, at, keep).is_some();
         if let (Some(Row::Read { stream, row }), true) = (first, borrows) {
-            model.holds[model.streams[stream].reads[row].hold].has_borrowed = true;
+            let read = &mut model.streams[stream].reads[row];
+            (read.borrows, model.holds[read.hold].has_borrowed) = (true, true);
         }
         if let Request::Spawn { give } = &request {
             self.giving.extend(give.iter().map(|&d| (key.0, d)));

@@ -165,6 +165,8 @@ pub struct Read {
     pub process: usize,
     pub during: Span,
     pub asks: Asks,
+    /// What it gets is a loan, until its reader's next read.
+    pub borrows: bool,
     pub got: Got,
 }
 

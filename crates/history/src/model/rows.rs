@@ -214,7 +214,14 @@ fn read(model: &mut Model, handle: Handle, asks: Asks, at: Nanos) -> Option<Row>
         return None;
     }
     let (process, reads) = (model.holds[hold].process, &mut model.streams[stream].reads);
-    reads.push(Read { hold, process, during: span(at, NEVER), asks, got: Got::Nothing });
+    reads.push(Read {
+        hold,
+        process,
+        during: span(at, NEVER),
+        asks,
+        borrows: false,
+        got: Got::Nothing,
+    });
     model.holds[hold].open_reads += 1;
     Some(Row::Read { stream, row: reads.len() - 1 })
 }
