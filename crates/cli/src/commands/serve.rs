@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
 use std::{env, io};
 
 use anyhow::{Context, Result, bail};
@@ -59,7 +60,8 @@ impl Args {
         for (address, home) in listen.iter_mut().zip(homes.iter().cycle()) {
             *address = service.open_door(dir, home, *address)?;
         }
-        service.hire(&mut crew, dir, &title, &plan, workers.get())?;
+        service.hire(&mut crew, &title, &plan, workers.get())?;
+        service.keep_a_deputy(&crew, dir).join().expect("it does not panic");
 
         let mut started = 0;
         loop {
@@ -71,15 +73,14 @@ impl Args {
                     }
                 }
                 News::Ended(..) | News::TaskDone => {
-                    while let Err(error) =
-                        service.hire(&mut crew, dir, &title, &plan, workers.get())
-                    {
+                    while let Err(error) = service.hire(&mut crew, &title, &plan, workers.get()) {
                         if crew.node().nodes().is_ok() {
                             return Err(error.context("cannot replace the worker"));
                         }
                         let lost = format!("cannot go on without node {}", crew.node().name());
                         service = service.reopen(&mut crew, dir, &listen).context(lost)?;
                     }
+                    service.keep_a_deputy(&crew, dir);
                 }
                 News::Signal(_) => {
                     // The line to a worker that has just been lost cannot close in good order.
@@ -151,30 +152,25 @@ impl Service {
     }
 
     /// Starts as many workers as `wanted` lacks.
-    fn hire(
-        &self,
-        crew: &mut Crew,
-        dir: &ClusterDir,
-        title: &str,
-        plan: &Plan,
-        wanted: usize,
-    ) -> Result<()> {
+    fn hire(&self, crew: &mut Crew, title: &str, plan: &Plan, wanted: usize) -> Result<()> {
         for place in crew.places(wanted - crew.living())? {
             let streams = vec![self.errors.duplicate()?.into(), self.listener.duplicate()?.into()];
             crew.launch(title, plan, streams, place)?;
         }
-        // Only a connection at another node's door could outlive this node.
-        let others = self.doors.iter().filter(|door| door.node != crew.node().name());
-        let sockets: Vec<_> = others.map(|door| socket_beside(&dir.socket(&door.node))).collect();
-        crew.keep_a_deputy(&sockets, &self.name);
         Ok(())
+    }
+
+    /// Only a connection at another node's door could outlive this node.
+    fn keep_a_deputy(&self, crew: &Crew, dir: &ClusterDir) -> JoinHandle<()> {
+        let others = self.doors.iter().filter(|door| door.node != crew.node().name());
+        crew.keep_a_deputy(others.map(|door| socket_beside(&dir.socket(&door.node))).collect())
     }
 
     /// For when this command's own node has died. An address that only that node could open does
     /// not take the others with it.
     fn reopen(self, crew: &mut Crew, dir: &ClusterDir, listen: &[SocketAddr]) -> Result<Self> {
         let (dead, mut doors) = (crew.node().name().to_owned(), self.doors);
-        let listener = crew.rejoin(self.home)?;
+        let listener = crew.rejoin(self.home, &self.name)?;
         let how = if listener.is_some() { "going on" } else { "starting again" };
         output::warning(format_args!("{how} through node {}", crew.node().name()));
         // Each port is free once this returns. That of a dead node is so already.

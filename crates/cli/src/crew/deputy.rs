@@ -5,22 +5,26 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::sync::{Arc, Weak};
-use std::thread;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use driftline_client::{Framing, Listener, Node, Stream};
+use driftline_client::{Framing, Node, Stream};
 
 use super::home::{Home, LOOK_EVERY};
 use super::portable::Streams;
 use super::sockets;
 use crate::survey::TIMEOUT;
 
-pub struct Deputy {
-    pub(super) node: Node,
-    pub(super) socket: PathBuf,
-    pub(super) listener: Unawaited<Listener>,
+/// The deputy, while there is one.
+#[derive(Clone, Default)]
+pub(super) struct Office(Arc<Mutex<Option<Deputy>>>);
+
+/// It shares no listener, or connections on its node would wait for it when that is cut off.
+struct Deputy {
+    node: Node,
+    socket: PathBuf,
     /// The ends, at home and here, of the connection over which it is passed its duplicates.
     channel: Arc<Unawaited<(Stream, Stream)>>,
 }
@@ -48,13 +52,43 @@ impl<T: Send> Drop for Unawaited<T> {
     }
 }
 
+impl Office {
+    /// Sees to it that a deputy on one of the nodes with these `sockets` shares every stream, if any can.
+    /// Under a fault that takes seconds, so it is done on a thread of its own.
+    pub fn fill(&self, home: &Home, sockets: Vec<PathBuf>) -> JoinHandle<()> {
+        let (office, node, streams) = (self.clone(), home.node.clone(), home.streams.clone());
+        thread::spawn(move || {
+            let mut deputy = office.lock();
+            let mut appointed = sockets.iter().filter_map(|it| Deputy::appoint(&node, it).ok());
+            // If it is the command's own node that has died, the deputy is needed now.
+            while node.nodes().is_ok()
+                && deputy.as_ref().is_none_or(|it| it.brief(&streams).is_err())
+                && node.nodes().is_ok()
+            {
+                streams.drop_spares();
+                *deputy = appointed.next();
+                if deputy.is_none() {
+                    return;
+                }
+            }
+        })
+    }
+
+    /// The deputy's process and its node's socket.
+    pub fn vacate(&self) -> Option<(Node, PathBuf)> {
+        self.lock().take().map(|Deputy { node, socket, .. }| (node, socket))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Deputy>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 impl Deputy {
-    /// It becomes a sharer of the listener called `name`.
-    pub(super) fn appoint(home: &Home, socket: &Path, name: &str) -> Result<Self> {
-        let (home, socket, name) = (home.node.clone(), socket.to_owned(), name.to_owned());
+    fn appoint(home: &Node, socket: &Path) -> Result<Self> {
+        let (home, socket) = (home.clone(), socket.to_owned());
         in_time(move || {
             let node = Node::connect_at(&socket)?;
-            let listener = Unawaited::new(node.join_listener(&name)?);
             let name = format!("deputy {}", node.process());
             let mut reception = node.listen(&name, Framing::Messages, 1)?;
             reception.set_timeout(Some(TIMEOUT));
@@ -64,12 +98,12 @@ impl Deputy {
             let channel = Arc::new(Unawaited::new((near, far)));
             let (watched, path, post) = (node.clone(), socket.clone(), Arc::downgrade(&channel));
             thread::spawn(move || resign_if_drained(&watched, &path, &post));
-            Ok(Self { node, socket, listener, channel })
+            Ok(Self { node, socket, channel })
         })
     }
 
     /// Passes it each of the streams that it does not share yet.
-    pub(super) fn brief(&self, streams: &Arc<Streams>) -> Result<()> {
+    fn brief(&self, streams: &Arc<Streams>) -> Result<()> {
         let (streams, channel) = (streams.clone(), self.channel.clone());
         in_time(move || {
             let (near, far) = channel.get();

@@ -30,7 +30,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use self::churn::Churn;
-use self::deputy::Deputy;
+use self::deputy::Office;
 use self::home::Home;
 pub use self::portable::Portable;
 use self::sockets::Sockets;
@@ -59,7 +59,7 @@ pub struct Options {
 
 pub struct Crew {
     home: Home,
-    deputy: Option<Deputy>,
+    deputy: Office,
     /// The roster lists a dead node until its lease has run out.
     dead_homes: Vec<NodeId>,
     options: Options,
@@ -127,7 +127,7 @@ impl Crew {
         let backlog = VecDeque::new();
         Ok(Self {
             home,
-            deputy: None,
+            deputy: Office::default(),
             dead_homes: Vec::new(),
             options,
             noun,
@@ -146,31 +146,23 @@ impl Crew {
         &self.home.node
     }
 
-    /// Sees to it that a deputy on one of the nodes with these `sockets` shares every stream, and the
-    /// listener called `name`. If none can, the members will be lost with this command's own node.
-    pub fn keep_a_deputy(&mut self, sockets: &[PathBuf], name: &str) {
-        let Self { home, deputy, .. } = self;
-        let appointed = sockets.iter().filter_map(|it| Deputy::appoint(home, it, name).ok());
-        for candidate in deputy.take().into_iter().chain(appointed) {
-            // If it is the own node that has died, the deputy is needed now.
-            if candidate.brief(&home.streams).is_ok() || home.node.nodes().is_err() {
-                *deputy = Some(candidate);
-                return;
-            }
-            home.streams.drop_spares();
-        }
+    /// Has a deputy on one of the nodes with these `sockets` share every stream. Until the thread has
+    /// ended, or if none can, members will be lost with this command's own node.
+    pub fn keep_a_deputy(&self, sockets: Vec<PathBuf>) -> thread::JoinHandle<()> {
+        self.deputy.fill(&self.home, sockets)
     }
 
-    /// For when this command's own node has died. It goes on as its deputy, and returns that one's
-    /// listener. Without a deputy it joins another node, and its members are lost.
-    pub fn rejoin(&mut self, dead: NodeId) -> Result<Option<Listener>> {
+    /// For when this command's own node has died. It goes on as its deputy, and returns a share of its
+    /// members' listener, which is called `name`. Otherwise it joins another node, and they are lost.
+    pub fn rejoin(&mut self, dead: NodeId, name: &str) -> Result<Option<Listener>> {
         self.dead_homes.push(dead);
-        if let Some(Deputy { node, socket, listener, .. }) = self.deputy.take()
-            && node.nodes().is_ok()
+        if let Some((node, socket)) = self.deputy.vacate()
+            && let Ok(listener) = node.join_listener(name)
         {
             self.home.hand_to(node, socket);
-            return Ok(Some(listener.into_inner()));
+            return Ok(Some(listener));
         }
+        self.home.streams.drop_spares();
         self.members.iter_mut().for_each(|member| member.line = None);
         self.home.rejoin().map(|()| None)
     }
