@@ -361,6 +361,24 @@ fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu_and_saved_bytes() {
     }
 }
 
+/// An open defect, asserted to fail: the inbox swaps to the faulty node, which neither standby replaces.
+#[test]
+#[should_panic(expected = "an end lost a stream that had a healthy copy")]
+fn a_reader_that_moves_as_another_sharer_gets_a_wrong_mtu_keeps_its_writer() {
+    let mut s = Scenario::with(Setup { zones: vec![0, 1, 2, 3, 0, 1, 2, 3], ..Setup::plain(8) });
+    let (writer, reader) = s.pipe(2, 0);
+    s.share(reader, 1);
+    s.run(2 * SECOND);
+    let (bystander, _) = s.pipe(1, 2);
+    let moving = s.start_move(reader.process, 2);
+    s.strike(all_but(1, 8, true, Traffic::Large));
+    // Another stream's frame blocks the link from the faulty node to the writer's.
+    s.start_write(bystander, 4_000);
+    s.run(100 * MS);
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    assert_eq!(s.write(writer, 8), Ok(()), "an end lost a stream that had a healthy copy");
+}
+
 /// An open defect, asserted to fail: only the main loop can end a call.
 #[test]
 #[should_panic(expected = "the loss came late")]
