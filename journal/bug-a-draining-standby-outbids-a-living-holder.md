@@ -1,6 +1,6 @@
 # A standby that drained took the saved bytes from a holder with readers
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Seed 5050002812. A standby's node was draining and cut off, while the arbiter was down. When the arbiter came back, the readers beside the holder got `Lost`.
 
@@ -8,7 +8,8 @@ Status: partly fixed
 
 **Fix.** It bids for that reason only once the holder's node has left the roster. Until then the holder is bidding itself, or can be asked when the cut heals.
 
-**Left.** A holder that is cut off from the arbiter too, for longer than its lease, cannot be told from a dead one. A read that waits there fails when the holder hears the verdict.
+A holder that is cut off from the arbiter too, for longer than its lease, cannot be told from a dead one. Its readers are refused while they reach no copy,
+and [find the inbox afterwards](bug-a-straggler-misses-an-inbox-that-moved-on.md).
 
 **Test.** `found::losses::a_standby_that_drains_takes_no_bytes_from_a_holder_that_waits_for_the_arbiter`.
 

@@ -2,7 +2,7 @@
 //! a node that is silent.
 //!
 //! That happens when a reference and its inbox both leave a node as it dies, and to one that joins
-//! by name. A holder knows when either may be so, and publishes only then. An undisturbed move costs
+//! by name or straggles. A holder knows when that may be so, and publishes only then. An undisturbed move costs
 //! the directory nothing, and entries are so short-lived that nothing is ever withdrawn.
 
 use std::collections::{BTreeMap, BTreeSet};

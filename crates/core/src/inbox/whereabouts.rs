@@ -252,6 +252,14 @@ impl Holder {
         }
     }
 
+    /// The same for stragglers. No tombstone is kept for them, and they may read before they are asked after.
+    pub(super) fn publish_for_stragglers(&self, cx: &mut Context) {
+        let is_behind = |seat: &Seat| !seat.is_attached() && seat.knows < self.address.rank();
+        if self.ledger.stragglers().any(|(_, seat)| is_behind(seat)) {
+            cx.raise(Event::Publish(self.id, self.address, Reach::Wide));
+        }
+    }
+
     /// Everyone who counts on this node for an answer.
     pub(super) fn parties(&self) -> Vec<(NodeId, Party)> {
         // Writers first: they hold the stream up, and may each need a new link.

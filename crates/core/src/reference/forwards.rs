@@ -100,6 +100,9 @@ impl Forwards {
             ToReference::Moved { address } if address.rank() > forward.hint.rank() => {
                 forward.follow(cx, to, address)
             }
+            ToReference::Outbid { winner } if answers => {
+                forward.follow(cx, to, winner.next_term(cx.id))
+            }
             _ => {}
         }
     }
