@@ -1,6 +1,6 @@
 # A sharer counts a living writer lost
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** A writer's node stood still for 3 s. As it woke, a sharer of its stream, or the holder, was cut off for 2 s. Neither fault lost anything, and the writer went on and closed. The sharer on the node that was
 cut off read every byte, and then `WriterLost`.
@@ -12,7 +12,9 @@ The sharer also asks the holder about it, on attaching and once a second, and dr
 
 **What no fix can do.** During its cut that sharer sees just what it would if the writer had died, which must be reported within 5 s. So a wait for a loss still returns then.
 
+**Left.** `run` reports a loss as soon as that wait returns, and exits with 125 though every byte arrives. A stage could look at the status again before it reports a lost writer. That was not tried, for lack of time.
+
 **Tests.** `late::a_loss_that_only_a_sharer_has_counted_does_not_spoil_a_clean_end`, `late::a_sharers_status_shows_no_loss_of_a_writer_that_goes_on` and
-`late::a_new_holder_does_not_take_back_the_loss_of_a_dead_writer`.
+`late::a_new_holder_does_not_take_back_the_loss_of_a_dead_writer`. Expected to fail: `late::a_sharers_wait_for_a_loss_outlasts_a_writer_that_goes_on`.
 
 **Cost.** The protocol has changed.

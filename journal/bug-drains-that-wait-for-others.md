@@ -8,6 +8,7 @@ Status: open
 silent in the middle of a move may be only paused, and may then need the draining node's word to keep the process. Only its restart at the same address proves it dead: a name alone may have been given to two nodes.
 
 Likewise a node may have the last copy of a silent reader's bytes, whose holder is silent too. If the arbiter has forgotten their question, it can neither hand that copy on nor drop it.
+To make a salvage of it would end the drain. But the holder may only be paused, and its reader would then get `Lost` where the two copies could have met again and delivered.
 
 **What was tried.** Nothing for the first, for lack of time: the node would have to tell its peers itself, and could still not hand its names on. The second wait
 used to end with the lease or after ten minutes, which [lost processes](bug-a-target-that-gave-way-never-ran.md). A cure needs an operator's word that the node is dead.

@@ -274,6 +274,23 @@ fn a_sharers_status_shows_no_loss_of_a_writer_that_goes_on() {
     s.finish();
 }
 
+/// An open defect, asserted to fail: `run` takes the end of such a wait for a loss, and never looks again.
+#[test]
+#[should_panic(expected = "the wait has returned for a living writer")]
+fn a_sharers_wait_for_a_loss_outlasts_a_writer_that_goes_on() {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    let loss = s.watch_for_loss(pipe.elsewhere);
+    let pause = s.strike(Fault::Pause(1));
+    s.run(3 * SECOND);
+    let cut = s.strike(isolation(s.machine_of(pipe.elsewhere.process), 6));
+    s.heal(pause);
+    s.run(2_500 * MS);
+    s.heal(cut);
+    s.write(pipe.writer, 24).unwrap();
+    assert_eq!(s.poll(loss), None, "the wait has returned for a living writer");
+}
+
 /// The standby that takes over suspects nobody at first, though the writer is dead.
 #[test]
 fn a_new_holder_does_not_take_back_the_loss_of_a_dead_writer() {

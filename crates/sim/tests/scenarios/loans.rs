@@ -194,3 +194,23 @@ fn a_borrower_that_was_given_up_learns_that_its_bytes_are_still_its_own() {
     s.heal(pause);
     assert_eq!(s.within(PROMISED, back), Err(CallError::WouldBlock));
 }
+
+/// An open defect, asserted to fail: each borrower that was waiting first has its own two seconds.
+#[test]
+#[should_panic(expected = "the read waits for one borrower after another")]
+fn a_read_does_not_wait_for_each_of_several_stalled_borrowers() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(1, 0);
+    for _ in 0..3 {
+        let End { process, descriptor } = s.share(reader, 0);
+        s.start(process, Request::Borrow { from: descriptor, max: 8 });
+        s.run(PROMPT);
+    }
+    let read = s.start_read(reader, 8);
+    s.run(PROMPT);
+    for _ in 0..4 {
+        s.write(writer, 8).unwrap();
+    }
+    s.run(PROMISED);
+    assert!(s.poll(read).is_some(), "the read waits for one borrower after another");
+}
