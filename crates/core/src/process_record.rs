@@ -125,6 +125,8 @@ pub(crate) struct Opening {
     pub has_met_fault: bool,
     /// What a connection last found its name to stand for. Its next node may not be able to ask.
     pub known: Option<Listener>,
+    /// That was only what its node remembered, so the name may have been another's all along.
+    pub is_remembered: bool,
     /// What it proposed in the tries that went unanswered, and from where. Each may have taken effect.
     pub strays: Vec<(crate::arbiter::Binding, crate::id::NodeId)>,
     /// The keepers that it has reported to the arbiter as lost.

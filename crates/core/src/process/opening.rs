@@ -28,6 +28,7 @@ impl Calls<'_> {
             unanswered: false,
             has_met_fault: false,
             known: None,
+            is_remembered: false,
             strays: Vec::new(),
             evicted: Vec::new(),
         }))))
@@ -98,6 +99,7 @@ pub(super) fn on_answer(
     };
     let (request, text) = (opening.request.clone(), name_of(&opening.request).to_owned());
     let unanswered = opening.unanswered;
+    opening.is_remembered = false;
     let (binding, keeper) = match answer {
         Answer::Bound { binding, keeper } => (binding, keeper),
         Answer::Released => {
@@ -208,7 +210,9 @@ pub(super) fn on_declined(calls: &mut Calls, writer: ReferenceId) {
 
 pub(super) fn on_refused(calls: &mut Calls, call: CallId, doubtful: bool) {
     let Some(name) = opening(calls, call).map(|it| name_of(&it.request).to_owned()) else { return };
-    if doubtful {
+    // A refusal that follows a loss is due at once. After any other wait there is time to ask.
+    let has_time = !calls.cx.peers.has_just_lost_any(calls.cx.now);
+    if doubtful || has_time && opening(calls, call).is_some_and(|it| it.is_remembered) {
         return query(calls, call, name, None);
     }
     calls.shared.resolved.remove(&name);
@@ -432,6 +436,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {
     let Some(opening) = opening(calls, call) else { return };
     opening.known = Some(listener.clone());
+    opening.is_remembered |= doubtful;
     let started = opening.started;
     let (stage, caller) = (Stage::Connecting(listener.id), calls.caller(call));
     match calls.endpoints.listeners.connect(

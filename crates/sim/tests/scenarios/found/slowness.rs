@@ -205,3 +205,30 @@ fn a_move_that_a_wrong_mtu_held_up_ends_soon_after_the_healing() {
         }
     }
 }
+
+/// The desks are slow to hear that the old listener has closed, so it seems to be there for seconds.
+#[test]
+fn a_connection_that_has_waited_for_a_closed_listener_finds_the_next_of_that_name() {
+    for moves in [false, true] {
+        let mut s = lossless(4);
+        let old = s.listen(0, 8);
+        s.start_accept(old);
+        let (_, connect) = s.start_connect(1);
+        s.result(connect).unwrap();
+        s.run(SECOND);
+        (1..4).for_each(|desk| s.hold(all_frames(0, desk)));
+        s.close(old).unwrap();
+        s.run(SECOND);
+        let new = s.listen(2, 8);
+        s.start_accept(new);
+        s.run(2 * SECOND);
+        let (client, connect) = s.start_connect(1);
+        s.assert_waits(4 * SECOND, connect);
+        if moves {
+            assert_eq!(s.move_to(client, 3), MoveOutcome::Completed);
+        }
+        s.release_all();
+        s.opened(client, connect);
+        s.finish();
+    }
+}
