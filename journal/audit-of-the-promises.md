@@ -20,7 +20,7 @@ The verdicts are those of `f220333`. *Broken* means that a run at that commit or
 | 7 | Order among writers. | held | |
 | 8 | Each byte to exactly one sharer. | **broken** | It held on real nodes, but not in [a few fresh seeds of the simulator](bug-some-fresh-seeds-fail.md), which were not traced. |
 | 9 | Each connection to exactly one sharer. | held | |
-| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder whose standby is starved. A connection that Python has accepted ahead waits for a stalled sharer. |
+| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder whose standby is starved, or on a node that the inbox then swaps to. A connection that Python has accepted ahead waits for a stalled sharer. |
 | 11 | Streams go on across moves. | **broken** | The source dies at the commit while the target or the holder is starved for over 4 s. No run met it. |
 | 12 | The old node's death harms nothing. | held | |
 | 13 | An error within 5 s. | **broken** | After a second fault, on a starved node, after a move in doubt, and on a congested path or one that passes only heartbeats. One run met the last. Waits for a verdict are limit C. |
@@ -84,7 +84,7 @@ The verdicts are those of `f220333`. *Broken* means that a run at that commit or
 
 ## Every run
 
-From `16aec8c` on, the independent recorder and the runs of all plots, and at `f220333` every run, used a release build without link-time optimization. All others used a debug build. Each ran on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
+From `16aec8c` on, the independent recorder and the runs of all plots, and at `f220333` every run, used a release build without link-time optimization. All others used a debug build. Until `9760294`, from which on the builds were optimized too, each ran on two to four cores of a busy machine, so daemons were often kept waiting for half a second. Numbers in the results are those of the promises.
 
 ### The independent recorder
 
@@ -136,6 +136,17 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 | `f220333` | 130, pairs | 22,147 | 1,152 | 16 | passed |
 | `f220333` | 150, pairs | 22,563 | 1,434 | 18 | **failed:** 3 waits of limit C |
 | `f220333` | 150, storms, and crashes or isolations with the arbiter out | 44,085 | 1,344 | 48 | **failed:** a passed end waited for a verdict beside its holder (14) |
+| `9760294` | 270, half of all kinds | 129,436 | 2,825 | 37 | **failed:** 2 waits of limit C; a passed pipe's bytes unread (23) |
+| `9760294` | 230, the other half | 111,064 | 2,474 | 16 | passed |
+| `9760294` | 85, wrong MTUs | 39,443 | 813 | 5 | **failed:** a lost writer was reported 5.9 s after its fault (13) |
+| `9760294` | 130, pairs | 55,996 | 1,299 | 16 | **failed:** 5 waits of limit C; 409,600 saved bytes unread (23), after a forgotten verdict |
+| `9760294` | 75, isolations | 35,564 | 762 | 5 | passed |
+| `9760294` | 75, pauses | 40,553 | 784 | 5 | passed |
+| `9760294` | 75, restarts of the arbiter | 37,549 | 853 | 8 | passed |
+| `6a04298f` | 200, partitions, storms and pairs | 85,919 | 1,844 | 49 | **failed:** 5 waits of limit C |
+| `278c27c4` | 170, a fault during a detour, a slow link or loss | 81,769 | 1,778 | 18 | **failed:** 1 wait of limit C |
+| `e658e33b` | 230, mostly wrong MTUs, and a storm | 108,965 | 2,140 | 34 | **failed:** an error beside a healthy copy (10); two passed pipes' bytes unread (23); 1 wait of limit C |
+| `3fdc0255` | 125, mixed | 59,758 | 1,291 | 9 | **failed:** 4 streams' saved bytes unread (23) and 12 long waits, after a forgotten verdict |
 
 ### The project's recorder
 
@@ -174,6 +185,13 @@ It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are
 | `f220333` | 16 more | 94,092 | 1,785 | 16 | passed |
 | `f220333` | the last 16 | 79,665 | 1,608 | 16 | passed |
 | `f220333` | the usual three, `partition` twice more, `without-arbiter`, `storm` | 50,128 | 651 | 7 | passed |
+| `9760294`, with the rules of `6a04298f` | `partition` eight times, `without-arbiter` four times, `arbiter-restart`, `out` | 96,802 | 1,242 | 14 | passed |
+| the same, changed to defer every write | nine plots of crashes, kills, drains and floods | 27,152 | 1,006 | 9 | passed |
+| the same, a debug build on three cores | `partition` eight times | 31,879 | 526 | 8 | passed |
+| the same, a debug build on three cores | `partition` eight times, `mid-move-crash` | 38,792 | 687 | 9 | passed |
+| `6a04298f` | ten, with the usual three | 76,696 | 990 | 10 | passed |
+| `278c27c4` | twenty others | 168,737 | 2,260 | 20 | passed, with 1 late error of a known issue (13) |
+| `c583f42a` | twelve, with the usual three | 98,706 | 1,244 | 12 | passed |
 
 ## What the failures were
 
@@ -227,7 +245,19 @@ all for waits but one, which failed for a refusal. Each cluster had three or fou
 - The project's recorder met the [path that passes only heartbeats](bug-idle-path-goes-unnoticed.md) once. It put 23 more findings within limits A, B, C and F.
 
 **The rounds after `5338440`** ran on three crowded cores. One write spanned two slow moves, and the other waited behind unread bytes and then for its reader's move, which took 4 s in the partition.
-The false alarm is a fault of the audit that is still there: a reader of datagrams is owed no error, but if all its senders are cut off, one of its polls that takes over 0.5 s counts as a late one.
+The false alarm was [a fault of the audit](bug-the-audit-took-a-slow-poll-for-a-late-error.md).
+
+**The audit from `9760294` on** gave each cluster six cores of its own, but for the two runs that say otherwise. The independent recorder keeps about 3.6 busy, so on three it had overloaded its nodes.
+The slow moves and the queues at `serve` did not come back. No run was repeated, and no byte came twice, out of order or on the wrong stream. The independent recorder's findings were these:
+
+- Every finding of a late error, and every long wait but one, was on a shared stream whose copy had logged its wait for a verdict, with a reader away from the holder. That is limit C.
+- The other long wait was for the loss of a writer behind a wrong MTU, which came 5.9 s after the fault and 4.5 s after the first byte that could not cross. That is the [path that passes only heartbeats](bug-idle-path-goes-unnoticed.md).
+- The 409,600 bytes, and the four streams at `3fdc0255`: a machine with one copy lost power as the arbiter restarted. That is the [forgotten verdict](bug-no-verdict-loses-saved-bytes.md) of limit C. This recorder does not call `recover`.
+- The three passed pipes before that lay in messages on their holder's node, and [needed a verdict](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md), which `e6dd6578` has since cured. Two were lost with a forgotten verdict.
+  The first kept its bytes, but the recorder took `ArbiterUnavailable` for final. It now reads again after that and after `CutOff`, and the wait goes on counting.
+- The error beside a healthy copy was new: [an inbox swapped to a node with a wrong MTU](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md).
+
+No promise is broken by this, but it is slow: a node that has been cut off offers its copies to the dead former runs of restarted nodes. While it waits for those, it stays out of step with the living for the full 2.6 s, and logs each as a lost node.
 
 ## Other hardships
 
@@ -241,6 +271,7 @@ Each was tried by hand on a few real nodes, at `bf66d97` or soon after.
 | A node with 0 to 20 tasks or descriptors to spare. | No daemon ended. Starts fail with status 125, and moves are refused whole. A node with no descriptor keeps a new client waiting, with no message, until it has one. |
 | The README's commands and `driftline demo`, as a user who is not root. | [`bench` failed](bug-bench-of-a-listener-needed-root.md). `serve` ends well on SIGTERM, but could say that its output was cut short, since its own exit ended that stream. It no longer reports that; the race has no test. `pip install` had no index, `partitions.toml` did not finish on one core, and the build in `scripts/demo` was not tried. |
 | Cuts, wrong MTUs and pauses in the middle of a stage's move; relays that are paused, killed or given a wrong MTU. | No byte was lost, and no stream that had a way round. But [such a cut refused every move of a stage](bug-a-cut-with-a-way-round-refused-moves.md). |
+| At `9760294` and `e658e33b`: 1,000 to 6,000 TCP clients at the door of a node that shared one core with busy loops, or ran only 3 ms in every 93, while another node was killed. | No echo was wrong, and nothing was left over. Programs on that node waited 1.7 s at most, and heard of the death within 4.1 s. New connections waited for as long as the flood lasted, and with more clients than the backlog's 4,096 many were reset before any answer. |
 | Reading all packets for a secret; replaying and altering a stopped node's heartbeats; the administrators' commands as a user; every query as a user who is not listed; a stage's reach for its warden, its cgroup and the node's key. | All as SECURITY.md says. The replayed node was lost after 4.3 s. |
 
 ## The cases that first showed the bugs
