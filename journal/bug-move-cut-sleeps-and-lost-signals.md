@@ -22,8 +22,9 @@ Tracing the others without those stops would not do, as it misses an `EINTR` for
 
 **Open.** A thread that wakes and is just entering its next wait as it is interrupted has the old wait's length counted against the new one. That seems to have happened once in about 700 moves of a program that sleeps thousands of times a second. The warden now looks again just before it interrupts each thread, which leaves a gap of microseconds. No test can choose that moment. The kernel counts the same switches whether the interruption woke the thread or found it awake, and a tracer can be told of a thread's calls only after it has stopped it once, so nothing tells the two apart. The only safe answer would be to begin every such wait anew, and then a wait that is moved often enough would never end.
 
-For the same reason the ignored signal keeps a gap of microseconds. Threads can be attached to and stopped only one by one, so one may be traced while another is not yet. That is also so when the warden stops a
-single thread to correct a call on a FUSE file. The program meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
+The ignored signal keeps a gap of microseconds too. Threads can be attached to only one by one. A move takes the first thread last, which is enough unless another has children, for then each of the two can
+wake the other. The gap is also there when the warden stops a single thread to correct a call on a FUSE file. A program that ignores a thousand signals a second, with children and with waits of each kind,
+had 3,000 calls cut short in 71 moves before the fix, and none in 135 after it. The program meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
 
 **Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move`, `signals::an_ignored_signal_interrupts_no_other_thread_after_a_move`, and the others of `programs/signals.rs`.
 

@@ -483,22 +483,28 @@ fn an_ignored_signal_interrupts_no_other_thread_after_a_move() {
 }
 
 /// Each of the other waits has a new thread, and the first thread's are of each kind in turn. All the while
-/// the process sends itself signals that it ignores.
+/// a child sends the process signals that it ignores.
 #[test]
 fn no_wait_of_any_thread_notices_a_hail_of_ignored_signals_while_it_moves() {
     const MAIN: &str = r#"
 static void *repeats(void *way) {
     for (pthread_t thread;; pthread_join(thread, 0)) pthread_create(&thread, 0, waits, way);
 }
-static void *hails(void *_) {
-    for (;; usleep(300)) kill(getpid(), SIGURG), kill(getpid(), SIGWINCH);
+static void hails(int parent) {
+    close(1), close(2);
+    for (; getppid() == parent; usleep(1000)) kill(parent, SIGURG), kill(parent, SIGWINCH);
+    _exit(0);
 }
-static void *busies(void *_) { for (;;) getppid(), usleep(50); }
+static void *busies(void *_) {
+    for (int poller = epoll_create1(0);;)
+        if (epoll_wait(poller, &(struct epoll_event){0}, 1, 1)) puts("a short wait was interrupted");
+}
 int main(void) {
     pthread_t thread;
     seconds = 1;
+    if (!fork()) hails(getppid());
+    pthread_create(&thread, 0, busies, 0);
     for (long way = 0; way < 7; way++) pthread_create(&thread, 0, repeats, (void *)way);
-    pthread_create(&thread, 0, hails, 0), pthread_create(&thread, 0, busies, 0);
     for (long way = 2; poll(&(struct pollfd){0, POLLIN}, 1, 0) < 1; way++) waits((void *)(way % 7)), puts("");
 }
 "#;

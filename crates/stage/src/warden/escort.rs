@@ -43,17 +43,10 @@ struct Wait {
 impl Addressees {
     /// Takes note of a traced thread, if it is one.
     pub fn consider(&mut self, thread: Thread) {
-        let status = thread.text("status");
-        let Some(process) = field(&status, "Tgid:").and_then(|it| it.parse().ok()).map(Thread)
-        else {
-            return;
+        match addressed_through(thread) {
+            Some(process) => self.0.insert(thread, process),
+            None => self.0.remove(&thread),
         };
-        let has_others = field(&status, "Threads:") != Some("1");
-        if has_others && (process == thread || !thread.text("children").is_empty()) {
-            self.0.insert(thread, process);
-        } else {
-            self.0.remove(&thread);
-        }
     }
 
     pub fn retain(&mut self, is_traced: impl Fn(Thread) -> bool) {
@@ -104,6 +97,14 @@ impl HandedOver {
         // This stop is one more. Any other may have come between two waits that look alike.
         (switches(thread)? <= wait.switches + 1 + u64::from(has_slept)).then_some(wait.deadline)
     }
+}
+
+/// The thread's process, if the thread is an addressee and that has others.
+pub(super) fn addressed_through(thread: Thread) -> Option<Thread> {
+    let status = thread.text("status");
+    let process = Thread(field(&status, "Tgid:")?.parse().ok()?);
+    let has_others = field(&status, "Threads:")? != "1";
+    (has_others && (process == thread || !thread.text("children").is_empty())).then_some(process)
 }
 
 fn switches(thread: Thread) -> Option<u64> {

@@ -22,7 +22,7 @@ use super::calls::{
 };
 use super::clocks::Clocks;
 use super::disguise;
-use super::escort::{Addressees, HandedOver, Tracing};
+use super::escort::{self, Addressees, HandedOver, Tracing};
 use super::injection::Injector;
 use super::parking::{self, Context, Parked};
 use super::reaper::Reaper;
@@ -525,8 +525,8 @@ impl Threads {
         }
     }
 
-    /// All are traced before any stops. An ignored signal for a thread that a tracer has stopped is not
-    /// dropped, and would interrupt another thread unseen.
+    /// All are traced before any stops, and addressees last. An ignored signal for one that is traced is
+    /// not dropped, and would interrupt another thread unseen.
     fn interrupt(&mut self, threads: &[Thread], look: fn(Thread) -> Sleep) {
         for &thread in threads {
             if let Some(traced) = self.traced.get_mut(&thread)
@@ -544,6 +544,7 @@ impl Threads {
         if new.is_empty() {
             return;
         }
+        new.sort_by_cached_key(|&(thread, _)| escort::addressed_through(thread).is_some());
         let processes: BTreeMap<_, _> = new.iter().map(|&(it, _)| (it, it.first())).collect();
         let Ok(reaper) = Reaper::start(self.traced.keys().chain(processes.keys())) else { return };
         new.retain(|(thread, _)| thread.seize());
