@@ -14,4 +14,4 @@ Status: fixed
 
 **Files that were read and closed.** A stage could read a local file, close it, move, and find another at that path. The watch now also hears which files and directories a stage closes outside the declared paths. Each target compares them with its own, and refuses the stage only if one is missing or differs; the list moves along. `/proc` and `/sys` describe the machine, and are not compared. Tests: `files::a_local_file_that_was_read_and_closed_is_the_same_after_a_move` and `files::what_was_read_is_compared_on_each_node_that_the_stage_comes_to`. The cost: a stage that has read 4,096 such files or 256 MiB stays, and its state has a new field.
 
-That watch at first heard of every file that anything on the machine closed, and the warden read its queue until that was empty. While 24 other processes opened files on the same three processors, it never was: a move stood still for 12 s, until they ended. Reads are now watched on the stage's own mounts (`files::a_warden_does_not_hear_what_others_read`), so what it reads through a mount that was made after it came is not compared. [Others' writes](bug-others-writes-stall-a-warden.md) had the same effect.
+That watch at first heard of every file that anything on the machine closed, and the warden read its queue until that was empty. While 24 other processes opened files on the same three processors, it never was: a move stood still for 12 s, until they ended. Reads are now watched on the stage's own mounts (`files::a_warden_does_not_hear_what_others_read`). A file system that is mounted after the stage came has no such watch, so it keeps the stage from moving even if it is read-only (`files::what_was_read_from_a_file_system_that_was_mounted_since_is_not_overlooked`). What is read through a later mount of a file system that was there before, or from a read-only one that cannot be watched, is still not compared. [Others' writes](bug-others-writes-stall-a-warden.md) had the same effect.

@@ -248,6 +248,30 @@ fn what_was_read_is_compared_on_each_node_that_the_stage_comes_to() {
     job.finish().expect(0, &[]);
 }
 
+#[test]
+fn what_was_read_from_a_file_system_that_was_mounted_since_is_not_overlooked() {
+    let apart = Apart::new();
+    let everywhere = |script: &str| {
+        for node in &apart.nodes {
+            let script = format!("cd {}/local && {script}", apart.path().display());
+            let mut enter = Command::new("nsenter");
+            enter.args(["-t", &node.id().to_string(), "-m", "sh", "-c", &script]);
+            assert!(enter.status().unwrap().success());
+        }
+    };
+    everywhere("mount --make-shared . && mkdir late spare.d");
+    let mut job = apart.start("", "{ echo ready; read; head -1 local/late/f; cat; }");
+    assert_eq!(job.read_line(), "ready");
+    everywhere(
+        "mount -t tmpfs none spare.d && cp data spare.d/f && mount -o remount,ro spare.d && \
+         mount --bind spare.d late && umount spare.d",
+    );
+    job.feed(b"\n");
+    assert_eq!(job.read_line().len(), 1);
+    apart.fails(&apart.move_command("{ echo"), 1, &["/local/late, or read there"]);
+    job.finish().expect(0, &[]);
+}
+
 /// A warden that heard of it all could be kept too busy to move its stage, or to pass on a signal.
 #[test]
 fn a_warden_does_not_hear_what_others_read() {

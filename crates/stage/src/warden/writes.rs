@@ -221,7 +221,9 @@ impl Writes {
                  one of fs.fanotify.max_user_groups for each stage of a user's, or --shared-paths /"
             )));
         }
-        for Mount { device, point, .. } in mounts()?.into_iter().filter(|it| it.is_writable) {
+        let is_new = |mount: &Mount| self.mounts.iter().all(|it| it.device != mount.device);
+        let doubtful = mounts()?.into_iter().filter(|it| it.is_writable || is_new(it));
+        for Mount { device, point, .. } in doubtful.collect::<Vec<_>>() {
             let is_known = self.watched.values().chain(&self.unreachable).any(|it| *it == device);
             if is_known || self.is_portable(&point) || self.paths.is_everywhere(&point) {
                 continue;
@@ -229,9 +231,9 @@ impl Writes {
             let mut test = user.tool("test", CapabilitySet::empty());
             if test.arg("-x").arg(&point).status()?.success() {
                 return Err(io::Error::other(format!(
-                    "this node cannot tell what it has written under {}, which was mounted since \
-                     it came or does not support fanotify; if all nodes share that, add it to \
-                     --shared-paths",
+                    "this node cannot tell what it has written under {}, or read there, as that was \
+                     mounted since it came or does not support fanotify; if all nodes have that, add \
+                     it to --shared-paths or --same-paths",
                     point.display()
                 )));
             }
