@@ -27,6 +27,7 @@ _INNER = ("buffer", "raw", "fileobj", "_fp")
 _WRAPPING_MAX = 8
 _CONTEXTS_MAX = 100
 _POOL_JOB = "concurrent.futures.thread", "run"
+_OPENING = f"{__package__}._session", "open"
 _CHILD_MAIN = "multiprocessing.process", "_bootstrap"
 
 #: The collector's latest phase is last. Its callback is no Python function, in which a signal's
@@ -180,7 +181,9 @@ def watch_unwinding(on_failure):
     # Python 3.10 copies a traced frame's variables, keeps the copy, and writes it back over other threads' changes.
     # And a debugger or the like has a trace function of its own.
     if sys.version_info < (3, 11) or not isinstance(unwinding, (_Unwinding, type(None))):
-        if _has_a_new_traceback():
+        # What an interrupted opening drops was never the program's, and the library closes it.
+        is_opening = any(_place(it) == _OPENING for it in _frames())
+        if not is_opening and _has_a_new_traceback():
             on_failure()
         return
     if not unwinding or not unwinding.is_at(frame):
