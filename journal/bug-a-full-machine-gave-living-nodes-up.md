@@ -1,6 +1,6 @@
 # A full machine gave living nodes up
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** `scripts/campaigns overload/rebalance-quarter` puts 400 nodes on two cores. With no fault, nodes were given up some 49,000 times, and 136,601 errors had no cause. Overload excuses no loss.
 
@@ -15,4 +15,4 @@ In four such runs since, no node lost touch with the arbiter. Three lost no node
 
 **Tests.** `clients_and_servers_run_ahead_of_ordinary_work`, in `crates/arbiter/src/background.rs`, and `the_holder_of_any_lock_has_the_priority_of_the_thread_that_it_blocks`, in `lender.rs`.
 
-**Cost.** One more thread in each node. Both fixes need `CAP_SYS_NICE` or `RLIMIT_NICE`, which root and the systemd units have. Without that, a machine this full can still lose streams.
+**Cost.** One more thread in each node. Both fixes need `CAP_SYS_NICE` or `RLIMIT_NICE`, which root and the systemd units have. Without that, the heartbeat threads wait for a core, and [hold their verdicts back](bug-a-storm-of-probes-feeds-itself.md).

@@ -1,12 +1,19 @@
-# A storm of probes can feed itself
+# A storm of probes fed itself
 
-Status: open
+Status: fixed
 
-**How it shows.** With 400 nodes on two cores that other work shared, heartbeats alone took over 40% of those cores. In one run of four with [the raised priorities](bug-a-full-machine-gave-living-nodes-up.md), nearly every node was then given up by some peers within a minute,
-with no fault, and 60,100 errors had no cause.
+**How it showed.** With 400 nodes on two cores that other work shared, nearly every node was given up by some peers within a minute, with no fault, in one run of four of `scripts/campaigns overload/rebalance-quarter`.
+On one core it came within 40 s of the load's start, and did not end.
 
-**Cause.** It was not traced. Probably much evidence goes stale at one moment, every node then probes hundreds of peers, and the heartbeat threads crowd each other out. It should need many nodes that share a few cores.
+**Cause.** Heartbeats alone took 45% of that core. All heartbeat threads have the same priority, and a witness needs twenty times the others' share, so witnesses fell behind first.
+All evidence then went stale at once. Each node probed its peers, dialled lifelines, and replaced its witnesses with new ones that gossiped too. Datagrams went from 6,200 a second to over 20,000,
+every heartbeat thread waited for the core all the time, and answers came too late: 44,584 losses in 140 s.
 
-**What a fix needs.** A heartbeat thread that itself waits for a core could tell the mesh so, which would hold both probes and verdicts back. That has not been tried.
+**Fix.** The heartbeat thread reads from the scheduler how long it has waited for a core (`liveness/crowding.rs`), and a witness says so in its evidence. A node that is [crowded](../docs/mesh.md#probes),
+or most of whose witnesses are, hardly probes, keeps its witnesses, and gives a peer 10 s to answer. The same run then lost no node.
 
-**Test.** None but `scripts/campaigns overload/rebalance-quarter`, by chance. The simulator does not charge heartbeats for their time.
+A first attempt went only by each thread's own wait. Half of the nodes stayed just under the threshold and kept the storm going, with 7,876 losses.
+
+**Tests.** `mesh::heartbeat_threads_that_are_short_of_a_core_lose_nobody_and_calm_down` and `a_node_that_stays_short_of_a_core_still_loses_the_dead`, for which the simulator can now put all heartbeat threads on one core.
+
+**Cost.** A flag in evidence, which changes the protocol. While nodes are crowded a death is reported after 12 s or more, as [on any starved node](bug-a-starved-node-reports-a-loss-late.md). A kernel without `schedstat` gives no such sign.

@@ -10,18 +10,26 @@ Status: partly fixed
 the loss comes 4.4 s after the last that passed. One that passes through a relay has that route tested at once.
 On twelve flooded real nodes at 1 Mbit/s, all 44 ends of a filtered node's streams got their errors within 4.9 s.
 At first the verdict did not wait for knocks to return, and lost healthy peers behind a queue of 800 ms each way (`frames_that_wait_behind_a_deep_queue_lose_nobody`).
-It now allows them four round trips, so where those take over 600 ms each, the error is late by the difference.
+It now allows them four round trips.
 
-**Still open: a wrong MTU on such a path.** Knocks of full size were tried as the evidence, on twelve real nodes at 1 Mbit/s behind queues of 9,000 and 12,500 bytes. There 18 in a row
-failed, over 3.4 s, while nearly every small probe was answered, and healthy streams were lost within 9 s. A queue that counts bytes and is kept full by small packets
-never has room for a large one. So for longer than the 5 s, both ends see just what a wrong MTU would show them, and any rule that reports the one in time loses streams to the other.
-The two tests below are the same run for their first 5 s. Only a path that is long and jittery with no queue could be told apart, by a round trip from before the stall, which the mesh does not have.
+That left a filter late behind round trips of over 600 ms, and on a node with over 20 stuck links, which shared one ration. [Trials](../docs/mesh.md#idle-paths) have a ration for every peer,
+start with small knocks before anything is known of the path, and allow them two round trips of the slowest path that has answered.
 
-**Tests.** `a_filter_on_a_congested_path_is_reported_in_time`, `a_filter_on_a_long_and_jittery_path_is_reported_in_time`, `a_filter_that_begins_in_a_long_congestion_is_reported_in_time`
-and `a_filter_on_a_congested_path_with_a_way_round_loses_nobody`. `a_wrong_mtu_on_a_congested_path_is_reported_in_time` is expected to fail, and `frames_that_wait_behind_a_full_queue_lose_nobody` must pass.
+**No fix is possible for a wrong MTU on such a path.** Take two runs with the same round trips. In one a wrong MTU drops every large packet, and other traffic keeps a queue nearly full. In the other the MTU is right,
+and small packets keep a queue that counts bytes so full, for 6 s, that no large one fits. In both, every small packet arrives, at the same time, and no large one does. Neither a queue nor such a router says what it drops.
+So every node, relays included, receives the same packets at the same times, whatever it sends, and must decide the same after 5 s. The first run is owed an error by then. The second is overload, which may lose no stream.
+One of the two promises must give way, and a late error can be borne where a lost stream cannot. The tests `a_wrong_mtu_on_a_congested_path_is_reported_in_time` and `frames_that_wait_behind_a_full_queue_lose_nobody` are those two runs.
+
+The second run is no invention. On twelve real nodes at 1 Mbit/s behind queues of 9,000 and 12,500 bytes, 18 knocks of full size failed in a row while nearly every small probe was answered, and a rule that went by them lost healthy streams within 9 s.
+Packets of middling size do not tell the two apart either, since the room in such a queue may be just that of the small packet that has left it. A long path whose round trip varies may have such a queue too.
+
+**Still open: a filter behind round trips of over about 1.4 s.** A knock takes two round trips, and four must fail, after the second that it takes to miss a routine one. Until then a filter looks like a path that is merely that slow.
+Going by TCP's handshake alone would move that bound to about 2.5 s, and nothing can remove it.
+
+**Tests.** `a_filter_on_a_congested_path_is_reported_in_time`, `a_filter_on_a_long_and_jittery_path_is_reported_in_time`, `a_filter_that_begins_in_a_long_congestion_is_reported_in_time`,
+`a_filter_on_dozens_of_congested_links_is_reported_in_time`, `a_filter_behind_a_deep_queue_is_reported_in_time` and `a_filter_on_a_congested_path_with_a_way_round_loses_nobody`.
+`a_wrong_mtu_on_a_congested_path_is_reported_in_time` and `a_filter_behind_a_queue_of_two_seconds_is_reported_in_time` are expected to fail.
 `a_move_across_a_full_queue_is_only_delayed` used to stand for a queue by a filter on all TCP for 6 s, which is the fault that must be reported. It now drops large packets, and checks that the move's frame waits throughout.
 
 **Cost.** A new datagram, which changes the protocol. Nothing is sent until a link has been stuck for a second, and then at most 30 rounds of short connections a second for each node.
-A node with many links stuck at once takes longer to show a filter on all of them: in the simulator 4.7 s for 10 links, 7.2 s for 20 and 21 s for 60. A larger ration would add to the very queue
-that knocks must not fill, and fewer knocks for each link would lose healthy ones by chance. With round trips of 0.85, 1.3 and 2.1 s, one link takes 5.7, 8.1 and 12.4 s.
-`a_filter_on_dozens_of_congested_links_is_reported_in_time` and `a_filter_behind_a_deep_queue_is_reported_in_time` are expected to fail.
+A trial may send eight more rounds for each peer at once.

@@ -1,6 +1,6 @@
 # Flooded slow links lost healthy nodes, and refused moves
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Twelve nodes at 1 Mbit/s, all writing to all, lost streams within 4 to 9 s. On such links, kept full by other programs, moves were refused as `TargetSilent`.
 
@@ -18,12 +18,12 @@ Those queues now hold for the 25 to 80 s that they were run.
 At first that count took the chance losses of a large window, which are repeated all together, for an overrun. At 5% loss and 200 ms, 14 of 30 runs of `loss_and_a_long_round_trip_only_delay`
 then gave up BBR and crawled. The packets of about the last second now count in a link's favour, and none of 45 runs did.
 
-**Not fixed.** A queue of ten packets drops over half of everything, and in the first seconds every heartbeat and probe between two nodes, which then lose each other.
-To give way to loss sooner did not help. The data that still arrives is no proof of life, since a paused node's kernel sends as much.
-`a_tiny_queue_that_drops_most_packets_loses_nobody` is expected to fail.
+**A queue of ten packets** drops over half of everything, and the same nodes lost each other within 5 s. To give way to loss sooner did not help. There were three causes, each found once the one before was gone.
+Every heartbeat between two nodes was dropped, so a node whose links overrun a queue now repeats an unanswered one every 10 ms. No probe came back to show the queue, so there unanswered probes show it too.
+And eight knocks in a row failed by chance, so there they count only while most probes are answered. Six runs of 40 s then lost nothing.
 
-**Tests.** `frames_that_wait_behind_a_full_queue_lose_nobody`, `frames_that_wait_behind_a_short_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
+**Tests.** `a_tiny_queue_that_drops_most_packets_loses_nobody`, `frames_that_wait_behind_a_tiny_queue_lose_nobody`, `frames_that_wait_behind_a_full_queue_lose_nobody`, `frames_that_wait_behind_a_short_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
 `a_move_across_a_full_queue_is_only_delayed` and `a_broken_pipe_does_not_make_a_move_impatient`, in the simulator.
 
-**Cost.** [A wrong MTU on a congested path is found late](bug-congestion-hides-a-filter.md). A dead node on a path of 200 ms is suspected after 850 ms, and not 450.
+**Cost.** Up to 100 heartbeats a second while a queue drops them. [A wrong MTU on a congested path is found late](bug-congestion-hides-a-filter.md). A dead node on a path of 200 ms is suspected after 850 ms, and not 450.
 With round trips of 440 ms, a write waits up to 6.8 s for a shared stream's failover, where it waited 5.8 s.

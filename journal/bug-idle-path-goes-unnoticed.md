@@ -1,25 +1,29 @@
-# A path that passes only heartbeats goes unnoticed while it is idle
+# A path that passes only heartbeats went unnoticed while it was idle
 
-Status: open
+Status: partly fixed
 
-**How it shows.** A firewall drops TCP, or a wrong MTU drops large packets, between two nodes that have no third to go through. An idle stream between them is told nothing.
-The error comes 5 s after the first byte that cannot cross, and not 5 s after the fault. Nothing is lost. The guarantees used to call this limit E.
+**How it showed.** A firewall dropped TCP, or a wrong MTU dropped large packets, between two nodes that had no third to go through. An idle stream between them was told nothing, and a busy one
+5 s after the first byte that could not cross. So were a node without UDP and one without TCP, which hear each other through a third. The guarantees used to call this limit E.
 
-**Cause.** Heartbeats are small datagrams, and a link is tested only while it has something to send.
+**Cause.** Heartbeats are small datagrams, and a link was tested only while it had something to send.
 
-It shows also where only small frames flow across a wrong MTU. A queue that moves on to another node then starts the clock anew: with a reader that kept moving, the error came after 9.4 s.
+**Fix.** [Routine knocks](../docs/mesh.md#idle-paths) of full size, with a deadline that runs from the last that passed (`crates/mesh/src/passage.rs`). Each node tests only three hubs (`hubs.rs`).
+That is enough because a cut with no way round is never small: every third node is out of reach of one of the two, and so are two of the three hubs for one of them.
 
-[Lifelines](bug-blocked-udp-and-slowness-lose-streams.md) have added a case. A node without UDP and one without TCP used to lose each other in time, and now hear each other through a third.
-They stay, because without them streams were lost. The random runs of the meshes hold such a pair to the deadline as before, and about 6 in 10,000 meet this, which `cargo xtask mesh` lists as known.
-To test the links only of a node that lives on lifelines would not be in time either, since it learns that 1.5 s after its UDP has stopped.
+These were weighed and not built:
 
-**What was tried.** No cure was built. Three were weighed.
+- Padding on every link. At 2,000 nodes with 400,000 streams that is some 600,000 packets a second, and small frames would wait behind it in a full queue.
+- One peer a second, in turn. That misses a cut which only a few of a node's links cross.
 
-- A packet of full size over every link each second. At 2,000 nodes with 400,000 streams that is some 600,000 packets and 900 MB a second, where all liveness now takes 32,000 datagrams.
-- One such packet a second for each node, to its peers in turn, and to all of them once one is stuck. That is 2,000 packets a second, but two more wakings of a main loop each, at over 50 µs,
-  and the idle cluster is already at its two cores. It finds a fault of a whole node in time, but not one that cuts few of a node's links.
-- [Knocks](../docs/mesh.md#knocks) of full size in place of heartbeats. A full queue can drop all of those for seconds ([measured](bug-congestion-hides-a-filter.md)), so idle streams that now outlast a flood would be lost to it.
+At first a trial began whenever the last proof was old, so peers that only waited for their ration were tried too. Now it takes a routine knock that has failed.
+A reader that moved within 1.2 s of a wrong MTU then still started the deadline anew, on its target. So a link that small packets alone have opened gets only the 2 s of a trial.
 
-The second is the one to build. To be in time, its clock must run from the last packet that passed, and not from the first that did not.
+**Still open.** A trial needs an answer from the peer, because a queue that drops nearly everything fails the same knocks. So if the peer falls silent within about 1.3 s of the filter, its loss goes by that silence.
+`idle_paths::a_silence_just_after_a_filter_does_not_put_the_loss_off` is expected to fail. [A queue hides a wrong MTU](bug-congestion-hides-a-filter.md) from knocks as it does from frames.
 
-**Test.** `an_idle_path_that_passes_only_heartbeats_goes_unnoticed` in `crates/sim/tests/scenarios/known.rs`, and `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`. Both are asserted to fail.
+**Tests.** `crates/sim/tests/scenarios/idle_paths.rs`, `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`, the rule "filtered in time" of the meshes' random runs,
+and on real nodes `networks::a_cut_of_data_alone_fails_an_idle_stream_too`. The checker of histories now counts from the fault alone.
+
+**Cost.** The protocol changes: knocks have a purpose, and go back by the connection that they came by. A node with any peer sends and receives up to 3.75 packets of full size a second, about 6 kB each way.
+Each hub answers all of those nodes, which is 4 MB a second each way among 2,000, so the first witnesses should not be on slow links. A stream that sends only small frames no longer outlives a wrong MTU.
+A filter with no way round can lose a stream after 3.6 s, where it took 4.4 s, and after 2.4 s if its link has only just opened.

@@ -145,9 +145,7 @@ def _unnoticed(played, hold, since, told):
     due = max(struck, hold.t) + DEADLINE
     if any(it.began < due - PROMPTLY and due < min(it.ended, told) for it in hold.calls):
         text = f"{hold.stream}: {hold.actor} was not told within five seconds of the fault"
-        yield Finding(
-            "late-error", due, text, known="an idle path that passes only heartbeats goes unnoticed"
-        )
+        yield Finding("late-error", due, text)
 
 
 def _late(played, harm, hold, call, text, since, due, ended):

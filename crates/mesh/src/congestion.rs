@@ -18,13 +18,23 @@ pub(crate) struct Congestion {
     shortest: [Duration; 3],
     /// Since when every answer has been slow.
     slow_since: Option<Time>,
+    /// When one last came too soon to have stood in a queue.
+    quick: Time,
     /// When answers last showed a queue.
     confirmed: Time,
+    /// When the links of either node were last known to overrun it.
+    overrun: Time,
 }
 
 impl Congestion {
     pub fn new() -> Self {
-        Self { shortest: [DEADLINE; 3], slow_since: None, confirmed: Time::LONG_AGO }
+        Self {
+            shortest: [DEADLINE; 3],
+            slow_since: None,
+            quick: Time::LONG_AGO,
+            confirmed: Time::LONG_AGO,
+            overrun: Time::LONG_AGO,
+        }
     }
 
     /// The latest answer was slow, on a path that has lately had a queue.
@@ -40,16 +50,47 @@ impl Congestion {
     /// One slow answer may be chance, and a peer that wakes from a pause gives many at once. So only
     /// a probe that was sent after a slow answer can show a queue.
     pub fn on_answer(&mut self, now: Time, sent: Time, hops: Hops, is_overrun: bool) {
+        if is_overrun {
+            self.overrun = now;
+        }
+        self.note(now, sent, now.since(sent), hops, is_overrun);
+    }
+
+    /// This node's links overrun a queue, which may be what has dropped the probes for so long.
+    pub fn on_unanswered_in_overrun(&mut self, now: Time) {
+        (self.slow_since, self.confirmed) = (self.slow_since.or(Some(now)), now);
+        self.overrun = now;
+    }
+
+    /// Such a queue may drop most packets of any size.
+    pub fn is_overrun(&self, now: Time) -> bool {
+        self.is_present(now) && now.since(self.overrun) < CONGESTION_MEMORY
+    }
+
+    /// A direct knock that makes its own connection takes two round trips.
+    pub fn on_knock(&mut self, now: Time, sent: Time) {
+        self.note(now, sent, now.since(sent) / 2, Hops::None, false);
+    }
+
+    /// Whether nothing has come back quickly since then, on a path that has turned out to have a queue.
+    pub fn was_present_since(&self, now: Time, since: Time) -> bool {
+        self.is_present(now) && self.quick < since
+    }
+
+    fn note(&mut self, now: Time, sent: Time, round_trip: Duration, hops: Hops, is_overrun: bool) {
         let relays = match hops {
             Hops::None => 0,
             Hops::One(_) => 1,
             Hops::Two(..) => 2,
         };
-        let (round_trip, shortest) = (now.since(sent), &mut self.shortest[relays]);
+        let shortest = &mut self.shortest[relays];
         *shortest = round_trip.min(*shortest);
         let is_queued = is_overrun && round_trip >= SHORT_QUEUE;
         let is_slow = is_queued || round_trip >= LONG_ROUND_TRIP * (relays as u32 + 1);
         self.slow_since = self.slow_since.or(Some(now)).filter(|_| is_slow);
+        if !is_slow && round_trip < LONG_ROUND_TRIP {
+            self.quick = now;
+        }
         let is_repeated = self.slow_since.is_some_and(|since| sent >= since);
         if is_queued || is_repeated && round_trip >= *shortest + JITTER {
             self.confirmed = now;

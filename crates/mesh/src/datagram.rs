@@ -38,23 +38,72 @@ pub struct Malformed(&'static str);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// From any node to one of its witnesses. `roster` is the version that it can read best.
-    Heartbeat { stamp: Time, echo: Option<Time>, roster: u64 },
+    Heartbeat {
+        stamp: Time,
+        echo: Option<Time>,
+        roster: u64,
+    },
     /// A witness's answer to a heartbeat: all that it has heard, at first or second hand.
-    Evidence { stamp: Time, echo: Time, ages: Ages },
+    /// `crowded` says that its heartbeat thread is short of a core.
+    Evidence {
+        stamp: Time,
+        echo: Time,
+        crowded: bool,
+        ages: Ages,
+    },
     /// Between witnesses: what the sender has heard at first hand. `wanted` asks for the same back.
-    Gossip { stamp: Time, echo: Option<Echo>, wanted: bool, ages: Ages },
+    Gossip {
+        stamp: Time,
+        echo: Option<Echo>,
+        wanted: bool,
+        ages: Ages,
+    },
     /// Asks the target for an answer, and tells it the origin's epoch. `stuck` says that the origin's
     /// frames for it are, though the path is not congested.
-    Probe { path: Path, stamp: Time, epoch: Epoch, stuck: bool, tag: Tag },
+    Probe {
+        path: Path,
+        stamp: Time,
+        epoch: Epoch,
+        stuck: bool,
+        tag: Tag,
+    },
     /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop, and
     /// `overrun` that the target's links have lately overrun a queue.
-    Answer { path: Path, echo: Time, epoch: Epoch, lagging: bool, overrun: bool, tag: Tag },
+    Answer {
+        path: Path,
+        echo: Time,
+        epoch: Epoch,
+        lagging: bool,
+        overrun: bool,
+        tag: Tag,
+    },
     /// The ages of nodes that have just died, for a node that has just started and may yet inherit
     /// their peers. It also answers a heartbeat that names an old roster, about those that have left.
-    Obituaries { echo: Time, ages: Vec<(NodeId, u8)> },
-    /// Goes to the target by TCP, directly or through one relay, and back. Only one that is padded
-    /// needs TCP for the way back too, since a connection has shown that small packets pass both ways.
-    Knock { path: Path, stamp: Time, is_padded: bool, is_back: bool },
+    Obituaries {
+        echo: Time,
+        ages: Vec<(NodeId, u8)>,
+    },
+    Knock(Knock),
+}
+
+/// Goes to the target by TCP, directly or through one relay, and back by the same connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Knock {
+    pub path: Path,
+    pub stamp: Time,
+    pub purpose: Purpose,
+    pub is_padded: bool,
+    pub is_back: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// Nothing is amiss. Such knocks share one connection for each hop, and all others make their own.
+    Routine,
+    /// Routine knocks have stopped coming back.
+    Trial,
+    /// Frames are stuck.
+    Stall,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,9 +164,9 @@ impl Datagram {
         match &body {
             Body::Heartbeat { .. } | Body::Obituaries { .. } => {}
             Body::Evidence { ages, .. } | Body::Gossip { ages, .. } => ages.validate()?,
-            Body::Probe { path, .. } | Body::Answer { path, .. } | Body::Knock { path, .. } => {
-                path.validate()?
-            }
+            Body::Probe { path, .. }
+            | Body::Answer { path, .. }
+            | Body::Knock(Knock { path, .. }) => path.validate()?,
         }
         Ok(Self(body))
     }
@@ -141,6 +190,11 @@ impl Datagram {
         }
     }
 
+    /// Whether a packet's worth of padding must go ahead of it.
+    pub fn is_padded(&self) -> bool {
+        matches!(self.0, Body::Knock(Knock { is_padded: true, .. }))
+    }
+
     /// For traces and counters.
     pub fn kind(&self) -> &'static str {
         match self.0 {
@@ -150,7 +204,8 @@ impl Datagram {
             Body::Probe { .. } => "probe",
             Body::Answer { .. } => "answer",
             Body::Obituaries { .. } => "obituaries",
-            Body::Knock { .. } => "knock",
+            Body::Knock(Knock { purpose: Purpose::Routine, .. }) => "routine knock",
+            Body::Knock(_) => "knock",
         }
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! There is one [`Mesh`](crate::Mesh) for each node, behind a lock that no frame needs.
 //!
-//! - The **heartbeat thread** calls `set_lag`, `on_datagram` and `on_time`, and sends what
+//! - The **heartbeat thread** calls `set_lag`, `on_crowded`, `on_datagram` and `on_time`, and sends what
 //!   `poll_datagram` returns, in the way that its [`Carriers`](crate::Carriers) choose. When `has_orders`, it wakes the main loop.
 //! - The **main loop** makes every other call, and carries out what `poll_order` returns. Its calls
 //!   send no datagram, except `on_carried` and `on_time`, but any may bring `next_deadline` forward.
@@ -88,7 +88,7 @@ pub enum Order {
     /// It races any earlier tests, and is dropped when the dials are.
     Test { peer: NodeId, route: Route },
     /// Send this over the open link, if there is one, ahead of the frames. The peer's link layer
-    /// gives it to `on_carried`. Two nodes so stay in touch where datagrams alone are blocked.
+    /// gives it to `on_carried`. Padding goes first if the datagram `is_padded`. Two nodes so stay in touch where datagrams alone are blocked.
     Carry { peer: NodeId, datagram: crate::Datagram },
 }
 

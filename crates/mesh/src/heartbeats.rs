@@ -18,6 +18,10 @@ pub(crate) struct Heartbeats {
     /// How many have been due.
     count: usize,
     pub next: Time,
+    /// While a full queue drops heartbeats they are repeated: when next, until when, and how often so far.
+    pub next_repeat: Time,
+    repeats_until: Time,
+    repeats: usize,
 }
 
 /// The witness in one column. If that is this node itself, the column needs no heartbeats.
@@ -28,6 +32,10 @@ struct Choice {
     witness: NodeId,
     their_stamp: Option<Time>,
     unanswered: u8,
+    /// When its latest answer came.
+    heard: Time,
+    /// When it said that it is short of a core, unless it has said otherwise since.
+    crowded: Option<Time>,
     hop: Hop,
 }
 
@@ -35,7 +43,15 @@ impl Heartbeats {
     pub fn new(now: Time, me: NodeId, roster: &Roster) -> Self {
         // Nodes that start together must not beat together.
         let phase = HEARTBEAT / WITNESSES_PER_NODE as u32 * u32::from(hash(me) as u8) / 256;
-        let mut heartbeats = Self { me, choices: Vec::new(), count: 0, next: now + phase };
+        let mut heartbeats = Self {
+            me,
+            choices: Vec::new(),
+            count: 0,
+            next: now + phase,
+            next_repeat: Time::NEVER,
+            repeats_until: Time::LONG_AGO,
+            repeats: 0,
+        };
         heartbeats.set_roster(roster, |_| true);
         heartbeats.choices.iter_mut().for_each(|choice| choice.hop = Hop::at_start(now));
         heartbeats
@@ -72,12 +88,24 @@ impl Heartbeats {
     }
 
     /// Sends the one heartbeat whose turn it is. Taking turns keeps the freshest evidence fresher.
-    pub fn beat(&mut self, now: Time, evidence: &Evidence, out: &mut Output) {
+    pub fn beat(
+        &mut self,
+        now: Time,
+        is_crowded: bool,
+        is_overrun: bool,
+        evidence: &Evidence,
+        out: &mut Output,
+    ) {
         let (roster, turns) = (&*evidence.roster, self.choices.len().max(1));
         self.next = now + HEARTBEAT / turns as u32;
         self.count += 1;
         let Some(choice) = self.choices.get_mut(self.count % turns) else { return };
-        if choice.unanswered >= HEARTBEATS_UNANSWERED_MAX {
+        if is_overrun && !is_crowded && choice.unanswered > 0 && now.since(choice.heard) > HEARTBEAT
+        {
+            (self.next_repeat, self.repeats_until) = (now + REPEAT, now + REPEATING);
+        }
+        let most = if is_crowded { CROWDED_UNANSWERED_MAX } else { HEARTBEATS_UNANSWERED_MAX };
+        if choice.unanswered >= most {
             let column = roster.column(choice.column).enumerate();
             let (rows, mut below) = (column.len(), column.skip(choice.row + 1));
             let fresh = below.find(|&(_, node)| node == self.me || evidence.is_fresh(now, node));
@@ -100,9 +128,35 @@ impl Heartbeats {
         }
     }
 
+    /// A full queue gives each free place to whatever comes first, so what comes often gets through.
+    pub fn repeat(&mut self, now: Time, roster: &Roster, out: &mut Output) {
+        self.next_repeat = if now < self.repeats_until { now + REPEAT } else { Time::NEVER };
+        self.repeats += 1;
+        let is_due = |it: &&Choice| it.witness != self.me && now.since(it.heard) >= SUSPICION;
+        let due = self.choices.iter().filter(is_due);
+        if let Some(choice) = due.clone().cycle().nth(self.repeats % due.count().max(1)) {
+            let (echo, roster) = (choice.their_stamp, roster.listing().version);
+            out.send(choice.witness, Body::Heartbeat { stamp: now, echo, roster });
+        }
+    }
+
+    /// Notes what a witness says of itself, and returns whether most are short of a core. They have the
+    /// most to do, so a full machine starves them first.
+    pub fn are_crowded(&mut self, now: Time, from: NodeId, is_crowded: bool) -> bool {
+        let Some(choice) = self.choices.iter_mut().find(|it| it.witness == from) else {
+            return false;
+        };
+        choice.crowded = is_crowded.then_some(now);
+        let others = self.choices.iter().filter(|it| it.witness != self.me);
+        let crowded =
+            others.clone().filter_map(|it| it.crowded).filter(|&it| now.since(it) < DEADLINE);
+        is_crowded && 2 * crowded.count() > others.count()
+    }
+
     /// Returns the hop to the witness, if it is one of this node's.
     pub fn on_answer(
         &mut self,
+        now: Time,
         from: NodeId,
         stamp: Time,
         echo: Time,
@@ -114,7 +168,7 @@ impl Heartbeats {
             if row < choice.row {
                 *choice = Choice::new(roster, choice.column, row);
             }
-            (choice.their_stamp, choice.unanswered) = (Some(stamp), 0);
+            (choice.their_stamp, choice.unanswered, choice.heard) = (Some(stamp), 0, now);
             choice.hop.prove(echo);
             Some(choice.hop)
         })
@@ -128,6 +182,15 @@ impl Choice {
 
     fn new(roster: &Roster, column: usize, row: usize) -> Self {
         let witness = roster.column(column).nth(row).expect("the column has that row");
-        Self { column, row, witness, their_stamp: None, unanswered: 0, hop: Hop::UNPROVEN }
+        Self {
+            column,
+            row,
+            witness,
+            their_stamp: None,
+            unanswered: 0,
+            heard: Time::LONG_AGO,
+            crowded: None,
+            hop: Hop::UNPROVEN,
+        }
     }
 }

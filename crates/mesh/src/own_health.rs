@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::driver::NodeId;
+use crate::time::Time;
 
 /// How this node itself is doing.
 #[derive(Clone, Copy)]
@@ -10,8 +11,12 @@ pub(crate) struct OwnHealth {
     pub lag: Duration,
     /// The main loop has lagged for a while, so datagrams are probably late too.
     pub is_overloaded: bool,
-    /// It has lagged within the last second.
+    /// The heartbeat thread has lately been short of a core too, or most of its witnesses have.
+    pub is_crowded: bool,
+    /// The main loop has lagged within the last second.
     pub has_lagged: bool,
+    /// Its links have lately overrun a queue.
+    pub is_overrun: bool,
     pub has_witness: bool,
     /// No node at all has answered lately.
     pub is_isolated: bool,
@@ -21,4 +26,6 @@ pub(crate) struct OwnHealth {
     pub has_stuck_link: bool,
     /// The relay of a detour which has lately been opened, to any peer.
     pub relay: Option<NodeId>,
+    /// When most hubs were last reached, if they answer for this node's paths.
+    pub hubs_reached: Option<Time>,
 }

@@ -97,9 +97,12 @@ impl Probes {
     /// Silence since `proof` counts against a peer that the ration has kept waiting only once it has
     /// been asked. With no witness to agree it is asked twice, since a datagram is easily lost.
     pub fn has_asked(&self, now: Time, proof: Time, own: OwnHealth) -> bool {
+        let waited = self.unanswered_since().map_or(Duration::ZERO, |since| now.since(since));
+        if own.is_crowded {
+            return waited >= CROWDED_LAST_CALL && self.unanswered(now) >= CROWDED_PROBES_MIN;
+        }
         if own.is_overloaded {
-            let asked = self.unanswered_since();
-            return asked.is_some_and(|since| now.since(since) >= OVERLOADED_LAST_CALL);
+            return waited >= OVERLOADED_LAST_CALL;
         }
         let needed = if own.has_witness { 1 } else { 2 };
         self.denied < proof + FRESH || own.is_isolated || self.unanswered(now) >= needed
@@ -184,7 +187,7 @@ impl Probes {
         out.order(Order::Carry { peer: self.path.target, datagram });
     }
 
-    fn probe(&self, stamp: Time, epoch: Epoch) -> Body {
+    pub fn probe(&self, stamp: Time, epoch: Epoch) -> Body {
         Body::Probe { path: self.path, stamp, epoch, stuck: self.frames_are_stuck, tag: UNTAGGED }
     }
 
@@ -223,6 +226,9 @@ pub(crate) fn pass_on(
     }
 }
 
-fn in_turn(mut nodes: impl Iterator<Item = NodeId> + Clone, turn: usize) -> Option<NodeId> {
+pub(crate) fn in_turn(
+    mut nodes: impl Iterator<Item = NodeId> + Clone,
+    turn: usize,
+) -> Option<NodeId> {
     nodes.nth(turn.checked_rem(nodes.clone().count())?)
 }

@@ -92,6 +92,11 @@ impl Roster {
         self.servers[column..].iter().copied().step_by(self.columns).take(WITNESS_ROWS_MAX)
     }
 
+    /// The nodes that may become witnesses.
+    pub(crate) fn first_rows(&self) -> &[NodeId] {
+        &self.servers[..self.servers.len().min(WITNESS_ROWS_MAX * self.columns)]
+    }
+
     pub(crate) fn row_of(&self, node: NodeId) -> Option<usize> {
         let mut rows = self.servers.chunks(self.columns.max(1)).take(WITNESS_ROWS_MAX);
         rows.position(|row| row.contains(&node))

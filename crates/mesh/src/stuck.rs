@@ -59,6 +59,12 @@ impl Stuck {
         }
     }
 
+    /// A queue takes seconds to show, and it has held the frames up from the start.
+    pub fn excuse_queue(&mut self) {
+        let elapsed = self.looked_at.since(self.since);
+        self.excused = self.excused.max(elapsed - elapsed / CONGESTED_SLOWDOWN);
+    }
+
     /// The kernels acknowledge what a direct link carries, whatever the main loops are doing. But while
     /// this node's is behind, the news of that is late, and no other route can be tried. A handshake or
     /// a detour needs both main loops.

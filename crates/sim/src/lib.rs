@@ -19,7 +19,7 @@ mod world;
 
 pub use crowd::{CrowdPlan, CrowdReport, run_crowd};
 pub use failure::{Checked, Failure};
-pub use meshes::{KNOWN_MESH_FAILURE, Meshes, ScaleReport, run_mesh_scale, run_mesh_seed};
+pub use meshes::{Meshes, ScaleReport, run_mesh_scale, run_mesh_seed};
 pub use random::{
     FIRST_LENDING, FIRST_LONG, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Outcome, Weather, run_seed,
 };

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use driftline_sim::{KNOWN_MESH_FAILURE, Trace, run_mesh_scale, run_mesh_seed};
+use driftline_sim::{Trace, run_mesh_scale, run_mesh_seed};
 use rayon::prelude::*;
 
 use crate::print_line;
@@ -36,16 +36,15 @@ pub struct Scale {
 impl Seeds {
     pub fn run(&self) -> Result<()> {
         let trace = || if self.trace { Trace::to(print_line) } else { Trace::default() };
-        let (known, failures): (Vec<_>, Vec<_>) = (self.from..self.from.saturating_add(self.seeds))
+        let failures: Vec<_> = (self.from..self.from.saturating_add(self.seeds))
             .into_par_iter()
             .filter_map(|seed| Some((seed, run_mesh_seed(seed, trace()).err()?)))
-            .partition(|(_, failure)| failure.rule == KNOWN_MESH_FAILURE);
-        for (seed, failure) in failures.iter().chain(&known).take(FAILURES_SHOWN) {
+            .collect();
+        for (seed, failure) in failures.iter().take(FAILURES_SHOWN) {
             print_line(&format!("seed {seed}: {failure}"));
         }
         ensure!(failures.is_empty(), "{} of {} seeds failed", failures.len(), self.seeds);
-        let passed = self.seeds - known.len() as u64;
-        print_line(&format!("{passed} seeds passed, and {} met a known failure", known.len()));
+        print_line(&format!("{} seeds passed", self.seeds));
         Ok(())
     }
 }

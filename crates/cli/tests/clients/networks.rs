@@ -33,6 +33,7 @@ crate::tests! {
     a_move_round_a_cut_ends_though_its_relay_is_paused,
     an_idle_stream_fails_on_both_sides_when_there_is_no_way_round,
     a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round,
+    a_cut_of_data_alone_fails_an_idle_stream_too,
     two_nodes_go_on_when_all_others_die,
     a_small_write_passes_a_large_one_on_a_narrow_link,
     loss_and_a_long_round_trip_only_delay,
@@ -327,6 +328,17 @@ fn a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round() {
         let pair = Pair::between(&rig, 0, 1);
         rig.0.cut(&Cut::Apart { victims: vec![0], one_way: false }, traffic).unwrap();
         pair.fails_after(|| drop(pair.0[0].1.send(&pattern(MESSAGE_BYTES)).unwrap_err()));
+    }
+}
+
+/// Among six, each of the two has enough peers to go by the hubs.
+fn a_cut_of_data_alone_fails_an_idle_stream_too() {
+    for (nodes, traffic) in [(3, Traffic::Tcp), (6, Traffic::Large)] {
+        let rig = start(nodes);
+        let others = (2..nodes).flat_map(|it| [0, 1].map(|end| Pair::between(&rig, end, it)));
+        let (_others, pair) = (Vec::from_iter(others), Pair::between(&rig, 0, 1));
+        let cut = Cut::Apart { victims: vec![0], one_way: true };
+        pair.fails_after(|| rig.0.cut(&cut, traffic).unwrap());
     }
 }
 

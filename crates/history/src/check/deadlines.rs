@@ -14,19 +14,8 @@ use crate::model::{Cargo, Hold, Kind, Model, Read, Stream, Write};
 use crate::report::Broken;
 use crate::span::{NEVER, Span, Spans, span};
 
-/// From when a path that passes only heartbeats is taken to have failed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum StuckFrom {
-    Fault,
-    FirstByte,
-}
-
 /// Checks the writes that were saved. `watches` is given what each hold must be told, and from when.
-pub fn check<'a>(
-    delivery: &Delivery<'a>,
-    from: StuckFrom,
-    watches: &mut Vec<Watch<'a>>,
-) -> Verdict {
+pub fn check<'a>(delivery: &Delivery<'a>, watches: &mut Vec<Watch<'a>>) -> Verdict {
     let Delivery { model, stream, .. } = *delivery;
     let (readers, writers) = (model.holds_of(&stream.readers), model.holds_of(&stream.writers));
     let (mut writes, mut reads) =
@@ -43,7 +32,7 @@ pub fn check<'a>(
         let alone = out_of_reach(model, writer, readers.clone(), Cargo::Heartbeats);
         verdict = verdict.and_then(|()| check_copies(model, stream, writer, &writes, &alone));
         let doomed = first_long(&alone, writer, readers.clone());
-        let doomed = first_stuck(delivery, from, row, doomed);
+        let doomed = doomed.min(first_stuck(delivery, writer));
         let closes = |reader: &Hold| {
             reader.is_unseen()
                 || span(doomed.min(deserted), doomed)
@@ -140,33 +129,14 @@ fn first_long<'a>(spans: &Spans, hold: &Hold, peers: impl Iterator<Item = &'a Ho
     since_joined.find(|alone| alone.length() >= PROMISED).map_or(NEVER, |alone| alone.from)
 }
 
-/// From when heartbeats alone got through to the writer's readers, if that was before `doomed`.
-/// From the first byte, the time runs only from a write that was sent into that, with none ahead of it.
-fn first_stuck(delivery: &Delivery, from: StuckFrom, row: usize, doomed: Nanos) -> Nanos {
-    let model = delivery.model;
-    let (writer, readers) = (&model.holds[row], model.holds_of(&delivery.stream.readers));
+/// From when heartbeats alone got through to the writer's readers.
+fn first_stuck(delivery: &Delivery, writer: &Hold) -> Nanos {
+    let (model, readers) = (delivery.model, delivery.model.holds_of(&delivery.stream.readers));
     if !model.faults.has_data_cuts() || writer.outside {
-        return doomed;
+        return NEVER;
     }
-    let stuck = |len| out_of_reach(model, writer, readers.clone(), Cargo::Bytes(len));
-    let largest = stuck(u32::MAX);
-    let began = first_long(&largest, writer, readers.clone());
-    if began >= doomed || from == StuckFrom::Fault {
-        return doomed.min(began);
-    }
-    let mut all_read = 0;
-    for (write, fate) in delivery.stream.writes.iter().zip(&delivery.fates) {
-        if write.hold != row || delivery.is_refused(write) && write.during.length() < PROMISED {
-            continue;
-        }
-        let waits = Span::at(write.during.from).widened(0, PROMISED);
-        let covers = |spans: &Spans| spans.meeting(waits).any(|stuck| stuck.covers(waits));
-        if all_read < waits.from && covers(&largest) && covers(&stuck(write.record.len)) {
-            return doomed.min(waits.from);
-        }
-        all_read = all_read.max(fate.read.map_or(NEVER, |(at, _)| at));
-    }
-    doomed
+    let stuck = out_of_reach(model, writer, readers.clone(), Cargo::Bytes(u32::MAX));
+    first_long(&stuck, writer, readers)
 }
 
 /// A FIFO ends only for a reader that looks between two writers. One that waits is owed the end.

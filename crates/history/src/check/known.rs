@@ -40,13 +40,6 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
         fits: |it| it.is_put_off_by(Finding::holder_faults),
     },
     KnownFailure {
-        name: "an_idle_path_that_passes_only_heartbeats_goes_unnoticed",
-        defect: "Heartbeats are small datagrams. A path that passes them but no data, and has no way round, is \
-             noticed only five seconds after the first byte that cannot cross.",
-        breaks: &[LateError],
-        fits: |it| it.breach.late.is_some_and(|late| late.lacked_data),
-    },
-    KnownFailure {
         name: "a_holder_awaits_a_verdict_before_it_reports_a_loss",
         defect: "A holder ends no read until its standby agrees. If it has lost the standby while another \
              loss is due, or wakes from a pause to find it gone, the read ends only once the \

@@ -31,7 +31,6 @@ use std::path::PathBuf;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use self::deadlines::StuckFrom;
 use self::known::{Finding, Subject};
 pub use self::known::{KNOWN_FAILURES, KnownFailure};
 use self::limits::Case;
@@ -95,8 +94,6 @@ struct Lateness {
     /// What failed was a watch for a loss, and not a read or a write.
     of_watch: bool,
     of_reader: bool,
-    /// It would have been in time, if a path that passed only heartbeats counted from the first stuck byte.
-    lacked_data: bool,
 }
 
 /// A rule stops at its first breach on a stream, since the rest would mostly be echoes.
@@ -204,22 +201,11 @@ impl Part {
     /// Each hold is judged by itself, so that one that is told late hides no other.
     fn check_deadlines(&mut self, delivery: &delivery::Delivery) {
         let (model, subject) = (delivery.model, Subject::Stream(delivery.stream));
-        let watches = |from| {
-            let mut watches = Vec::new();
-            (deadlines::check(delivery, from, &mut watches), watches)
-        };
-        let (copied, due) = watches(StuckFrom::FirstByte);
+        let mut watches = Vec::new();
+        let copied = deadlines::check(delivery, &mut watches);
         copied.unwrap_or_else(|breach| self.file(model, subject, breach));
-        let strict = model.faults.has_data_cuts().then(|| watches(StuckFrom::Fault).1);
-        for (place, watch) in due.iter().enumerate() {
-            self.apply(model, subject, |case| {
-                watch.check(case)?;
-                let unnoticed = strict.iter().try_for_each(|strict| strict[place].check(case));
-                unnoticed.map_err(|breach| {
-                    let late = breach.late.map(|late| Lateness { lacked_data: true, ..late });
-                    Breach { late, ..breach }
-                })
-            });
+        for watch in &watches {
+            self.apply(model, subject, |case| watch.check(case));
             self.peerless.extend((watch.calls < NEVER).then_some((watch.row, watch.calls)));
             self.errors.extend(delays::of_looks(model, watch));
         }

@@ -85,7 +85,6 @@ impl Watch<'_> {
                 during: span(since, untold),
                 of_reader: hold.direction == Direction::Read,
                 of_watch: what == WATCH,
-                lacked_data: false,
             };
             let (name, since) = (case.name(hold), Seconds(since));
             let evidence =

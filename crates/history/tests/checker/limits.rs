@@ -192,9 +192,7 @@ fn a_path_that_passes_only_heartbeats() {
         s.end(write, Err(Failure::Unknown));
     };
     for passes in [0, RECORD_BYTES - 1] {
-        known("an_idle_path_that_passes_only_heartbeats_goes_unnoticed", |s| {
-            history(s, passes, 4_900)
-        });
+        fails_anew(LateError, |s| history(s, passes, 4_900));
         fails_anew(LateError, |s| history(s, passes, 5_100));
     }
 }

@@ -11,10 +11,11 @@ use driftline_mesh::{Carriage, Carriers, Datagram, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{debug, warn};
 
+use super::crowding::Crowding;
 use super::datagrams::{BATCH, Batch, Buffers};
 use super::keys::Keys;
 use super::lender::Lender;
-use super::streams::Streams;
+use super::streams::{Knock, Streams};
 use super::watchdog::{LOOK_GAP_MAX, Watchdog};
 use super::{Shared, from_mesh, to_mesh};
 use crate::sys;
@@ -65,10 +66,11 @@ impl Heartbeat {
             .inspect_err(|error| warn!("a starved main loop may hold heartbeats up: {error}"))
             .ok();
         let (mut has_datagrams, mut traffic) = (false, Traffic::default());
+        let mut crowding = Crowding::new();
         loop {
             let count = if has_datagrams { self.receive() } else { 0 };
             let strangers = self.serve_streams();
-            let Some(deadline) = self.step() else { return };
+            let Some(deadline) = self.step(crowding.look(self.shared.now())) else { return };
             let now = self.shared.now();
             let sleep = deadline.since(now).min(LOOK_GAP_MAX);
             lender.iter_mut().for_each(|lender| lender.expect_within(sleep));
@@ -86,7 +88,7 @@ impl Heartbeat {
     }
 
     /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
-    fn step(&mut self) -> Option<Time> {
+    fn step(&mut self, is_crowded: bool) -> Option<Time> {
         let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
         let mut state = self.shared.lock();
         if state.is_stopping {
@@ -97,12 +99,16 @@ impl Heartbeat {
         let (mesh, now) = (&mut state.mesh, self.shared.now());
         let had_orders = mesh.has_orders();
         mesh.set_lag(lag);
+        if is_crowded {
+            mesh.on_crowded(now);
+        }
         for (from, datagram) in self.received.drain(..) {
             mesh.on_datagram(now, to_mesh(from), datagram);
         }
         if mesh.next_deadline() <= now {
             mesh.on_time(now);
         }
+        self.carriers.set_crowded(mesh.is_crowded(now));
         while let Some((to, datagram)) = mesh.poll_datagram() {
             self.to_send.push((from_mesh(to), datagram));
         }
@@ -132,8 +138,13 @@ impl Heartbeat {
         if carriage != Carriage::Udp
             && let Some((address, sealed)) = self.keys.seal_for_tcp(to, &datagram)
         {
-            if let Carriage::Knock { is_padded } = carriage {
-                return self.streams.knock(now, address, is_padded, &sealed);
+            let knock = Knock { to, is_padded: datagram.is_padded(), sealed: &sealed };
+            match carriage {
+                Carriage::Knock { is_kept } => {
+                    return self.streams.knock(now, address, is_kept, knock);
+                }
+                Carriage::KnockBack { is_kept } => return self.streams.knock_back(is_kept, knock),
+                Carriage::Udp | Carriage::Lifeline { .. } => {}
             }
             if !self.streams.has_lifeline(to) && self.carriers.may_dial(now, to_mesh(to)) {
                 self.streams.dial_lifeline(now, to, address);

@@ -3,6 +3,7 @@
 //! The two threads share the mesh behind a lock. No frame needs that lock, and neither thread makes
 //! a system call while it holds it: a starved main loop that lost its core there would silence the node.
 
+mod crowding;
 mod datagrams;
 mod heartbeat;
 mod interrupter;

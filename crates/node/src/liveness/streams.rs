@@ -2,6 +2,7 @@
 //!
 //! A connection begins with `MARK`, which no TLS record does, and a byte that says which it is. Then
 //! come records: a length of two bytes, and a datagram that is sealed as for UDP. Empty ones are padding.
+//! A knock goes back by the connection that it came by, and routine ones keep theirs for the next.
 //! A caller is nobody until its first genuine datagram, and has little room and time until then.
 
 use std::io::{self, Read};
@@ -21,14 +22,20 @@ use crate::{sys, tcp};
 pub(crate) const MARK: u8 = 0xD7;
 const KNOCK: u8 = 0;
 const LIFELINE: u8 = 1;
+const KEPT_KNOCK: u8 = 2;
 
-/// Of the knocks that this node has under way, and of the callers that have not shown who they are.
-/// Past this many the oldest makes way, but only once it has had a turn.
+/// Of the callers that have not shown who they are, or have only knocked once. Past this many the
+/// oldest makes way, but only once it has had a turn.
 const UNPROVEN_MAX: usize = 512;
-const PADDING_BYTES_MAX: usize = 64 << 10;
+/// The same for the knocks that this node has under way, of which a search sends one to each member.
+const OWN_UNPROVEN_MAX: usize = 2_048;
+/// A jumbo frame. Only loopback has larger packets.
+const PADDING_BYTES_MAX: usize = 9 << 10;
 /// A lifeline that is so far behind drops datagrams, as a full queue would.
 const UNSENT_BYTES_MAX: usize = 8 << 10;
 const READ_BYTES: usize = 16 << 10;
+/// How much may come with no genuine datagram in it.
+const CREDIT_BYTES: usize = 2 * (READ_BYTES + PADDING_BYTES_MAX);
 /// Any path carries this, so a wrong MTU does not stop a lifeline.
 const LIFELINE_SEGMENT_BYTES: u32 = 1_100;
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
@@ -37,6 +44,12 @@ pub(super) struct Streams {
     own_address: IpAddr,
     /// Oldest first.
     all: Vec<Stream>,
+}
+
+pub(super) struct Knock<'a> {
+    pub to: NodeId,
+    pub is_padded: bool,
+    pub sealed: &'a [u8],
 }
 
 struct Stream {
@@ -54,11 +67,19 @@ struct Stream {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
-    OwnKnock,
+    OwnKnock {
+        to: NodeId,
+        is_kept: bool,
+    },
     OwnLifeline(NodeId),
     /// Its first two bytes have not been read.
     Caller,
-    TheirKnock,
+    TheirKnock {
+        from: Option<NodeId>,
+        is_kept: bool,
+    },
+    /// Its one knock has been sent back, and it is for the caller to hang up.
+    Answered,
     TheirLifeline(Option<NodeId>),
 }
 
@@ -72,13 +93,25 @@ impl Streams {
         self.all.push(Stream::new(now, socket, Role::Caller, Vec::new()));
     }
 
-    pub fn knock(&mut self, now: Time, address: SocketAddr, is_padded: bool, sealed: &[u8]) {
+    pub fn knock(&mut self, now: Time, address: SocketAddr, is_kept: bool, knock: Knock) {
+        let role = Role::OwnKnock { to: knock.to, is_kept };
+        if let Some(kept) = self.all.iter_mut().find(|it| is_kept && it.role == role) {
+            return kept.put_knock(knock);
+        }
         let Ok(socket) = self.connect(address, None) else { return };
-        let packet_bytes = (sys::tcp_info(&socket).tcpi_pmtu as usize).min(PADDING_BYTES_MAX);
-        let mut bytes = vec![MARK, KNOCK];
-        bytes.resize(2 + usize::from(is_padded) * packet_bytes.next_multiple_of(2), 0);
-        put_record(&mut bytes, sealed);
-        self.all.push(Stream::new(now, socket, Role::OwnKnock, bytes));
+        let head = vec![MARK, if is_kept { KEPT_KNOCK } else { KNOCK }];
+        let mut stream = Stream::new(now, socket, role, head);
+        stream.put_knock(knock);
+        self.all.push(stream);
+    }
+
+    /// Any connection of that node's that awaits a knock will do, and the latest is the likeliest to work.
+    pub fn knock_back(&mut self, is_kept: bool, knock: Knock) {
+        let role = Role::TheirKnock { from: Some(knock.to), is_kept };
+        if let Some(stream) = self.all.iter_mut().rfind(|it| it.role == role) {
+            stream.put_knock(knock);
+            stream.role = if is_kept { role } else { Role::Answered };
+        }
     }
 
     pub fn has_lifeline(&self, to: NodeId) -> bool {
@@ -134,7 +167,7 @@ impl Streams {
                 usize::from(is_ready && goes_on && stream.is_caller() && !stream.is_proven);
             goes_on && now.since(stream.used) < LIFELINE_IDLE
         });
-        // A node dials again only once it has given its last lifeline up.
+        // A node dials again only once it has given its last lifeline or kept connection up.
         for role in callers {
             let latest = self.all.iter().rposition(|it| it.role == role).unwrap_or(0);
             self.all.extract_if(..latest, |it| it.role == role).for_each(drop);
@@ -144,9 +177,9 @@ impl Streams {
     }
 
     fn make_room(&mut self) {
-        for are_callers in [false, true] {
+        for (are_callers, most) in [(false, OWN_UNPROVEN_MAX), (true, UNPROVEN_MAX)] {
             let is_rival = |it: &Stream| !it.is_proven && it.is_caller() == are_callers;
-            let excess = self.all.iter().filter(|it| is_rival(it)).skip(UNPROVEN_MAX).count();
+            let excess = self.all.iter().filter(|it| is_rival(it)).skip(most).count();
             self.all.extract_if(.., |it| is_rival(it)).take(excess).for_each(drop);
         }
     }
@@ -164,12 +197,21 @@ impl Stream {
         socket.set_nodelay(true).ok();
         sys::limit_backoff(&socket, BACKOFF_MAX).ok();
         tcp::set_reset_on_close(&socket, true).ok();
-        let (unread, credit_bytes) = (Vec::new(), 2 * PADDING_BYTES_MAX);
+        let (unread, credit_bytes) = (Vec::new(), CREDIT_BYTES);
         Self { socket, role, used: now, is_proven: false, unsent, unread, credit_bytes }
     }
 
+    fn put_knock(&mut self, knock: Knock) {
+        if self.unsent.len() < UNSENT_BYTES_MAX {
+            let packet_bytes = sys::tcp_info(&self.socket).tcpi_pmtu as usize;
+            let padding = usize::from(knock.is_padded) * packet_bytes.min(PADDING_BYTES_MAX);
+            self.unsent.resize(self.unsent.len() + padding.next_multiple_of(2), 0);
+            put_record(&mut self.unsent, knock.sealed);
+        }
+    }
+
     fn is_caller(&self) -> bool {
-        !matches!(self.role, Role::OwnKnock | Role::OwnLifeline(_))
+        !matches!(self.role, Role::OwnKnock { .. } | Role::OwnLifeline(_))
     }
 
     fn is_lifeline_to(&self, node: NodeId) -> bool {
@@ -201,12 +243,14 @@ impl Stream {
         while let Some((&head, after)) = rest.split_first_chunk() {
             let length = usize::from(u16::from_le_bytes(head));
             rest = match (self.role, head) {
-                (Role::Caller, [MARK, kind @ (KNOCK | LIFELINE)]) => {
-                    self.role =
-                        if kind == KNOCK { Role::TheirKnock } else { Role::TheirLifeline(None) };
+                (Role::Caller, [MARK, kind @ (KNOCK | KEPT_KNOCK | LIFELINE)]) => {
+                    self.role = match kind {
+                        LIFELINE => Role::TheirLifeline(None),
+                        _ => Role::TheirKnock { from: None, is_kept: kind == KEPT_KNOCK },
+                    };
                     after
                 }
-                (Role::Caller | Role::OwnKnock, _) => return Ok(false),
+                (Role::Caller | Role::Answered, _) => return Ok(false),
                 _ if length > DATAGRAM_BYTES_MAX => return Ok(false),
                 _ if length == 0 => after,
                 _ => {
@@ -232,15 +276,24 @@ impl Stream {
         // A genuine one that knocks have overtaken is refused too.
         let Some((from, body)) = opened else { return self.is_proven };
         match self.role {
-            Role::TheirKnock => {
-                deliver(from, Carriage::Knock { is_padded: false }, body);
-                return false;
+            Role::OwnKnock { to, is_kept } if to == from => {
+                (self.used, self.is_proven, self.credit_bytes) = (now, true, CREDIT_BYTES);
+                deliver(from, Carriage::KnockBack { is_kept }, body);
+                return is_kept;
+            }
+            Role::TheirKnock { from: known, is_kept }
+                if known.is_none_or(|it| is_kept && it == from) =>
+            {
+                self.role = Role::TheirKnock { from: Some(from), is_kept };
+                (self.used, self.is_proven, self.credit_bytes) = (now, is_kept, CREDIT_BYTES);
+                deliver(from, Carriage::Knock { is_kept }, body);
+                return true;
             }
             Role::TheirLifeline(None) => self.role = Role::TheirLifeline(Some(from)),
             _ if !self.is_lifeline_to(from) => return false,
             _ => {}
         }
-        (self.used, self.is_proven, self.credit_bytes) = (now, true, 2 * PADDING_BYTES_MAX);
+        (self.used, self.is_proven, self.credit_bytes) = (now, true, CREDIT_BYTES);
         deliver(from, Carriage::Lifeline { and_udp: false }, body);
         true
     }

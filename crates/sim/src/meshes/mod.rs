@@ -14,7 +14,7 @@ use driftline_mesh::{Member, Mesh, NodeId, PeerEvent, Roster, Route, Time};
 use fastrand::Rng;
 
 use self::contract::{Contract, Note};
-pub use self::random::{KNOWN_MESH_FAILURE, run_mesh_seed};
+pub use self::random::run_mesh_seed;
 pub use self::scale::{ScaleReport, run_mesh_scale};
 use crate::failure::Checked;
 use crate::time::Micros;
@@ -85,6 +85,16 @@ impl Meshes {
     /// Tells one machine that its links have overrun a queue, which this network does not model.
     pub fn report_overrun(&mut self, machine: Machine) {
         self.network.report_overrun(&mut self.env, machine);
+    }
+
+    /// From now on only links and lifelines carry anything by TCP.
+    pub fn refuse_knocks(&mut self) {
+        self.env.lifelines.refuses_knocks = true;
+    }
+
+    /// Puts all heartbeat threads on one core, of which each datagram takes so much from now on.
+    pub fn share_core(&mut self, cost: Micros) {
+        self.env.core.cost = cost;
     }
 
     /// Tells one machine of a new roster.

@@ -11,10 +11,6 @@ use crate::time::{MS, Micros, SECOND, spread};
 use crate::world::env::Packet;
 use crate::world::{Conditions, Fault, FaultId, Impairment, Machine, Setup, Trace, Traffic};
 
-/// The name of the rule "lost in time" where an open defect explains its breach: two nodes have no way
-/// for any one kind of packet, but hear each other through a third by UDP and a lifeline together.
-pub const KNOWN_MESH_FAILURE: &str = "lost in time, though heartbeats pass by a mixed route";
-
 const STEP: Micros = 50 * MS;
 const HARMLESS_MAX: Micros = 1_500 * MS;
 const DETOUR_MAX: Micros = 2 * SECOND;
@@ -54,10 +50,10 @@ struct Run {
 /// What was true of one machine's way to another.
 #[derive(Default)]
 struct Record {
-    /// Since when no packet at all has had a way.
+    /// Since when no heartbeat has had a way.
     cut_off_since: Option<Micros>,
-    /// When heartbeats last had one all the same, by UDP for one hop and by a lifeline for another.
-    mixed: Option<Micros>,
+    /// Since when a packet of full size has had none.
+    filtered_since: Option<Micros>,
     /// When some kind of packet last had none.
     apart: Option<Micros>,
     /// When the first machine's main loop last stood still.
@@ -255,13 +251,11 @@ impl Run {
                 self.meshes.zones.len() > 9 && middles.any(|(x, y)| hop(x, y) && hop(y, b))
             };
             let (ways, record) = (kinds.map(way), self.records.entry([a, b]).or_default());
-            let is_cut_off = !(ways.contains(&true) || far(&|x, y| hop(x, y, kinds[0])));
+            // Heartbeats can cross one hop by UDP and the next by a lifeline.
             let beats = |x, y| hop(x, y, kinds[0]) || hop(x, y, kinds[1]);
-            if is_cut_off
-                && (self.meshes.machines().any(|it| beats(a, it) && beats(it, b)) || far(&beats))
-            {
-                record.mixed = Some(now);
-            }
+            let is_cut_off = !(beats(a, b)
+                || self.meshes.machines().any(|it| beats(a, it) && beats(it, b))
+                || far(&beats));
             // A paused peer has probes in its socket and answers in its kernel. When those get out,
             // it is as if a way had just worked.
             let held = env.stands_still(b).then(|| env.passes(b, a, kinds[1]));
@@ -269,6 +263,8 @@ impl Run {
                 .is_some_and(|passed| held.is_none_or(|passes| passes && !passed));
             let is_cut_off = is_cut_off && !is_let_out;
             record.cut_off_since = record.cut_off_since.or(Some(now)).filter(|_| is_cut_off);
+            let is_filtered = !ways[2] && !is_let_out;
+            record.filtered_since = record.filtered_since.or(Some(now)).filter(|_| is_filtered);
             record.apart = if ways.contains(&false) { Some(now) } else { record.apart };
             record.still = if self.meshes.is_up(a) { record.still } else { now + STEP };
         }
@@ -284,13 +280,17 @@ impl Run {
         }
         self.events_judged = self.meshes.events.len();
         for (&(machine, peer), talker) in &self.meshes.contract.talkers {
-            let Record { cut_off_since, mixed, still, .. } = self.records[&[machine, peer]];
+            let Record { cut_off_since, filtered_since, still, .. } =
+                self.records[&[machine, peer]];
             let Some(watched) = talker.watched_since else { continue };
             let is_late = now > watched.max(still) + LATE_START
                 && cut_off_since.is_some_and(|since| now >= since + ERROR_DELAY_MAX);
-            let is_known = mixed.is_some_and(|it| now < it + ERROR_DELAY_MAX);
-            let rule = if is_known { KNOWN_MESH_FAILURE } else { "lost in time" };
-            ensure!(!is_late, rule, "{machine} has not lost {peer} at {now}");
+            ensure!(!is_late, "lost in time", "{machine} has not lost {peer} at {now}");
+            // Only a node that watches a path tests it, and a further fault can interrupt that.
+            let tested =
+                filtered_since.map(|since| since.max(watched).max(still).max(self.changed));
+            let is_late = tested.is_some_and(|since| now >= since + ERROR_DELAY_MAX);
+            ensure!(!is_late, "filtered in time", "{machine} has not lost {peer} at {now}");
 
             // Each change of the faults may spoil the route that was just being tried.
             let waited = self

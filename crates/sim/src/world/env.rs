@@ -115,6 +115,15 @@ pub(crate) struct Env {
     pub impairments: Vec<(Machine, Impairment)>,
     /// With the longest that each one's main loop waits.
     pub starved: Vec<(Machine, Micros)>,
+    pub core: SharedCore,
+}
+
+/// One core, on which all heartbeat threads take their datagrams in order of arrival.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SharedCore {
+    /// Of one datagram. With zero, each thread has a core of its own.
+    pub cost: Micros,
+    pub busy_until: Micros,
 }
 
 impl Env {
@@ -133,6 +142,7 @@ impl Env {
             cuts,
             impairments,
             starved,
+            core: SharedCore::default(),
         }
     }
 

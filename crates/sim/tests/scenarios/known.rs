@@ -13,10 +13,6 @@ type Story = fn() -> Scenario;
 const SCENARIOS: &[(&str, Story)] = &[
     ("a_loss_waits_for_a_holder_that_fails", a_loss_waits_for_a_holder_that_fails),
     (
-        "an_idle_path_that_passes_only_heartbeats_goes_unnoticed",
-        an_idle_path_that_passes_only_heartbeats_goes_unnoticed,
-    ),
-    (
         "a_holder_awaits_a_verdict_before_it_reports_a_loss",
         a_holder_awaits_a_verdict_before_it_reports_a_loss,
     ),
@@ -56,18 +52,6 @@ fn a_loss_waits_for_a_holder_that_fails() -> Scenario {
     let far = Impairment { delay: 100 * MS, loss_percent: 0, bytes_per_second: 0 };
     s.strike(Fault::Slow(pipe.standby, far));
     _ = s.result(read);
-    s
-}
-
-fn an_idle_path_that_passes_only_heartbeats_goes_unnoticed() -> Scenario {
-    let mut s = Scenario::new(2);
-    let (writer, _) = s.pipe(1, 0);
-    s.run(2 * SECOND);
-    s.watch_for_loss(writer);
-    s.endure(
-        Fault::Cut { from: vec![0], to: vec![1], one_way: false, traffic: Traffic::Links },
-        LONG,
-    );
     s
 }
 

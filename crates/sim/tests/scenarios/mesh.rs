@@ -125,6 +125,47 @@ fn overload_does_not_set_off_a_storm_of_probes() {
     assert_eq!(m.events, []);
 }
 
+/// A hundred nodes that all watch each other, and whose heartbeats take half of their one core.
+fn crowd() -> Meshes {
+    let mut m = cluster(100);
+    for (machine, step) in m.machines().flat_map(|it| (1..100).map(move |step| (it, step))) {
+        m.watch(machine, (machine + step) % 100).unwrap();
+    }
+    let cost = SECOND / 2 / routine_rate(&mut m);
+    m.share_core(cost);
+    run(&mut m, 3 * SECOND);
+    // Other work takes most of the core for a while.
+    m.share_core(5 * cost);
+    run(&mut m, 2 * SECOND);
+    m.share_core(cost);
+    m
+}
+
+#[test]
+fn heartbeat_threads_that_are_short_of_a_core_lose_nobody_and_calm_down() {
+    let mut m = crowd();
+    run(&mut m, 25 * SECOND);
+    assert_eq!(m.events.iter().find(|it| it.3 == Lost), None, "a living node was given up");
+    assert!(oldest_evidence(&mut m, &Vec::from_iter(0..100)) < 1_800 * MS);
+
+    m.strike(Fault::PowerLoss(7));
+    run(&mut m, 5 * SECOND);
+    assert!((0..100).all(|it| it == 7 || has_lost(&m, it, 7)));
+}
+
+#[test]
+fn a_node_that_stays_short_of_a_core_still_loses_the_dead() {
+    let mut m = cluster(8);
+    m.watch(0, 1).unwrap();
+    let cost = SECOND / routine_rate(&mut m);
+    m.share_core(2 * cost);
+    run(&mut m, 2 * SECOND);
+    m.share_core(cost);
+    m.strike(Fault::PowerLoss(1));
+    run(&mut m, 15 * SECOND);
+    assert!(has_lost(&m, 0, 1));
+}
+
 #[test]
 fn an_overloaded_node_asks_for_longer_before_it_trusts_old_evidence() {
     let mut m = cluster(8);
@@ -361,17 +402,20 @@ fn a_loss_reaches_the_peer_along_the_path_of_its_evidence() {
     let confined = |pair: &[Machine]| {
         let mut m = cluster(25);
         let witnesses = witnesses(&m);
-        m.watch(pair[1], pair[0]).unwrap();
+        m.watch(pair[0], pair[1]).unwrap();
         m.strike(confine(&m, pair[0], &witnesses[..3], Traffic::All));
         m.strike(confine(&m, pair[1], &witnesses[3..], Traffic::All));
-        run(&mut m, 6 * SECOND);
-        (!has_lost(&m, pair[1], pair[0])).then_some((m, pair[0], pair[1]))
+        run(&mut m, 3 * SECOND);
+        (m.age(pair[1], pair[0]).max(m.age(pair[0], pair[1])) < 1_800 * MS)
+            .then_some((m, pair[0], pair[1]))
     };
-    let (mut m, sender, idler) = others(&cluster(25)).windows(2).find_map(confined).unwrap();
+    let (mut m, first, second) = others(&cluster(25)).windows(2).find_map(confined).unwrap();
 
-    m.send(sender, idler, 8).unwrap();
-    run(&mut m, 5 * SECOND);
-    assert!(has_lost(&m, sender, idler) && has_lost(&m, idler, sender));
+    // This watch is too young to find anything out for itself, and has had no part in the session.
+    m.watch(second, first).unwrap();
+    run(&mut m, 2 * SECOND);
+    assert!(has_lost(&m, first, second));
+    assert_eq!(told(&m, second, first), [Reset]);
 }
 
 #[test]
@@ -509,9 +553,10 @@ fn the_answer_of_a_node_that_has_given_up_ends_no_suspicion() {
     link(&mut m, 0, 1);
     m.strike(confine(&m, 0, &[], Traffic::Links));
     m.send(1, 0, 8).unwrap();
-    run(&mut m, 2 * SECOND);
+    // Node 0 must not hear the other once its knocks have failed, or it would give up by itself.
+    run(&mut m, 650 * MS);
     let silence = m.strike(confine(&m, 0, &[], Traffic::Datagrams));
-    run(&mut m, 2_800 * MS);
+    run(&mut m, 3_850 * MS);
     assert!(has_lost(&m, 1, 0) && told(&m, 0, 1) == [Suspected]);
     m.heal(silence);
     run(&mut m, 200 * MS);

@@ -294,6 +294,34 @@ fn a_link_that_opens_between_two_cuts_gives_the_second_a_whole_deadline() {
     }
 }
 
+/// The second cut outlasts what the first has left of a deadline, so no knock can come to the rescue.
+#[test]
+fn a_link_whose_padding_has_arrived_does_not_inherit_the_wait_for_its_dial() {
+    for length in (3_000..3_350).step_by(10).map(|millis| millis * MS) {
+        let mut m = Meshes::new(&Setup { seed: length, ..Setup::plain(2) }, Trace::default());
+        for length in [length, 1_450 * MS] {
+            let filter = m.strike(cut(false, Traffic::Links));
+            m.send(0, 1, 8).unwrap();
+            run(&mut m, length);
+            m.heal(filter);
+            run(&mut m, 6 * SECOND);
+        }
+        flows(&mut m);
+    }
+}
+
+/// A search by knocks waits for the peer to be heard, so with no witness in reach probes must find it.
+#[test]
+fn the_one_relay_among_twenty_is_found_by_probes_too() {
+    for relay in 2..22 {
+        let mut m = cluster(22);
+        link(&mut m, 0, 1);
+        m.strike(confine(&m, 0, &[relay], Traffic::All));
+        run(&mut m, 10 * SECOND);
+        flows(&mut m);
+    }
+}
+
 #[test]
 fn a_link_that_small_packets_have_opened_does_not_set_the_clock_back() {
     let mut m = cluster(2);
@@ -324,7 +352,7 @@ fn a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion() {
 }
 
 /// A queue that overflows holds every packet for a time that varies, and lets only small ones by.
-fn congest(m: &mut Meshes, seconds: u64) {
+pub fn congest(m: &mut Meshes, seconds: u64) {
     let overflow = m.strike(confine(m, 0, &[], Traffic::Large));
     for delay in [180, 250, 210, 240].into_iter().cycle().take(4 * seconds as usize) {
         let queue =
@@ -353,14 +381,17 @@ fn frames_that_wait_behind_a_full_queue_lose_nobody() {
 
 #[test]
 fn a_path_that_is_only_long_is_not_taken_for_congested() {
-    let mut m = cluster(3);
-    m.strike(Fault::Slow(0, Impairment { delay: 120 * MS, ..Impairment::default() }));
-    m.send(0, 1, 8).unwrap();
-    run(&mut m, 5 * SECOND);
-    m.strike(confine(&m, 0, &[], Traffic::Links));
-    m.send(0, 1, 8).unwrap();
-    run(&mut m, 5 * SECOND);
-    assert!(has_lost(&m, 0, 1));
+    // Knocks show a filter on TCP in time even behind a queue, but not a wrong MTU.
+    for (traffic, bytes) in [(Traffic::Links, 8), (Traffic::Large, LARGE)] {
+        let mut m = cluster(3);
+        m.strike(Fault::Slow(0, Impairment { delay: 120 * MS, ..Impairment::default() }));
+        m.send(0, 1, 8).unwrap();
+        run(&mut m, 5 * SECOND);
+        m.strike(confine(&m, 0, &[], traffic));
+        m.send(0, 1, bytes).unwrap();
+        run(&mut m, 5 * SECOND);
+        assert!(has_lost(&m, 0, 1), "{traffic:?}");
+    }
 }
 
 #[test]
@@ -473,9 +504,7 @@ fn frames_that_wait_behind_a_short_full_queue_lose_nobody() {
     }
 }
 
-/// An open defect, asserted to fail. The node's own links fill the queue, which drops its heartbeats too.
 #[test]
-#[should_panic(expected = "a node on a flooded link was lost")]
 fn a_tiny_queue_that_drops_most_packets_loses_nobody() {
     let mut m = cluster(12);
     (1..12).for_each(|peer| link(&mut m, 0, peer));
@@ -485,6 +514,26 @@ fn a_tiny_queue_that_drops_most_packets_loses_nobody() {
         run(&mut m, 3 * SECOND);
     }
     assert!(m.events.iter().all(|it| it.3 != Lost), "a node on a flooded link was lost");
+}
+
+/// Few probes are answered, and few knocks come back.
+#[test]
+fn frames_that_wait_behind_a_tiny_queue_lose_nobody() {
+    for seed in 0..10 {
+        let mut m = Meshes::new(&Setup { seed, ..Setup::plain(12) }, Trace::default());
+        (1..12).for_each(|peer| link(&mut m, 0, peer));
+        m.strike(Fault::Slow(
+            0,
+            Impairment { delay: 50 * MS, loss_percent: 60, bytes_per_second: 0 },
+        ));
+        m.strike(confine(&m, 0, &[], Traffic::Large));
+        (1..12).for_each(|peer| m.send(0, peer, LARGE).unwrap());
+        for _ in 0..5 {
+            m.report_overrun(0);
+            run(&mut m, 3 * SECOND);
+        }
+        assert_eq!(m.events.iter().find(|it| it.3 == Lost), None, "seed {seed}");
+    }
 }
 
 #[test]
@@ -497,9 +546,7 @@ fn a_filter_on_a_congested_path_is_reported_in_time() {
     assert!(has_lost(&m, 0, 1), "the loss came late");
 }
 
-/// An open defect, asserted to fail: the links share one ration of knocks.
 #[test]
-#[should_panic(expected = "the loss came late")]
 fn a_filter_on_dozens_of_congested_links_is_reported_in_time() {
     let mut m = cluster(61);
     (1..61).for_each(|peer| m.send(0, peer, 8).unwrap());
@@ -510,15 +557,25 @@ fn a_filter_on_dozens_of_congested_links_is_reported_in_time() {
     assert!((1..61).all(|peer| has_lost(&m, 0, peer)), "the loss came late");
 }
 
-/// An open defect, asserted to fail: knocks are given four round trips to come back.
+#[test]
+fn a_filter_behind_a_deep_queue_is_reported_in_time() {
+    filter_behind_a_queue(600);
+}
+
+/// An open defect, asserted to fail: a knock is given two round trips to come back.
 #[test]
 #[should_panic(expected = "the loss came late")]
-fn a_filter_behind_a_deep_queue_is_reported_in_time() {
+fn a_filter_behind_a_queue_of_two_seconds_is_reported_in_time() {
+    filter_behind_a_queue(1_000);
+}
+
+/// The queue holds each packet for about `millis`.
+fn filter_behind_a_queue(millis: u64) {
     let mut m = cluster(3);
     link(&mut m, 0, 1);
     m.strike(confine(&m, 0, &[], Traffic::Links));
     m.send(0, 1, 8).unwrap();
-    for delay in [600, 670, 630, 660].into_iter().cycle().take(20) {
+    for delay in [0, 70, 30, 60].map(|jitter| millis + jitter).into_iter().cycle().take(20) {
         let queue = Impairment { delay: delay * MS, ..Impairment::default() };
         let queue = m.strike(Fault::Slow(0, queue));
         m.report_overrun(0);
@@ -528,9 +585,7 @@ fn a_filter_behind_a_deep_queue_is_reported_in_time() {
     assert!(has_lost(&m, 0, 1), "the loss came late");
 }
 
-/// An open defect, asserted to fail: no answer shows the queue until a lifeline has been made.
 #[test]
-#[should_panic(expected = "a node on a congested link was lost")]
 fn frames_that_wait_behind_a_full_queue_as_udp_is_blocked_lose_nobody() {
     for machines in [2, 3, 8, 30] {
         let mut m = cluster(machines);
@@ -543,9 +598,7 @@ fn frames_that_wait_behind_a_full_queue_as_udp_is_blocked_lose_nobody() {
     }
 }
 
-/// An open defect, asserted to fail: the third node hears one by UDP and the other by a lifeline.
 #[test]
-#[should_panic(expected = "the loss came late")]
 fn a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle() {
     let mut m = cluster(3);
     link(&mut m, 0, 1);
@@ -599,9 +652,7 @@ fn the_one_relay_among_hundreds_is_found() {
     }
 }
 
-/// An open defect, asserted to fail: a search has a ration of about 300 knocks before the deadline.
 #[test]
-#[should_panic(expected = "a pair with a way round was lost")]
 fn the_one_relay_among_a_thousand_is_found() {
     for relay in (2..1_000).step_by(100) {
         assert!(finds(1_000, relay, Traffic::Links), "a pair with a way round was lost");

@@ -58,20 +58,55 @@ fn serve_until(a: &mut Side, b: &mut Side, is_done: impl Fn(&Side, &Side) -> boo
     }
 }
 
+/// Knocks at `b`, which sends it back.
+fn there_and_back(a: &mut Side, b: &mut Side, is_kept: bool, is_new: bool, is_padded: bool) {
+    let (there, back, count) = (a.seal_for(b), b.seal_for(a), a.heard.len());
+    a.streams.knock(NOW, b.address(), is_kept, Knock { to: b.keys.me, is_padded, sealed: &there });
+    if is_new {
+        b.accept();
+    }
+    serve_until(a, b, |_, b| b.heard.len() > count);
+    b.streams.knock_back(is_kept, Knock { to: a.keys.me, is_padded, sealed: &back });
+    serve_until(a, b, |a, _| a.heard.len() > count);
+    assert_eq!(b.heard[count].1, Carriage::Knock { is_kept });
+    assert_eq!(a.heard[count].1, Carriage::KnockBack { is_kept });
+}
+
 #[test]
 fn a_knock_is_heard_once_and_leaves_nothing_open() {
     for is_padded in [false, true] {
         let [mut a, mut b, _] = Side::all();
+        let is_closed = |a: &Side, b: &Side| a.streams.all.is_empty() && b.streams.all.is_empty();
+        there_and_back(&mut a, &mut b, false, true, is_padded);
+        serve_until(&mut a, &mut b, is_closed);
+
         let sealed = a.seal_for(&b);
-        for _ in 0..2 {
-            a.streams.knock(NOW, b.address(), is_padded, &sealed);
+        for count in [2, 1] {
+            a.streams.knock(
+                NOW,
+                b.address(),
+                false,
+                Knock { to: b.keys.me, is_padded, sealed: &sealed },
+            );
             b.accept();
+            // The first awaits its way back, and the replay is dropped.
             serve_until(&mut a, &mut b, |a, b| {
-                a.streams.all.is_empty() && b.streams.all.is_empty()
+                b.heard.len() == 2 && (count == 2 || a.streams.all.len() == count)
             });
         }
-        assert!(matches!(b.heard[..], [(NodeId(1), Carriage::Knock { .. }, _)]));
+        a.serve(NOW + LIFELINE_IDLE);
+        serve_until(&mut a, &mut b, is_closed);
+        assert_eq!(b.heard.len(), 2);
     }
+}
+
+#[test]
+fn routine_knocks_share_one_connection_until_it_is_idle() {
+    let [mut a, mut b, _] = Side::all();
+    (0..10).for_each(|turn| there_and_back(&mut a, &mut b, true, turn == 0, true));
+    assert_eq!([a.streams.all.len(), b.streams.all.len()], [1, 1]);
+    b.serve(NOW + LIFELINE_IDLE);
+    serve_until(&mut a, &mut b, |a, b| a.streams.all.is_empty() && b.streams.all.is_empty());
 }
 
 #[test]
@@ -98,7 +133,7 @@ fn a_caller_without_a_genuine_datagram_is_dropped_unheard() {
         put_record(&mut bytes, sealed);
         bytes
     };
-    let (for_another, endless) = (record(&a.seal_for(&c)), vec![0; 2 * PADDING_BYTES_MAX]);
+    let (for_another, endless) = (record(&a.seal_for(&c)), vec![0; CREDIT_BYTES]);
     for bytes in [for_another, record(&[7; 60]), vec![0xff; 2], endless] {
         let mut caller = std::net::TcpStream::connect(b.address()).unwrap();
         b.accept();

@@ -12,6 +12,9 @@ use crate::world::env::{Env, HostId, Life, Packet};
 /// How many datagrams a paused node's socket holds.
 const SOCKET_DATAGRAMS_MAX: usize = 256;
 
+/// A thread that waits this long for the shared core finds that it has spent most of its time so.
+const CROWDED_BACKLOG: Micros = SECOND / 2;
+
 pub(super) struct Heart {
     host: HostId,
     pub mesh: Mesh,
@@ -114,6 +117,11 @@ impl Heart {
             Life::Paused | Life::Killed | Life::Dark => return false,
         };
         self.mesh.set_lag(Duration::from_micros(lag));
+        let now = time(env, self.host);
+        if env.core.busy_until > env.now + CROWDED_BACKLOG {
+            self.mesh.on_crowded(now);
+        }
+        self.carriers.set_crowded(self.mesh.is_crowded(now));
         true
     }
 
@@ -122,7 +130,7 @@ impl Heart {
         match carriage {
             Carriage::Udp => self.carriers.on_udp(now, from, &datagram),
             Carriage::Lifeline { .. } => self.carriers.on_lifeline(now, from, &datagram),
-            Carriage::Knock { .. } => {}
+            Carriage::Knock { .. } | Carriage::KnockBack { .. } => {}
         }
         self.mesh.on_datagram(now, from, datagram);
     }
@@ -153,7 +161,11 @@ impl Heart {
             env.conditions.datagram_loss > 0.0 && env.rng.f32() < env.conditions.datagram_loss;
         if env.passes(from, to, Packet::Datagram) && !is_lost && !env.loses(from, to) {
             let at = env.now + env.latency_between(from, to);
-            env.plan(at, Step::Datagram { from, to, datagram });
+            let step = match env.core.cost {
+                0 => Step::Datagram { from, to, datagram },
+                _ => Step::Enqueue { from, to, datagram },
+            };
+            env.plan(at, step);
         }
     }
 }

@@ -16,7 +16,12 @@ const IDLE: Micros = LIFELINE_IDLE.as_micros() as Micros;
 
 /// By the host that dialled, and the one that was dialled.
 #[derive(Default)]
-pub(crate) struct Lifelines(BTreeMap<(HostId, HostId), Lifeline>);
+pub(crate) struct Lifelines {
+    all: BTreeMap<(HostId, HostId), Lifeline>,
+    /// When each connection that is kept for knocks last delivered one.
+    kept: BTreeMap<(HostId, HostId), Micros>,
+    pub refuses_knocks: bool,
+}
 
 struct Lifeline {
     is_accepted: bool,
@@ -32,6 +37,8 @@ pub(crate) struct Segment {
     pub to: HostId,
     pub carriage: Carriage,
     pub datagram: Datagram,
+    /// It is a knock whose connection has been accepted before.
+    is_open: bool,
     sent: Micros,
     /// How often it has been lost, and whether it is now in the other kernel.
     losses: u32,
@@ -46,15 +53,31 @@ pub(super) fn send(
     datagram: Datagram,
     may_dial: impl FnOnce() -> bool,
 ) {
+    let is_kept =
+        || env.lifelines.kept.get(&(from, to)).is_some_and(|&used| env.now <= used + IDLE);
+    let is_open = matches!(carriage, Carriage::KnockBack { .. })
+        || carriage == Carriage::Knock { is_kept: true } && is_kept();
     let due = match carriage {
+        Carriage::Knock { .. } if env.lifelines.refuses_knocks => None,
+        Carriage::Knock { .. } | Carriage::KnockBack { .. } if is_open => {
+            Some(env.now + env.latency_between(from, to))
+        }
         Carriage::Knock { .. } => {
             connect(env, from, to).map(|at| at + env.latency_between(from, to))
         }
         _ => follow_lifeline(env, from, to, may_dial),
     };
     if let Some(due) = due {
-        let segment =
-            Segment { from, to, carriage, datagram, sent: env.now, losses: 0, has_arrived: false };
+        let segment = Segment {
+            from,
+            to,
+            carriage,
+            datagram,
+            is_open,
+            sent: env.now,
+            losses: 0,
+            has_arrived: false,
+        };
         env.plan(due, Step::Segment(Box::new(segment)));
     }
 }
@@ -66,8 +89,8 @@ impl Segment {
         if env.now > self.sent + IDLE || !env.is_alive(to) {
             return None;
         }
-        let is_knock = matches!(self.carriage, Carriage::Knock { .. });
-        let is_padded = self.carriage == Carriage::Knock { is_padded: true };
+        let is_knock = !matches!(self.carriage, Carriage::Lifeline { .. });
+        let is_padded = self.datagram.is_padded();
         let packet = Packet::Segment { bytes: usize::from(is_padded) * PACKET_BYTES };
         self.has_arrived |= env.passes(from, to, packet) && !(is_knock && env.loses(from, to));
         if !self.has_arrived {
@@ -77,13 +100,16 @@ impl Segment {
             return None;
         }
         let pair = env.lifelines.between(from, to).filter(|_| !is_knock);
-        let is_accepted = pair.is_some_and(|pair| env.lifelines.0[&pair].is_accepted);
-        if !is_accepted && env.stands_still(to) {
+        let is_accepted = pair.is_some_and(|pair| env.lifelines.all[&pair].is_accepted);
+        if !is_accepted && !self.is_open && env.stands_still(to) {
             env.plan(env.now + RECHECK, Step::Segment(self));
             return None;
         }
-        if let Some(lifeline) = pair.and_then(|pair| env.lifelines.0.get_mut(&pair)) {
+        if let Some(lifeline) = pair.and_then(|pair| env.lifelines.all.get_mut(&pair)) {
             (lifeline.is_accepted, lifeline.used) = (true, env.now);
+        }
+        if self.carriage == (Carriage::Knock { is_kept: true }) {
+            env.lifelines.kept.insert((from, to), env.now);
         }
         Some(*self)
     }
@@ -92,8 +118,8 @@ impl Segment {
 impl Lifelines {
     /// The one that `from` would send by.
     fn between(&self, from: HostId, to: HostId) -> Option<(HostId, HostId)> {
-        let accepted = |pair: &_| self.0.get(pair).is_some_and(|it| it.is_accepted);
-        let own = Some((from, to)).filter(|pair| self.0.contains_key(pair));
+        let accepted = |pair: &_| self.all.get(pair).is_some_and(|it| it.is_accepted);
+        let own = Some((from, to)).filter(|pair| self.all.contains_key(pair));
         [(from, to), (to, from)].into_iter().find(accepted).or(own)
     }
 }
@@ -107,11 +133,11 @@ fn follow_lifeline(
 ) -> Option<Micros> {
     let now = env.now;
     for pair in [(from, to), (to, from)] {
-        env.lifelines.0.extract_if(pair..=pair, |_, it| now > it.used + IDLE).for_each(drop);
+        env.lifelines.all.extract_if(pair..=pair, |_, it| now > it.used + IDLE).for_each(drop);
     }
     if env.lifelines.between(from, to).is_none() && may_dial() {
         let due = [connect(env, from, to)?; 2];
-        env.lifelines.0.insert((from, to), Lifeline { is_accepted: false, used: now, due });
+        env.lifelines.all.insert((from, to), Lifeline { is_accepted: false, used: now, due });
     }
     let pair = env.lifelines.between(from, to)?;
     // Without acknowledgements the window soon closes.
@@ -122,7 +148,7 @@ fn follow_lifeline(
     while delay < IDLE && env.loses(from, to) {
         delay = 2 * delay + RETRANSMIT + 2 * latency;
     }
-    let lifeline = env.lifelines.0.get_mut(&pair)?;
+    let lifeline = env.lifelines.all.get_mut(&pair)?;
     let due = &mut lifeline.due[usize::from(pair.0 != from)];
     let waits = if lifeline.is_accepted { 0 } else { latency };
     *due = (*due + waits).max(now + delay + latency);

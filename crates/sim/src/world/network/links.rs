@@ -141,7 +141,7 @@ impl<F: Payload> Network<F> {
             while let Some(finding) = self.connections[id].inspect(env, side) {
                 let true_now = env.now;
                 self.tell(env, hosts[side], hosts[1 - side], |mesh, now, peer| match finding {
-                    Finding::Flowing => mesh.on_link_flowing(peer, epoch),
+                    Finding::Flowing => mesh.on_link_flowing(now, peer, epoch),
                     Finding::Stalled { since } => {
                         let since = now - Duration::from_micros(true_now - since);
                         mesh.on_link_stalled(now, peer, epoch, since);

@@ -53,6 +53,12 @@ pub(crate) enum Step {
         to: HostId,
         datagram: Datagram,
     },
+    /// A datagram reaches its socket, and must wait for the shared core.
+    Enqueue {
+        from: HostId,
+        to: HostId,
+        datagram: Datagram,
+    },
     /// The datagram of a lifeline or a knock may have got one step further.
     Segment(Box<Segment>),
     /// The heartbeat thread wakes the main loop for orders.
@@ -166,6 +172,10 @@ impl<F: Payload> Network<F> {
             Step::Beat(host) => self.hearts[host].on_beat(env),
             Step::Datagram { from, to, datagram } => {
                 self.hearts[to].on_datagram(env, from, Carriage::Udp, datagram)
+            }
+            Step::Enqueue { from, to, datagram } => {
+                env.core.busy_until = env.core.busy_until.max(env.now) + env.core.cost;
+                env.plan(env.core.busy_until, Step::Datagram { from, to, datagram });
             }
             Step::Segment(segment) => env.aside(|env| {
                 if let Some(Segment { from, to, carriage, datagram, .. }) = segment.advance(env) {

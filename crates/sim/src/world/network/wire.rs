@@ -59,6 +59,7 @@ impl<F: Payload> Item<F> {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Padding | Self::Vanguard => PACKET_BYTES,
+            Self::Carried(datagram) if datagram.is_padded() => PACKET_BYTES,
             Self::Frame(frame) => frame.bytes(),
             Self::Greeting | Self::Carried(_) | Self::Close => 0,
         }

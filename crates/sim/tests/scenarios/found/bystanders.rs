@@ -47,10 +47,12 @@ fn a_reader_finds_the_standby_though_the_swap_went_to_a_node_that_passes_only_he
 #[test]
 fn ends_that_reach_one_node_just_before_it_loses_their_source_are_kept() {
     let mut close_calls = 0;
-    for outage in (3_000..4_400).step_by(20) {
+    // The loss goes by the last heartbeat, and the arrival by when the arbiter is asked again.
+    let outages = (3_000..4_400).step_by(20);
+    for (outage, phase) in outages.flat_map(|it| [0, 170, 340].map(|phase| (it, phase))) {
         let mut s = Scenario::new(3);
         let (writer, reader) = s.pipe(0, 0);
-        s.run(SECOND);
+        s.run(SECOND + phase * MS);
         s.lose(frames("commit"));
         for process in [writer.process, reader.process] {
             s.start_move(process, 1);
@@ -340,8 +342,14 @@ fn a_stream_outlives_a_filter_on_the_source_of_a_move_though_its_holder_is_slow_
     arrive(&mut s, writer.process, 2);
     s.run(PROMPT);
     s.strike(Fault::Cut { from: vec![1], to: vec![0], one_way: false, traffic: Traffic::Links });
-    s.strike(Fault::Cut { from: vec![0], to: vec![2, 3], one_way: false, traffic: Traffic::Large });
+    let wrong_mtu =
+        |a, b| Fault::Cut { from: vec![a], to: vec![b], one_way: false, traffic: Traffic::Large };
+    s.strike(wrong_mtu(0, 3));
+    // The target is never a way round, and is not cut off from either for long enough to be lost.
+    s.endure(wrong_mtu(0, 2), 2 * SECOND);
+    let second = s.strike(wrong_mtu(1, 2));
     s.stop_after(frames("peer-lost"));
+    s.heal(second);
     s.run(SECOND);
     s.release_all();
     assert_eq!(s.write(writer, 24), Ok(()));

@@ -1,0 +1,63 @@
+//! Whether the heartbeat thread itself is short of a core.
+//!
+//! It runs ahead of ordinary work and needs little, so that takes a machine that is full of other
+//! heartbeat threads, or one on which it may not raise its priority. The scheduler's count is used and
+//! not the clock, by which a pause would look the same.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use driftline_mesh::Time;
+
+/// Evidence stays fresh for nearly twice as long, so the mesh is told before it begins to probe.
+const WINDOW: Duration = Duration::from_millis(800);
+const WAITING_SHARE_MAX: f32 = 0.5;
+
+pub(super) struct Crowding {
+    /// The scheduler's statistics for the thread, if it keeps them.
+    schedstat: Option<File>,
+    /// When the present window began, and how long the thread had waited in all by then.
+    window: Option<(Time, Duration)>,
+}
+
+impl Crowding {
+    /// Call it on the heartbeat thread.
+    pub fn new() -> Self {
+        Self { schedstat: File::open("/proc/thread-self/schedstat").ok(), window: None }
+    }
+
+    /// Whether a window has just ended in which the thread mostly waited.
+    pub fn look(&mut self, now: Time) -> bool {
+        let is_over = self.window.is_none_or(|(began, _)| now.since(began) >= WINDOW);
+        is_over && self.waited().is_some_and(|waited| self.note(now, waited))
+    }
+
+    fn waited(&self) -> Option<Duration> {
+        let mut buffer = [0; 64];
+        let length = self.schedstat.as_ref()?.read_at(&mut buffer, 0).ok()?;
+        let nanos = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        Some(Duration::from_nanos(nanos))
+    }
+
+    fn note(&mut self, now: Time, waited: Duration) -> bool {
+        self.window.replace((now, waited)).is_some_and(|(began, before)| {
+            waited.saturating_sub(before) > now.since(began).mul_f32(WAITING_SHARE_MAX)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_waiting_for_a_core_is_crowding_and_a_pause_is_not() {
+        let mut crowding = Crowding::new();
+        assert!(crowding.waited().is_some(), "the scheduler's count cannot be read");
+        let looks = [(0, 9_000), (1_000, 9_400), (2_000, 10_300), (9_000, 10_400)];
+        let found = looks
+            .map(|(ms, waited)| crowding.note(Time(ms * 1_000), Duration::from_millis(waited)));
+        assert_eq!(found, [false, false, true, false]);
+    }
+}

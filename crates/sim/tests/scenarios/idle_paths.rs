@@ -1,0 +1,198 @@
+//! Paths that pass heartbeats but no data, while nothing is sent on them.
+
+use driftline_mesh::PeerEvent::Lost;
+use driftline_sim::{Impairment, Meshes};
+
+use crate::mesh::{cluster, confine, has_lost, link, run};
+use crate::mesh_links::congest;
+use crate::support::*;
+
+fn data_cuts() -> impl Iterator<Item = (bool, Traffic)> {
+    [Traffic::Links, Traffic::Large].into_iter().flat_map(|it| [(false, it), (true, it)])
+}
+
+/// Every node has a link to the next `peers`, and has had for a while.
+fn linked(machines: usize, peers: usize) -> Meshes {
+    let mut m = cluster(machines);
+    for (machine, step) in (0..machines).flat_map(|it| (1..=peers).map(move |step| (it, step))) {
+        m.send(machine, (machine + step) % machines, 8).unwrap();
+    }
+    run(&mut m, 3 * SECOND);
+    m
+}
+
+fn losses(m: &Meshes) -> Vec<(Machine, Machine)> {
+    let mut losses =
+        Vec::from_iter(m.events.iter().filter(|it| it.3 == Lost).map(|it| (it.1, it.2)));
+    losses.sort_unstable();
+    losses
+}
+
+#[test]
+fn an_idle_stream_across_a_path_that_passes_only_heartbeats_is_told_in_time() {
+    for ((one_way, traffic), phase) in data_cuts().flat_map(|it| (0..4).map(move |at| (it, at))) {
+        let mut s = Scenario::new(2);
+        let (writer, reader) = s.pipe(1, 0);
+        s.run(2 * SECOND + phase * 200 * MS);
+        let calls = [s.watch_for_loss(writer), s.start_read(reader, 8)];
+        s.strike(Fault::Cut { from: vec![0], to: vec![1], one_way, traffic });
+        s.run(PROMISED);
+        assert!(calls.iter().all(|&call| s.poll(call).is_some()), "{traffic:?}, {one_way}");
+        s.finish();
+    }
+}
+
+#[test]
+fn a_move_does_not_put_off_the_error_of_an_idle_stream() {
+    for (traffic, moment) in
+        (100..4_400).step_by(200).flat_map(|it| [(Traffic::Links, it), (Traffic::Large, it)])
+    {
+        let mut s = Scenario::new(4);
+        let (writer, reader) = s.pipe(0, 1);
+        s.run(2 * SECOND);
+        let (read, limit) = (s.start_read(reader, 8), s.now() + PROMISED);
+        s.watch_for_loss(writer);
+        s.strike(Fault::Cut { from: vec![0], to: vec![1, 2, 3], one_way: false, traffic });
+        s.run(moment * MS);
+        s.start_move(reader.process, 2);
+        s.run(limit - s.now());
+        assert!(s.poll(read).is_some(), "{traffic:?}, with a move after {moment} ms");
+        s.finish();
+    }
+}
+
+/// An open defect, asserted to fail: a trial counts only once the peer has answered a probe.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_silence_just_after_a_filter_does_not_put_the_loss_off() {
+    for (phase, gap) in (0..4).flat_map(|it| [800, 900, 1_000].map(|gap| (it * 200, gap))) {
+        let mut m = linked(2, 1);
+        run(&mut m, phase * MS);
+        m.strike(confine(&m, 0, &[], Traffic::Links));
+        run(&mut m, gap * MS);
+        m.strike(Fault::PowerLoss(1));
+        run(&mut m, PROMISED - gap * MS);
+        assert!(has_lost(&m, 0, 1), "the loss came late");
+    }
+}
+
+/// Whichever side the hubs are on, and however few of a node's links cross.
+#[test]
+fn just_the_pairs_that_a_filter_parts_lose_each_other() {
+    for ((one_way, traffic), side) in data_cuts().flat_map(|it| [1, 7, 20].map(|side| (it, side))) {
+        let mut m = linked(40, 5);
+        let (from, to) = ((0..side).collect(), (side..40).collect());
+        m.strike(Fault::Cut { from, to, one_way, traffic });
+        run(&mut m, 4_700 * MS);
+        let pairs = (0..40).flat_map(|a| (0..40).map(move |b| (a, b)));
+        let is_linked = |a: usize, b: usize| a.abs_diff(b) <= 5 || a.abs_diff(b) >= 35;
+        let parted =
+            Vec::from_iter(pairs.filter(|&(a, b)| is_linked(a, b) && (a < side) != (b < side)));
+        assert_eq!(losses(&m), parted, "{traffic:?}, one way: {one_way}");
+        run(&mut m, 10 * SECOND);
+        assert_eq!(losses(&m), parted);
+    }
+}
+
+#[test]
+fn a_node_with_hundreds_of_idle_peers_loses_them_all_in_time() {
+    let mut m = cluster(400);
+    (1..400).for_each(|peer| m.send(0, peer, 8).unwrap());
+    run(&mut m, 3 * SECOND);
+    m.strike(confine(&m, 0, &[], Traffic::Large));
+    run(&mut m, 4_700 * MS);
+    assert!((1..400).all(|peer| has_lost(&m, 0, peer)));
+}
+
+#[test]
+fn idle_nodes_with_one_way_round_lose_nobody() {
+    for (traffic, relay) in
+        (1..60).step_by(9).flat_map(|it| [(Traffic::Links, it), (Traffic::Large, it)])
+    {
+        let mut m = linked(60, 10);
+        m.strike(confine(&m, 0, &[relay], traffic));
+        run(&mut m, 15 * SECOND);
+        assert_eq!(losses(&m), [], "{traffic:?} by {relay}");
+    }
+}
+
+#[test]
+fn a_filter_of_under_one_and_a_half_seconds_loses_no_idle_peer() {
+    for ((one_way, traffic), machines) in data_cuts().flat_map(|it| [(it, 2), (it, 12)]) {
+        let mut m = linked(machines, machines / 2);
+        for phase in 0..8 {
+            let filter = m.strike(Fault::Cut {
+                from: vec![0],
+                to: (1..machines).collect(),
+                one_way,
+                traffic,
+            });
+            run(&mut m, 1_499 * MS);
+            m.heal(filter);
+            run(&mut m, 2_500 * MS + phase * 100 * MS);
+        }
+        assert_eq!(losses(&m), []);
+    }
+}
+
+#[test]
+fn idle_nodes_outlast_a_full_queue_that_passes_no_large_packet() {
+    for machines in [2, 12] {
+        let mut m = linked(machines, machines / 2);
+        congest(&mut m, 30);
+        run(&mut m, 10 * SECOND);
+
+        // Other programs fill this one, which is too short to show by its round trip alone.
+        let queue =
+            m.strike(Fault::Slow(0, Impairment { delay: 20 * MS, ..Impairment::default() }));
+        run(&mut m, 12 * SECOND);
+        let overflow = m.strike(confine(&m, 0, &[], Traffic::Large));
+        run(&mut m, 30 * SECOND);
+        [queue, overflow].into_iter().for_each(|fault| m.heal(fault));
+        run(&mut m, 10 * SECOND);
+        assert_eq!(losses(&m), [], "among {machines}");
+    }
+}
+
+#[test]
+fn hubs_that_die_or_starve_cost_no_loss_and_others_take_their_place() {
+    let mut m = linked(30, 5);
+    let first = m.witnesses(&m.roster(|_| true, |_| false));
+    first[..2].iter().for_each(|&it| _ = m.strike(Fault::PowerLoss(it)));
+    m.strike(Fault::Starve(first[2], 9 * SECOND));
+    run(&mut m, 20 * SECOND);
+    assert!(losses(&m).iter().all(|(_, lost)| first[..2].contains(lost)));
+
+    let (a, b) = (0..29)
+        .map(|it| (it, it + 1))
+        .find(|(a, b)| !first.contains(a) && !first.contains(b))
+        .unwrap();
+    m.strike(confine(&m, a, &[], Traffic::Links));
+    run(&mut m, 5 * SECOND);
+    assert!(has_lost(&m, a, b) && has_lost(&m, b, a));
+}
+
+/// No connection can be made or kept but the link, as when the peer's port is flooded with callers.
+#[test]
+fn an_open_link_is_proof_enough_where_no_knock_is_accepted() {
+    let mut m = cluster(2);
+    link(&mut m, 0, 1);
+    m.refuse_knocks();
+    run(&mut m, 30 * SECOND);
+    assert_eq!(m.events, []);
+}
+
+#[test]
+fn the_tests_of_a_calm_node_do_not_grow_with_its_peers() {
+    let rate = |peers| {
+        let mut m = linked(100, peers);
+        let sent = |m: &Meshes| {
+            m.machines().map(|it| m.packets_sent(it)).map(|it| it.routine + it.probing).sum::<u64>()
+        };
+        let before = sent(&m);
+        run(&mut m, 4 * SECOND);
+        sent(&m) - before
+    };
+    let (few, many) = (rate(2), rate(40));
+    assert!(many <= few + few / 50, "{few} and {many}");
+}
