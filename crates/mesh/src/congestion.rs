@@ -69,7 +69,10 @@ impl Congestion {
 
     /// A direct knock that makes its own connection takes two round trips.
     pub fn on_knock(&mut self, now: Time, sent: Time) {
-        self.note(now, sent, now.since(sent) / 2, Hops::None, false);
+        let round_trip = now.since(sent) / 2;
+        if round_trip >= LONG_ROUND_TRIP {
+            self.note(now, sent, round_trip, Hops::None, false);
+        }
     }
 
     /// Whether nothing has come back quickly since then, on a path that has turned out to have a queue.

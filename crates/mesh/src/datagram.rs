@@ -68,13 +68,15 @@ pub(crate) enum Body {
         tag: Tag,
     },
     /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop, and
-    /// `overrun` that the target's links have lately overrun a queue.
+    /// `overrun` that the target's links have lately overrun a queue. The probe may have lain in the target's
+    /// socket for `held_ms`.
     Answer {
         path: Path,
         echo: Time,
         epoch: Epoch,
         lagging: bool,
         overrun: bool,
+        held_ms: u8,
         tag: Tag,
     },
     /// The ages of nodes that have just died, for a node that has just started and may yet inherit

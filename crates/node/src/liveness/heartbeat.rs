@@ -66,11 +66,11 @@ impl Heartbeat {
             .inspect_err(|error| warn!("a starved main loop may hold heartbeats up: {error}"))
             .ok();
         let (mut has_datagrams, mut traffic) = (false, Traffic::default());
-        let mut crowding = Crowding::new();
+        let (mut crowding, mut held) = (Crowding::new(), Duration::ZERO);
         loop {
             let count = if has_datagrams { self.receive() } else { 0 };
             let strangers = self.serve_streams();
-            let Some(deadline) = self.step(crowding.look(self.shared.now())) else { return };
+            let Some(deadline) = self.step(held, crowding.look(self.shared.now())) else { return };
             let now = self.shared.now();
             let sleep = deadline.since(now).min(LOOK_GAP_MAX);
             lender.iter_mut().for_each(|lender| lender.expect_within(sleep));
@@ -80,15 +80,17 @@ impl Heartbeat {
                 true
             } else if is_heavy {
                 std::thread::sleep(sleep.min(GATHERING));
+                held = self.shared.now().since(now);
                 true
             } else {
+                held = Duration::ZERO;
                 self.sleep(sleep)
             };
         }
     }
 
     /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
-    fn step(&mut self, is_crowded: bool) -> Option<Time> {
+    fn step(&mut self, held: Duration, is_crowded: bool) -> Option<Time> {
         let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
         let mut state = self.shared.lock();
         if state.is_stopping {
@@ -99,6 +101,7 @@ impl Heartbeat {
         let (mesh, now) = (&mut state.mesh, self.shared.now());
         let had_orders = mesh.has_orders();
         mesh.set_lag(lag);
+        mesh.set_held(held);
         if is_crowded {
             mesh.on_crowded(now);
         }

@@ -65,12 +65,14 @@ fn a_move_does_not_put_off_the_error_of_an_idle_stream() {
 #[test]
 #[should_panic(expected = "the loss came late")]
 fn a_silence_just_after_a_filter_does_not_put_the_loss_off() {
-    for (phase, gap) in (0..4).flat_map(|it| [800, 900, 1_000].map(|gap| (it * 200, gap))) {
+    for (phase, gap) in
+        (0..8).flat_map(|it| [700, 800, 900, 1_000, 1_100].map(|gap| (it * 100, gap)))
+    {
         let mut m = linked(2, 1);
         run(&mut m, phase * MS);
-        m.strike(confine(&m, 0, &[], Traffic::Links));
+        m.strike(confine(&m, 0, &[], Traffic::Large));
         run(&mut m, gap * MS);
-        m.strike(Fault::PowerLoss(1));
+        m.strike(confine(&m, 0, &[], Traffic::All));
         run(&mut m, PROMISED - gap * MS);
         assert!(has_lost(&m, 0, 1), "the loss came late");
     }
