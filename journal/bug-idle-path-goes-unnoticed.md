@@ -17,6 +17,8 @@ These were weighed and not built:
 
 At first a trial began whenever the last proof was old, so peers that only waited for their ration were tried too. Now it takes a routine knock that has failed.
 A reader that moved within 1.2 s of a wrong MTU then still started the deadline anew, on its target. So a link that small packets alone have opened gets only the 2 s of a trial.
+On real nodes the 25 ms for which a busy heartbeat thread lets datagrams gather passed for a queue, and put errors off by up to 3.6 s. Answers now say how long they may have lain in the socket.
+The checker of histories also took a holder behind a wrong MTU to be unable to win a verdict, though its bid is small and did pass (`a_holder_may_win_across_a_wrong_mtu_but_not_across_a_filter`).
 
 **Still open.** A trial needs an answer from the peer, because a queue that drops nearly everything fails the same knocks. So if the peer falls silent within about 1.3 s of the filter, its loss goes by that silence.
 `idle_paths::a_silence_just_after_a_filter_does_not_put_the_loss_off` is expected to fail. [A queue hides a wrong MTU](bug-congestion-hides-a-filter.md) from knocks as it does from frames.
@@ -24,6 +26,6 @@ A reader that moved within 1.2 s of a wrong MTU then still started the deadline 
 **Tests.** `crates/sim/tests/scenarios/idle_paths.rs`, `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`, the rule "filtered in time" of the meshes' random runs,
 and on real nodes `networks::a_cut_of_data_alone_fails_an_idle_stream_too`. The checker of histories now counts from the fault alone.
 
-**Cost.** The protocol changes: knocks have a purpose, and go back by the connection that they came by. A node with any peer sends and receives up to 3.75 packets of full size a second, about 6 kB each way.
+**Cost.** The protocol changes: answers have a new field, and knocks have a purpose and go back by the connection that they came by. A node with any peer sends and receives up to 3.75 packets of full size a second, about 6 kB each way.
 Each hub answers all of those nodes, which is 4 MB a second each way among 2,000, so the first witnesses should not be on slow links. A stream that sends only small frames no longer outlives a wrong MTU.
 A filter with no way round can lose a stream after 3.6 s, where it took 4.4 s, and after 2.4 s if its link has only just opened.

@@ -41,7 +41,7 @@ pub fn maybe_off_holder(model: &Model, stream: &Stream, user: &Process, window: 
         let mut cut_off = maybe_cut_from(faults, user, holder, during);
         for standby in stream.tenures_as(Duty::Standby).filter(|it| it.during.meets(during)) {
             if !cut_off.is_empty() {
-                let helpless = faults.alone(holder).or(faults.arbiter_out(holder));
+                let helpless = faults.alone(holder).or(&faults.arbiter_out_for_bids(holder));
                 let parted =
                     faults.maybe_cut_off(holder, standby.node, standby.during.within(during));
                 cut_off = cut_off.without(&parted.and(&helpless));

@@ -250,25 +250,29 @@ impl Faults {
 
     /// When `node` may have been without a majority of the arbiter.
     pub fn arbiter_out(&self, node: Node) -> &Spans {
-        self.cached(
-            node,
-            |it| &it.arbiter_out,
-            |_| {
-                // `at_least[n]` is when at least `n` of the members so far were silent.
-                let mut at_least = vec![Spans::NONE; self.arbiter.len() / 2 + 2];
-                at_least[0] = Spans::of(Span::ALWAYS);
-                for &member in &self.arbiter {
-                    let stops = self.of(member, Span::ALWAYS).filter(|strike| strike.stops());
-                    let strikes = stops.chain(self.cuts(member, node, Span::ALWAYS));
-                    let silent: Spans = strikes.map(|strike| strike.maybe).collect();
-                    for count in (1..at_least.len()).rev() {
-                        at_least[count] = at_least[count].or(&at_least[count - 1].and(&silent));
-                    }
-                }
-                let outages = self.of(node, Span::ALWAYS).filter(|it| it.bars_arbiter(node));
-                at_least[at_least.len() - 1].or(&outages.map(|outage| outage.maybe).collect())
-            },
-        )
+        self.cached(node, |it| &it.arbiter_out, |_| self.without_majority(node, |_| true))
+    }
+
+    /// The same, but for wrong MTUs. A bid for a verdict is small, and may well pass one.
+    pub fn arbiter_out_for_bids(&self, node: Node) -> Spans {
+        self.without_majority(node, |cut| !matches!(cut, Fault::DataCut { passes: 1.., .. }))
+    }
+
+    fn without_majority(&self, node: Node, counts: impl Fn(&Fault) -> bool) -> Spans {
+        // `at_least[n]` is when at least `n` of the members so far were silent.
+        let mut at_least = vec![Spans::NONE; self.arbiter.len() / 2 + 2];
+        at_least[0] = Spans::of(Span::ALWAYS);
+        for &member in &self.arbiter {
+            let stops = self.of(member, Span::ALWAYS).filter(|strike| strike.stops());
+            let strikes =
+                stops.chain(self.cuts(member, node, Span::ALWAYS).filter(|cut| counts(&cut.fault)));
+            let silent: Spans = strikes.map(|strike| strike.maybe).collect();
+            for count in (1..at_least.len()).rev() {
+                at_least[count] = at_least[count].or(&at_least[count - 1].and(&silent));
+            }
+        }
+        let outages = self.of(node, Span::ALWAYS).filter(|it| it.bars_arbiter(node));
+        at_least[at_least.len() - 1].or(&outages.map(|outage| outage.maybe).collect())
     }
 
     /// When a member of the arbiter was overloaded, or its links were slow.

@@ -197,6 +197,25 @@ fn a_path_that_passes_only_heartbeats() {
     }
 }
 
+/// The holder has another node on its side, so only the arbiter can keep it from going on.
+#[test]
+fn a_holder_may_win_across_a_wrong_mtu_but_not_across_a_filter() {
+    let history = |s: &mut Script, passes| {
+        s.cluster(6);
+        s.note(What::ArbiterMember(Node(4)));
+        let (_, first) = s.pipe(0, 1);
+        let second = s.share(first, 2);
+        s.copies(second, 2, 3);
+        let read = s.begin_read(first);
+        let (from, to) = (only(&[0, 2, 5]), only(&[1, 3, 4]));
+        s.strike(Fault::DataCut { from, to, one_way: false, passes });
+        s.wait(4_400);
+        s.end(read, Err(Failure::CutOff));
+    };
+    passes(|s| history(s, 1_000));
+    fails(ErrorWithoutCause, |s| history(s, 0));
+}
+
 #[test]
 fn a_door_that_dies() {
     excused('F', |s| {
