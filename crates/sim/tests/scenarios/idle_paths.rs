@@ -47,17 +47,22 @@ fn a_move_does_not_put_off_the_error_of_an_idle_stream() {
     for (traffic, moment) in
         (100..4_400).step_by(200).flat_map(|it| [(Traffic::Links, it), (Traffic::Large, it)])
     {
-        let mut s = Scenario::new(4);
-        let (writer, reader) = s.pipe(0, 1);
-        s.run(2 * SECOND);
-        let (read, limit) = (s.start_read(reader, 8), s.now() + PROMISED);
-        s.watch_for_loss(writer);
-        s.strike(Fault::Cut { from: vec![0], to: vec![1, 2, 3], one_way: false, traffic });
-        s.run(moment * MS);
-        s.start_move(reader.process, 2);
-        s.run(limit - s.now());
-        assert!(s.poll(read).is_some(), "{traffic:?}, with a move after {moment} ms");
-        s.finish();
+        for phase in 0..4 {
+            let mut s = Scenario::new(4);
+            let (writer, reader) = s.pipe(0, 1);
+            s.run(2 * SECOND + phase * 200 * MS);
+            let (read, limit) = (s.start_read(reader, 8), s.now() + PROMISED);
+            s.watch_for_loss(writer);
+            s.strike(Fault::Cut { from: vec![0], to: vec![1, 2, 3], one_way: false, traffic });
+            s.run(moment * MS);
+            s.start_move(reader.process, 2);
+            s.run(limit - s.now());
+            assert!(
+                s.poll(read).is_some(),
+                "{traffic:?}, with a move after {moment} ms, phase {phase}"
+            );
+            s.finish();
+        }
     }
 }
 
