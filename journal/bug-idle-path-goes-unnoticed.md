@@ -16,7 +16,7 @@ These were weighed and not built:
 - One peer a second, in turn. That misses a cut which only a few of a node's links cross.
 
 At first a trial began whenever the last proof was old, so peers that only waited for their ration were tried too. Now it takes a routine knock that has failed.
-A reader that moved within 1.2 s of a wrong MTU then still started the deadline anew, on its target. So a link that small packets alone have opened counts as 0.8 s overdue.
+A reader that moved within 1.2 s of a wrong MTU then still started the deadline anew, on its target. So a link that small packets alone have opened counts as last tested 1.1 s ago.
 To give it only the 2 s of a trial lost streams in 1 of 1,000 harsh runs, since a failover needs longer.
 On real nodes the 25 ms for which a busy heartbeat thread lets datagrams gather passed for a queue, and put errors off by up to 3.6 s. Answers now say how long they may have lain in the socket.
 The checker of histories also took a holder behind a wrong MTU to be unable to win a verdict, though its bid is small and did pass (`a_holder_may_win_across_a_wrong_mtu_but_not_across_a_filter`).
@@ -29,4 +29,4 @@ and on real nodes `networks::a_cut_of_data_alone_fails_an_idle_stream_too`. The 
 
 **Cost.** The protocol changes: answers have a new field, and knocks have a purpose and go back by the connection that they came by. A node with any peer sends and receives up to 3.75 packets of full size a second, about 6 kB each way.
 Each hub answers all of those nodes, which is 4 MB a second each way among 2,000, so the first witnesses should not be on slow links. A stream that sends only small frames no longer outlives a wrong MTU.
-A filter with no way round can lose a stream after 3.6 s, where it took 4.4 s.
+A filter with no way round can lose a stream after 3.3 s, as a silence can, where it took 4.4 s.
