@@ -321,6 +321,32 @@ fn overload_excuses_a_wait_or_a_refusal_only_on_a_node_involved_and_never_a_loss
     }
 }
 
+/// An open gap, asserted to fail: the sender has had nothing to do with the end for a minute.
+#[test]
+#[should_panic(expected = "the checker lets the end be lost")]
+fn the_crash_of_a_sender_long_ago_does_not_excuse_the_loss_of_a_passed_end() {
+    let (report, _) = run(|s| {
+        let (writer, _reader) = s.pipe(0, 1);
+        let [near, far] = s.socket();
+        let (ours, theirs) = (s.new_end(writer.process, near), s.new_end(writer.process, far));
+        let pair = Reply::Pair(ours.opened(), theirs.opened());
+        s.call(writer.process, Request::SocketPair { messages: true }, Ok(pair));
+        let receiver = s.hand_to(theirs, 3);
+        let record = s.record();
+        let sending = s.begin_write(ours, record, &[writer]);
+        s.end(sending, Ok(Reply::Saved { redirects: 0 }));
+        s.close(writer);
+        s.wait(60_000);
+        s.crash(0);
+        s.wait(1_000);
+        let passed = s.new_end(receiver.process, writer.endpoint);
+        let (len, pieces) = (record.len, vec![record.whole()]);
+        s.gets(receiver, Ok(Reply::Data { len, pieces, passed: vec![passed.opened()] }));
+        s.try_write(passed, Some(Failure::Lost));
+    });
+    assert!(!report.violations.is_empty(), "the checker lets the end be lost");
+}
+
 /// A listener comes out of a message lost only if a reader of that message was given up.
 #[test]
 fn a_fault_of_a_sole_receiver_does_not_excuse_the_loss_of_a_passed_listener() {
