@@ -26,6 +26,7 @@ The checker of histories also took a holder behind a wrong MTU to be unable to w
 
 **Tests.** `crates/sim/tests/scenarios/idle_paths.rs`, `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`, the rule "filtered in time" of the meshes' random runs,
 and on real nodes `networks::a_cut_of_data_alone_fails_an_idle_stream_too`. The checker of histories now counts from the fault alone.
+The campaign `cuts/with-no-way-round`, which broke promise 13 some 33 times, then passed in its one run: the latest of 9,039 errors came after 4.53 s.
 
 **Cost.** The protocol changes: answers have a new field, and knocks have a purpose and go back by the connection that they came by. A node with any peer sends and receives up to 3.75 packets of full size a second, about 6 kB each way.
 Each hub answers all of those nodes, which is 4 MB a second each way among 2,000, so the first witnesses should not be on slow links. A stream that sends only small frames no longer outlives a wrong MTU.
