@@ -1,6 +1,6 @@
 # A library program's crash looked like a clean close
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Half an answer had a clean end after a Python exception or failing `sys.exit`, a panic on tokio, or a Rust `main` that returned an error. So had a
 child's input that was cut short, a connection that was accepted ahead and never taken, and the output of a `spawn` that was refused.
@@ -43,24 +43,27 @@ Those signs at first lost three kinds of good stream. An explicit `close` after 
 That went too far at first: it also accepted a shell's report of a signal, and the end of a wrapper's `with` passed for an explicit `close`.
 An assignment of a constant just after a handler was taken for the end of `except ... as name`. And a finalizer that failed at the exit on some unrelated path lost every wrapped stream.
 
-**Exceptions that are kept.** An exception that the program stores and lets go later drops its frames' streams at a place like any other, and so does one in a cycle. To keep the writer's frame and
-look how it ended would keep all its other objects alive too. A mark on that frame shows that it has outlived its call, but so does a frame that has dealt with an exception and stored it, whose
-stream is good. To lose every dropped stream would break programs that rely on the drop. So each frame that writes is marked, and a drop reads from the memory of those that are being freed whether they
-stopped at a return. The layout is learnt from a sample frame, and the memory is read through `/proc/self/mem`, so a wrong address is only an error. At the exit, the frames that kept exceptions have ended are
-emptied, and a stream that this drops is lost.
+**Still open.** An exception that the program stores and lets go later drops its frames' streams at a place like any other, and so does one in a cycle. To keep the writer's frame and
+look how it ended would keep all its other objects alive too. A marker on that frame cannot tell a failure from a frame that some handled exception still refers to, and would lose
+good streams. To lose every dropped stream would break programs that rely on the drop. Under a debugger or a coverage tool, which has the trace function, an exception in flight is not seen.
+Nor is it on Python 3.10, where tracing a frame keeps its variables alive and can undo another thread's assignment.
+`test_endings.py` has an expected failure for each.
 
-Under a debugger or a coverage tool, which has the trace function, and on Python 3.10, where tracing a frame can undo another thread's assignment, an exception in flight is known by its
-traceback: a new one that nothing but the interpreter holds.
+**An attempt that was taken out again.** Each frame that wrote was marked, and a drop read from the memory of those that were being freed whether an exception had ended them. The exit emptied the frames of kept exceptions,
+and lost what that dropped. On 3.10 and under a debugger, an exception in flight was known by a new traceback that the collector found no holder for. That caught the cases above, and broke correct programs on every version:
+
+- A stream that was written in full was lost if an earlier task or job, which had failed or been cancelled, merely had it in reach, as after `gather(..., return_exceptions=True)`.
+- So was that of a generator with a `finally` that was closed, and, on 3.10 or under a debugger, that of a second attempt while the first one's error was in a variable. The collector does not see a running frame's variables.
+- To list the collector's objects at each drop held on to a tuple that another thread was still building, and `tuple(...)` then raised `SystemError` there.
+
+An exception that holds a stream says nothing of whether its output is whole, so those signs cannot be made exact. They struck commoner programs than the bug does, which a `with` avoids. The lost streams are now among the clean ends of `test_endings.py`.
 
 A collection that began while a thread first used the library made a drop fail with an `AttributeError`, and left its stream open. A thread's state no longer has an `__init__` to cut into.
-
-**What it depends on.** These signs need CPython. A frame that a debugger traces cannot be marked, and a process that cannot open `/proc/self/mem` reads no mark, so there a kept exception counts only at the exit.
-On 3.10 and under a debugger, an exception that C code raises in the very call that drops the stream has no traceback yet, and is not seen. A `with` or an explicit `close` depends on none of this.
 
 **Tests.** `python/tests/test_endings.py`, `crates/cli/tests/clients/endings.rs`, and
 `moves::closes_stay_required_after_a_move_and_the_end_closes_the_state`.
 
 **Cost.** A stream that Python's main thread drops stays open until its next call. The libraries chain a panic hook, on tokio, `threading.excepthook`, and the method by which `subprocess` starts a child.
-The saved state of a movable program has a new format in both. A Python drop takes about 60 µs longer, and up to 300 µs more on 3.10 or under a debugger. The frames that write have an `f_trace` that does nothing. A child whose status is not zero though its output is whole,
+The saved state of a movable program has a new format in both. A Python drop takes about 60 µs longer. A child whose status is not zero though its output is whole,
 as `diff`'s can be, makes its stream a loss unless `close` is called. So does an exception that was only meant to end a loop, if it drops the stream, and a finalizer
 that reads or calls `fileno()` at the exit loses every stream that is still open. One that closes its output early holds the end back until it exits.

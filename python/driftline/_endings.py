@@ -14,12 +14,11 @@ import sys
 import threading
 import time
 import traceback
-import types
 import typing
 import weakref
 from sys import _getframe, exc_info
 
-from . import _calls, _pump
+from . import _pump
 
 _WITH_EXCEPT_START, _RERAISE, _POP_EXCEPT = map(dis.opmap.get, ("WITH_EXCEPT_START", "RERAISE", "POP_EXCEPT"))
 #: The attributes by which the standard library's files lead to the file that they wrap.
@@ -27,7 +26,6 @@ _INNER = ("buffer", "raw", "fileobj", "_fp")
 _WRAPPING_MAX = 8
 _CONTEXTS_MAX = 100
 _POOL_JOB = "concurrent.futures.thread", "run"
-_OPENING = f"{__package__}._session", "open"
 _CHILD_MAIN = "multiprocessing.process", "_bootstrap"
 
 #: The collector's latest phase is last. Its callback is no Python function, in which a signal's
@@ -52,8 +50,6 @@ class _Fate:
 class _Thread(threading.local):
     #: A file that wraps a stream is being finalized, and is about to flush and close it.
     is_finalizing = False
-    #: It is emptying the frames that an exception has ended.
-    is_clearing = False
     #: Whether it is a worker of a thread pool, once that has been looked into.
     is_pooled = None
 
@@ -127,28 +123,8 @@ def drop(born_in, is_lost=False):
     is_main = thread == threading.main_thread().ident
     sites = frozenset((it.f_code, None if _instruction(it) == _RERAISE else it.f_lineno) for it in _frames())
     fate = this_thread.fate
-    is_lost = is_lost or fate.has_failed or this_thread.is_clearing or _is_ending_a_handler()
+    is_lost = is_lost or fate.has_failed or _is_ending_a_handler()
     return Drop(thread, fate, is_main, time.monotonic(), sites, handled(), born_in, is_lost)
-
-
-def is_dropped_with_a_failure(call):
-    """Whether a caught exception is being let go, which had ended that call or one of its callers."""
-    catcher = call and not has_main_raised() and _calls.catcher(call, _is_collecting())
-    return bool(catcher) and not _may_catch_an_exit(catcher.code, catcher.module)
-
-
-def let_go_of_failures():
-    """Loses the streams that only the frames of the program's kept exceptions still hold."""
-    this_thread.is_clearing = True
-    try:
-        for error in filter(is_failure, instances(BaseException)):
-            for frame, _ in traceback.walk_tb(error.__traceback__):
-                # A frame that is still running refuses.
-                with contextlib.suppress(RuntimeError):
-                    if _calls.has_raised(frame.f_code, frame.f_lasti):
-                        frame.clear()
-    finally:
-        this_thread.is_clearing = False
 
 
 def work_in_hand():
@@ -173,38 +149,17 @@ def watch_unwinding(on_failure):
     """Calls `on_failure` if an exception is on its way out of the instruction that has run this finalizer.
 
     Python hides that from a finalizer, but shows it to a trace function right afterwards. So one is set
-    for a single event, where that can be done.
+    for a single event, unless a debugger or the like has its own.
     """
-    frame, unwinding = _program_frame(), sys.gettrace()
-    if not frame or _is_collecting():
-        return
     # Python 3.10 copies a traced frame's variables, keeps the copy, and writes it back over other threads' changes.
-    # And a debugger or the like has a trace function of its own.
-    if sys.version_info < (3, 11) or not isinstance(unwinding, (_Unwinding, type(None))):
-        # What an interrupted opening drops was never the program's, and the library closes it.
-        is_opening = any(_place(it) == _OPENING for it in _frames())
-        if not is_opening and _has_a_new_traceback():
-            on_failure()
+    if sys.version_info < (3, 11):
+        return
+    frame, unwinding = _program_frame(), sys.gettrace()
+    if not frame or _is_collecting() or not isinstance(unwinding, (_Unwinding, type(None))):
         return
     if not unwinding or not unwinding.is_at(frame):
         unwinding = _Unwinding(frame)
     unwinding.on_failure.append(on_failure)
-
-
-def _has_a_new_traceback():
-    """Whether an exception is in flight. Its traceback is among the newest objects, and only the interpreter has it."""
-    young = [it for it in gc.get_objects(1) + gc.get_objects(0) if type(it) is types.TracebackType]
-    inner = {id(it.tb_next) for it in young}
-    # The frame that has caught an exception has gone on since.
-    for entry in [it for it in young if id(it) not in inner and it.tb_frame.f_lasti == it.tb_lasti][-1:]:
-        holders = [it for it in gc.get_referrers(entry) if isinstance(it, (BaseException, types.TracebackType))]
-        if not holders:
-            # Before Python 3.12 the exception does not have it yet, so a successful exit is known only by its name.
-            *_, (origin, _) = traceback.walk_tb(entry)
-            return {"exit", "SystemExit"}.isdisjoint(origin.f_code.co_names)
-        if sys.version_info >= (3, 12) and isinstance(holders[0], BaseException) and is_failure(holders[0]):
-            return gc.get_referrers(holders[0]) == [holders] and holders[0] is not exc_info()[1]
-    return False
 
 
 class _Unwinding:
@@ -213,7 +168,7 @@ class _Unwinding:
         self.on_failure = []
         if earlier := sys.gettrace():
             earlier._stop()
-        self._mark, frame.f_trace = frame.f_trace, self._on_event
+        frame.f_trace = self._on_event
         _set_trace(self)
 
     def is_at(self, frame):
@@ -241,7 +196,7 @@ class _Unwinding:
     def _stop(self):
         _set_trace(None)
         if self._frame:
-            self._frame.f_trace, self._frame = self._mark, None
+            self._frame.f_trace, self._frame = None, None
 
 
 def _set_trace(function):
@@ -256,7 +211,8 @@ def _is_ending_a_handler():
     frame = _program_frame()
     if not frame or _is_collecting():
         return False
-    if _may_catch_an_exit(frame.f_code, _place(frame)[0]):
+    # The exception may have been a successful exit. The ends of threads and children are judged by other signs.
+    if "SystemExit" in frame.f_code.co_names or _place(frame)[0] == "threading":
         return False
     steps = frame.f_code.co_code[::2]
     at = frame.f_lasti // 2
@@ -267,11 +223,6 @@ def _is_ending_a_handler():
     following = next((dis.opname[it] for it in steps[at + 1 : at + 5] if it != dis.EXTENDED_ARG), "")
     is_cleared = names[-1].startswith("STORE_") and following.startswith("DELETE_")
     return names[-3:-1] == ["POP_EXCEPT", "LOAD_CONST"] and is_cleared
-
-
-def _may_catch_an_exit(code, module):
-    """That may have been a successful one. The ends of threads and children are judged by other signs."""
-    return "SystemExit" in code.co_names or module == "threading"
 
 
 def _program_frame(skipped=1):

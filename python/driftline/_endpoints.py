@@ -14,7 +14,7 @@ from sys import is_finalizing
 from threading import get_ident
 from typing import NamedTuple
 
-from . import _calls, _children, _endings, _signals, _wire
+from . import _children, _endings, _signals, _wire
 from ._errors import EXPIRED, NO_ROOM, Cause, cause_of, failure
 from ._socketlike import SocketLike, StreamLike, check_flags
 from ._wire import Kind
@@ -75,8 +75,6 @@ class Endpoint:
     _descriptor = _fileno = None
     #: The fate of the thread, the task or the pool's job that made it or last wrote to it.
     _work = None
-    #: The call of the program's that did so.
-    _call = None
     #: The thread that is in its `with` block.
     _entered_by = None
     #: A `close` is to accept the statuses of the children that have written to it. The end of a `with` does not.
@@ -158,8 +156,7 @@ class Endpoint:
             raise
 
     def __reduce_ex__(self, _protocol):
-        local = "_session", "_born_in", "_work", "_call", "_entered_by"
-        kept = {name: it for name, it in vars(self).items() if name not in local}
+        kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_born_in", "_work", "_entered_by")}
         return _restored, (type(self),), kept
 
     def __setstate__(self, kept):
@@ -192,12 +189,10 @@ class Endpoint:
         """It stays usable, as the collector may finalize it before the file that has yet to flush to it."""
         if not self.closed:
             work = self._work
-            is_lost = bool(work and (work.has_failed or work.was_cancelled))
-            self._session.drop(self._identity(), self._born_in, is_lost, self._call)
+            self._session.drop(self._identity(), self._born_in, bool(work and (work.has_failed or work.was_cancelled)))
 
     def _note_work(self):
         self._work = None if self._session.epilogue else _endings.work_in_hand()
-        self._call = None if self._session.epilogue else _calls.in_hand()
 
     def _is_cut_short(self):
         """Whether the exit finds it unfinished. Background tasks are cancelled at every exit, which is no sign of that."""

@@ -216,7 +216,6 @@ class Node:
         if _endings.has_crashed() or self._session.gone:
             return self.abort()
         # What lies in a cycle has been dropped, and is to be judged as that.
-        _endings.let_go_of_failures()
         gc.collect()
         libc, has_raised = _epilogue.find_libc(), _endings.has_main_raised()
         if libc and (not has_raised or hasattr(libc, "on_exit")):

@@ -77,10 +77,10 @@ class Session:
             return shape(self.epilogue.do(action, arguments))
         return self._await(Job(action, arguments), shape)
 
-    def drop(self, endpoint, born_in, is_lost, call):
+    def drop(self, endpoint, born_in, is_lost):
         """Never waits, since it is for finalizers."""
         if not self.epilogue and not sys.is_finalizing():
-            drop = _endings.drop(born_in, is_lost or _endings.is_dropped_with_a_failure(call))
+            drop = _endings.drop(born_in, is_lost)
             self._pump.post(self._link.drop, endpoint, drop)
             self._has_dropped = True
             if not drop.is_lost:
