@@ -23,6 +23,8 @@ The checker of histories also took a holder behind a wrong MTU to be unable to w
 
 **Still open.** A trial needs an answer from the peer, because a queue that drops nearly everything fails the same knocks. So if the peer falls silent within about 1.3 s of the filter, its loss goes by that silence.
 `idle_paths::a_silence_just_after_a_filter_does_not_put_the_loss_off` is expected to fail. [A queue hides a wrong MTU](bug-congestion-hides-a-filter.md) from knocks as it does from frames.
+In 2 of 6,000 fresh runs of the meshes (seeds 5551661 and 5553485), two nodes that had lost each other were late to do so again. In the first, large packets were dropped one way. Probably a new link's padding,
+which crosses only the other way, is taken for a knock that has passed (`Peer::on_link_flowing`). There was no time to try that. `idle_paths::a_new_watch_across_a_one_way_wrong_mtu_ends_in_time` is expected to fail.
 
 **Tests.** `crates/sim/tests/scenarios/idle_paths.rs`, `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`, the rule "filtered in time" of the meshes' random runs,
 and on real nodes `networks::a_cut_of_data_alone_fails_an_idle_stream_too`. The checker of histories now counts from the fault alone.

@@ -83,6 +83,13 @@ fn a_silence_just_after_a_filter_does_not_put_the_loss_off() {
     }
 }
 
+/// An open defect, asserted to fail: the two have lost each other, and one watches the other anew.
+#[test]
+#[should_panic(expected = "filtered in time")]
+fn a_new_watch_across_a_one_way_wrong_mtu_ends_in_time() {
+    driftline_sim::run_mesh_seed(5_551_661, driftline_sim::Trace::default()).unwrap();
+}
+
 /// Whichever side the hubs are on, and however few of a node's links cross.
 #[test]
 fn just_the_pairs_that_a_filter_parts_lose_each_other() {
