@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `found::slowness::a_standby_that_is_cut_off_leaves_an_unread_fifo_to_its_starved_holder`.
 
 **Cost.** If the holder and all other nodes fail together, a writer on the standby's node gets an error, where it could have waited for them.
+
+That fix at first also kept a *starved* standby from bidding, since the loss of its dead holder counted against it. It now asks only that a third node answers, and pings one.
+Test: `found::slowness::a_starved_standby_takes_an_unread_fifo_over_for_its_own_writer`.

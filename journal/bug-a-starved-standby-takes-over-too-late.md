@@ -20,3 +20,6 @@ In the other it dies first, or its readers do, and the holder's own reader could
 `a_starved_standby_replaces_a_holder_with_a_wrong_mtu_and_saved_bytes` is expected to fail.
 
 **Cost.** One ping of 9 KB when an end's frames are stuck. One more round trip before a standby turns a reference away. Until the standby has made a new copy, its death ends the stream, which has no saved bytes then.
+
+The same is open for a holder that reaches only the arbiter, as in seeds 3061000024 and 3061001936: it bids late, but the starved standby is later. No fix was tried.
+Test: `found::slowness::a_starved_standby_outbids_a_holder_that_reaches_only_the_arbiter`.

@@ -58,8 +58,8 @@ So have the rest.
 | | 51014421, 51069998, 51109635 | [a lost keeper](bug-an-opening-goes-back-to-a-lost-keeper.md) |
 | | 3050004061 | [a lost demotion](bug-a-lost-demotion-stops-a-stream.md) |
 | A refusal, a hang or a leak | 51179895, 51181140, 51300203, 51359130, 51372205 | [old memories](bug-old-memories-mislead-and-leak.md) |
-| A late error | 50033652, 51028920, 51043498, 51076984 | [a stale address](bug-a-stale-address-puts-an-error-off.md) |
-| | 51101900, 51182767, 51276688 | [a second fault](bug-a-second-fault-delays-an-error.md) |
+| A late error | 50033652, 51028920, 51043498, 51076984 | [a stale address](bug-a-stale-address-puts-an-error-off.md), but see below |
+| | 51101900, 51182767 | [a second fault](bug-a-second-fault-delays-an-error.md) |
 
 Four were the checker's mistakes, and `strictness.rs` has both sides of each rule.
 
@@ -69,3 +69,19 @@ Four were the checker's mistakes, and `strictness.rs` has both sides of each rul
 
 Some seeds of older cores pass now without having been shown to be cured: 1028001910 and 1029006661 (saved bytes), 1028005789 (a listener's name given away), 600021260 and 3029007966 (a read that waited).
 The first two look like `stragglers::a_read_that_waits_at_the_standby_goes_back_to_a_holder_that_has_given_it_up`.
+
+**Left.** With those cures, 2 of 40,000 seeds from 61,060,000 failed, 5 of 6,000 from 3,061,000,000, 3 of 2,500 from 5,061,000,000, and none of 3,000 from 2,061,000,000.
+One was [cured](bug-ends-at-their-own-standby-miss-its-holder.md) since. [A tangle of pipes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md) and
+[a starved standby](bug-a-starved-standby-takes-over-too-late.md) have tests. The following have none, and any change to the core gives their seeds other runs.
+
+| what showed | seeds | what is known |
+| --- | --- | --- |
+| A late error | 51028920, 51043498 | The push of a new address is lost to one of several overlapping partitions. |
+| | 51276688 | A cut heals for 110 ms, which starts the mesh's deadline anew, but lets no frame through. |
+| | 3061004988, 5061000242 | Not traced. |
+| A move that takes over 5 s | 51397889 | Its nodes reach each other only by a detour, and stay out of step for 8 s. |
+| | 61073911 | Not traced. |
+| An opening that takes 6 s | 51359659 | It is sent to a drained node that has stopped. It passes now, but was not shown to be cured. |
+| An error with no cause | 3061002894 | A standby wins just as it is cut off and the arbiter goes down. Not traced further. |
+| A read that waits | 5061000295, 5061000774 | Not traced. |
+| A tombstone that stays | 62012999 | Not traced. It was the one failure of 14,000 later seeds. |

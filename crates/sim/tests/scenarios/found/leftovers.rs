@@ -149,3 +149,25 @@ fn a_holder_that_was_outbid_does_not_call_its_reader_back_from_the_winner() {
     s.release_and_reset();
     s.finish();
 }
+
+/// The readers lie in each other's messages, in several rings, so nobody can ever read any of the pipes.
+#[test]
+#[should_panic(expected = "is not broken")]
+fn a_tangle_of_pipes_that_carry_each_others_readers_is_soon_broken() {
+    let mut s = Scenario::new(2);
+    let (_, owner) = s.pipe(0, 0);
+    let pipes = [(); 5].map(|()| pipe_beside(&mut s, owner));
+    for (carrier, carried) in [(3, 0), (2, 1), (4, 2), (3, 3), (1, 4), (0, 4), (2, 3)] {
+        let (to, pass) = (pipes[carrier].0.descriptor, vec![pipes[carried].1.descriptor]);
+        let data = s.payload(8);
+        s.call(owner.process, Request::Write { to, data, pass, chained: false }).unwrap();
+    }
+    for (_, reader) in pipes {
+        s.close(reader).unwrap();
+        s.run(SECOND);
+    }
+    s.run(2 * PROMISED);
+    for (writer, _) in pipes {
+        assert!(s.status(writer).broken, "{writer:?} is not broken");
+    }
+}

@@ -232,3 +232,37 @@ fn a_connection_that_has_waited_for_a_closed_listener_finds_the_next_of_that_nam
         s.finish();
     }
 }
+
+#[test]
+fn a_starved_standby_takes_an_unread_fifo_over_for_its_own_writer() {
+    for burst in [SECOND, 2 * SECOND, 3 * SECOND, 60 * SECOND] {
+        let mut s = Scenario::new(3);
+        s.open(0, fifo(Direction::Write));
+        s.run(SECOND);
+        let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+        let writer = s.open(standby, fifo(Direction::Write));
+
+        s.run(2 * SECOND);
+        s.strike(Fault::PowerLoss(0));
+        s.endure(Fault::Starve(standby, burst), 2 * LONG);
+        s.run(PROMISED);
+        assert!(!s.status(writer).shows_loss(), "with bursts {burst} us apart");
+        s.finish();
+    }
+}
+
+/// The holder hears nobody, and so bids late. The standby is later still.
+#[test]
+#[should_panic(expected = "the stream was lost")]
+fn a_starved_standby_outbids_a_holder_that_reaches_only_the_arbiter() {
+    let mut s = Scenario::new(3);
+    s.open(0, fifo(Direction::Write));
+    s.run(SECOND);
+    let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+    let writer = s.open(standby, fifo(Direction::Write));
+    s.run(2 * SECOND);
+    s.strike(isolation(0, 3));
+    s.endure(Fault::Starve(standby, 60 * SECOND), 6 * SECOND);
+    s.run(PROMISED);
+    assert!(!s.status(writer).shows_loss(), "the stream was lost");
+}
