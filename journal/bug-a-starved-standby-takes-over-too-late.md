@@ -7,13 +7,13 @@ each other up, with explicit errors. With a healthy standby they would have gone
 
 **Cause.** The holder still answers small frames and reaches the arbiter. It bids 3.5 s after its standby falls silent, and the starved standby, which needs several turns of its main loop, bids later than that.
 
-**Fix.** The holder no longer leaves it to a race. When the frames of an end are stuck, it sends a third node a ping of full size. If that sticks too, and no node has echoed one for 2.4 s, the fault is its own. Whether a frame is
+**Fix.** The holder no longer leaves it to a race. When the frames of an end are stuck, it sends a third node a ping of full size. If that sticks too, and no node has echoed one for 1.7 s, the fault is its own. Whether a frame is
 stuck is told by the kernels, so a starved node does not look like a faulty one. The holder then abdicates, which is one small frame and needs no verdict, and sends the references on (`inbox/giving_way.rs`).
 A standby tells a reference that has turned to it that there is no such inbox only once its holder has answered a later ping, since the abdication may be waiting on another link.
 
 To have a starved standby bid sooner would let overload alone depose healthy holders. To have the holder wait for the standby's loss gains 0.9 s, which was not enough.
 
-**Left.** A holder that has saved bytes does not abdicate, and neither does one with two standbys. It sees the same in two runs: the standby lives by its heartbeats, and says nothing. In one the standby will serve the bytes.
+**Left.** A holder that has saved bytes does not abdicate. It sees the same in two runs: the standby lives by its heartbeats, and says nothing. In one the standby will serve the bytes.
 In the other it dies first, or its readers do, and the holder's own reader could have had them. That reader is due the bytes or an error within 5 s, and it can have them only by a win. So the bytes win, and the other ends get their error.
 
 **Tests,** in `overlapping::`: `a_starved_standby_replaces_a_holder_with_a_wrong_mtu`, and for the other side `a_holder_does_not_give_way_for_the_wrong_mtu_of_another_node`.

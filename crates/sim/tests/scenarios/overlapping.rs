@@ -361,9 +361,8 @@ fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu_and_saved_bytes() {
     }
 }
 
-/// An open defect, asserted to fail: the inbox swaps to the faulty node, which neither standby replaces.
+/// The inbox swaps to the faulty node, and has two standbys there.
 #[test]
-#[should_panic(expected = "an end lost a stream that had a healthy copy")]
 fn a_reader_that_moves_as_another_sharer_gets_a_wrong_mtu_keeps_its_writer() {
     let mut s = Scenario::with(Setup { zones: vec![0, 1, 2, 3, 0, 1, 2, 3], ..Setup::plain(8) });
     let (writer, reader) = s.pipe(2, 0);
