@@ -1,6 +1,6 @@
 # An exception in the Python library gave a reader another stream's bytes
 
-Status: fixed
+Status: fixed from Python 3.11 on; partly fixed on 3.10
 
 **How it showed.** A signal handler raised while the library ran, and the program read again. Readers got another stream's bytes, skipped some, hung, or lost
 their connection.
@@ -13,17 +13,23 @@ returns them. To hang up at every exception was not tried, as it would lose the 
 
 At first `receive` [still lost messages](bug-signal-as-a-read-returns-loses-its-bytes.md).
 
-**The last return.** Python 3.10 runs a handler after every return, also the last one into the program, and its exception took that read's result with it. Later versions do the same
-if the read is called from C or with `*arguments`, and the kernel's sockets do it on every version. The library cannot catch that exception. Nor can it put the bytes back afterwards,
-since C code such as `BufferedReader` may have kept them, and they would be delivered twice.
+**Still open.** Python 3.10 runs a handler after every return, also the last one into the program, and its exception takes that read's result with it. Later versions do the same
+if the read is called from C or with `*arguments`. `test_an_exception_just_as_a_read_returns_loses_no_byte` is expected to fail. The other tests were run on 3.10 to 3.13.
 
-So the library wraps the program's handlers, and notes each instruction that calls for a read. A handler that is due at one of those runs at the interpreter's next check instead, by a pending call.
-To raise the signal again would have told asyncio of it twice. `signal.signal` and `signal.getsignal` hide the wrappers, so `asyncio.run` and `unittest` still find the default handler of Ctrl-C.
-If the C code goes on to wait for something else, no check comes, so the signal is then sent again after 50 ms.
+The kernel's sockets do this on every version. Under a timer of 200 µs, `socket.recv` lost a byte at each of about 500 interruptions, on 3.10, 3.11 and 3.13 alike.
+A stream lost 54 in 26,831 interruptions on 3.10, and none in 59,107 on the other two.
 
-Under a timer of 200 µs, no byte was lost in over 15,000 interruptions on each of 3.10 to 3.13, with reads that were called from C or with `*arguments`.
+No fix was found that is safe. The handler runs in the caller's frame, when the library has returned, so it can neither catch that exception nor unblock a signal after it.
+It could only put the bytes back afterwards, on seeing an exception at the instruction that called it, which a trace function can. But that instruction may have called C code, such as
+`BufferedReader` or `writelines(map(...))`, which has by then kept or used the bytes, and nothing tells that from a direct call. They would be delivered twice, which is worse.
+Fewer returns inside the library would not help, since the pending signal would then strike at the last one.
 
-**Test.** `python/tests/test_interruptions.py`, which raises at every line of each call in turn, and `test_an_exception_just_as_a_read_returns_loses_no_byte` in it.
+**An attempt that was taken out again.** The library wrapped the program's handlers, noted each instruction that had called for a read, and put off a handler that was due at one of those until the interpreter's next check.
+No byte was lost in over 15,000 interruptions on each of 3.10 to 3.13. But a handler cannot tell a read that is returning from C code that the same instruction has called since, as a decorator's does, or a function
+that reads from streams and from the kernel's sockets. No check comes while that code runs, so the library had to send the signal again. There every signal was 50 ms late, asyncio heard of it twice, and a
+computation that keeps the interpreter's lock, such as a regular expression, could not be interrupted at all. To forget the instruction in time would take a pending call at every check after every read.
+That struck each such signal, also in programs whose handlers never raise. `test_a_signal_is_handled_at_once_at_an_instruction_that_has_called_a_read` guards against it.
+
+**Test.** `python/tests/test_interruptions.py`, which raises at every line of each call in turn.
 
 **Cost.** Two changes of thread for each call: with a debug build of the node, the median write of 4 KiB went from 89 to 145 µs, and a read from 69 to 115 µs.
-The library replaces two functions of `_signal`, a handler's traceback has two more frames, and a handler can be 50 ms late. An interpreter without `ctypes` still has the gap at the last return.

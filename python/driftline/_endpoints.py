@@ -3,7 +3,8 @@
 An exception from a signal handler may come between any two lines here, and the handler may use the same
 endpoint. So all that a call takes stays where the next call will find it, until one line both takes it
 and returns it. Such a line calls no function and loops nowhere, which are the only places at which Python
-runs a handler or another thread. `_signals` keeps handlers away from the returns that follow.
+runs a handler or another thread. Python also runs one after a call with `*arguments`, so nothing that was
+taken is returned through such a call.
 """
 
 import io
@@ -14,7 +15,7 @@ from sys import is_finalizing
 from threading import get_ident
 from typing import NamedTuple
 
-from . import _children, _endings, _signals, _wire
+from . import _children, _endings, _wire
 from ._errors import EXPIRED, NO_ROOM, Cause, cause_of, failure
 from ._socketlike import SocketLike, StreamLike, check_flags
 from ._wire import Kind
@@ -231,7 +232,6 @@ class Endpoint:
             count, is_given = taken[kind], [False]
             if reply := self._peek(kind, count, *numbers):
                 result = shape(reply, [Stream(self._session, it, is_given) for it in reply.opened])
-                _signals.guard_return()
                 if taken[kind] == count: taken[kind] = count + 1; is_given[0] = True; return result  # fmt: skip
 
 
@@ -486,7 +486,6 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                 count, is_enough = (end - unread.start, True) if end else (count, is_enough)
             if is_enough:
                 result, rest = shape(unread.first(count)), unread.without(count)
-                _signals.guard_return()
                 if self._unread is unread: self._unread = rest; return result  # fmt: skip
             else:
                 size = _READ_BYTES if until == "line" or limit == math.inf else limit - count

@@ -7,7 +7,7 @@ import os
 import socket
 import sys
 
-from . import _endings, _pump, _signals, _wire
+from . import _endings, _pump, _wire
 from ._books import Job
 from ._errors import Cause, failure
 from ._link import Link
@@ -28,7 +28,6 @@ class Session:
 
     def __init__(self, path, name=None):
         _endings.watch_main()
-        _signals.wrap_handlers()
         self._pump = _pump.current()
         connection = _wire.dial(path, name)
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
