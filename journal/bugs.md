@@ -5,68 +5,61 @@ What is left of those that are open or partly fixed is in the [README](../README
 
 ## Open
 
-- [A brief pause has a slow opening refused](bug-a-brief-pause-refuses-a-slow-opening.md)
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [A holder with no verdict leaves its saved bytes to a standby that is dead](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md)
-- [A member of the arbiter on a full disk starts etcd again and again](bug-a-member-on-a-full-disk-never-rested.md)
-- [A passed end waits for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
-- [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
-- [A second standby that loses an election during a renewal drops its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
-- [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
+- [A read that is closed during a long cut leaves its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
-- [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
-- [A storm of probes can feed itself](bug-a-storm-of-probes-feeds-itself.md)
+- [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
-- [A path that passes only heartbeats goes unnoticed while it is idle](bug-idle-path-goes-unnoticed.md)
-- [Other programs' writes can stall a stage's moves and signals](bug-others-writes-stall-a-warden.md)
-- [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
+- [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 
 ## Partly fixed
 
-- [A full machine gave living nodes up](bug-a-full-machine-gave-living-nodes-up.md)
-- [A move let a user steer a process of root's](bug-a-move-let-a-user-steer-a-root-process.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
-- [Blocked UDP and slowness together lost streams](bug-blocked-udp-and-slowness-lose-streams.md)
+- [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
-- [Commands and the guide said what was not so](bug-commands-say-what-is-not-so.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
-- [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
-- [A sharer that was given up missed the bytes that the last other sharer left](bug-given-up-sharer-misses-the-last-bytes.md)
+- [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
-- [The mesh lost living peers in rare sequences of faults](bug-mesh-lost-living-peers.md)
 - [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
 - [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
+- [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
-- [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
-- [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
+- [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 
 ## Fixed
 
+- [A brief pause has a slow opening refused](bug-a-brief-pause-refuses-a-slow-opening.md)
 - [A write to a closed pipe waited for as long as a filter lasted](bug-a-broken-pipe-waits-for-a-mirror.md)
+- [A write got `BrokenPipe`, and a straggler read it](bug-a-broken-write-is-read-by-a-straggler.md)
 - [A cancelled accept took a connection](bug-a-cancelled-accept-took-a-connection.md)
 - [A program that had closed its output could not move](bug-a-closed-output-kept-a-stage-from-moving.md)
 - [`move` and `kill` waited for a paused node that they did not need](bug-a-command-waited-for-a-bystander.md)
 - [A connect waits for a listener whose move is in doubt](bug-a-connect-waits-for-a-listener-in-doubt.md)
 - [A new connection was lost when its first frames overtook its grant](bug-a-connection-overtook-its-grant.md)
+- [A standby that was cut off outbid a starved holder](bug-a-cut-off-standby-outbid-a-starved-holder.md)
 - [A standby that was cut off took over a FIFO that had no reader yet](bug-a-cut-off-standby-takes-an-unread-fifo.md)
 - [A cut that had a way round refused every move of an unmodified program](bug-a-cut-with-a-way-round-refused-moves.md)
 - [A dead caller held up an accept](bug-a-dead-caller-holds-up-an-accept.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
 - [A drain dropped the last copy of a paused reader's bytes](bug-a-drain-drops-a-dormant-copy.md)
 - [A drain left both copies of a shared stream in one zone](bug-a-drain-left-both-copies-in-one-zone.md)
+- [A standby that drained took the saved bytes from a holder with readers](bug-a-draining-standby-outbids-a-living-holder.md)
 - [A reader that was being duplicated waited for a verdict on its own node](bug-a-duplicate-at-home-needs-a-verdict.md)
+- [A duplicate or a passed end could not recover the bytes of a salvage](bug-a-duplicate-cannot-recover-a-salvage.md)
 - [A failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md)
 - [A Python finalizer writes after its stream has ended](bug-a-finalizer-writes-after-the-end.md)
 - [A connection that its client's kernel had forgotten looked like a loss](bug-a-forgotten-connection-looks-like-a-loss.md)
 - [A forgotten question was replaced slowly](bug-a-forgotten-question-was-replaced-slowly.md)
 - [A forked child of a Rust program closed its parent's streams](bug-a-forked-child-closes-its-parents-streams.md)
 - [A frozen process counted as a late error](bug-a-frozen-process-counted-as-a-late-error.md)
+- [A full machine gave living nodes up](bug-a-full-machine-gave-living-nodes-up.md)
 - [A full quota held back the end that could empty it](bug-a-full-quota-held-back-the-end-that-could-empty-it.md)
+- [A holder with no verdict left its saved bytes to a standby that was dead](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md)
 - [A holder outbid the node that its reader was moving to](bug-a-holder-outbids-the-target-of-its-reader.md)
 - [A holder waited for ever for a reader that had not been sent](bug-a-holder-waits-for-an-unsent-reader.md)
 - [A holder's question went unanswered, and its inbox was never freed](bug-a-holders-question-goes-unanswered.md)
@@ -74,28 +67,46 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A late feed took a waiting reader's saved bytes](bug-a-late-feed-evicts-a-waiting-reader.md)
 - [A local write found no mirror, or found one late, beside a healthy node](bug-a-local-write-found-no-mirror.md)
 - [A long chain of passed pipes was taken for a cycle](bug-a-long-chain-is-taken-for-a-cycle.md)
+- [A demotion that was lost with its node stopped a stream](bug-a-lost-demotion-stops-a-stream.md)
+- [A handover that was lost beside a second standby left the bytes to `recover`](bug-a-lost-handover-beside-a-second-standby.md)
 - [A lost worker closed its connection cleanly](bug-a-lost-worker-closes-cleanly.md)
+- [A member of the arbiter on a full disk started etcd again and again](bug-a-member-on-a-full-disk-never-rested.md)
 - [A move took a process to a node that was cut off from its peer](bug-a-move-goes-into-a-cut.md)
 - [A move in doubt dropped its reader's saved bytes](bug-a-move-in-doubt-drops-a-readers-bytes.md)
+- [A move let a user steer a process of root's](bug-a-move-let-a-user-steer-a-root-process.md)
 - [A move put off the refusal of a connection](bug-a-move-put-off-a-refusal.md)
 - [A move put off the error of a write that could not cross](bug-a-move-put-off-the-error-of-a-stuck-write.md)
+- [A move took a stream to a node that was about to lose one of its ends](bug-a-move-takes-a-stream-out-of-reach.md)
 - [A move waited for as long as a stream of its process waited for a verdict](bug-a-move-waited-for-a-verdict.md)
+- [A reader that moved while it waited at a standby forgot its holder](bug-a-moved-reader-forgets-its-holder.md)
+- [A listener's name was free while its process was prepared on a target](bug-a-moving-listener-has-no-keeper.md)
 - [A name had two owners, and nobody was told](bug-a-name-had-two-owners.md)
 - [A program that started as its node was paused stayed stopped](bug-a-new-program-stayed-stopped.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)
+- [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)
 - [A passed end was sought on the wrong node, and lost with no fault](bug-a-passed-end-is-sought-on-the-wrong-node.md)
+- [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
 - [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
 - [A recipe saw a false end of its input](bug-a-recipe-sees-a-false-end-of-input.md)
 - [A reference that turned to a standby in vain went astray](bug-a-reference-that-turns-to-a-standby-goes-astray.md)
+- [A last reader moved to a node with no copy, just after another move was refused](bug-a-refused-move-stands-in-for-the-next.md)
 - [A Rust stream ended cleanly without a write that had been refused](bug-a-refused-write-ahead-ends-cleanly.md)
 - [A refused write was read](bug-a-refused-write-was-read.md)
+- [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
 - [An arbiter that was slower than 300 ms was never heard](bug-a-slow-arbiter-was-never-heard.md)
+- [A slow connection trusted a closed listener](bug-a-slow-connection-trusted-a-closed-listener.md)
+- [A stage that had lost its `run` took its loan along](bug-a-stage-that-lost-its-run-took-its-loan-along.md)
+- [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
+- [A second standby that lost an election during a renewal dropped its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
+- [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
 - [A step of the clock ended a node's heartbeats for good](bug-a-step-of-the-clock-ended-heartbeats.md)
+- [A storm of probes fed itself](bug-a-storm-of-probes-feeds-itself.md)
 - [A last reader that had been given up could not recover the bytes whose verdict was forgotten](bug-a-straggler-could-not-recover.md)
 - [A straggler kept a move from ending](bug-a-straggler-keeps-a-move-from-ending.md)
+- [A reader that was back from a cut missed an inbox that had moved on](bug-a-straggler-misses-an-inbox-that-moved-on.md)
 - [A straggler took bytes that were written long after it was given up](bug-a-straggler-took-later-bytes.md)
 - [A writer in a straggler's message closed cleanly](bug-a-stragglers-parcel-closes-cleanly.md)
 - [A mirror behind a filter was not replaced](bug-a-stuck-mirror-is-not-replaced.md)
@@ -111,18 +122,26 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [An end was lost on the node that had its inbox](bug-an-end-is-lost-beside-its-inbox.md)
 - [An end that was sent to a killed reader closed cleanly](bug-an-end-sent-to-a-killed-reader-closes-cleanly.md)
 - [An ending was timed from a fault that had nothing to do with it](bug-an-ending-was-timed-from-the-wrong-fault.md)
+- [An idle end of a shared stream was lost to a wrong MTU at its holder](bug-an-idle-end-is-lost-to-its-holders-mtu.md)
 - [An inbox was never freed, and the arbiter was asked with no fault](bug-an-inbox-is-never-freed.md)
+- [An inbox swapped to a node that had just got a wrong MTU, and stayed there](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md)
 - [An interrupted read of a stage dropped bytes of a shared FIFO](bug-an-interrupted-read-drops-bytes.md)
 - [An old standby made a salvage beside the living inbox](bug-an-old-standby-salvaged-a-living-inbox.md)
+- [An opening went back to a keeper that had been lost, and held up a move](bug-an-opening-goes-back-to-a-lost-keeper.md)
 - [An opening that had moved left a lost writer behind](bug-an-opening-that-moved-left-a-lost-writer.md)
 - [The arbiter's key started programs, and a final dot hid a stolen node](bug-arbiters-key-was-a-nodes.md)
 - [Several arrivals counted the same free bytes](bug-arrivals-counted-the-same-free-bytes.md)
 - [`bench` failed every connection unless root ran it](bug-bench-of-a-listener-needed-root.md)
+- [Blocked UDP and slowness together lost streams](bug-blocked-udp-and-slowness-lose-streams.md)
+- [Bytes that had gone back to a stream were used by their borrower too](bug-bytes-that-went-back-were-used-too.md)
+- [`recover` gave bytes that had been read](bug-bytes-that-were-read-are-recovered-too.md)
 - [A connection waited without end on a node that was cut off](bug-callers-waited-for-ever-beside-a-listener.md)
+- [Calls waited in silence at a standby that had nothing to keep](bug-calls-wait-at-a-standby-that-nobody-needs.md)
 - [`certs` overwrote the authority's key](bug-certs-overwrote-the-authoritys-key.md)
 - [`check` passed a history that was empty or cut short](bug-check-passed-a-cut-history.md)
 - [The checker accused sound runs in which a machine lost its records](bug-checker-accused-runs-that-lost-records.md)
 - [The checker took any reader that had ever moved for one that was away](bug-checker-took-any-moved-reader-for-away.md)
+- [Commands and the guide said what was not so](bug-commands-say-what-is-not-so.md)
 - [A deposed holder reported a living writer as lost](bug-deposed-holder-reports-a-living-writer.md)
 - [Dismissed mirrors kept each other for ever](bug-dismissed-mirrors-keep-each-other.md)
 - [A door held messages that no quota counted](bug-door-held-messages-outside-the-quota.md)
@@ -131,12 +150,15 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A draining node was never offered a dead mirror's place](bug-draining-node-never-offered-a-mirror.md)
 - [Losing hundreds of peers stopped a full node for seconds](bug-each-reset-walked-all-references.md)
 - [An election left one copy, and the winner's crash lost the stream](bug-election-leaves-one-copy.md)
+- [Ends that waited at their own node's standby were lost when that found its holder](bug-ends-at-their-own-standby-miss-its-holder.md)
 - [Two ends that left a dying node never met](bug-ends-that-left-a-dying-node-never-met.md)
 - [Ends waited for a node that both had left](bug-ends-wait-for-a-node-that-both-have-left.md)
 - [A stream's ends on other nodes were not counted where it is held](bug-far-ends-are-not-counted-at-the-holder.md)
+- [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A peer's reservation could overflow the budget](bug-forged-reservation-overflowed-the-budget.md)
 - [A peer's forged simulated process could panic a node](bug-forged-simulated-process-panicked-a-node.md)
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
+- [A sharer that was given up missed the bytes that the last other sharer left](bug-given-up-sharer-misses-the-last-bytes.md)
 - [A holder waited for the arbiter, though its standby had heard the verdict](bug-holder-waits-though-its-standby-has-lost.md)
 - [A library program ran its error handlers while its copy might be running](bug-library-program-acts-in-two-places.md)
 - [The libraries tore some writes, and cut others short](bug-library-writes-torn-or-cut-short.md)
@@ -146,6 +168,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A peer's malformed stage could panic a node](bug-malformed-stage-panicked-a-node.md)
 - [One user's many ends of one stream aborted the node that held it](bug-many-ends-of-one-stream-aborted-a-node.md)
 - [Thousands of FIFOs were lost with their standbys' node](bug-many-fifos-lost-with-their-standby.md)
+- [The mesh lost living peers in rare sequences of faults](bug-mesh-lost-living-peers.md)
 - [A move dropped POSIX locks on mapped files](bug-move-dropped-posix-locks.md)
 - [A move killed the program](bug-move-killed-the-program.md)
 - [A move lifted a Landlock sandbox](bug-move-lifted-landlock.md)
@@ -155,22 +178,27 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
 - [A moving reader missed the failover](bug-moving-reader-misses-the-failover.md)
 - [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
+- [What a node remembered of an inbox misled references, or stayed for ever](bug-old-memories-mislead-and-leak.md)
 - [One sharer's death reset a door's connection](bug-one-sharer-resets-a-doors-connection.md)
 - [One user could use up root's fanotify groups](bug-one-user-used-up-roots-fanotify-groups.md)
 - [Openings by name waited too long, or were refused for the wrong reason](bug-openings-waited-or-were-refused-wrongly.md)
+- [Other programs' writes could stall a stage's moves and signals](bug-others-writes-stall-a-warden.md)
 - [Overload and one crash lost a shared stream](bug-overload-and-a-crash-lose-a-stream.md)
 - [A node's key ran programs elsewhere as any user and in any group](bug-peers-claim-taken-for-the-kernels.md)
 - [A user who held a pipe's lock aborted the node](bug-pipe-lock-aborted-the-node.md)
 - [Users' programs shared the node's keyring](bug-programs-shared-the-nodes-keyring.md)
 - [The Python library hung in a signal handler, in the collector and after a fork](bug-python-deadlocks-when-re-entered.md)
 - [Python dropped buffered output at an exit or a move](bug-python-drops-buffered-output.md)
+- [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
 - [Bytes that one sharer took and never used did not reach the others](bug-read-ahead-bytes-miss-the-other-sharers.md)
+- [Redirections went round in a circle](bug-redirections-go-round-in-a-circle.md)
 - [A refused move left a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
 - [Refused moves filled a node's memory](bug-refused-moves-filled-the-nodes-memory.md)
 - [A member could end the session of two other nodes](bug-relayed-probe-could-be-forged.md)
 - [Renewing certificates silenced heartbeats](bug-renewed-certificates-silenced-heartbeats.md)
 - [A restarted node was taken for dead for good](bug-restarted-node-taken-for-dead.md)
 - [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
+- [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
@@ -180,6 +208,8 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Two nodes that were not in each other's rosters could not meet](bug-strangers-could-not-dial-each-other.md)
 - [Strangers could have work done at a raised priority](bug-strangers-ran-at-a-raised-priority.md)
 - [Five tests failed with no defect behind them](bug-tests-failed-by-chance.md)
+- [The arbiter's tests of partitions failed on a crowded machine](bug-tests-in-namespaces-were-starved.md)
+- [The audit took a mailbox's slow poll for a late error](bug-the-audit-took-a-slow-poll-for-a-late-error.md)
 - [A program on tokio that awaited a call outside its `select!` stood still for 10 s in a move](bug-tokio-call-deadlocks-with-a-move.md)
 - [A child that asked to be traced aborted its node](bug-traced-child-aborted-the-node.md)
 - [A tunnel outlasted its certificate](bug-tunnel-outlasted-its-certificate.md)
