@@ -17,6 +17,7 @@ wait lasted. Signals are addressed only to a process's first thread and to those
 
 - A sleep, a `poll` or a futex is begun with the time that is left, interrupted at once, and left to the kernel's own restart, untraced. The warden remembers the deadline for the next move.
 - The kernel has no such restart for a timed `epoll_wait`, `sigtimedwait` or a long write. While one of those lasts, the other threads stop at each system call, and one that was cut short for no handler is finished.
+  That [made them crawl](bug-an-escort-made-threads-crawl.md), so a wait with over a second left is now ended from outside instead.
 
 Tracing the others without those stops would not do, as it misses an `EINTR` for a signal that a third thread has taken.
 
@@ -28,6 +29,6 @@ had 3,000 calls cut short in 71 moves before the fix, and none in 135 after it. 
 
 **Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move`, `signals::an_ignored_signal_interrupts_no_other_thread_after_a_move`, and the others of `programs/signals.rs`.
 
-**Cost.** The warden traces a thread until the wait that was moved ends, so no debugger can attach to it meanwhile. If that is one of the second kind above, the same goes for the other threads, and each of their
+**Cost.** The warden traces a thread until the wait that was moved ends, so no debugger can attach to it meanwhile. While the other threads stop at each call, the same goes for them, and each of their
 system calls takes tens of microseconds longer. A wait that was left to the kernel, and is then stopped and moved again, begins anew unless it asks to be told what is left. A process that was stopped twice in
 one timed wait moves only once it has been continued.

@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, getsid, kill_process};
 
@@ -113,6 +114,26 @@ fn the_tools_of_a_move_are_not_in_the_nodes_session() {
     let wardens = session(&rig.stage("cat"));
     assert!(rig.list("nodes").iter().all(|node| session(node) != wardens));
     job.finish().expect(0, &[]);
+}
+
+/// The dump does not begin, as if its user had stopped CRIU.
+#[test]
+#[should_panic(expected = "the kill waits for the move")]
+fn an_administrator_can_kill_a_stage_whose_user_stalls_its_move() {
+    let rig = around_criu(": >began; until [ -e go ]; do sleep 0.05; done; exit 1");
+    let job = Job::start(as_nobody(&rig, "run").arg("cat"));
+    let command = rig.move_command("cat");
+    let mut mover = rig.0.start(&command);
+    eventually("the dump to begin", || rig.path().join("began").exists());
+    let mut killer = rig.0.start(&command.replacen("move", "kill", 1));
+    let is_killed = (0..50).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        killer.try_wait().unwrap().is_some_and(|it| it.success())
+    });
+    rig.write("go", "");
+    mover.wait().and(killer.wait()).unwrap();
+    job.finish();
+    assert!(is_killed, "the kill waits for the move");
 }
 
 #[test]

@@ -539,12 +539,105 @@ int main(void) {
         rig.ok(&command);
         rig.calls("./sleeper").iter().any(|it| it.starts_with("219 "))
     });
-    let pid = super::confinement::pid_of(&rig, "./sleeper");
+    await_untraced(&rig, "./sleeper");
+    job.finish().expect(0, &[]);
+}
+
+/// As in Node or under Python's `asyncio`. A thread that is traced makes its calls a hundred times more slowly.
+#[test]
+fn a_first_threads_long_epoll_wait_leaves_the_working_threads_untraced() {
+    const WORKER: &str = r#"
+static void *works(void *_) { for (;;) usleep(1000); }
+int main(void) {
+    int poller = epoll_create1(0);
+    struct epoll_event event = {EPOLLIN};
+    epoll_ctl(poller, EPOLL_CTL_ADD, 0, &event), pthread_create(&(pthread_t){0}, 0, works, 0);
+    printf("%d", epoll_wait(poller, &event, 1, 600000));
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "worker", WORKER);
+    let job = rig.start("", "exec ./worker");
+    for _ in 0..2 {
+        rig.await_blocked("./worker", 232);
+        rig.ok(&rig.move_command("exec"));
+        await_untraced(&rig, "./worker");
+    }
+    assert_eq!(job.finish().expect(0, &[]), "1");
+}
+
+/// It is moved until it ends, so a wait that began anew each time never would. Then the program ends a wait
+/// that was moved, and the next, which looks just the same, must not inherit its deadline.
+#[test]
+fn a_first_threads_long_epoll_wait_keeps_its_deadline_and_lends_it_to_no_other() {
+    const MAIN: &str = r#"
+static int bell[2];
+static void *rings(void *_) {
+    for (char byte; read(0, &byte, 1) == 1;) write(bell[1], &byte, 1);
+    exit(0);
+}
+int main(void) {
+    int poller = epoll_create1(0);
+    struct epoll_event event = {EPOLLIN};
+    pipe(bell), epoll_ctl(poller, EPOLL_CTL_ADD, bell[0], &event);
+    pthread_create(&(pthread_t){0}, 0, rings, 0);
+    for (;;) {
+        double began = now();
+        int count = syscall(SYS_epoll_wait, poller, &event, 1L, 3000L, 0L, 0L);
+        if (count == 1) read(bell[0], &event, 1), dprintf(1, "rung\n");
+        else dprintf(1, count || now() - began < 3 ? "early\n" : "whole\n");
+    }
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "waiter", &format!("{}{MAIN}", WAITS.split("int main").next().unwrap()));
+    let mut job = rig.start("", "exec ./waiter");
+    let command = rig.move_command("exec");
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| job.read_line());
+        for moves in (0..).take_while(|_| !reader.is_finished()) {
+            assert!(moves < 400, "its wait began anew with each move");
+            rig.ok(&command);
+        }
+        assert_eq!(reader.join().unwrap(), "whole");
+    });
+    rig.ok(&command);
+    job.feed(b"\n");
+    let mut lines = std::iter::repeat_with(|| job.read_line());
+    assert_eq!(lines.find(|it| it != "whole").unwrap(), "rung");
+    assert_eq!(lines.next().unwrap(), "whole");
+    assert!(!job.finish().expect(0, &[]).contains("early"));
+}
+
+/// The timeout is lengthened in the program's memory during the dump, when the deadline has been worked out.
+/// So the call that begins anew would last for years, unless the warden ends it.
+#[test]
+fn a_first_threads_long_wait_ends_at_the_deadline_that_it_had_before_it_moved() {
+    const WAITER: &str = r#"
+#include <sys/mman.h>
+static void *idles(void *_) { pause(); }
+int main(void) {
+    struct timespec *timeout = mmap(0, 16, PROT_READ, MAP_SHARED, open("timeout", O_RDONLY), 0);
+    pthread_create(&(pthread_t){0}, 0, idles, 0);
+    while (sigtimedwait(&(sigset_t){0}, 0, timeout) < 0 && errno == EAGAIN)
+        if (timeout->tv_sec != 3) return dprintf(1, "timed out"), getchar(), 0;
+}
+"#;
+    let rig = around_criu("printf long 1<>timeout; exec criu \"$@\"");
+    compile(&rig, "waiter", WAITER);
+    fs::write(rig.path().join("timeout"), 3_u128.to_le_bytes()).unwrap();
+    let job = rig.start("", "exec ./waiter");
+    rig.await_blocked("./waiter", libc::SYS_rt_sigtimedwait);
+    rig.ok(&rig.move_command("exec"));
+    assert_eq!(job.finish().expect(0, &[]), "timed out");
+}
+
+fn await_untraced(rig: &Rig, command: &str) {
+    let pid = super::confinement::pid_of(rig, command);
     eventually("each thread to be let go", || {
         let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
         threads.all(|it| {
             fs::read_to_string(it.path().join("status")).unwrap().contains("TracerPid:\t0")
         })
     });
-    job.finish().expect(0, &[]);
 }

@@ -48,7 +48,7 @@ const TRANSFERS: [i64; 16] = [
 ];
 const WALL_CLOCKS: [i32; 4] =
     [libc::CLOCK_REALTIME, libc::CLOCK_MONOTONIC, libc::CLOCK_BOOTTIME, libc::CLOCK_TAI];
-const SYSCALL_BYTES: u64 = 2;
+pub(super) const SYSCALL_BYTES: u64 = 2;
 /// A function may keep data this far below its stack pointer.
 const RED_ZONE_BYTES: u64 = 128;
 

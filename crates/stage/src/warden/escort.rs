@@ -6,7 +6,8 @@
 //!
 //! So while such an *addressee* does the rest of its call, the other threads are *escorted*: they stop at
 //! each system call, and one that was cut short for no handler is finished too. That is slow. So an
-//! addressee's sleep, `poll` or futex is *handed over* to the kernel, which can resume those untraced.
+//! addressee's sleep, `poll` or futex is *handed over* to the kernel, which can resume those untraced, and
+//! its other long waits are ended from outside (`alarms`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -6,6 +6,7 @@
 //! The instruction that makes the calls is in the program's memory, where its user can replace it at any
 //! moment. So each call is checked once the thread has entered it. Another could escape the thread's
 //! seccomp sandbox, or begin a set-user-ID program that would then be given the thread's registers.
+//! And any other instruction traps at once, or it could keep the warden waiting for ever.
 
 use std::io;
 
@@ -39,7 +40,7 @@ impl Injector {
     pub fn call(&self, number: i64, given: &[u64]) -> Result<u64, Errno> {
         let mut arguments = [0; 6];
         arguments[..given.len()].copy_from_slice(given);
-        self.thread.set_registers(self.registers.calling(self.place, number, arguments));
+        self.thread.set_registers(self.registers.calling(self.place, number, arguments).trapping());
         self.run_to_call_stop()?;
         if self.thread.entered_call() != Some((number, arguments)) {
             // The next registers that it is given make the kernel skip that call.
@@ -68,10 +69,43 @@ impl Injector {
             match self.thread.await_stop().ok_or(Errno::SRCH)? {
                 (CALL_STOP, 0) => return Ok(()),
                 (libc::SIGSTOP, 0) => self.thread.step(libc::SIGSTOP),
-                // Every other signal is blocked, so this is a fault of our own making.
+                // Every other signal is blocked, so this is a fault or that trap.
                 (_, 0) => return Err(Errno::NOEXEC),
                 _ => self.thread.step(0),
             }
         }
+    }
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use std::process::Command;
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::super::calls::Rest;
+    use super::*;
+
+    #[test]
+    fn an_instruction_that_has_turned_into_an_endless_loop_fails_the_call() {
+        let mut sleeper = Command::new("sleep").arg("600").spawn().unwrap();
+        let (thread, (sender, results)) = (Thread(sleeper.id() as i32), mpsc::channel());
+        let tracer = std::thread::spawn(move || {
+            while !thread.text("wchan").contains("nanosleep") {
+                std::thread::yield_now();
+            }
+            assert!(thread.seize() && thread.interrupt() && thread.await_stop().is_some());
+            let registers = thread.registers().unwrap();
+            let mut context = Context { registers, mask: 0, rest: Rest::Nothing };
+            let injector = Injector::begin(thread, &mut context).unwrap();
+            let before = injector.call(libc::SYS_getpid, &[]);
+            thread.write(injector.place, &[0xfeeb]).unwrap();
+            sender.send([before, injector.call(libc::SYS_getpid, &[])]).ok();
+        });
+        let results = results.recv_timeout(Duration::from_secs(60));
+        sleeper.kill().unwrap();
+        tracer.join().unwrap();
+        sleeper.wait().unwrap();
+        assert_eq!(results, Ok([Ok(thread.0 as u64), Err(Errno::NOEXEC)]));
     }
 }

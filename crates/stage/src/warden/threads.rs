@@ -12,11 +12,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, WaitStatus};
 use serde::{Deserialize, Serialize};
 
+use super::alarms::Alarms;
 use super::calls::{
     self, EINTR, ERESTART_RESTARTBLOCK, ERESTARTNOHAND, ERESTARTNOINTR, ERESTARTSYS, Rest,
 };
@@ -44,6 +45,7 @@ pub(super) struct Threads {
     traced: BTreeMap<Thread, Traced>,
     addressees: Addressees,
     handed_over: HandedOver,
+    alarms: Alarms,
     parked: Lot,
     /// A parked thread was found somewhere else, so the program may have run when it must not.
     has_strayed: bool,
@@ -215,7 +217,9 @@ impl Threads {
 
     /// Lets these threads go on, in this order. One that has yet to stop goes on as soon as it has.
     pub fn release(&mut self, threads: impl Iterator<Item = Thread>) {
-        self.is_holding = false;
+        if std::mem::take(&mut self.is_holding) {
+            self.alarms.reset();
+        }
         let threads: Vec<_> = threads.collect();
         for &thread in threads.iter().filter(|it| self.traced.contains_key(it)) {
             self.addressees.consider(thread);
@@ -238,6 +242,25 @@ impl Threads {
         };
         let safe: Vec<_> = self.traced.iter().filter_map(is_safe).collect();
         self.interrupt(&safe, Sleep::of);
+    }
+
+    /// How soon `ring_alarms` must be called.
+    pub fn until_alarm(&self) -> Option<Duration> {
+        let deadline = self.alarms.next_deadline().filter(|_| !self.is_holding)?;
+        Some(deadline.saturating_sub(self.clocks.read()[0]))
+    }
+
+    /// Sets about ending the waits whose time is up. The other threads need their escort for that.
+    pub fn ring_alarms(&mut self) {
+        if self.until_alarm() != Some(Duration::ZERO) {
+            return;
+        }
+        for thread in self.alarms.ring(self.clocks.read()[0]) {
+            let mut all = thread.siblings();
+            all.retain(|it| *it == thread || !self.traced.contains_key(it));
+            self.interrupt(&all, Sleep::of);
+            self.addressees.consider(thread);
+        }
     }
 
     pub fn on_mended(&mut self, thread: i32) {
@@ -313,6 +336,7 @@ impl Threads {
         disguise::apply(thread, &registers);
         let mend = failure.and_then(|it| self.undo_failure(it, &mut registers));
         let deadline = self.handed_over.take_back(thread, &mut registers);
+        let deadline = self.alarms.take_back(thread, &mut registers).or(deadline);
         let rest = Rest::of(thread, &mut registers, sleep, &self.clocks);
         Some((Context { registers, mask, rest: deadline.map_or(rest, Rest::Until) }, mend))
     }
@@ -328,7 +352,9 @@ impl Threads {
                 ERESTART_RESTARTBLOCK => next = Traced::Escorted(process, entered),
                 EINTR | 1.. => {
                     let sleep = Sleep::since(entered);
+                    let deadline = self.alarms.take_back(thread, &mut registers);
                     let rest = Rest::of(thread, &mut registers, &sleep, &self.clocks);
+                    let rest = deadline.map_or(rest, Rest::Until);
                     let context = Context { registers, mask, rest };
                     if self.set_next_call(thread, &context) {
                         next = Traced::Finishing(Finishing::new(context));
@@ -472,8 +498,10 @@ impl Threads {
         else {
             return self.detach(thread, 0);
         };
-        if !self.set_next_call(thread, &context) {
-            thread.set_registers(context.registers);
+        let process = self.addressees.process_of(thread);
+        let tagged = process.and_then(|_| self.alarms.set(thread, &context, self.clocks.read()[0]));
+        if tagged.is_some() || !self.set_next_call(thread, &context) {
+            thread.set_registers(tagged.unwrap_or(context.registers));
             thread.set_mask(context.mask);
             return self.set_free(thread, 0, is_paused);
         }

@@ -30,10 +30,17 @@ impl Registers {
     const ARGUMENTS: [usize; 6] = [14, 13, 12, 7, 9, 8];
     const CALL: usize = 15;
     const INSTRUCTION: usize = 16;
+    const FLAGS: usize = 18;
     const STACK: usize = 19;
+    const TRAP_FLAG: u64 = 1 << 8;
 
     /// Negative unless the thread is on its way out of a system call.
     pub fn call(&self) -> i64 {
+        (self.whole_call() as i32).into()
+    }
+
+    /// With the upper half, which the kernel ignores.
+    pub fn whole_call(&self) -> i64 {
         self.0[Self::CALL] as i64
     }
 
@@ -67,6 +74,12 @@ impl Registers {
 
     pub fn without_stack(mut self) -> Self {
         self.0[Self::STACK] = 0;
+        self
+    }
+
+    /// The thread gets a `SIGTRAP` after its next instruction, unless that makes a system call.
+    pub fn trapping(mut self) -> Self {
+        self.0[Self::FLAGS] |= Self::TRAP_FLAG;
         self
     }
 
