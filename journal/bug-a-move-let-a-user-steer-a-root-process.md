@@ -13,7 +13,7 @@ CRIU did the same, and had done so from the start. It puts its own code at the s
 
 **Fix.** The warden looks at each such call once the thread has entered it, and lets it run only if it is the very call that was asked for (`warden/injection.rs`).
 CRIU no longer has `CAP_SYS_PTRACE`, so the kernel gives no rights to anything that it traces, and does not let it attach to a process that has gained some. A dump also has
-`no_new_privs`. Where Yama is on, each process first names that CRIU with `PR_SET_PTRACER` (`warden/departure.rs`). The machine on which this was written has no Yama, so that part is untested.
+`no_new_privs`. Where Yama is on, each process first names that CRIU with `PR_SET_PTRACER` (`warden/departure.rs`). The machine on which this was written has no Yama, so that part has only been checked against Yama's source.
 
 The first fix made the stage's mounts `nosuid` for the length of a dump. That missed whatever was mounted meanwhile, and is gone.
 

@@ -1,6 +1,6 @@
 # A move swapped an open file, missed changes, and left a deleted file behind
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** A shared file that was replaced by one of its size during a move was read on from the new one. A stage moved although it had truncated a local file, or removed, made and removed one. A copy that differed in its middle passed. A target that died left `NAME.cr.1.ghost` in a shared directory.
 
@@ -14,4 +14,8 @@ Status: fixed
 
 **Files that were read and closed.** A stage could read a local file, close it, move, and find another at that path. The watch now also hears which files and directories a stage closes outside the declared paths. Each target compares them with its own, and refuses the stage only if one is missing or differs; the list moves along. `/proc` and `/sys` describe the machine, and are not compared. Tests: `files::a_local_file_that_was_read_and_closed_is_the_same_after_a_move` and `files::what_was_read_is_compared_on_each_node_that_the_stage_comes_to`. The cost: a stage that has read 4,096 such files or 256 MiB stays, and its state has a new field.
 
-That watch at first heard of every file that anything on the machine closed, and the warden read its queue until that was empty. While 24 other processes opened files on the same three processors, it never was: a move stood still for 12 s, until they ended. Reads are now watched on the stage's own mounts (`files::a_warden_does_not_hear_what_others_read`). A file system that is mounted after the stage came has no such watch, so it keeps the stage from moving even if it is read-only (`files::what_was_read_from_a_file_system_that_was_mounted_since_is_not_overlooked`). What is read through a later mount of a file system that was there before, or from a read-only one that cannot be watched, is still not compared. [Others' writes](bug-others-writes-stall-a-warden.md) had the same effect.
+That watch at first heard of every file that anything on the machine closed, and the warden read its queue until that was empty. While 24 other processes opened files on the same three processors, it never was: a move stood still for 12 s, until they ended. Reads are now watched on the stage's own mounts (`files::a_warden_does_not_hear_what_others_read`). A file system that is mounted after the stage came has no such watch, so it keeps the stage from moving even if it is read-only (`files::what_was_read_from_a_file_system_that_was_mounted_since_is_not_overlooked`). [Others' writes](bug-others-writes-stall-a-warden.md) had the same effect as their reads.
+
+**Later mounts.** A mount counted as watched if its device was. That missed reads through a later bind mount, and all that was done on a new file system which had been given the device number of an old one. The warden now asks the kernel which mounts still have its marks (`files::nor_is_what_was_read_through_a_later_mount_of_an_old_file_system`, `files::nor_what_was_read_from_one_that_has_taken_the_place_of_another`). The cost: any undeclared mount that appears within a user's reach, as when a snap is refreshed, keeps their running stages from moving. A watch that was added as soon as the mount is seen would miss what was read just before.
+
+**Open.** What is read from a read-only file system that fanotify cannot watch, such as a `ramfs`, is not compared. Nothing else tells of those reads, so the only cure is to refuse every stage that can reach one. That was not done: systemd keeps services' credentials on such mounts, so on many machines no stage of root's would ever move. Expected to fail: `files::nor_what_was_read_from_a_read_only_one_that_cannot_be_watched`.

@@ -250,6 +250,36 @@ fn what_was_read_is_compared_on_each_node_that_the_stage_comes_to() {
 
 #[test]
 fn what_was_read_from_a_file_system_that_was_mounted_since_is_not_overlooked() {
+    let since = "mount -t tmpfs none spare.d && cp data spare.d/f && mount -o remount,ro spare.d && \
+                 mount --bind spare.d late && umount spare.d";
+    assert!(refusal_after_reading("true", since).contains("/local/late, or read there"));
+}
+
+#[test]
+fn nor_is_what_was_read_through_a_later_mount_of_an_old_file_system() {
+    let said = refusal_after_reading("cp data spare.d/f", "mount --bind spare.d late");
+    assert!(said.contains("/local/late, or read there"), "{said}");
+}
+
+/// The kernel gives the new one the lowest free numbers, which are most often those of the old one.
+#[test]
+fn nor_what_was_read_from_one_that_has_taken_the_place_of_another() {
+    let since = "umount late && mount -t tmpfs none late && cp data late/f";
+    let said = refusal_after_reading("mount -t tmpfs none late", since);
+    assert!(said.contains("/local/late, or read there"), "{said}");
+}
+
+/// fanotify cannot name the files of a `ramfs`.
+#[test]
+#[should_panic(expected = "it has moved away from a file that it read")]
+fn nor_what_was_read_from_a_read_only_one_that_cannot_be_watched() {
+    let before = "mount -t ramfs none late && cp data late/f && mount -o remount,ro late";
+    refusal_after_reading(before, "true");
+}
+
+/// Each node runs one script in its `local` before a stage starts, and one after. The stage then reads
+/// `late/f`, which differs from node to node. Returns why its move is refused.
+fn refusal_after_reading(before: &str, since: &str) -> String {
     let apart = Apart::new();
     let everywhere = |script: &str| {
         for node in &apart.nodes {
@@ -259,17 +289,16 @@ fn what_was_read_from_a_file_system_that_was_mounted_since_is_not_overlooked() {
             assert!(enter.status().unwrap().success());
         }
     };
-    everywhere("mount --make-shared . && mkdir late spare.d");
+    everywhere(&format!("mount --make-shared . && mkdir late spare.d && {before}"));
     let mut job = apart.start("", "{ echo ready; read; head -1 local/late/f; cat; }");
     assert_eq!(job.read_line(), "ready");
-    everywhere(
-        "mount -t tmpfs none spare.d && cp data spare.d/f && mount -o remount,ro spare.d && \
-         mount --bind spare.d late && umount spare.d",
-    );
+    everywhere(since);
     job.feed(b"\n");
     assert_eq!(job.read_line().len(), 1);
-    apart.fails(&apart.move_command("{ echo"), 1, &["/local/late, or read there"]);
+    let moved = apart.run(&apart.move_command("{ echo"));
     job.finish().expect(0, &[]);
+    assert_eq!(moved.status.code(), Some(1), "it has moved away from a file that it read");
+    text(&moved.stderr)
 }
 
 /// A warden that heard of it all could be kept too busy to move its stage, or to pass on a signal.

@@ -65,8 +65,9 @@ pub(super) struct Writes {
     resolved: BTreeSet<(Handle, OsString)>,
     /// Whatever is read meanwhile is read by the tools of a move.
     is_moving: bool,
-    /// Devices that are not watched, and need not be, as the user cannot get at them.
-    unreachable: BTreeSet<String>,
+    /// Mounts that have no watch of their own, and keep no stage from moving. The user cannot get at them,
+    /// or they were there from the start and nothing can be written through them unheard.
+    excused: BTreeSet<Mount>,
 }
 
 struct Group {
@@ -87,7 +88,9 @@ enum Change {
 /// The id of a file system, and a `file_handle` in it.
 type Handle = (u64, Vec<u8>);
 
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Mount {
+    id: u64,
     device: String,
     point: PathBuf,
     is_writable: bool,
@@ -112,6 +115,10 @@ impl Writes {
             let marked =
                 local.filter_map(|it| Some((group.watch(&it.point, outside)?, it.device.clone())));
             writes.watched = marked.collect();
+            let is_heard = |it: &Mount| writes.watched.values().any(|device| *device == it.device);
+            let unmarked = group.unmarked_mounts()?.into_iter();
+            let unmarked = unmarked.filter(|it| writes.mounts.contains(it));
+            writes.excused = unmarked.filter(|it| !it.is_writable || is_heard(it)).collect();
         }
         Ok(Some(writes))
     }
@@ -130,7 +137,7 @@ impl Writes {
             read: BTreeSet::new(),
             resolved: BTreeSet::new(),
             is_moving: false,
-            unreachable: BTreeSet::new(),
+            excused: BTreeSet::new(),
         })
     }
 
@@ -215,21 +222,19 @@ impl Writes {
 
     /// For a mount that is declared the same everywhere, the operator's word must do.
     fn check_watched(&mut self, user: &User) -> io::Result<()> {
-        if let Err(error) = &self.group {
-            return Err(io::Error::other(format!(
+        let group = self.group.as_ref().map_err(|error| {
+            io::Error::other(format!(
                 "this node cannot tell which files it has written ({error}); that takes root and \
                  one of fs.fanotify.max_user_groups for each stage of a user's, or --shared-paths /"
-            )));
-        }
-        let is_new = |mount: &Mount| self.mounts.iter().all(|it| it.device != mount.device);
-        let doubtful = mounts()?.into_iter().filter(|it| it.is_writable || is_new(it));
-        for Mount { device, point, .. } in doubtful.collect::<Vec<_>>() {
-            let is_known = self.watched.values().chain(&self.unreachable).any(|it| *it == device);
-            if is_known || self.is_portable(&point) || self.paths.is_everywhere(&point) {
+            ))
+        })?;
+        for mount in group.unmarked_mounts()? {
+            let (point, is_excused) = (&mount.point, self.excused.contains(&mount));
+            if is_excused || self.is_portable(point) || self.paths.is_everywhere(point) {
                 continue;
             }
             let mut test = user.tool("test", CapabilitySet::empty());
-            if test.arg("-x").arg(&point).status()?.success() {
+            if test.arg("-x").arg(point).status()?.success() {
                 return Err(io::Error::other(format!(
                     "this node cannot tell what it has written under {}, or read there, as that was \
                      mounted since it came or does not support fanotify; if all nodes have that, add \
@@ -237,7 +242,7 @@ impl Writes {
                     point.display()
                 )));
             }
-            self.unreachable.insert(device);
+            self.excused.insert(mount);
         }
         Ok(())
     }
@@ -347,6 +352,14 @@ impl Group {
         Some(rustix::fs::statvfs(point).ok()?.f_fsid)
     }
 
+    /// The kernel is asked, since it gives the numbers of a mount that has gone, and of its device, to the next.
+    fn unmarked_mounts(&self) -> io::Result<Vec<Mount>> {
+        let marks = fs::read_to_string(format!("/proc/self/fdinfo/{}", self.events.as_raw_fd()))?;
+        let ids = marks.split_whitespace().filter_map(|it| it.strip_prefix("mnt_id:"));
+        let marked: BTreeSet<_> = ids.flat_map(|it| u64::from_str_radix(it, 16)).collect();
+        Ok(mounts()?.into_iter().filter(|it| !marked.contains(&it.id)).collect())
+    }
+
     fn mark(&self, path: &Path, flags: u32, events: u64) -> io::Result<()> {
         let (group, flags) = (self.events.as_raw_fd(), libc::FAN_MARK_ADD | flags);
         let path = CString::new(path.as_os_str().as_bytes())?;
@@ -402,7 +415,9 @@ fn mounts() -> io::Result<Vec<Mount>> {
         let is_kernels = KERNEL_FILE_SYSTEMS.split_whitespace().any(|it| it.as_bytes() == *kind);
         let device = String::from_utf8_lossy(words[2]).into_owned();
         let (point, is_writable) = (unescape(words[4]), words[5].starts_with(b"rw"));
-        mounts.insert(point.clone(), (!is_kernels).then_some(Mount { device, point, is_writable }));
+        let id = String::from_utf8_lossy(words[0]).parse().map_err(io::Error::other)?;
+        let mount = Mount { id, device, point, is_writable };
+        mounts.insert(mount.point.clone(), (!is_kernels).then_some(mount));
     }
     Ok(mounts.into_values().flatten().collect())
 }
