@@ -37,7 +37,7 @@ The exit also loses a stream whose `with` block another thread is still in, sinc
 
 A stream that `subprocess` is given as `stdout` does not end until the child's status is known, and any but zero is a loss, unless the program has seen it and writes on.
 At first the library noticed only a `Popen` that called `fileno()` itself. It now looks at the descriptors with which `subprocess` starts each child, so the number, a duplicate, a file, a detached
-socket and `pass_fds` count too. The kernel tells the status of any other child only to the program's own `wait`, so the close that follows is the program's word.
+socket and `pass_fds` count too. (That at first used up an iterator that was given as `pass_fds`, and the child got none of them.) The kernel tells the status of any other child only to the program's own `wait`, so the close that follows is the program's word.
 
 Those signs at first lost three kinds of good stream. An explicit `close` after `diff` or `grep` was a loss, though the program had seen the status; it now accepts any but a signal's.
 That went too far at first: it also accepted a shell's report of a signal, and the end of a wrapper's `with` passed for an explicit `close`.

@@ -34,10 +34,12 @@ def watch(session):
 
     @functools.wraps(start)
     def execute_child(child, *arguments):
-        if sockets := _sockets([arguments[_OUTPUT], *arguments[_PASSED]]):
+        # The program may have given an iterator, which can be gone through only once.
+        passed = tuple(arguments[_PASSED] or ())
+        if sockets := _sockets([arguments[_OUTPUT], *passed]):
             for it in _sessions.copy():
                 it.tell_of_child(child, sockets)
-        return start(child, *arguments)
+        return start(child, *arguments[:_PASSED], passed, *arguments[_PASSED + 1 :])
 
     if getattr(start, "__code__", None) is not execute_child.__code__:
         subprocess.Popen._execute_child = execute_child

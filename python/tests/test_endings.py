@@ -404,6 +404,7 @@ class Endings(unittest.TestCase):
             "a file": "with out() as s, open(s.fileno(), 'w', closefd=False) as f: run(stdout=f)",
             "a detached socket": "with socket.socket(fileno=out().detach()) as s: run(stdout=s)",
             "pass_fds": "with out() as s: run(f'exec >&{s.fileno()}', pass_fds=[s.fileno()])",
+            "an iterator": "with out() as s: run(f'exec >&{s.fileno()}', pass_fds=iter([s.fileno()]))",
         }
         for output, status, error in ("half", 1, driftline.WriterLost), ("all", 0, None):
             run = f"def run(first=':', **it): subprocess.run(['bash', '-c', first + '; printf {output}; exit {status}'], **it)\n"
