@@ -18,9 +18,12 @@ A deputy leaves a node that is being drained. With doors on one node there is no
 At first the deputy shared the listener too, and was appointed by the main loop. The audit showed a connection waiting for 7.7 s on a node that was cut off, since that loop was held up and started no worker there.
 A sharer that never accepts would have kept connections waiting on the deputy's node as well. It now joins the listener only when it takes over, and is appointed on a thread of its own.
 
+Two more faults showed under partitions. Once the node of `serve` had been paused or cut off until it was given up, the workers' standard error had failed over to the deputy, and `serve` showed none of it ever after,
+not even that of new workers. Those that are started together now get a pipe of their own. And a deputy whose node had been given up, or had died, was replaced only when a worker next ended. `serve` now looks every second.
+
 **An error at the exit.** After `SIGTERM`, `serve` sometimes reported that its own exit had cut the workers' standard error short, or failed because a worker had just been lost. Neither counts any more.
 
-**Tests.** In `crates/cli/tests/programs`, `serve::serve_goes_on_through_another_node_when_its_own_dies` and the four after it, and `serve::serve_reports_no_error_of_its_own_exit`.
+**Tests.** In `crates/cli/tests/programs`, `serve::serve_goes_on_through_another_node_when_its_own_dies` and the tests of the deputy after it, `serve::standard_error_is_shown_again_after_the_node_of_serve_was_given_up`, and `serve::serve_reports_no_error_of_its_own_exit`.
 
-**Cost.** With doors on several nodes, `ps` shows `serve` twice, and the workers' standard error is a shared stream, whose writes take two round trips and wait for the arbiter after either node has died.
+**Cost.** With doors on several nodes, `ps` shows `serve` twice, it sends its deputy a byte a second, and the workers' standard error is a shared stream, whose writes take two round trips and wait for the arbiter after either node has died.
 If the node of `serve` is only paused or cut off, for over 4.4 s, or dies while the arbiter is down, its workers are still replaced.

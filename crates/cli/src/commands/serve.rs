@@ -5,11 +5,10 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::thread::JoinHandle;
 use std::{env, io};
 
 use anyhow::{Context, Result, bail};
-use driftline_client::{Framing, Listener, Stream};
+use driftline_client::{Framing, Listener};
 use driftline_cluster::ClusterDir;
 use driftline_core::{NodeId, ProcessId};
 use driftline_local::socket_beside;
@@ -61,7 +60,8 @@ impl Args {
             *address = service.open_door(dir, home, *address)?;
         }
         service.hire(&mut crew, &title, &plan, workers.get())?;
-        service.keep_a_deputy(&crew, dir).join().expect("it does not panic");
+        crew.brief_a_deputy(service.other_sockets(&crew, dir)).join().expect("it does not panic");
+        crew.keep_a_deputy(service.other_sockets(&crew, dir));
 
         let mut started = 0;
         loop {
@@ -79,8 +79,9 @@ impl Args {
                         }
                         let lost = format!("cannot go on without node {}", crew.node().name());
                         service = service.reopen(&mut crew, dir, &listen).context(lost)?;
+                        crew.keep_a_deputy(service.other_sockets(&crew, dir));
                     }
-                    service.keep_a_deputy(&crew, dir);
+                    crew.brief_a_deputy(service.other_sockets(&crew, dir));
                 }
                 News::Signal(_) => {
                     // The line to a worker that has just been lost cannot close in good order.
@@ -98,7 +99,6 @@ struct Service {
     home: NodeId,
     name: String,
     listener: Listener,
-    errors: Stream,
     doors: Vec<Door>,
 }
 
@@ -121,15 +121,13 @@ impl Service {
                 (node.listen(&name, Framing::Bytes, BACKLOG)?, name)
             }
         };
-        let (complaints, errors) = crew.pipe_from_members()?;
-        crew.task(|| stdio::drain(complaints, io::stderr()));
         let home = dir.client(node.name())?.info(survey::TIMEOUT)?.identity.id;
         // This ends with the node, whose death may take no worker along.
         crew.task(move || {
             node.wait(&[], None).ok();
             Ok(())
         });
-        Ok(Self { home, name, listener, errors, doors: Vec::new() })
+        Ok(Self { home, name, listener, doors: Vec::new() })
     }
 
     /// Returns the address that the door has got.
@@ -153,17 +151,24 @@ impl Service {
 
     /// Starts as many workers as `wanted` lacks.
     fn hire(&self, crew: &mut Crew, title: &str, plan: &Plan, wanted: usize) -> Result<()> {
-        for place in crew.places(wanted - crew.living())? {
-            let streams = vec![self.errors.duplicate()?.into(), self.listener.duplicate()?.into()];
+        let places = crew.places(wanted - crew.living())?;
+        if places.is_empty() {
+            return Ok(());
+        }
+        // The standard error of earlier workers is lost with them, if this node has been given up.
+        let (complaints, errors) = crew.pipe_from_members()?;
+        crew.task(|| stdio::drain(complaints, io::stderr()));
+        for place in places {
+            let streams = vec![errors.duplicate()?.into(), self.listener.duplicate()?.into()];
             crew.launch(title, plan, streams, place)?;
         }
         Ok(())
     }
 
-    /// Only a connection at another node's door could outlive this node.
-    fn keep_a_deputy(&self, crew: &Crew, dir: &ClusterDir) -> JoinHandle<()> {
+    /// Where a deputy may be. Only a connection at another node's door could outlive this node.
+    fn other_sockets(&self, crew: &Crew, dir: &ClusterDir) -> Vec<PathBuf> {
         let others = self.doors.iter().filter(|door| door.node != crew.node().name());
-        crew.keep_a_deputy(others.map(|door| socket_beside(&dir.socket(&door.node))).collect())
+        others.map(|door| socket_beside(&dir.socket(&door.node))).collect()
     }
 
     /// For when this command's own node has died. An address that only that node could open does

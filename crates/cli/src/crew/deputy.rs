@@ -57,21 +57,38 @@ impl Office {
     /// Under a fault that takes seconds, so it is done on a thread of its own.
     pub fn fill(&self, home: &Home, sockets: Vec<PathBuf>) -> JoinHandle<()> {
         let (office, node, streams) = (self.clone(), home.node.clone(), home.streams.clone());
+        let sockets: Vec<_> = sockets.into_iter().map(Arc::from).collect();
+        thread::spawn(move || office.fill_now(&node, &streams, &sockets))
+    }
+
+    /// Does so again and again while the command's node lives, since nothing else tells that a deputy's
+    /// node has been given up, or is back.
+    pub fn keep_filled(&self, home: &Home, sockets: Vec<PathBuf>) {
+        let (office, node, streams) = (self.clone(), home.node.clone(), home.streams.clone());
+        let sockets: Vec<_> = sockets.into_iter().map(Arc::from).collect();
         thread::spawn(move || {
-            let mut deputy = office.lock();
-            let mut appointed = sockets.iter().filter_map(|it| Deputy::appoint(&node, it).ok());
-            // If it is the command's own node that has died, the deputy is needed now.
-            while node.nodes().is_ok()
-                && deputy.as_ref().is_none_or(|it| it.brief(&streams).is_err())
-                && node.nodes().is_ok()
-            {
-                streams.drop_spares();
-                *deputy = appointed.next();
-                if deputy.is_none() {
-                    return;
-                }
+            while !sockets.is_empty() && node.sleep(LOOK_EVERY).is_ok() {
+                office.fill_now(&node, &streams, &sockets);
             }
-        })
+        });
+    }
+
+    fn fill_now(&self, node: &Node, streams: &Arc<Streams>, sockets: &[Arc<Path>]) {
+        let mut deputy = self.lock();
+        // An attempt that still waits for its node has a share of the path, and must not be joined by more.
+        let untried = sockets.iter().filter(|it| Arc::strong_count(it) == 1);
+        let mut appointed = untried.filter_map(|it| Deputy::appoint(node, it).ok());
+        // If it is the command's own node that has died, the deputy is needed now.
+        while node.nodes().is_ok()
+            && deputy.as_ref().is_none_or(|it| it.brief(streams).is_err())
+            && node.nodes().is_ok()
+        {
+            streams.drop_spares();
+            *deputy = appointed.next();
+            if deputy.is_none() {
+                return;
+            }
+        }
     }
 
     /// The deputy's process and its node's socket.
@@ -85,8 +102,8 @@ impl Office {
 }
 
 impl Deputy {
-    fn appoint(home: &Node, socket: &Path) -> Result<Self> {
-        let (home, socket) = (home.clone(), socket.to_owned());
+    fn appoint(home: &Node, socket: &Arc<Path>) -> Result<Self> {
+        let (home, socket) = (home.clone(), socket.clone());
         in_time(move || {
             let node = Node::connect_at(&socket)?;
             let name = format!("deputy {}", node.process());
@@ -96,9 +113,10 @@ impl Deputy {
             let near = home.connect_to(&name, Some(TIMEOUT))?;
             let far = far.join().expect("an accept does not panic")?;
             let channel = Arc::new(Unawaited::new((near, far)));
-            let (watched, path, post) = (node.clone(), socket.clone(), Arc::downgrade(&channel));
+            let (watched, path, post) =
+                (node.clone(), socket.to_path_buf(), Arc::downgrade(&channel));
             thread::spawn(move || resign_if_drained(&watched, &path, &post));
-            Ok(Self { node, socket, channel })
+            Ok(Self { node, socket: socket.to_path_buf(), channel })
         })
     }
 

@@ -148,8 +148,13 @@ impl Crew {
 
     /// Has a deputy on one of the nodes with these `sockets` share every stream. Until the thread has
     /// ended, or if none can, members will be lost with this command's own node.
-    pub fn keep_a_deputy(&self, sockets: Vec<PathBuf>) -> thread::JoinHandle<()> {
+    pub fn brief_a_deputy(&self, sockets: Vec<PathBuf>) -> thread::JoinHandle<()> {
         self.deputy.fill(&self.home, sockets)
+    }
+
+    /// From now on, and while this command's own node lives, replaces a deputy that has been lost.
+    pub fn keep_a_deputy(&self, sockets: Vec<PathBuf>) {
+        self.deputy.keep_filled(&self.home, sockets);
     }
 
     /// For when this command's own node has died. It goes on as its deputy, and returns a share of its

@@ -3,6 +3,8 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::{Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -216,6 +218,57 @@ fn serve_ends_though_the_node_of_its_second_door_is_paused() {
     stop(server);
 }
 
+#[test]
+fn a_deputy_is_appointed_again_once_its_node_is_back() {
+    let rig = Rig::new();
+    let (server, _) = serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
+    let has_a_deputy = || {
+        let is_serve = |command: &str| command.contains(" serve ");
+        rig.list("ps")
+            .iter()
+            .any(|it| it["node"] == "n1" && is_serve(it["command"].as_str().unwrap()))
+    };
+    assert!(has_a_deputy());
+    rig.signal_node("n1", Signal::KILL);
+    eventually("the node is back", || rig.command("join n1").output().unwrap().status.success());
+    eventually("there is a deputy again", has_a_deputy);
+    stop(server);
+}
+
+#[test]
+fn a_paused_deputy_does_not_hold_up_the_replacement_of_workers() {
+    let rig = Rig::new();
+    let (server, _) = serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
+    if rig.stage("cat")["node"] != "n1" {
+        rig.ok(&format!("{} --to n1", rig.move_command("cat")));
+    }
+    rig.signal_node("n1", Signal::STOP);
+    let lost = server.await_said(&["worker 1", "was lost"], 1);
+    let delay = server.await_said(&["started on"], 2) - lost;
+    // A loop that waited for the deputy's node would give it 10 s to answer.
+    assert!(delay < Duration::from_millis(9_500), "it took {delay:?}");
+    stop(server);
+}
+
+#[test]
+fn standard_error_is_shown_again_after_the_node_of_serve_was_given_up() {
+    let rig = Rig::new();
+    let (server, address) =
+        serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["tee", "/dev/stderr"]);
+    let home = rig.list("nodes").into_iter().find(|node| node["name"] == "n0").unwrap();
+    let home = Pid::from_raw(home["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(home, Signal::STOP).unwrap();
+    thread::sleep(Duration::from_secs(8));
+    kill_process(home, Signal::CONT).unwrap();
+    eventually("a worker's words are shown", || {
+        // The old worker takes its connections along.
+        let mut socket = TcpStream::connect(&address).unwrap();
+        socket.write_all(b"back again\n").and_then(|()| socket.read_exact(&mut [0; 11])).ok();
+        !server.said(&["back again"]).is_empty()
+    });
+    stop(server);
+}
+
 /// Its exit waits for the paused node, which gives its other threads time to speak, and then fails.
 #[test]
 fn serve_reports_no_error_of_its_own_exit() {
@@ -246,7 +299,7 @@ print('held'); sys.stdin.read()
     assert_eq!(holder.read_line(), "someone waits");
     server.signal(Signal::KILL);
     // The kernel itself breaks the lease after 45 s.
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     eventually("no warden", || !rig.processes().iter().any(|it| it.command.contains("warden")));
     assert!(began.elapsed().as_secs() < 30);
     holder.finish().expect(0, &[]);
