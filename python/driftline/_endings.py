@@ -31,6 +31,7 @@ _CHILD_MAIN = "multiprocessing.process", "_bootstrap"
 #: The collector's latest phase is last. Its callback is no Python function, in which a signal's
 #: exception could be raised and then swallowed.
 _phases = collections.OrderedDict(start=None, stop=None)
+_NOT_COLLECTING = _phases.copy()
 gc.callbacks.append(_phases.move_to_end)
 
 
@@ -362,7 +363,8 @@ def _identify(error):
 
 def _is_collecting():
     # The collector finalizes a stream and the file that wraps it in any order.
-    return next(reversed(_phases)) == "start"
+    # A comparison is one step, whereas a collection could come between those of an iteration.
+    return _phases != _NOT_COLLECTING
 
 
 def _frames():

@@ -212,6 +212,7 @@ CLEAN = {
                 except ZeroDivisionError as error: last, trace = error, error.__traceback__
             node.sleep(0); linger()
         main()""",
+    "a drop between collections": "sys.setprofile(lambda *_: gc.collect(0)); out().write(b'all'); node.sleep(0); linger()",
     "a movable program's drop": """
         class Program(driftline.Movable):
             def __init__(self, node): node.open(name, 'w').write(b'all')
