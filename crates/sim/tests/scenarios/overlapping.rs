@@ -361,7 +361,7 @@ fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu_and_saved_bytes() {
     }
 }
 
-/// The inbox swaps to the faulty node, and has two standbys there.
+/// The inbox swaps to the faulty node, and the standby that the writer knows of never hears from there.
 #[test]
 fn a_reader_that_moves_as_another_sharer_gets_a_wrong_mtu_keeps_its_writer() {
     let mut s = Scenario::with(Setup { zones: vec![0, 1, 2, 3, 0, 1, 2, 3], ..Setup::plain(8) });
@@ -376,6 +376,30 @@ fn a_reader_that_moves_as_another_sharer_gets_a_wrong_mtu_keeps_its_writer() {
     s.run(100 * MS);
     assert_eq!(s.outcome(moving), MoveOutcome::Completed);
     assert_eq!(s.write(writer, 8), Ok(()), "an end lost a stream that had a healthy copy");
+}
+
+/// The only standby that the idle reader knows of has become the holder. Frames stick on the way to that
+/// reader, or else on the way from it.
+#[test]
+fn an_idle_sharer_outlives_a_swap_to_a_node_that_has_just_got_a_wrong_mtu() {
+    for (from, to) in [(1, 4), (4, 1)] {
+        let mut s =
+            Scenario::with(Setup { zones: vec![0, 1, 2, 3, 0, 1, 2, 3], ..Setup::plain(8) });
+        let (writer, reader) = s.pipe(2, 0);
+        s.share(reader, 1);
+        let idle = s.share(reader, 4);
+        s.run(2 * SECOND);
+        s.write(writer, 8).unwrap();
+        let (bystander, _) = s.pipe(from, to);
+        s.start(reader.process, Request::Close(reader.descriptor));
+        s.strike(all_but(1, 8, false, Traffic::Large));
+        s.start_write(bystander, 4_000);
+        s.run(100 * MS);
+        assert_eq!(s.holder().0, 1);
+        s.run(PROMISED + SECOND);
+        assert_eq!(s.read(idle, 8), Ok(8), "an end lost a stream that had a healthy copy");
+        s.write(writer, 8).unwrap();
+    }
 }
 
 /// An open defect, asserted to fail: only the main loop can end a call.
