@@ -1,5 +1,6 @@
 //! The way in: a real TCP port, each of whose connections becomes a `Connect` to a listener.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -31,8 +32,8 @@ pub(crate) struct InboundDoor {
     /// Connections that have left the kernel's backlog, and that the node has no time for yet.
     taken: VecDeque<(TcpStream, SocketAddr, Share)>,
     connected_at: Instant,
-    /// Each connection that waits for a sharer holds a clone.
-    unaccepted: Rc<()>,
+    /// Whether the last connection to be answered was refused. Each that waits for a sharer holds a clone.
+    was_refused: Rc<Cell<bool>>,
 }
 
 impl InboundDoor {
@@ -42,14 +43,19 @@ impl InboundDoor {
         tcp::set_reset_on_close(&listener, true)?;
         let address = listener.local_addr()?;
         let (taken, connected_at) = (VecDeque::new(), Instant::now());
-        Ok((Self { listener, name, pool, taken, connected_at, unaccepted: Rc::new(()) }, address))
+        Ok((
+            Self { listener, name, pool, taken, connected_at, was_refused: Rc::default() },
+            address,
+        ))
     }
 
     /// Returns when to look again, unless no connection waits. At the node's limits, they wait in
     /// the kernel's backlog.
     fn accept(&mut self, cx: &mut Context) -> Option<Instant> {
         let again = self.empty_backlog(cx);
-        if self.pool.is_strained() && Rc::strong_count(&self.unaccepted) > UNACCEPTED_MAX {
+        // A refusal can take seconds, so those that are to be refused must not wait for it in turns.
+        let is_crowded = Rc::strong_count(&self.was_refused) > UNACCEPTED_MAX;
+        if is_crowded && self.pool.is_strained() && !self.was_refused.get() {
             return Some(Instant::now() + RETRY);
         }
         if self.pool.has_served(self.connected_at) {
@@ -58,8 +64,8 @@ impl InboundDoor {
             for (socket, client, share) in self.taken.drain(..count) {
                 let command = format!("connection {client} to {}", self.name);
                 let (name, outside) = (self.name.clone(), Some((socket, share)));
-                let _unaccepted = Rc::clone(&self.unaccepted);
-                let visitor = Box::new(Visitor::Connecting { name, outside, _unaccepted });
+                let was_refused = Rc::clone(&self.was_refused);
+                let visitor = Box::new(Visitor::Connecting { name, outside, was_refused });
                 cx.spawn_pinned(Vec::new(), command, visitor);
             }
         }
@@ -117,7 +123,7 @@ impl Program for InboundDoor {
 
 /// One connection from outside.
 enum Visitor {
-    Connecting { name: String, outside: Option<(TcpStream, Share)>, _unaccepted: Rc<()> },
+    Connecting { name: String, outside: Option<(TcpStream, Share)>, was_refused: Rc<Cell<bool>> },
     Joined(Bridge),
 }
 
@@ -138,6 +144,9 @@ impl Program for Visitor {
     }
 
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
+        if let Self::Connecting { was_refused, .. } = self {
+            was_refused.set(result.is_err());
+        }
         match self {
             Self::Joined(bridge) => bridge.completed(cx, call, result),
             Self::Connecting { name, outside, .. } => match (outside.take(), result) {

@@ -333,6 +333,10 @@ fn a_connection_that_nobody_can_accept_is_reset() {
     assert_only_the_door_is_left(&mut cluster);
 }
 
+fn waiting(cluster: &Cluster) -> usize {
+    cluster.processes(DOOR).iter().filter(|it| it.command.starts_with("connection")).count()
+}
+
 /// A sharer that came to the door's node would accept them all at once, and swamp it.
 #[test]
 fn a_strained_door_lets_few_connections_wait_for_a_sharer_and_loses_none() {
@@ -343,9 +347,6 @@ fn a_strained_door_lets_few_connections_wait_for_a_sharer_and_loses_none() {
     let door = open_door(&mut cluster, "web");
     let glutton = cluster.launch(Role::Glutton, DOOR);
     let clients: Vec<_> = (0..120).map(|_| TcpStream::connect(door).unwrap()).collect();
-    let waiting = |cluster: &Cluster| {
-        cluster.processes(DOOR).iter().filter(|it| it.command.starts_with("connection")).count()
-    };
     eventually("connections to wait", || (waiting(&cluster) >= 64).then_some(()));
     // Each answer takes the node a turn, in which it would let eight more in.
     for _ in 0..4 {
@@ -356,6 +357,22 @@ fn a_strained_door_lets_few_connections_wait_for_a_sharer_and_loses_none() {
     for _ in &clients {
         cluster.open(worker, Call::Accept(listener.1));
     }
+}
+
+/// Had the sharers died, each 64 connections would otherwise wait for their own refusal in turn.
+#[test]
+fn a_strained_door_holds_no_connection_back_after_a_refusal() {
+    let mut cluster = Cluster::start(2);
+    let door = open_door(&mut cluster, "web");
+    let refused = TcpStream::connect(door).and_then(|client| patient(client).read(&mut [0]));
+    assert_eq!(refused.unwrap_err().kind(), ErrorKind::ConnectionReset);
+    let worker = cluster.puppet(WORKER);
+    let listen = Call::Listen { name: "web".to_owned(), framing: Framing::Bytes, backlog: 1024 };
+    cluster.open(worker, listen);
+    let glutton = cluster.launch(Role::Glutton, DOOR);
+    let _clients: Vec<_> = (0..96).map(|_| TcpStream::connect(door).unwrap()).collect();
+    eventually("every connection to be let in", || (waiting(&cluster) >= 96).then_some(()));
+    cluster.ask(DOOR, Request::Kill(glutton));
 }
 
 #[test]
