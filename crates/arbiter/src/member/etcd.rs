@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use rustix::process::{
-    Signal, getpid, getppid, set_parent_process_death_signal, setpriority_process,
+    Signal, geteuid, getpid, getppid, set_parent_process_death_signal, setpriority_process,
 };
 
 use crate::Error;
@@ -99,12 +99,14 @@ impl Installation {
     pub fn lack_of_room(&self) -> Option<String> {
         let directory = self.homes.parent()?;
         let disk = rustix::fs::statvfs(directory).ok()?;
-        let (free, directory) = ((disk.f_bavail * disk.f_frsize) >> 20, directory.display());
-        // A file system that has no limit on its files gives zero for both.
+        // Root may use the blocks that are kept from other users.
+        let blocks = if geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
+        let (free, directory) = (blocks.saturating_mul(disk.f_frsize) >> 20, directory.display());
+        // A file system that has no limit on its files, or on its size, gives zero for that.
         if disk.f_files > 0 && disk.f_favail < ROOM_FILES {
             return Some(format!("the disk of {directory} can take no more files"));
         }
-        (free < ROOM_MIB)
+        (disk.f_blocks > 0 && free < ROOM_MIB)
             .then(|| format!("{directory} has {free} MiB free, and etcd needs {ROOM_MIB}"))
     }
 

@@ -4,13 +4,18 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::process::Signal;
+
 use crate::faults::generation_outlives;
 use crate::named;
 use crate::partitions::run;
 use crate::rig::eventually;
 
-pub const TESTS: &[(&str, fn())] =
-    named![a_member_without_room_for_a_log_waits, a_member_without_room_for_a_directory_waits,];
+pub const TESTS: &[(&str, fn())] = named![
+    a_member_without_room_for_a_log_waits,
+    a_member_without_room_for_a_directory_waits,
+    a_disk_of_unlimited_size_has_room,
+];
 
 fn a_member_without_room_for_a_log_waits() {
     a_member_waits_for_room("size=8m,nr_inodes=1000");
@@ -19,6 +24,24 @@ fn a_member_without_room_for_a_log_waits() {
 /// The root and the lock take one inode each.
 fn a_member_without_room_for_a_directory_waits() {
     a_member_waits_for_room("size=512m,nr_inodes=2");
+}
+
+/// Such a file system says that it has no blocks, and so none that are free.
+fn a_disk_of_unlimited_size_has_room() {
+    assert!(generation_outlives(3, |rig, _| {
+        let (seat, disk) = (1, rig.members().disk(1));
+        rig.members().kill(seat);
+        run(Command::new("mount").args(["-t", "tmpfs", "-o", "size=0", "tmpfs"]).arg(&disk));
+        rig.members().run(seat);
+        rig.await_members(0..3);
+        let etcd = rig.members().etcd_pid(seat);
+        rig.members().signal_etcd(seat, Signal::KILL);
+        eventually("it is replaced", || {
+            rig.members().etcd_pid(seat).filter(|&it| Some(it) != etcd)
+        });
+        rig.await_members(0..3);
+        run(Command::new("umount").arg("--lazy").arg(&disk));
+    }));
 }
 
 fn a_member_waits_for_room(options: &str) {
