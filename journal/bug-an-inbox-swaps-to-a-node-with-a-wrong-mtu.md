@@ -17,7 +17,7 @@ is gone, and asks for a verdict. The holder does so after 1.7 s. After 2.4 s the
 
 A first attempt had the old holder name itself as the standby, and a standby that had missed the swap pass the warning on. That failed when the new holder demoted the old one, and was dropped.
 
-**Tests,** in `overlapping::`: `a_reader_that_moves_as_another_sharer_gets_a_wrong_mtu_keeps_its_writer`, and for each direction `an_idle_sharer_outlives_a_swap_to_a_node_that_has_just_got_a_wrong_mtu`.
+**Tests,** in `overlapping::`: `a_reader_that_moves_as_another_sharer_gets_a_wrong_mtu_keeps_its_writer`, and for each direction `a_writer_outlives_a_swap_to_a_node_that_has_just_got_a_wrong_mtu`.
 
 **Cost.** Nothing while frames pass. While they are stuck, a small frame for each such inbox and a ping of 9 KB for each standby's node, on each tick.
 To give way to one of several standbys needs the arbiter. While that is down the stream waits, or ends, and has no saved bytes then.

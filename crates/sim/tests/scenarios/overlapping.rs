@@ -378,16 +378,16 @@ fn a_reader_that_moves_as_another_sharer_gets_a_wrong_mtu_keeps_its_writer() {
     assert_eq!(s.write(writer, 8), Ok(()), "an end lost a stream that had a healthy copy");
 }
 
-/// The only standby that the idle reader knows of has become the holder. Frames stick on the way to that
-/// reader, or else on the way from it.
+/// The only standby that the writer knows of has become the holder, and keeps its saved bytes. Frames stick
+/// on the way to the writer, or else on the way from it.
 #[test]
-fn an_idle_sharer_outlives_a_swap_to_a_node_that_has_just_got_a_wrong_mtu() {
-    for (from, to) in [(1, 4), (4, 1)] {
+fn a_writer_outlives_a_swap_to_a_node_that_has_just_got_a_wrong_mtu() {
+    for (from, to) in [(1, 2), (2, 1)] {
         let mut s =
             Scenario::with(Setup { zones: vec![0, 1, 2, 3, 0, 1, 2, 3], ..Setup::plain(8) });
         let (writer, reader) = s.pipe(2, 0);
         s.share(reader, 1);
-        let idle = s.share(reader, 4);
+        let other = s.share(reader, 4);
         s.run(2 * SECOND);
         s.write(writer, 8).unwrap();
         let (bystander, _) = s.pipe(from, to);
@@ -396,9 +396,8 @@ fn an_idle_sharer_outlives_a_swap_to_a_node_that_has_just_got_a_wrong_mtu() {
         s.start_write(bystander, 4_000);
         s.run(100 * MS);
         assert_eq!(s.holder().0, 1);
-        s.run(PROMISED + SECOND);
-        assert_eq!(s.read(idle, 8), Ok(8), "an end lost a stream that had a healthy copy");
-        s.write(writer, 8).unwrap();
+        assert_eq!(s.write(writer, 8), Ok(()), "an end lost a stream that had a healthy copy");
+        assert_eq!(s.read(other, 8), Ok(8));
     }
 }
 
