@@ -401,6 +401,25 @@ fn a_writer_outlives_a_swap_to_a_node_that_has_just_got_a_wrong_mtu() {
     }
 }
 
+/// The holder can still send, so it could tell its standby that the ends which it no longer hears are lost.
+#[test]
+fn idle_ends_outlive_a_holder_with_saved_bytes_that_receives_only_small_packets() {
+    for seed in 0..8 {
+        let zones = vec![0, 1, 2, 3, 0, 1, 2, 3];
+        let mut s = Scenario::with(Setup { seed, zones, ..Setup::plain(8) });
+        let (writer, reader) = s.pipe(2, 0);
+        let other = s.share(reader, 4);
+        s.write(writer, 8).unwrap();
+        s.run(4 * SECOND + seed * 110 * MS);
+        let from = Vec::from_iter(1..8);
+        s.strike(Fault::Cut { from, to: vec![0], one_way: true, traffic: Traffic::Large });
+        s.run(PROMISED + SECOND);
+        assert_eq!(s.write(writer, 8), Ok(()), "an end lost a stream that had a healthy copy");
+        assert_eq!(s.read(other, 8), Ok(8));
+        s.finish();
+    }
+}
+
 /// An open defect, asserted to fail: only the main loop can end a call.
 #[test]
 #[should_panic(expected = "the loss came late")]
