@@ -12,8 +12,9 @@ been demoted, or of one that had missed the swap and tried the old holder. The s
 **Fix.** While frames are stuck between a holder and an end that has yet to attach, the holder sends its standbys that ping itself. Only the receiver of stuck frames is told of them, so the end tells
 the holder if they are the holder's. A ping is only a test: who takes over is decided as before.
 
-And a holder with no saved bytes now [gives way](bug-a-starved-standby-takes-over-too-late.md) though it has several standbys, to one whose link works. Another may have bid already, so that one is only told that the holder
-is gone, and asks for a verdict. The holder does so after 1.7 s. After 2.4 s the large pings of its own election had blocked that link too.
+And a holder with no saved bytes now [gives way](bug-a-starved-standby-takes-over-too-late.md) though it has several standbys, to one whose link works. Another may have bid already, so all are only told that the holder
+is gone, and ask for a verdict. At first the others were dismissed, and one that won just then took the stream with it (`a_holder_that_gives_way_dismisses_no_standby_that_may_have_won`).
+The holder gives way after 1.7 s. After 2.4 s the large pings of its own election had blocked that link too.
 
 A first attempt had the old holder name itself as the standby, and a standby that had missed the swap pass the warning on. That failed when the new holder demoted the old one, and was dropped.
 

@@ -420,6 +420,26 @@ fn idle_ends_outlive_a_holder_with_saved_bytes_that_receives_only_small_packets(
     }
 }
 
+/// The holder gives way to one standby just as the other bids, and that one wins.
+#[test]
+fn a_holder_that_gives_way_dismisses_no_standby_that_may_have_won() {
+    for seed in 0..8 {
+        let zones = vec![0, 1, 2, 3, 0, 1, 2, 3];
+        let mut s = Scenario::with(Setup { seed, zones, ..Setup::plain(8) });
+        let (writer, reader) = s.pipe(2, 0);
+        s.share(reader, 1);
+        s.share(reader, 4);
+        s.run(2 * SECOND + seed * 40 * MS);
+        let [_, (bystander, _)] = [s.pipe(1, 2), s.pipe(2, 1)];
+        s.start_move(reader.process, 2);
+        let from = vec![0, 2, 3, 4, 5, 6, 7];
+        s.strike(Fault::Cut { from, to: vec![1], one_way: true, traffic: Traffic::Large });
+        s.start_write(bystander, 4_000);
+        s.run(100 * MS);
+        assert_eq!(s.write(writer, 8), Ok(()), "an end lost a stream that had a healthy copy");
+    }
+}
+
 /// An open defect, asserted to fail: only the main loop can end a call.
 #[test]
 #[should_panic(expected = "the loss came late")]
