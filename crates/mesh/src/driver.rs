@@ -4,7 +4,7 @@
 //!
 //! There is one [`Mesh`](crate::Mesh) for each node, behind a lock that no frame needs.
 //!
-//! - The **heartbeat thread** calls `set_lag`, `set_held`, `on_crowded`, `on_datagram` and `on_time`, and sends what
+//! - The **heartbeat thread** calls `set_lag`, `set_held`, `on_waited`, `on_datagram` and `on_time`, and sends what
 //!   `poll_datagram` returns, in the way that its [`Carriers`](crate::Carriers) choose. When `has_orders`, it wakes the main loop.
 //! - The **main loop** makes every other call, and carries out what `poll_order` returns. Its calls
 //!   send no datagram, except `on_carried` and `on_time`, but any may bring `next_deadline` forward.

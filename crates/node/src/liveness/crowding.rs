@@ -12,7 +12,6 @@ use driftline_mesh::Time;
 
 /// Evidence stays fresh for nearly twice as long, so the mesh is told before it begins to probe.
 const WINDOW: Duration = Duration::from_millis(800);
-const WAITING_SHARE_MAX: f32 = 0.5;
 
 pub(super) struct Crowding {
     /// The scheduler's statistics for the thread, if it keeps them.
@@ -27,10 +26,10 @@ impl Crowding {
         Self { schedstat: File::open("/proc/thread-self/schedstat").ok(), window: None }
     }
 
-    /// Whether a window has just ended in which the thread mostly waited.
-    pub fn look(&mut self, now: Time) -> bool {
+    /// If a window has just ended, the share of it for which the thread waited.
+    pub fn look(&mut self, now: Time) -> Option<f32> {
         let is_over = self.window.is_none_or(|(began, _)| now.since(began) >= WINDOW);
-        is_over && self.waited().is_some_and(|waited| self.note(now, waited))
+        if is_over { self.note(now, self.waited()?) } else { None }
     }
 
     fn waited(&self) -> Option<Duration> {
@@ -40,10 +39,9 @@ impl Crowding {
         Some(Duration::from_nanos(nanos))
     }
 
-    fn note(&mut self, now: Time, waited: Duration) -> bool {
-        self.window.replace((now, waited)).is_some_and(|(began, before)| {
-            waited.saturating_sub(before) > now.since(began).mul_f32(WAITING_SHARE_MAX)
-        })
+    fn note(&mut self, now: Time, waited: Duration) -> Option<f32> {
+        let (began, before) = self.window.replace((now, waited))?;
+        Some(waited.saturating_sub(before).div_duration_f32(now.since(began)))
     }
 }
 
@@ -58,6 +56,7 @@ mod tests {
         let looks = [(0, 9_000), (1_000, 9_400), (2_000, 10_300), (9_000, 10_400)];
         let found = looks
             .map(|(ms, waited)| crowding.note(Time(ms * 1_000), Duration::from_millis(waited)));
-        assert_eq!(found, [false, false, true, false]);
+        let percent = found.map(|share| share.map(|it| (it * 100.0).round() as u8));
+        assert_eq!(percent, [None, Some(40), Some(90), Some(1)]);
     }
 }

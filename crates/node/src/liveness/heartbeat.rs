@@ -90,7 +90,7 @@ impl Heartbeat {
     }
 
     /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
-    fn step(&mut self, held: Duration, is_crowded: bool) -> Option<Time> {
+    fn step(&mut self, held: Duration, waited: Option<f32>) -> Option<Time> {
         let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
         let mut state = self.shared.lock();
         if state.is_stopping {
@@ -102,8 +102,8 @@ impl Heartbeat {
         let had_orders = mesh.has_orders();
         mesh.set_lag(lag);
         mesh.set_held(held);
-        if is_crowded {
-            mesh.on_crowded(now);
+        if let Some(share) = waited {
+            mesh.on_waited(now, share);
         }
         for (from, datagram) in self.received.drain(..) {
             mesh.on_datagram(now, to_mesh(from), datagram);

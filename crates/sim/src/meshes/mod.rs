@@ -87,6 +87,11 @@ impl Meshes {
         self.network.report_overrun(&mut self.env, machine);
     }
 
+    /// Tells one machine that its heartbeat thread has waited for a core for that share of the time.
+    pub fn report_wait(&mut self, machine: Machine, share: f32) {
+        self.network.report_wait(&mut self.env, machine, share);
+    }
+
     /// From now on only links and lifelines carry anything by TCP.
     pub fn refuse_knocks(&mut self) {
         self.env.lifelines.refuses_knocks = true;

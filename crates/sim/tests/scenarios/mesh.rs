@@ -2,7 +2,7 @@
 
 use driftline_mesh::PeerEvent::{self, Cleared, Lost, Reset, Suspected};
 use driftline_sim::{
-    Fault, MS, Machine, Meshes, Micros, SECOND, Setup, Trace, Traffic, run_mesh_scale,
+    Fault, Impairment, MS, Machine, Meshes, Micros, SECOND, Setup, Trace, Traffic, run_mesh_scale,
     run_mesh_seed,
 };
 
@@ -164,6 +164,45 @@ fn a_node_that_stays_short_of_a_core_still_loses_the_dead() {
     m.strike(Fault::PowerLoss(1));
     run(&mut m, 15 * SECOND);
     assert!(has_lost(&m, 0, 1));
+}
+
+/// The heartbeat threads of the `busy` spend most of their time waiting for a core.
+fn run_busy(m: &mut Meshes, busy: &[Machine], seconds: u64) {
+    for _ in 0..2 * seconds {
+        busy.iter().for_each(|&it| m.report_wait(it, 0.9));
+        run(m, SECOND / 2);
+    }
+}
+
+/// As under a limit on CPU time, or among other busy programs: each wait is short.
+#[test]
+fn a_node_that_often_waits_for_a_core_but_keeps_up_reports_a_loss_in_time() {
+    for (machines, traffic) in
+        [2, 3, 12].into_iter().flat_map(|it| [(it, Traffic::All), (it, Traffic::Large)])
+    {
+        let mut m = cluster(machines);
+        link(&mut m, 0, 1);
+        let all = Vec::from_iter(m.machines());
+        run_busy(&mut m, &all, 4);
+        m.strike(confine(&m, 1, &[], traffic));
+        run_busy(&mut m, &all, 5);
+        assert!(has_lost(&m, 0, 1), "{traffic:?} among {machines}");
+    }
+}
+
+#[test]
+fn witnesses_that_are_short_of_a_core_put_off_no_loss_on_other_machines() {
+    let mut m = cluster(25);
+    let (witnesses, others) = (witnesses(&m), others(&m));
+    let (watcher, dead) = (others[0], others[1]);
+    link(&mut m, watcher, dead);
+    for &witness in &witnesses {
+        m.strike(Fault::Slow(witness, Impairment { delay: 200 * MS, ..Impairment::default() }));
+    }
+    run_busy(&mut m, &witnesses, 4);
+    m.strike(Fault::PowerLoss(dead));
+    run_busy(&mut m, &witnesses, 5);
+    assert!(has_lost(&m, watcher, dead));
 }
 
 #[test]

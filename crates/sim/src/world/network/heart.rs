@@ -119,7 +119,7 @@ impl Heart {
         self.mesh.set_lag(Duration::from_micros(lag));
         let now = time(env, self.host);
         if env.core.busy_until > env.now + CROWDED_BACKLOG {
-            self.mesh.on_crowded(now);
+            self.mesh.on_waited(now, 1.0);
         }
         self.carriers.set_crowded(self.mesh.is_crowded(now));
         true

@@ -145,6 +145,10 @@ impl<F: Payload> Network<F> {
         self.tell(env, host, host, |mesh, now, _| mesh.on_overrun(now));
     }
 
+    pub fn report_wait(&mut self, env: &mut Env, host: HostId, share: f32) {
+        self.tell(env, host, host, |mesh, now, _| mesh.on_waited(now, share));
+    }
+
     pub fn watch(&mut self, env: &mut Env, host: HostId, peer: HostId) {
         self.tell(env, host, peer, Mesh::watch);
     }
