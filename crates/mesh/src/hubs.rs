@@ -39,10 +39,16 @@ impl Hubs {
     }
 
     /// When most hubs were last reached, unless it has turned out that they no longer are.
-    pub fn proof(&self, now: Time, me: NodeId, peers: &Table<Peer>) -> Option<Time> {
+    pub fn proof(
+        &self,
+        now: Time,
+        me: NodeId,
+        is_overrun: bool,
+        peers: &Table<Peer>,
+    ) -> Option<Time> {
         let reach = |hub: &NodeId| match peers.get(hub) {
             _ if *hub == me => Some(Reach { proof: now, is_failing: false }),
-            peer => peer?.reach(now),
+            peer => peer?.reach(now, is_overrun),
         };
         let reached = self.0.iter().filter_map(reach).filter(|it| !it.is_failing);
         let mut proofs: Vec<_> = reached.map(|it| it.proof).collect();

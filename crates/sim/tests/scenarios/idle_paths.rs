@@ -1,7 +1,7 @@
 //! Paths that pass heartbeats but no data, while nothing is sent on them.
 
 use driftline_mesh::PeerEvent::Lost;
-use driftline_sim::{Impairment, Meshes};
+use driftline_sim::{Impairment, Meshes, Setup, Trace};
 
 use crate::mesh::{cluster, confine, has_lost, link, run};
 use crate::mesh_links::congest;
@@ -83,11 +83,12 @@ fn a_silence_just_after_a_filter_does_not_put_the_loss_off() {
     }
 }
 
-/// An open defect, asserted to fail: the two have lost each other, and one watches the other anew.
+/// The two have lost each other, and one watches the other anew. Its link's padding crosses.
 #[test]
-#[should_panic(expected = "filtered in time")]
 fn a_new_watch_across_a_one_way_wrong_mtu_ends_in_time() {
-    driftline_sim::run_mesh_seed(5_551_661, driftline_sim::Trace::default()).unwrap();
+    for seed in [5_551_661, 5_553_485] {
+        driftline_sim::run_mesh_seed(seed, Trace::default()).unwrap();
+    }
 }
 
 /// Whichever side the hubs are on, and however few of a node's links cross.
@@ -184,6 +185,52 @@ fn hubs_that_die_or_starve_cost_no_loss_and_others_take_their_place() {
     m.strike(confine(&m, a, &[], Traffic::Links));
     run(&mut m, 5 * SECOND);
     assert!(has_lost(&m, a, b) && has_lost(&m, b, a));
+}
+
+/// Two hubs are struck, and then a node that is none. It and its neighbour must lose each other.
+fn filter_beside_ailing_hubs(traffic: Traffic, ailment: impl Fn(&Meshes, Machine) -> Fault) {
+    for pause in [0, 700 * MS, 3 * SECOND, 9 * SECOND] {
+        let mut m = linked(12, 4);
+        let hubs = &m.witnesses(&m.roster(|_| true, |_| false))[..3];
+        hubs[..2].iter().for_each(|&hub| _ = m.strike(ailment(&m, hub)));
+        run(&mut m, pause);
+        assert_eq!(losses(&m), []);
+        let a = (0..11).find(|a| !hubs.contains(a) && !hubs.contains(&(a + 1))).unwrap();
+        m.strike(confine(&m, a, &[], traffic));
+        run(&mut m, PROMISED);
+        assert!(has_lost(&m, a, a + 1) && has_lost(&m, a + 1, a), "the loss came late");
+    }
+}
+
+#[test]
+fn hubs_that_are_starved_or_have_no_udp_hide_no_filter() {
+    for traffic in [Traffic::Links, Traffic::Large] {
+        filter_beside_ailing_hubs(traffic, |_, hub| Fault::Starve(hub, 8 * SECOND));
+        filter_beside_ailing_hubs(traffic, |m, hub| confine(m, hub, &[], Traffic::Datagrams));
+    }
+}
+
+/// An open defect, asserted to fail: the queue might be the node's own, and drop all large packets.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn hubs_that_have_become_slow_hide_no_wrong_mtu() {
+    let queue = Impairment { delay: 100 * MS, ..Impairment::default() };
+    filter_beside_ailing_hubs(Traffic::Large, |_, hub| Fault::Slow(hub, queue));
+}
+
+/// An open defect, asserted to fail: only a main loop accepts a knock's connection.
+#[test]
+#[should_panic(expected = "a pair with a way round was lost")]
+fn idle_nodes_whose_one_way_round_is_starved_lose_nobody() {
+    for seed in 0..10 {
+        let mut m = Meshes::new(&Setup { seed, ..Setup::plain(3) }, Trace::default());
+        link(&mut m, 0, 1);
+        m.strike(Fault::Starve(2, 8 * SECOND));
+        run(&mut m, SECOND);
+        m.strike(confine(&m, 0, &[2], Traffic::Links));
+        run(&mut m, 30 * SECOND);
+        assert_eq!(losses(&m), [], "a pair with a way round was lost");
+    }
 }
 
 /// No connection can be made or kept but the link, as when the peer's port is flooded with callers.

@@ -519,21 +519,28 @@ fn a_tiny_queue_that_drops_most_packets_loses_nobody() {
 /// Few probes are answered, and few knocks come back.
 #[test]
 fn frames_that_wait_behind_a_tiny_queue_lose_nobody() {
-    for seed in 0..10 {
-        let mut m = Meshes::new(&Setup { seed, ..Setup::plain(12) }, Trace::default());
-        (1..12).for_each(|peer| link(&mut m, 0, peer));
-        m.strike(Fault::Slow(
-            0,
-            Impairment { delay: 50 * MS, loss_percent: 60, bytes_per_second: 0 },
-        ));
-        m.strike(confine(&m, 0, &[], Traffic::Large));
-        (1..12).for_each(|peer| m.send(0, peer, LARGE).unwrap());
-        for _ in 0..5 {
-            m.report_overrun(0);
-            run(&mut m, 3 * SECOND);
-        }
-        assert_eq!(m.events.iter().find(|it| it.3 == Lost), None, "seed {seed}");
+    (0..10).for_each(frames_behind_a_tiny_queue);
+}
+
+/// An open defect, asserted to fail: a run of bad luck looks like a cut.
+#[test]
+#[should_panic(expected = "a node behind a tiny queue was lost")]
+fn frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs() {
+    (10..1_000).for_each(frames_behind_a_tiny_queue);
+}
+
+fn frames_behind_a_tiny_queue(seed: u64) {
+    let mut m = Meshes::new(&Setup { seed, ..Setup::plain(12) }, Trace::default());
+    (1..12).for_each(|peer| link(&mut m, 0, peer));
+    m.strike(Fault::Slow(0, Impairment { delay: 50 * MS, loss_percent: 60, bytes_per_second: 0 }));
+    m.strike(confine(&m, 0, &[], Traffic::Large));
+    (1..12).for_each(|peer| m.send(0, peer, LARGE).unwrap());
+    for _ in 0..5 {
+        m.report_overrun(0);
+        run(&mut m, 3 * SECOND);
     }
+    let loss = m.events.iter().find(|it| it.3 == Lost);
+    assert_eq!(loss, None, "a node behind a tiny queue was lost, with seed {seed}");
 }
 
 #[test]
