@@ -18,4 +18,6 @@ waits in a socket or the bytes in the core. To end the call is right in the firs
 
 What is left is to give the main loop time, which a node cannot do for itself where it may not raise its priority.
 
-**Test.** `a_starved_node_reports_a_loss_in_time` is expected to fail.
+Where heartbeat threads are short of a core too, a node gives a silent peer 10 s to answer, since [it used to lose the living](bug-a-storm-of-probes-feeds-itself.md).
+
+**Tests.** `a_starved_node_reports_a_loss_in_time` and `a_node_that_stays_short_of_a_core_loses_the_dead_in_time` are expected to fail.

@@ -1,6 +1,6 @@
 # Flooded slow links lost healthy nodes, and refused moves
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Twelve nodes at 1 Mbit/s, all writing to all, lost streams within 4 to 9 s. On such links, kept full by other programs, moves were refused as `TargetSilent`.
 
@@ -22,6 +22,7 @@ then gave up BBR and crawled. The packets of about the last second now count in 
 Every heartbeat between two nodes was dropped, so a node whose links overrun a queue now repeats an unanswered one every 10 ms. No probe came back to show the queue, so there unanswered probes show it too.
 And eight knocks in a row failed by chance, so there they count only while most probes are answered. Six runs of 40 s then lost nothing.
 Chance cannot be ruled out: in the simulator, with 60% of all packets dropped both ways for 15 s and frames waiting, 2 runs of 300 still lose a peer.
+`frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs` is expected to fail.
 
 **Tests.** `a_tiny_queue_that_drops_most_packets_loses_nobody`, `frames_that_wait_behind_a_tiny_queue_lose_nobody`, `frames_that_wait_behind_a_full_queue_lose_nobody`, `frames_that_wait_behind_a_short_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
 `a_move_across_a_full_queue_is_only_delayed` and `a_broken_pipe_does_not_make_a_move_impatient`, in the simulator.

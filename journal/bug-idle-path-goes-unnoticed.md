@@ -20,11 +20,17 @@ A reader that moved within 1.2 s of a wrong MTU then still started the deadline 
 To give it only the 2 s of a trial lost streams in 1 of 1,000 harsh runs, since a failover needs longer.
 On real nodes the 25 ms for which a busy heartbeat thread lets datagrams gather passed for a queue, and put errors off by up to 3.6 s. Answers now say how long they may have lain in the socket.
 The checker of histories also took a holder behind a wrong MTU to be unable to win a verdict, though its bid is small and did pass (`a_holder_may_win_across_a_wrong_mtu_but_not_across_a_filter`).
+A hub counted as reached until a trial showed otherwise. No trial does if the hub is starved, or has no UDP while the node has no TCP, so two such hubs hid every filter.
+A hub whose knock has been out for 1.3 s now answers for nothing, unless a queue explains that (`hubs_that_are_starved_or_have_no_udp_hide_no_filter`).
+A new link's padding crosses one way only, and was taken for a knock that had come back, in 2 of 6,000 fresh runs (`a_new_watch_across_a_one_way_wrong_mtu_ends_in_time`).
+It no longer ends a trial in which small knocks pass and large ones do not. Never to count it lost a peer between two short cuts.
 
 **Still open.** A trial needs an answer from the peer, because a queue that drops nearly everything fails the same knocks. So if the peer falls silent within about 1.3 s of the filter, its loss goes by that silence.
 `idle_paths::a_silence_just_after_a_filter_does_not_put_the_loss_off` is expected to fail. [A queue hides a wrong MTU](bug-congestion-hides-a-filter.md) from knocks as it does from frames.
-In 2 of 6,000 fresh runs of the meshes (seeds 5551661 and 5553485), two nodes that had lost each other were late to do so again. In the first, large packets were dropped one way. Probably a new link's padding,
-which crosses only the other way, is taken for a knock that has passed (`Peer::on_link_flowing`). There was no time to try that. `idle_paths::a_new_watch_across_a_one_way_wrong_mtu_ends_in_time` is expected to fail.
+A hub whose round trip has grown is taken for one behind a queue, which may be the node's own. It goes on answering for all paths for up to 44 s (`hubs_that_have_become_slow_hide_no_wrong_mtu`).
+To knock at every peer then would add to that queue, and risk healthy streams, so it was not tried. Two hubs that lose 30% of their packets put errors off by 6 s or more, and one with a round trip of 600 ms by 0.3 s.
+Only a main loop accepts a knock's connection, so a sole relay that already stalls for seconds when the cut comes is no way round (`idle_nodes_whose_one_way_round_is_starved_lose_nobody`).
+An idle pair did not notice such a cut before. No fix was tried: a relay would have to report its lag, and any starved node could then put a due error off.
 
 **Tests.** `crates/sim/tests/scenarios/idle_paths.rs`, `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`, the rule "filtered in time" of the meshes' random runs,
 and on real nodes `networks::a_cut_of_data_alone_fails_an_idle_stream_too`. The checker of histories now counts from the fault alone.

@@ -155,6 +155,17 @@ fn heartbeat_threads_that_are_short_of_a_core_lose_nobody_and_calm_down() {
 
 #[test]
 fn a_node_that_stays_short_of_a_core_still_loses_the_dead() {
+    assert!(loses_the_dead_while_short_of_a_core(15 * SECOND));
+}
+
+/// An open defect, asserted to fail: the living are then as silent as the dead.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_node_that_stays_short_of_a_core_loses_the_dead_in_time() {
+    assert!(loses_the_dead_while_short_of_a_core(5 * SECOND), "the loss came late");
+}
+
+fn loses_the_dead_while_short_of_a_core(within: Micros) -> bool {
     let mut m = cluster(8);
     m.watch(0, 1).unwrap();
     let cost = SECOND / routine_rate(&mut m);
@@ -162,8 +173,8 @@ fn a_node_that_stays_short_of_a_core_still_loses_the_dead() {
     run(&mut m, 2 * SECOND);
     m.share_core(cost);
     m.strike(Fault::PowerLoss(1));
-    run(&mut m, 15 * SECOND);
-    assert!(has_lost(&m, 0, 1));
+    run(&mut m, within);
+    has_lost(&m, 0, 1)
 }
 
 /// The heartbeat threads of the `busy` spend most of their time waiting for a core.
