@@ -14,10 +14,11 @@ or most of whose witnesses are, hardly probes, keeps its witnesses, and gives a 
 
 A first attempt went only by each thread's own wait. Half of the nodes stayed just under the threshold and kept the storm going, with 7,876 losses.
 The second went by waits alone, and so put errors off where nothing was late: on a node among other busy programs, whose waits are many but short, and on every node of a cluster with two busy witnesses.
-It now also takes a late answer, which the dead do not send, and witnesses are believed only by a node that has to share its own core.
-When those two signs lasted only 3 s, and stale evidence of a living node was none, the storm came back in waves, with 2,300 losses. They last 30 s.
+The 10 s now also take a late answer, which the dead do not send, and witnesses are believed only by a node that has to share its own core.
+To hold probes back only after a late answer let the storm come back in waves: 2,300 losses when that sign lasted 3 s, and 215 when it lasted 30 s. So that is done only among fewer than 32 nodes,
+and `a_busy_node_among_fifty_reports_a_wrong_mtu_in_time` is expected to fail.
 
 **Tests.** `mesh::heartbeat_threads_that_are_short_of_a_core_lose_nobody_and_calm_down` and `a_node_that_stays_short_of_a_core_still_loses_the_dead`, for which the simulator can now put all heartbeat threads on one core.
 `a_node_that_often_waits_for_a_core_but_keeps_up_reports_a_loss_in_time` and `witnesses_that_are_short_of_a_core_put_off_no_loss_on_other_machines` show the other side.
 
-**Cost.** A flag in evidence, which changes the protocol. While nodes are crowded a death is reported after 12 s or more, as [on any starved node](bug-a-starved-node-reports-a-loss-late.md). A kernel without `schedstat` gives no such sign.
+**Cost.** A flag in evidence, which changes the protocol. While nodes are crowded and answers are late, a death is reported after 12 s or more, as [on any starved node](bug-a-starved-node-reports-a-loss-late.md). A kernel without `schedstat` gives no such sign.

@@ -11,8 +11,9 @@ pub(crate) struct OwnHealth {
     pub lag: Duration,
     /// The main loop has lagged for a while, so datagrams are probably late too.
     pub is_overloaded: bool,
-    /// The heartbeat thread has lately been short of a core too, or most of its witnesses have.
-    pub is_crowded: bool,
+    /// The heartbeat thread has lately been short of a core too, or most of its witnesses have, and
+    /// answers have come late.
+    pub is_swamped: bool,
     /// The main loop has lagged within the last second.
     pub has_lagged: bool,
     /// Its links have lately overrun a queue.

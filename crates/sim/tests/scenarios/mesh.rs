@@ -188,17 +188,27 @@ fn run_busy(m: &mut Meshes, busy: &[Machine], seconds: u64) {
 /// As under a limit on CPU time, or among other busy programs: each wait is short.
 #[test]
 fn a_node_that_often_waits_for_a_core_but_keeps_up_reports_a_loss_in_time() {
-    for (machines, traffic) in
-        [2, 3, 12].into_iter().flat_map(|it| [(it, Traffic::All), (it, Traffic::Large)])
-    {
-        let mut m = cluster(machines);
-        link(&mut m, 0, 1);
-        let all = Vec::from_iter(m.machines());
-        run_busy(&mut m, &all, 4);
-        m.strike(confine(&m, 1, &[], traffic));
-        run_busy(&mut m, &all, 5);
-        assert!(has_lost(&m, 0, 1), "{traffic:?} among {machines}");
+    for machines in [2, 3, 12, 50] {
+        assert!(loses_in_time_while_busy(machines, Traffic::All), "among {machines}");
     }
+    assert!([2, 3, 12].into_iter().all(|it| loses_in_time_while_busy(it, Traffic::Large)));
+}
+
+/// An open defect, asserted to fail: among so many it holds its knocks back, for fear of a storm.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_busy_node_among_fifty_reports_a_wrong_mtu_in_time() {
+    assert!(loses_in_time_while_busy(50, Traffic::Large), "the loss came late");
+}
+
+fn loses_in_time_while_busy(machines: usize, traffic: Traffic) -> bool {
+    let mut m = cluster(machines);
+    link(&mut m, 0, 1);
+    let all = Vec::from_iter(m.machines());
+    run_busy(&mut m, &all, 4);
+    m.strike(confine(&m, 1, &[], traffic));
+    run_busy(&mut m, &all, 5);
+    has_lost(&m, 0, 1)
 }
 
 #[test]
