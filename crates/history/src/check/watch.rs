@@ -183,18 +183,24 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
 }
 
 /// Whether another reader had borrowed bytes by `at`, and had neither read on nor closed.
+/// A later read that has got bytes shows that the loan is no longer awaited.
 fn is_behind_a_loan(model: &Model, hold: &Hold, at: Nanos) -> bool {
     let stream = &model.streams[hold.stream];
     let mut others = stream.readers.iter().filter(|&&row| {
         let other = &model.holds[row];
         other.has_borrowed && other.closed > at && !std::ptr::eq(other, hold)
     });
+    let has_bytes = |read: &Read| matches!((read.asks, read.got), (Asks::Bytes(_), Got::Data(_)));
     others.any(|&row| {
         let is_earlier = |read: &&Read| {
             read.hold == row && matches!(read.asks, Asks::Bytes(_)) && read.during.to <= at
         };
         let last = stream.reads.iter().rfind(is_earlier);
-        last.is_some_and(|read| read.borrows && matches!(read.got, Got::Data(_)))
+        let is_passed = |loan: &Read| {
+            let mut later = stream.reads.iter().filter(|it| it.during.from > loan.during.to);
+            later.any(|it| has_bytes(it) && it.during.to <= at)
+        };
+        last.is_some_and(|read| read.borrows && has_bytes(read) && !is_passed(read))
     })
 }
 
