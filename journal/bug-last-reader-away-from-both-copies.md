@@ -18,6 +18,9 @@ So such a read is now refused whole, with `CutOff`, for as long as a node that h
 and the next may ask for less, so the reader *retracts* its claim: the grant rejoins the queue, or stays set aside if later bytes or the end have been given out.
 The checker of histories no longer excuses `Lost` for such a reader.
 
+At first a straggler was refused for ever if one copy's node stayed dead, even by a living holder that had nothing left for it. Such a holder now tells it `Lost`:
+`stragglers::a_straggler_is_lost_for_good_once_a_holder_has_no_seat_for_it`.
+
 **What no fix can do.** A program that stops at that error does not get the bytes, and one that reads a kernel descriptor must: a pipe cannot say "later", and to wait would hang if both copies are dead.
 
 **Tests.** In `surviving_copy::`: `a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off`, `a_last_reader_waits_for_its_queue_to_cross_a_slow_link`,
@@ -26,4 +29,5 @@ The checker of histories no longer excuses `Lost` for such a reader.
 
 **Cost.** The protocol has changed. Such a move starts two round trips later, and later still by the time that its queue takes to cross. So does a message that carries the only reading end of unread bytes.
 If the move is refused, or the sender keeps its own end, a copy has been sent in vain.
-Programs see a new error. If both copies have died and their machines stay off, a sharer gets `CutOff` at every read, and never `Lost`.
+Programs see a new error. If both copies have died and their machines stay off, a sharer gets `CutOff` at every read, and never `Lost`. So it does if one stays off and the stream has ended on the other
+before the sharer is back, since that node no longer knows whether the queue had gone to the silent one.

@@ -116,11 +116,13 @@ impl Holder {
         // One announcement for all, or each reader would be told once for every writer.
         let mut is_news = false;
         for id in lost {
-            let command = match self.ledger.seats.get(id).and_then(Seat::reading) {
+            let seat = self.ledger.seats.get(id);
+            let command = match seat.and_then(Seat::reading) {
                 Some(reading) if reading.lapsed_at.is_some() && !reading.has_bytes() => {
                     continue;
                 }
                 Some(_) => Command::Lapse { reader: id },
+                None if seat.is_some_and(|it| it.is_unanswered) => Command::Withdraw { writer: id },
                 None => Command::Remove { reference: id, lost: true },
             };
             is_news |= self.unseat(cx, id, command);

@@ -328,6 +328,29 @@ fn a_starved_standby_replaces_a_holder_with_a_wrong_mtu() {
     }
 }
 
+/// Another stream blocks the link to a writer, while the small frames for the standby still pass.
+#[test]
+fn a_fifo_without_readers_leaves_a_holder_with_a_wrong_mtu() {
+    for seed in 0..12 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
+        let fifo = |end| Request::OpenFifo { name: "jobs".into(), end };
+        s.open(0, fifo(Direction::Write));
+        s.run(SECOND);
+        let away = s.other_than(&[0, s.mirrors()[0]]);
+        let writer = s.open(away, fifo(Direction::Write));
+        let (bystander, _) = s.pipe(away, 0);
+        s.run(SECOND);
+        s.strike(all_but(0, 5, false, Traffic::Large));
+        s.start_write(bystander, 4_000);
+        s.run(LONG);
+        assert_eq!(s.status(writer), Status::default(), "seed {seed}");
+        let reader = s.open(away, fifo(Direction::Read));
+        s.write(writer, 24).unwrap();
+        assert_eq!(s.read(reader, 64), Ok(24));
+        s.finish();
+    }
+}
+
 /// Three nodes, so that the starved standby is all that the holder can compare the writer's with.
 #[test]
 fn a_holder_does_not_give_way_for_the_wrong_mtu_of_another_node() {

@@ -320,3 +320,37 @@ fn a_lead_that_outlives_its_connector_holds_an_accept_up_no_longer_than_a_fresh_
         s.within(4_700 * MS - delay, connect).unwrap();
     }
 }
+
+/// The holder hears the opener and can tell it nothing, so it knows that no process has had that end.
+#[test]
+fn a_writer_whose_opening_was_never_answered_is_no_loss_to_a_fifo() {
+    let mut s = Scenario::new(3);
+    s.lose(frames("offer"));
+    let reader = s.open(0, fifo(Direction::Read));
+    let read = s.start_read(reader, 64);
+    let opener = s.spawn(1);
+    s.start(opener, fifo(Direction::Write));
+    s.stop_after(frames("attach").from(1));
+    s.strike(Fault::PowerLoss(1));
+    s.assert_waits(LONG, read);
+    assert_eq!(s.status(reader), Status::default());
+    s.release_and_reset();
+    let writer = s.open(2, fifo(Direction::Write));
+    s.write(writer, 24).unwrap();
+    assert_eq!(bytes(s.result(read)), 24);
+    s.close(writer).unwrap();
+    assert_eq!(s.drain(reader), "0 bytes, end");
+    s.finish();
+}
+
+/// Guarantee 3. A process has had that end, so its readers must not go on waiting for a first writer.
+#[test]
+fn a_writer_whose_opening_was_answered_is_a_loss_though_it_never_wrote() {
+    let mut s = Scenario::new(3);
+    let reader = s.open(0, fifo(Direction::Read));
+    s.open(1, fifo(Direction::Write));
+    s.strike(Fault::PowerLoss(1));
+    let read = s.start_read(reader, 64);
+    assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
+    s.finish();
+}
