@@ -171,3 +171,46 @@ fn a_tangle_of_pipes_that_carry_each_others_readers_is_soon_broken() {
         assert!(s.status(writer).broken, "{writer:?} is not broken");
     }
 }
+
+/// Two standbys of past terms hear their verdicts late, and each then names the other's node.
+#[test]
+fn tombstones_that_lead_to_each_other_are_dropped() {
+    let run_to = |s: &mut Scenario, millis: Micros| s.run(millis * MS - s.now());
+    for seed in 0..12 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
+        let (writer, reader) = s.pipe(0, 0);
+        s.write(writer, 24).unwrap();
+        let sharer = s.share(reader, 1);
+        let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+        let (carrier, unread) = pipe_beside(&mut s, reader);
+        s.hand_over(unread, 0);
+        let passing = s.start_pass(carrier, 8, vec![reader.descriptor]);
+        s.result(passing).unwrap();
+        s.close(reader).unwrap();
+        run_to(&mut s, 1_064);
+        s.start_move(sharer.process, 0);
+        run_to(&mut s, 1_065);
+        let partition = s.strike(Fault::Partition(vec![0]));
+        run_to(&mut s, 3_178);
+        let cut = s.strike(division(&[0, standby], 5));
+        run_to(&mut s, 3_183);
+        s.start(sharer.process, Request::Recover(sharer.descriptor));
+        run_to(&mut s, 8_022);
+        let outage = s.strike(Fault::ArbiterDown);
+        run_to(&mut s, 12_554);
+        s.heal(cut);
+        run_to(&mut s, 12_562);
+        s.start_move(sharer.process, 0);
+        run_to(&mut s, 12_568);
+        s.heal(partition);
+        run_to(&mut s, 13_300);
+        let pause = s.strike(Fault::Pause(0));
+        run_to(&mut s, 13_534);
+        s.heal(outage);
+        run_to(&mut s, 16_250);
+        s.heal(pause);
+        run_to(&mut s, 18_926);
+        s.endure(Fault::Pause(0), PROMISED);
+        s.finish();
+    }
+}
