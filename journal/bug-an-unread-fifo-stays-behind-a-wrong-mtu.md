@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** Until a FIFO has a reader, a writer whose frames are stuck is reason enough.
 
-**Test.** `overlapping::a_fifo_without_readers_leaves_a_holder_with_a_wrong_mtu`.
+A seed then showed that the holder's word to its standby could be lost with a link that was reset as the fault healed. The standby turned the ends away, so the word is now repeated after a reset.
+
+**Tests.** In `overlapping::`: `a_fifo_without_readers_leaves_a_holder_with_a_wrong_mtu` and `a_holder_that_has_given_way_says_so_again_after_a_reset`.
 
 **Cost.** The writers on the faulty node are lost in place of the others.

@@ -29,6 +29,8 @@ struct Estate {
     is_unclaimed: bool,
     /// The first standby to have asked for it. Were that to change, all might be told to resign.
     heir: Option<NodeId>,
+    /// The standby to which the holder gave way, and has sent its references.
+    chosen: Option<NodeId>,
     since: Time,
 }
 
@@ -61,7 +63,8 @@ impl Estates {
         });
         let (address, standbys) = (holder.address, standbys.collect());
         if self.0.len() < ESTATES_MAX {
-            let estate = Estate { address, standbys, is_unclaimed, heir: None, since: now };
+            let estate =
+                Estate { address, standbys, is_unclaimed, heir: None, chosen: None, since: now };
             self.0.insert(holder.id, estate);
         }
     }
@@ -81,7 +84,14 @@ impl Estates {
             let standbys = standbys.into_iter().map(standby).collect();
             self.0.insert(
                 inbox,
-                Estate { address, standbys, is_unclaimed: true, heir: None, since: now },
+                Estate {
+                    address,
+                    standbys,
+                    is_unclaimed: true,
+                    heir: None,
+                    chosen: None,
+                    since: now,
+                },
             );
         }
     }
@@ -90,6 +100,20 @@ impl Estates {
     pub fn standbys_before(&self, inbox: InboxId, later: Address) -> impl Iterator<Item = NodeId> {
         let estate = self.0.get(&inbox).filter(|estate| estate.address.term < later.term);
         estate.into_iter().flat_map(|estate| &estate.standbys).map(|standby| standby.node)
+    }
+
+    pub fn note_choice(&mut self, inbox: InboxId, successor: NodeId) {
+        self.0.entry(inbox).and_modify(|estate| estate.chosen = Some(successor));
+    }
+
+    /// A holder's last word may have been lost, and its references would be turned away without it.
+    pub fn on_reset(&self, cx: &mut Context, node: NodeId) {
+        for (&inbox, estate) in self.0.iter().filter(|(_, it)| it.chosen == Some(node)) {
+            for &Standby { ticket, .. } in estate.standbys.iter().filter(|it| it.node == node) {
+                let body = self.last_word(inbox, node, ticket);
+                cx.send(node, Message::ToMirror { inbox, ticket, body });
+            }
+        }
     }
 
     /// This node holds the inbox again.

@@ -351,6 +351,28 @@ fn a_fifo_without_readers_leaves_a_holder_with_a_wrong_mtu() {
     }
 }
 
+/// With three nodes the word is stuck behind a large ping, and goes with its link when the fault heals.
+#[test]
+fn a_holder_that_has_given_way_says_so_again_after_a_reset() {
+    for seed in 0..12 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
+        let fifo = |end| Request::OpenFifo { name: "jobs".into(), end };
+        s.open(0, fifo(Direction::Write));
+        s.run(SECOND);
+        let away = s.other_than(&[0, s.mirrors()[0]]);
+        let writer = s.open(away, fifo(Direction::Write));
+        let (bystander, _) = s.pipe(away, 0);
+        s.run(SECOND + seed * 80 * MS);
+        let fault = s.strike(all_but(0, 3, false, Traffic::Large));
+        s.start_write(bystander, 4_000);
+        s.until("the holder gives way", |s| s.node(0).inboxes().iter().all(|it| it.name.is_none()));
+        s.heal(fault);
+        s.run(PROMISED);
+        assert_eq!(s.status(writer), Status::default(), "seed {seed}");
+        s.finish();
+    }
+}
+
 /// Three nodes, so that the starved standby is all that the holder can compare the writer's with.
 #[test]
 fn a_holder_does_not_give_way_for_the_wrong_mtu_of_another_node() {
