@@ -23,6 +23,7 @@ Every heartbeat between two nodes was dropped, so a node whose links overrun a q
 And eight knocks in a row failed by chance, so there they count only while most probes are answered. Six runs of 40 s then lost nothing.
 Chance cannot be ruled out: in the simulator, with 60% of all packets dropped both ways for 15 s and frames waiting, 2 runs of 300 still lose a peer.
 `frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs` is expected to fail.
+So is `idle_nodes_without_udp_outlast_a_path_that_loses_many_packets`: with UDP blocked and 20 to 30% loss, most runs of two minutes lose a peer. There was no time to trace that.
 
 **Tests.** `a_tiny_queue_that_drops_most_packets_loses_nobody`, `frames_that_wait_behind_a_tiny_queue_lose_nobody`, `frames_that_wait_behind_a_full_queue_lose_nobody`, `frames_that_wait_behind_a_short_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
 `a_move_across_a_full_queue_is_only_delayed` and `a_broken_pipe_does_not_make_a_move_impatient`, in the simulator.

@@ -233,6 +233,17 @@ fn idle_nodes_whose_one_way_round_is_starved_lose_nobody() {
     }
 }
 
+/// An open defect, asserted to fail. Its cause has not been traced.
+#[test]
+#[should_panic(expected = "a living node was lost")]
+fn idle_nodes_without_udp_outlast_a_path_that_loses_many_packets() {
+    let mut m = linked(2, 1);
+    m.strike(Fault::Slow(0, Impairment { delay: 50 * MS, loss_percent: 30, bytes_per_second: 0 }));
+    m.strike(confine(&m, 0, &[], Traffic::Datagrams));
+    run(&mut m, 120 * SECOND);
+    assert_eq!(losses(&m), [], "a living node was lost");
+}
+
 /// No connection can be made or kept but the link, as when the peer's port is flooded with callers.
 #[test]
 fn an_open_link_is_proof_enough_where_no_knock_is_accepted() {
