@@ -17,6 +17,8 @@ _READ_CELLS = (16, 300, 4096, 4096, 16_384)
 _FLOOD_CELLS = (1, 20_000, 65_536, 65_536, 262_144)
 _RETRYABLE = ("OVERLOADED", "TIMED_OUT")
 _NO_VERDICT = "ARBITER_UNAVAILABLE"
+#: The round stops two seconds after the healing, so these tries outlast the five in which service must be back.
+_CUT_OFF_TRIES, _CUT_OFF_PAUSE = 6, 0.6
 
 
 class Port:
@@ -98,7 +100,7 @@ class Flood:
 
 
 class Read:
-    """Reads `count` times, or to the end and once more."""
+    """Reads `count` times, or to the end and once more. If that is refused as cut off, it reads on after the healing."""
 
     def __init__(self, port, count=None, pace=0.0):
         self.port, self.count, self.pace = port, count, pace
@@ -114,6 +116,8 @@ class Read:
         self.port.failed |= outcome not in ("OK", "END")
         if outcome != "OK":
             self.endings += outcome != "WRITER_LOST"
+            if outcome == "CUT_OFF" and self.count is None and 2 <= self.endings < 2 + _CUT_OFF_TRIES:
+                return [Nap(_CUT_OFF_PAUSE, until="stopping"), self]
             return [self] if self.endings < 2 and self.count is None else []
         self.count = self.count and self.count - 1
         then = self.got(me, self.runs, got[1])

@@ -35,6 +35,8 @@ standby had said that it was gone waited with an empty stream for as long as the
 
 The audit now asks the same (`Harm._may_have_bytes` and `_silent_waits`), also across a cut, and its cast has a shared pipe that is empty all through the fault. Four rounds in `audit/strictness.py` show the two rules.
 
+The audit's readers used to stop at `CutOff`, so the bytes that are kept for them were never owed. They now read on after the healing, and if nothing has died every saved byte must be read (`Stream._has_read_on`).
+
 **Cost.** An empty shared stream whose holder fails just as the arbiter goes away now ends, as limit C says, where it used to wait.
 
 **Loans.** Only another reader's loan now excuses a poll that finds nothing, and a borrower explains skipped bytes only once it may have been lost. One rule was too strict: a read long after the last close had a second,

@@ -132,6 +132,7 @@ class Stream:
         last_of_lane = dict(sorted(got))
         missing = []
         witness = self._witness()
+        is_owed = witness or self._has_read_on()
         for (lane, number), write in self.writes.items():
             cells = got.get((lane, number), 0)
             outside = self.played.actors[write.hold.actor].outside
@@ -139,7 +140,7 @@ class Stream:
             owed |= outside and witness is not None and witness.outcome == "END"
             refused = write.fate == "refused" or write.call.outcome == "ARBITER_UNAVAILABLE"
             passed_over = not refused and number < last_of_lane.get(lane, -1)
-            if cells < write.cells and ((witness and owed) or passed_over):
+            if cells < write.cells and ((is_owed and owed) or passed_over):
                 missing.append(((lane, number), write.cells - cells))
         missing = self._beyond_allowances(missing, witness)
         if total := sum(cells for _, cells in missing):
@@ -187,6 +188,16 @@ class Stream:
             if ending.outcome == "END" or not excused:
                 return ending
         return None
+
+    def _has_read_on(self):
+        """Whether a sharer that was cut off has read again after the healing, and nothing has died that had its bytes."""
+        faults = self.played.faults
+        if any(it.dead or it.killed for it in faults):
+            return False
+        healed = max((it.ended for it in faults), default=math.inf)
+        reads = (it for it in self.reads.values() if any(call.outcome == "CUT_OFF" for call in it))
+        is_last = lambda call: call.outcome == "LOST" or call.began > healed + DEADLINE
+        return any(it[-1].began > healed and is_last(it[-1]) for it in reads)
 
     def _may_be_parted(self, hold, ending):
         """Whether a fault may have left the queue on its far side. A reader that is alone has it."""

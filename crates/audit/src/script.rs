@@ -14,6 +14,9 @@ pub const ACCEPT_TIMEOUT: Duration = Duration::from_millis(300);
 const SMALL: [u32; 7] = [1, 1, 4, 16, 64, 256, 257];
 const READ_CELLS: [usize; 5] = [16, 300, 4096, 4096, 16_384];
 const RETRY: Task = Task::Nap { seconds: 0.25, until_stop: false };
+/// The round stops two seconds after the healing, so these tries outlast the five in which service must be back.
+const CUT_OFF_TRIES: u32 = 6;
+const CUT_OFF_PAUSE: Task = Task::Nap { seconds: 0.6, until_stop: true };
 const READ_ALL: Task = Task::Read { count: None, pace: 0.0 };
 const CLOSE: [Task; 3] = [Task::ShutWriting, Task::ShutReading, Task::Release];
 
@@ -50,7 +53,7 @@ enum Task {
         small: bool,
         pace: f64,
     },
-    /// Without a count, to the end and once more.
+    /// Without a count, to the end and once more. If that is refused as cut off, it reads on after the healing.
     Read {
         count: Option<u32>,
         pace: f64,
@@ -260,6 +263,10 @@ impl Script {
             (Task::Read { count, .. }, ending) => {
                 self.port.failed |= ending.is_err();
                 self.port.endings += u32::from(!matches!(ending, Err(Cause::WriterLost)));
+                let has_tries = (2..2 + CUT_OFF_TRIES).contains(&self.port.endings);
+                if matches!(ending, Err(Cause::CutOff)) && count.is_none() && has_tries {
+                    return vec![CUT_OFF_PAUSE, task];
+                }
                 Vec::from_iter((count.is_none() && self.port.endings < 2).then_some(task))
             }
             (Task::Recover, Ok(Got::SetAside(Some(_)))) => vec![task],
