@@ -41,7 +41,7 @@ The worst kinds have been traced since, and have scenarios in `found::losses::`.
 | | 60060922 | [a reader that moved from a standby](bug-a-moved-reader-forgets-its-holder.md) |
 | | 3060010878 | [a winner out of reach](bug-a-straggler-misses-an-inbox-that-moved-on.md) |
 | | 60116629 | [a read during a cut](bug-last-reader-away-from-both-copies.md) |
-| | 60200388 | [a read that is closed during a cut](bug-a-read-closed-during-a-cut-keeps-its-grant.md), which is open |
+| | 60200388 | [a read that is closed during a cut](bug-a-read-closed-during-a-cut-keeps-its-grant.md) |
 | | 5050002812 | [a standby that drains](bug-a-draining-standby-outbids-a-living-holder.md) |
 | A write got `BrokenPipe`, and was read | 51303848 | [a straggler's read](bug-a-broken-write-is-read-by-a-straggler.md) |
 | A living listener's name was given away | 51290010 | [a move with no keeper](bug-a-moving-listener-has-no-keeper.md) |
