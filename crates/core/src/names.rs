@@ -144,6 +144,11 @@ impl Names {
         self.entry(name).counted = Some(false);
     }
 
+    /// Makes this node the latest keeper again, to which the arbiter sends those who would join.
+    pub fn keep_last(&mut self, name: Name) {
+        self.entry(name).counted = None;
+    }
+
     /// Whether the arbiter has confirmed that the name still stands for its binding. If
     /// that is yet to be heard, `process` is stirred when it has been.
     pub fn is_held(&mut self, name: Name, process: ProcessId) -> Option<bool> {
