@@ -8,6 +8,7 @@ use super::dependencies::Dependencies;
 use super::hindrances::{alone, before_running, pauses};
 use super::limits::{Case, Limit};
 use super::reach::{lasts, maybe_apart};
+use super::stalls::awaiting_verdict;
 use super::verdicts::in_doubt;
 use super::{PROMISED, copies};
 use crate::call::{Direction, Request};
@@ -36,7 +37,7 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
     if case.faults.is_empty() && !readers.clone().chain([hold]).any(|it| it.adrift) {
         return false;
     }
-    let window = may_harm(case, hold, at);
+    let window = may_harm(case, hold, at, &awaiting_verdict(case, stream, span(0, at)));
     // A reader that the history has lost sight of may have the queue with it.
     if readers.clone().chain([hold]).any(|hold| hit_adrift(case, hold, window)) {
         return true;
@@ -78,8 +79,9 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
         || copies::may_have_failed(case, stream, owner, window) && case.allows(Limit::CopiesFailed)
 }
 
-/// When a fault must have struck in order to have lost the hold by `at`.
-pub fn may_harm(model: &Model, hold: &Hold, at: Nanos) -> Span {
+/// When a fault must have struck in order to have lost the hold by `at`. During `stalls` a hold may seem
+/// sound only because its loss is yet to be decided.
+pub fn may_harm(model: &Model, hold: &Hold, at: Nanos, stalls: &Spans) -> Span {
     // A write that was saved proves that the faults well before it did no harm.
     let saved = hold.last_saved.min(at).saturating_sub(PROMISED);
     // A sharer that gets bytes was sound when they were written, if no longer.
@@ -91,8 +93,13 @@ pub fn may_harm(model: &Model, hold: &Hold, at: Nanos) -> Span {
             None => read.from,
         }
     });
-    let sound = hold.last_sound.max(served).min(at);
-    let sound = before_running(model, hold, sound, HARM_SHOWS);
+    let shown = |until: Nanos, stalls| {
+        before_running(model, model.owner(hold), stalls, until.min(at), HARM_SHOWS)
+    };
+    let sound = match stalls.is_empty() {
+        true => shown(hold.last_sound.max(served), stalls),
+        false => shown(hold.last_sound, stalls).max(shown(served, &Spans::NONE)),
+    };
     exposure(hold).within(span(saved.max(sound), at))
 }
 

@@ -3,7 +3,6 @@
 
 use super::PROMISED;
 use super::dependencies::Dependencies;
-use super::stalls::awaiting_verdict;
 use crate::id::Nanos;
 use crate::model::{Attempt, Hold, Model, Process};
 use crate::span::{NEVER, SECOND, Span, Spans, span};
@@ -66,14 +65,18 @@ pub fn stopped(model: &Model, process: &Process, window: Span) -> Spans {
     pauses(model, process, window).or(&frozen.collect())
 }
 
-/// The instant from which the hold's process had run unstrained for `length` by `until`. The time in
-/// which its stream may have waited for a verdict does not count.
-pub fn before_running(model: &Model, hold: &Hold, until: Nanos, length: Nanos) -> Nanos {
-    let (process, past) = (model.owner(hold), span(0, until));
-    let stalls = awaiting_verdict(model, &model.streams[hold.stream], past);
+/// The instant from which the process had run unstrained, and outside `stalls`, for `length` by `until`.
+pub fn before_running(
+    model: &Model,
+    process: &Process,
+    stalls: &Spans,
+    until: Nanos,
+    length: Nanos,
+) -> Nanos {
+    let past = span(0, until);
     let strained = Dependencies::new(model, past).process(process).strained();
     let mut owed = length;
-    for ran in stopped(model, process, past).or(&strained).or(&stalls).gaps(past).iter().rev() {
+    for ran in stopped(model, process, past).or(&strained).or(stalls).gaps(past).iter().rev() {
         if ran.length() >= owed {
             return ran.to - owed;
         }

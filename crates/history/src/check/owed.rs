@@ -17,7 +17,7 @@ use crate::call::Failure;
 use crate::id::Nanos;
 use crate::model::{Asks, Duty, Got, Hold, Model, Read, Strike, Write};
 use crate::report::Broken;
-use crate::span::{SECOND, Span, span};
+use crate::span::{SECOND, Span, Spans, span};
 
 /// A queue has followed its last reader within this.
 const FOLLOWING: Nanos = SECOND;
@@ -95,7 +95,8 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
     }
     // A copy of a lost descriptor is lost, and the fault may have struck any of its originals.
     let line = std::iter::successors(Some(reader), |hold| Some(&case.holds[hold.original?]));
-    let window = may_harm(case, reader, at);
+    // A wait for a verdict is there to keep the bytes, so it prolongs no excuse for missing them.
+    let window = may_harm(case, reader, at, &Spans::NONE);
     // A saved write proves that the faults well before it had left the queue with a reader.
     let lately = window.within(span(write.during.from.saturating_sub(PROMISED), at));
     // While another process reads, the queue has no need to be with this one.

@@ -140,8 +140,8 @@ pub struct Hold {
     /// When the last of its writes ended, or `NEVER` if one did not.
     pub writing_until: Nanos,
     pub has_borrowed: bool,
-    /// How many of its reads have begun and not ended, while the model is being built.
-    pub open_reads: u32,
+    /// The rows of its reads and recoveries that have begun and not ended, while the model is being built.
+    pub open_reads: Vec<usize>,
     /// It was closed while a read was in progress.
     pub closed_in_read: bool,
     pub looks: Vec<Look>,
@@ -335,7 +335,7 @@ impl Hold {
             last_served: None,
             writing_until: 0,
             has_borrowed: false,
-            open_reads: 0,
+            open_reads: Vec::new(),
             closed_in_read: false,
             looks: Vec::new(),
         }

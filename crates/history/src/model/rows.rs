@@ -131,7 +131,7 @@ pub fn complete(
             (read.during.to, read.got) = (at, got);
             let takes_bytes = matches!(read.asks, Asks::Bytes(_));
             let hold = &mut model.holds[read.hold];
-            hold.open_reads -= 1;
+            hold.open_reads.retain(|&it| it != row);
             if takes_bytes {
                 let piece =
                     if let Ok(Reply::Data { pieces, .. }) = answer { pieces.last() } else { None };
@@ -140,8 +140,8 @@ pub fn complete(
                 }
                 // A sharer that has been given up looks for its saved bytes with one read at a time.
                 // Those behind that one are turned away without having looked.
-                let proves_nothing =
-                    matches!(got, Got::Data(_)) || is_shared && hold.open_reads > 0;
+                let is_behind = is_shared && hold.open_reads.first().is_some_and(|&it| it < row);
+                let proves_nothing = matches!(got, Got::Data(_)) || is_behind;
                 note_soundness(hold, read.during, denies_loss && !proves_nothing);
             }
             if takes_bytes && failure == Some(Failure::CutOff) {
@@ -222,7 +222,9 @@ fn read(model: &mut Model, handle: Handle, asks: Asks, at: Nanos) -> Option<Row>
         borrows: false,
         got: Got::Nothing,
     });
-    model.holds[hold].open_reads += 1;
+    if matches!(asks, Asks::Bytes(_) | Asks::SetAside) {
+        model.holds[hold].open_reads.push(reads.len() - 1);
+    }
     Some(Row::Read { stream, row: reads.len() - 1 })
 }
 
