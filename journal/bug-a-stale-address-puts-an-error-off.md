@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** An inbox [knows where an end is prepared](bug-a-starved-node-loses-a-moved-end.md), and pushes its new address to that node too. Both the sealed and the prepared copy of the reference take it, and their nodes watch the new one from then on.
 
-A push can still be lost to a partition. An error that is late for that reason is among [the failures of fresh seeds](bug-some-fresh-seeds-fail.md), as in 51028920 and 51043498.
+A push can still be lost to a partition. An error that is late for that reason is [a bug of its own](bug-a-fault-that-changes-puts-an-error-off.md), as in 51028920 and 51043498.
 
 **Test.** `found::slowness::a_loss_is_in_time_for_a_process_that_was_in_doubt_while_its_peer_moved_and_died`.
 

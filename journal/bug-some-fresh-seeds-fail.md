@@ -67,21 +67,42 @@ Four were the checker's mistakes, and `strictness.rs` has both sides of each rul
 - 51355596: it took a read that was turned away as such a sign, though a straggler's earlier read was still looking for the inbox.
 - 51223323: it wanted a write refused beside a holder that had its verdict, and only lacked a second node.
 
+Each rule was too wide at first. The first now excuses no missing byte, and does not outweigh a read that got later bytes. The second holds only behind an earlier read, and not beside a wait for readiness.
+The third holds only on the holder's node.
+
 Some seeds of older cores pass now without having been shown to be cured: 1028001910 and 1029006661 (saved bytes), 1028005789 (a listener's name given away), 600021260 and 3029007966 (a read that waited).
 The first two look like `stragglers::a_read_that_waits_at_the_standby_goes_back_to_a_holder_that_has_given_it_up`.
 
 **Left.** With those cures, 2 of 40,000 seeds from 61,060,000 failed, 5 of 6,000 from 3,061,000,000, 3 of 2,500 from 5,061,000,000, and none of 3,000 from 2,061,000,000.
 One was [cured](bug-ends-at-their-own-standby-miss-its-holder.md) since. [A tangle of pipes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md) and
-[a starved standby](bug-a-starved-standby-takes-over-too-late.md) have tests. The following have none, and any change to the core gives their seeds other runs.
+[a starved standby](bug-a-starved-standby-takes-over-too-late.md) have tests.
+
+So have these, from that sweep and from two later ones: 7 of 5,000 from 3,071,500,000 failed, and 4 of 4,000 from 5,071,500,000.
+
+| what showed | seeds | cause |
+| --- | --- | --- |
+| An error in place of saved bytes | 3071501374 | [a target's demoted copy](bug-a-silent-target-loses-its-copy.md), which is fixed |
+| | 61087263, in part | [a straggler's last grant](bug-a-straggler-is-dismissed-without-its-grant.md), which is fixed |
+| A tombstone that stays | 62012999 | [two that lead to each other](bug-tombstones-that-lead-to-each-other.md), which is fixed |
+| A late error | 51028920, 51043498, 51276688, 3071503563 | [a fault that changes](bug-a-fault-that-changes-puts-an-error-off.md) |
+| An error with no cause | 3061002894 | [a new holder in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md) |
+| A read that waits | 5061000295, 5071502305 | [stalled borrowers](bug-stalled-borrowers-hold-a-read-up-in-turn.md) |
+
+The following have no scenario, and any change to the core gives their seeds other runs.
 
 | what showed | seeds | what is known |
 | --- | --- | --- |
-| A late error | 51028920, 51043498 | The push of a new address is lost to one of several overlapping partitions. |
-| | 51276688 | A cut heals for 110 ms, which starts the mesh's deadline anew, but lets no frame through. |
-| | 3061004988, 5061000242 | Not traced. |
+| A late error | 3061004988, 5061000242 | An end is on a node with a wrong MTU, and a move to or from that node is under way. |
+| | 3071500570, 3071501514, 3071503348 | A node of the stream is starved, as in [that bug](bug-a-starved-node-reports-a-loss-late.md). |
 | A move that takes over 5 s | 51397889 | Its nodes reach each other only by a detour, and stay out of step for 8 s. |
-| | 61073911 | Not traced. |
+| | 61073911 | It has its ticket at once, and waits 5 s to freeze its process, just after every machine has restarted. |
 | An opening that takes 6 s | 51359659 | It is sent to a drained node that has stopped. It passes now, but was not shown to be cured. |
-| An error with no cause | 3061002894 | A standby wins just as it is cut off and the arbiter goes down. Not traced further. |
-| A read that waits | 5061000295, 5061000774 | Not traced. |
-| A tombstone that stays | 62012999 | Not traced. It was the one failure of 14,000 later seeds. |
+| An error with no cause | 5071500293 | A standby with a wrong MTU takes over after 4.4 s, and a reader beside the old holder is lost. |
+| | 2077002978 | A socket is opened across a one-way wrong MTU that is 2.8 s old, and is lost 1.4 s later. |
+| | 3071503922, 3071504223 | Not traced. |
+| A call that is not told of the wait for a verdict | 5061000774 | It follows a cut of ten minutes. Not traced further. |
+| Bytes that were read are recovered too | 5071500479 | A holder wakes after eleven minutes, when the verdict against it is forgotten. |
+| | 5071500219 | A borrower seems to have given them back in a call that its exit cancelled, so that the record lacks it. |
+
+With those fixes none of 10,000 seeds from 71,600,000 failed, none of 2,000 from 5,071,600,000, and 3 of 3,000 from 3,071,600,000.
+Those are not traced: 3071600618 (a loss that is not shown), 3071601927 (a late opening) and 3071602898 (an error with no cause).

@@ -183,8 +183,11 @@ impl Holder {
     /// Dismisses the stragglers that have nothing left to come back for, or whose nodes are dead.
     pub(super) fn dismiss_stragglers(&mut self, cx: &mut Context) {
         let is_dead = |seat: &Seat| seat.presence == Presence::Lost && cx.peers.is_dead(seat.node);
-        let done =
-            self.ledger.stragglers().filter(|&(id, it)| !self.ledger.owes(id) || is_dead(it));
+        // Only it can say whether its last grant arrived. One that has crashed would be awaited in vain.
+        let may_lack_grant =
+            |id, seat: &Seat| self.ledger.may_reclaim(id) && !cx.peers.has_crashed(seat.node);
+        let is_owed = |id, seat| self.ledger.owes(id) || may_lack_grant(id, seat);
+        let done = self.ledger.stragglers().filter(|&(id, it)| !is_owed(id, it) || is_dead(it));
         for id in done.map(|(id, _)| id).collect::<Vec<_>>() {
             self.dismiss_straggler(cx, id);
         }

@@ -480,3 +480,29 @@ fn a_read_that_has_waited_through_a_pause_of_its_deposed_holder_ends_within_half
     assert_eq!(s.within(500 * MS, read), Err(CallError::Lost));
     s.finish();
 }
+
+/// Both ends are on the winner's node, and the stream is empty.
+#[test]
+fn a_standby_that_has_just_won_outlasts_a_brief_cut_from_the_arbiter_too() {
+    for is_cut in [false, true] {
+        let mut s = Scenario::new(3);
+        let (_writer, reader) = s.pipe(2, 2);
+        assert_eq!(s.move_to(reader.process, 0), MoveOutcome::Completed);
+        s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+        s.run(SECOND);
+        s.lose(frames("handover"));
+        s.start_move(reader.process, 2);
+        s.stop_on(Mark::Swapped);
+        let (from, to) = (vec![0], vec![1, 2]);
+        let filter = s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::Links });
+        s.stop_on(Mark::StandbyWon);
+        s.heal(filter);
+        s.release_all();
+        if is_cut {
+            s.endure(Fault::Partition(vec![2]), BRIEF);
+        }
+        s.run(PROMISED);
+        let fault = if is_cut { "a brief cut" } else { "the filter" };
+        assert!(!s.status(reader).shows_loss(), "{fault} lost the stream");
+    }
+}

@@ -73,3 +73,56 @@ fn a_move_behind_the_same_filter_does_not_put_an_error_off() {
     assert_eq!(s.within(limit - s.now(), write), Err(CallError::Unknown));
     s.finish();
 }
+
+/// A heartbeat gets through and starts the mesh's deadline anew, but no frame does.
+#[test]
+#[should_panic(expected = "did not end within")]
+fn a_cut_that_heals_for_an_instant_does_not_put_an_error_off() {
+    for gap in (10..=100).step_by(10) {
+        let mut s = Scenario::new(2);
+        let (writer, _reader) = s.pipe(0, 1);
+        s.run(SECOND);
+        let (due, cut) = (s.now() + PROMISED, s.strike(Fault::cut(0, 1)));
+        let write = s.start_write(writer, 8);
+        s.run(1_500 * MS);
+        s.heal(cut);
+        s.run(gap * MS);
+        s.strike(Fault::cut(0, 1));
+        _ = s.within(due - s.now(), write);
+    }
+}
+
+/// The heartbeats are back, and the filter is judged only from then.
+#[test]
+#[should_panic(expected = "did not end within")]
+fn a_filter_that_follows_a_pause_does_not_put_an_error_off() {
+    let mut s = Scenario::new(2);
+    let (writer, _reader) = s.pipe(1, 0);
+    s.run(SECOND);
+    let (due, pause) = (s.now() + PROMISED, s.strike(Fault::Pause(0)));
+    let write = s.start_write(writer, 8);
+    s.run(3_100 * MS);
+    s.strike(Fault::Cut { from: vec![1], to: vec![0], one_way: false, traffic: Traffic::Links });
+    s.run(500 * MS);
+    s.heal(pause);
+    assert_eq!(s.within(due - s.now(), write), Err(CallError::Unknown));
+}
+
+/// The inbox and its writer leave one node at once. The seat names that node, whose fault comes later.
+#[test]
+#[should_panic(expected = "did not end within")]
+fn a_loss_is_in_time_though_the_writers_new_address_was_lost() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 0);
+    s.run(SECOND);
+    s.lose(frames("prepared").from(2));
+    s.start_move(writer.process, 2);
+    s.stop_at(MoveStep::Prepared);
+    super::arrive(&mut s, reader.process, 1);
+    let due = s.now() + PROMISED;
+    s.strike(Fault::Partition(vec![0, 1]));
+    let read = s.start_read(reader, 8);
+    s.run(2 * SECOND);
+    s.strike(Fault::Partition(vec![0]));
+    assert_eq!(s.within(due - s.now(), read), Err(CallError::WriterLost));
+}
