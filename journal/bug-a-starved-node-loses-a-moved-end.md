@@ -11,6 +11,7 @@ since such a one has said nothing. If the target answers that it does not have t
 
 A node that has stood still for 2.5 s takes the frames of other nodes before it acts on a loss (`catching_up.rs`). That ends when none has come for 5 ms, and after 50 ms at the latest.
 To do so after every stall was tried, and put errors off into the next one.
+At first each further stall began the 50 ms anew, so a node that ran for less than that between stalls could put a loss off for ever. Each loss now keeps its own time: `catching_up::tests`.
 
 The word has to arrive. If the link from the target holds it up for the whole 4.4 s as well, the other end cannot tell this from a process that died with its source.
 A listener's desks are not told. If its only sharer is the one that moves, connections are refused from the source's loss until the target runs it, as they may be under a fault.
