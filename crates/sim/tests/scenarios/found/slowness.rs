@@ -1,6 +1,7 @@
 //! A fault strikes while a move or an opening waits for a node that is only slow.
 
 use super::*;
+use crate::surviving_copy::fifo_with_one_reader;
 
 #[test]
 fn a_stream_outlives_the_source_of_a_move_though_the_target_is_starved() {
@@ -265,4 +266,62 @@ fn a_starved_standby_outbids_a_holder_that_reaches_only_the_arbiter() {
     s.endure(Fault::Starve(standby, 60 * SECOND), 6 * SECOND);
     s.run(PROMISED);
     assert!(!s.status(writer).shows_loss(), "the stream was lost");
+}
+
+/// Only other streams have large frames, so the two copies agree until the mesh parts them. Both bid then.
+#[test]
+#[should_panic(expected = "the faulty node has won")]
+fn a_standby_with_a_wrong_mtu_does_not_outbid_a_healthy_holder() {
+    for seed in 0..12 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
+        let pipe = s.shared_pipe();
+        let others = Vec::from_iter((0..5).filter(|&machine| machine != pipe.standby));
+        let bystanders = Vec::from_iter(others[1..].iter().map(|&to| s.pipe(pipe.standby, to).0));
+        s.run(seed * 170 * MS);
+        let (from, to, traffic) = (vec![pipe.standby], others, Traffic::Large);
+        s.strike(Fault::Cut { from, to, one_way: true, traffic });
+        bystanders.into_iter().for_each(|writer| _ = s.start_write(writer, 4_000));
+        s.start_read(pipe.at_standby, 8);
+        s.run(LONG);
+        assert_eq!(s.write(pipe.writer, 4_000), Ok(()), "the faulty node has won");
+    }
+}
+
+/// Both copies were given up while its move was in doubt. When it resumes, it asks the old holder's node anew.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_reader_that_resumes_after_its_stream_has_ended_is_told_at_once() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    let read = s.start_read(pipe.at_standby, 8);
+    s.start_move(pipe.at_standby.process, 0);
+    s.stop_before(frames("prepared"));
+    s.lose(frames("prepared"));
+    let outage = s.strike(Fault::ArbiterDown);
+    s.strike(Fault::ArbiterCut(0));
+    s.hold(all_frames(pipe.standby, 0));
+    s.hold(all_frames(0, pipe.standby));
+    s.endure(isolation(0, 5), 8 * SECOND);
+    s.run(SECOND);
+    let (from, to) = (vec![pipe.standby], vec![0, 1, 2, 4]);
+    s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::Links });
+    s.run(SECOND);
+    s.heal(outage);
+    s.run(SECOND);
+    assert!(s.poll(read).is_some(), "the loss came late");
+}
+
+/// The holder has given it a seat, and cannot know that it never heard so.
+#[test]
+#[should_panic(expected = "a writer that never opened was lost")]
+fn an_opening_that_fails_is_no_lost_writer() {
+    let mut s = Scenario::new(4);
+    let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+    let away = s.other_than(&[0, standby, s.machine_of(writer.process)]);
+    let process = s.spawn(away);
+    let opening = s.start(process, fifo(Direction::Write));
+    s.stop_before(frames("attached").to(away));
+    s.endure(isolation(away, 4), LONG);
+    s.result(opening).unwrap_err();
+    assert_eq!(s.status(reader).writers_lost, 0, "a writer that never opened was lost");
 }
