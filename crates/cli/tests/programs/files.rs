@@ -298,6 +298,7 @@ fn refusal_after_reading(before: &str, since: &str) -> String {
     let moved = apart.run(&apart.move_command("{ echo"));
     job.finish().expect(0, &[]);
     assert_eq!(moved.status.code(), Some(1), "it has moved away from a file that it read");
+    assert_eq!(text(&moved.stdout), "");
     text(&moved.stderr)
 }
 

@@ -201,6 +201,21 @@ fn a_busy_node_among_fifty_reports_a_wrong_mtu_in_time() {
     assert!(loses_in_time_while_busy(50, Traffic::Large), "the loss came late");
 }
 
+/// It is short of a core only if it waits for more than half of its time.
+#[test]
+fn a_node_among_fifty_that_mostly_runs_reports_a_wrong_mtu_in_time() {
+    let mut m = cluster(50);
+    link(&mut m, 0, 1);
+    for half_seconds in 0..18 {
+        if half_seconds == 8 {
+            m.strike(confine(&m, 1, &[], Traffic::Large));
+        }
+        m.machines().for_each(|it| m.report_wait(it, 0.4));
+        run(&mut m, SECOND / 2);
+    }
+    assert!(has_lost(&m, 0, 1));
+}
+
 fn loses_in_time_while_busy(machines: usize, traffic: Traffic) -> bool {
     let mut m = cluster(machines);
     link(&mut m, 0, 1);
