@@ -1,6 +1,6 @@
 # After a move, a program's working threads could crawl for an hour
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Node ran a worker thread, and its first thread waited for a timer that was an hour away. After a move the worker made 8,000 small reads a second, where it had made 1,600,000.
 So did a thread under Python's `asyncio.wait_for`.

@@ -21,13 +21,14 @@ The workloads did not ask either. No FIFO had one reader that left bytes unread,
 The new rule for writes whose records were lost with a machine first accused a sound run, in `machines::a_machine_loses_its_power_and_its_records…`. A relay had read such a write and passed it on,
 so its only write on record was to the next stream, and it counted as misrouted. Now only a write that began before the read shows that the bytes belong elsewhere.
 
-A second reader narrowed the new excuses. The wait for a verdict had covered both sides of a cut, and a reader beside its holder. A forgotten verdict had excused the bytes
+The new excuses were then narrowed. The wait for a verdict had covered both sides of a cut, and a reader beside its holder. A forgotten verdict had excused the bytes
 of a stream that needed none. The known loss after a move had covered a gap, and a reader that had moved to the standby.
 
 **Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
 
 **What the checkers still let through.** An end that lies in a message may be lost to any crash near it. After a forgotten verdict, only a further crash excuses a `recover` that fails, but any on a node that the stream depends on does. A run with a small budget counts as overloaded throughout, so it checks no wait.
 A crashed keeper's name may be stale for 11 s. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
+The checker of histories also passed [a run](bug-a-salvage-beside-an-unanswered-swap.md) in which a reader got `Lost` for saved bytes after a pause and a forgotten verdict, with no node dead. That has no test.
 
 `check/stalls.rs` used to excuse more than limit C does: the wait of a stream with no saved bytes, or with no reader. It no longer does, and it requires a stream that waits to refuse new calls.
 Three planted histories show that. In one run in 300 the narrower rule then found a holder that refused calls with `ArbiterUnavailable` a moment before it gave an empty stream up. And one whose

@@ -29,7 +29,7 @@ No sweep misdelivered a byte or lost one silently. Fresh seeds still fail now an
 
 ## Wrong guesses
 
-Two excuses were added during this work, and taken back when a second reader held them against the limits. Both are known failures now.
+Two excuses were added during this work, and taken back once they were held against the limits. Both are known failures now.
 
 - **A fault of a node just before a process came there.** The stream did not depend on that node at the time.
 - **To a sharer that is cut off, its holder has failed.** Limit D speaks of a holder that fails, and this one is healthy.

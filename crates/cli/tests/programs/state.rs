@@ -154,6 +154,18 @@ fn the_kernels_other_records_of_a_process_are_kept_too() {
     assert_eq!(job.finish().expect(0, &[]), "True\n", "the kernel's records of it have changed");
 }
 
+/// Its user could not ask for that priority. A refusal would keep it too.
+#[test]
+#[should_panic(expected = "it has lost the priority that it was given")]
+fn a_priority_that_an_administrator_has_raised_is_kept() {
+    let rig = rig();
+    let job = start(&rig, "pause(); print(os.nice(0))");
+    let pid = super::confinement::pid_of(&rig, COMMAND);
+    rustix::process::setpriority_process(Some(pid), -5).expect("this test needs CAP_SYS_NICE");
+    rig.run(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "-5\n", "it has lost the priority that it was given");
+}
+
 #[test]
 fn a_file_made_with_o_tmpfile_can_still_be_given_a_name() {
     let code = "
