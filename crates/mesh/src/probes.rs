@@ -63,9 +63,14 @@ impl Probes {
 
     /// Whether the peer has had time to answer two probes, so that one lost packet explains nothing.
     pub fn are_ignored(&self, now: Time, is_congested: bool) -> bool {
-        let most = if is_congested { CONGESTED_SUSPICION } else { 4 * SUSPICION };
-        let patience = most.min(SUSPICION + 3 * self.round_trip);
+        let patience = self.patience(is_congested);
         self.unanswered_since().is_some_and(|since| now.since(since) >= patience)
+    }
+
+    /// How long a probe may go unanswered before the peer is suspected.
+    pub fn patience(&self, is_congested: bool) -> Duration {
+        let most = if is_congested { CONGESTED_SUSPICION } else { 4 * SUSPICION };
+        most.min(SUSPICION + 3 * self.round_trip)
     }
 
     /// When the last round was, if it is time for another.
