@@ -6,56 +6,56 @@ The other is an independent recorder, which is not in this repository and shares
 
 ## The promises
 
-The verdicts are those of `f220333`. *Broken* means that a run at that commit or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of `8d2ce46d`. *Broken* means that a run at that commit or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Not checked* means that no recorder does; the checklist names the tests of those.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | A last reader that is cut off or fails along with a copy, a duplicate made during a cut, and a second standby during a renewal. No run met these. After a forgotten verdict the bytes are only offered to `recover` (limit C). |
+| 1 | A saved write is delivered. | **broken** | An unmodified program, or one that reads through `fileno()`, that is cut off from both copies cannot read on after `CutOff`. After a forgotten verdict the bytes are only offered to `recover` (limit C). No run met either. |
 | 2 | No write is saved on one node. | held | |
 | 3 | Saved bytes, one error, then the end. | held | |
-| 4 | Saved bytes outlive one crash in a move. | held | But see 11. |
+| 4 | Saved bytes outlive one crash in a move. | held | |
 | 5 | What is read is a prefix. | held | A signal in a Python read left a gap at `55c3c08`. What is left of that is under 33. |
 | 6 | A clean end only after every close. | held | But see 62. |
 | 7 | Order among writers. | held | |
-| 8 | Each byte to exactly one sharer. | **broken** | It held on real nodes, but not in [a few fresh seeds of the simulator](bug-some-fresh-seeds-fail.md), which were not traced. |
+| 8 | Each byte to exactly one sharer. | **broken** | Only through `recover`, as 36. No read gave a byte twice. |
 | 9 | Each connection to exactly one sharer. | held | |
-| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU on a holder whose standby is starved, or on a node that the inbox then swaps to. A connection that Python has accepted ahead waits for a stalled sharer. |
-| 11 | Streams go on across moves. | **broken** | The source dies at the commit while the target or the holder is starved for over 4 s. No run met it. |
+| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, or a wrong MTU on a standby. A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. No run met these. |
+| 11 | Streams go on across moves. | held | The [loss beside a starved node](bug-a-starved-node-loses-a-moved-end.md) is fixed. |
 | 12 | The old node's death harms nothing. | held | |
-| 13 | An error within 5 s. | **broken** | After a second fault, on a starved node, after a move in doubt, and on a congested path or one that passes only heartbeats. One run met the last. Waits for a verdict are limit C. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. A passed end waits for a verdict beside its holder, which one run met. |
-| 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; a full one where UDP is blocked; one relay among very many nodes; hundreds of nodes on a core or two; the death of the node of `serve`; a few fresh seeds. |
-| 16 | No byte reaches the wrong stream. | **broken** | It held on real nodes, but not in [a few fresh seeds of the simulator](bug-some-fresh-seeds-fail.md), which were not traced. |
-| 17 | An error is final. | held | |
-| 18 | A write is whole or nothing. | **broken** | It held on real nodes, but not in [a few fresh seeds of the simulator](bug-some-fresh-seeds-fail.md), which were not traced. |
+| 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node, after a move in doubt, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. The late errors of the runs were waits for a verdict, which are limit C. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes. A sharer whose copies stay off gets `CutOff` for ever. In the runs, only calls that needed a verdict or a second node waited, until the healing. |
+| 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; heavy loss where UDP is blocked; a cut whose only relay stalls; a failed opening that counts as a lost writer; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
+| 16 | No byte reaches the wrong stream. | held | The [name that a fresh seed gave away](bug-a-moving-listener-has-no-keeper.md) is fixed. One older seed of that kind passes without having been shown to be cured. |
+| 17 | An error is final. | held | `CutOff` and `ArbiterUnavailable` are refusals, and are not final. |
+| 18 | A write is whole or nothing. | held | The [broken write that was read](bug-a-broken-write-is-read-by-a-straggler.md) in a fresh seed is fixed. |
 | 19 | A move is whole or nothing, and never runs twice. | held | For unmodified programs see 43. |
-| 20 | Delays and refusals only under faults or overload. | **broken** | Drains that wait, and a warden that others' writes stall. On starved cores, a move and a read ended 5.1 and 5.7 s after a healing. |
-| 21 | A fault never costs a right answer. | **broken** | As 1, and a sharer's status can show the loss of a writer that goes on. No run had a byte twice, changed or out of order. |
+| 20 | Delays and refusals only under faults or overload. | **broken** | Drains that wait, a move whose user stops its CRIU, and late moves and openings in a few fresh seeds. |
+| 21 | A fault never costs a right answer. | **broken** | As 1 and 36. And a sharer's wait for a loss, or `run`, can report a writer that goes on. No run had a byte twice, changed or out of order. |
 | 22 | An old or empty disk does no harm. | held | By its effects only. |
 | 23 | Saved data is never lost. | **broken** | As 1. |
-| 24 | What is no fault loses no stream. | **broken** | As 15. No run met it. |
-| 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10, and an idle or congested path is noticed late. |
+| 24 | What is no fault loses no stream. | **broken** | As 15, but for the failed opening. No run met it. |
+| 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10 and 13. An idle path is now tested. |
 | 26 | The outcome of `move` is true. | held | |
 | 27 | Verdicts are write-once. | held | By its effects only. |
 | 28 | Streams go on without the arbiter. | held | |
-| 29 | Members need no repair. | held | A member on a full disk restarts its etcd, or ends, until there is room. |
-| 30 | A name leads to one endpoint, and is free after the last. | **broken** | An opening that waits for an overloaded node is refused, as if nobody listened, if that node pauses. No run met it. |
+| 29 | Members need no repair. | held | A member on a full disk waits for room. |
+| 30 | A name leads to one endpoint, and is free after the last. | held | The [refusal after a brief pause](bug-a-brief-pause-refuses-a-slow-opening.md) is fixed. |
 | 31 | A dead node comes back. | held | |
-| 32 | No daemon ends by itself. | **broken** | A member of the arbiter can end on a full disk. No daemon ended in a run. |
-| 33 | A call that fails has had no effect. | **broken** | On Python 3.10, a read that a signal's handler ends just as it returns. |
+| 32 | No daemon ends by itself. | held | The [member that ended on a full disk](bug-a-member-on-a-full-disk-never-rested.md) is fixed. |
+| 33 | A call that fails has had no effect. | **broken** | A Python read that a signal's handler ends just as it returns: on 3.10, and on later versions if it is called from C or with `*arguments`. A fix was taken out again. |
 | 34 | `close` is saved, and a kill is a loss. | held | |
-| 35 | Messages are whole, and passed descriptors work. | **broken** | A reading end that is passed on during a cut, as in 1. |
-| 36 | A crashed sharer's bytes can be recovered. | held | |
+| 35 | Messages are whole, and passed descriptors work. | held | A reading end that is passed on during a cut now keeps its bytes. But see 1. |
+| 36 | A crashed sharer's bytes can be recovered. | **broken** | After a long cut during a swap, with a forgotten verdict, `recover` can give bytes that another sharer reads. Two fresh seeds show the like. No run met it. |
 | 37 | A move replays a step. | held | |
 | 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | |
 | 39 | Descriptors and replies. | not checked | |
-| 40 | `run` gives a shell's bytes and status. | held | |
+| 40 | `run` gives a shell's bytes and status. | held | But see 21. |
 | 41 | A lost stage gives status 125. | held | |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
-| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, a wait that an ignored signal ends, and a seccomp sandbox that is entered after a move. |
+| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, its start time, a raised priority and other records; a wait that a move meets within microseconds; a file on a read-only file system that cannot be watched. No recorder checks these. |
 | 44 | The jobserver's tokens. | not checked | |
-| 45 | `serve` serves each connection once. | **broken** | Never twice. The death of its node resets connections that did not use that node. |
+| 45 | `serve` serves each connection once. | held | The workers now outlive the death of the node of `serve`. They are [still replaced](bug-serve-dies-with-its-first-node.md), and their connections reset, if it is paused or cut off for over 4.4 s, or dies while the arbiter is down. |
 | 46 | A drained node can be switched off. | held | |
 | 47 | What `drain` and `cordon` do. | not checked | Some drains wait for the arbiter, a dead node or an exiting process. |
 | 48 | A rolling restart causes no error. | held | Other versions are not checked. |
@@ -64,16 +64,16 @@ The verdicts are those of `f220333`. *Broken* means that a run at that commit or
 | 51 | Everything is bounded. | not checked | Only a node's budget of memory is, and it held. The leaks that fresh seeds showed are cured. |
 | 52 | The network can read and forge nothing. | not checked | Tried by hand, below. |
 | 53 | Users are kept apart. | not checked | Tried by hand, below. |
-| 54 | Programs run as their caller. | **broken** | A set-user-ID program on a file system that is mounted in the middle of a dump. No recorder checks this promise. |
+| 54 | Programs run as their caller. | not checked | The [set-user-ID program that was mounted during a dump](bug-a-move-let-a-user-steer-a-root-process.md) is fixed. |
 | 55 | What a node's key gives. | not checked | |
 | 56 | Outbound doors, administrators and floors. | not checked | |
 | 57 | `shutdown`, and what a child inherits. | held | |
 | 58 | A FIFO's start and end. | held | |
 | 59 | `connect` returns once accepted. | held | The backlog is not checked. |
-| 60 | Only cycles are closed as cycles. | held | Chains and cycles are not checked. |
+| 60 | Only cycles are closed as cycles. | held | Chains and cycles are not checked. A tangle is closed late, as 14 says. |
 | 61 | Calls that do not block. | held | |
-| 62 | A program that fails is lost to its peers. | **broken** | Kills held. In Python, a stream that a stored exception drops ends cleanly. |
-| 63 | Links, detours and partitions. | **broken** | One relay among very many nodes may not be found. No run met it. |
+| 62 | A program that fails is lost to its peers. | **broken** | Kills held. In Python, a stream that a stored exception drops ends cleanly. A fix was taken out again. |
+| 63 | Links, detours and partitions. | **broken** | Two nodes that are cut apart lose each other if their only relay stalls for seconds. No run met it. |
 | 64 | Signals, and a line means what it does to bash. | held | |
 | 65 | A stage takes only what it reads. | not checked | |
 | 66 | A program dies before it sees its input end. | held | |
@@ -147,6 +147,13 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 | `278c27c4` | 170, a fault during a detour, a slow link or loss | 81,769 | 1,778 | 18 | **failed:** 1 wait of limit C |
 | `e658e33b` | 230, mostly wrong MTUs, and a storm | 108,965 | 2,140 | 34 | **failed:** an error beside a healthy copy (10); two passed pipes' bytes unread (23); 1 wait of limit C |
 | `3fdc0255` | 125, mixed | 59,758 | 1,291 | 9 | **failed:** 4 streams' saved bytes unread (23) and 12 long waits, after a forgotten verdict |
+| `8d2ce46d` | 260, half of all kinds | 117,065 | 2,815 | 33 | passed |
+| `8d2ce46d` | 235, the other half | 109,161 | 2,534 | 16 | **failed:** 2 waits of limit C; 3 calls waited for a second copy until the healing |
+| `8d2ce46d` | 70, wrong MTUs | 34,416 | 678 | 4 | **failed:** 1 call waited for a second copy until the healing |
+| `8d2ce46d` | 65, isolations | 31,445 | 669 | 4 | **failed:** 1 wait of limit C |
+| `8d2ce46d` | 65, pauses | 31,297 | 668 | 4 | passed |
+| `8d2ce46d`, changed recorder | 110, isolations, partitions, a wrong MTU and pairs | 53,712 | 1,085 | 10 | **failed:** 8 waits of limit C |
+| `8d2ce46d`, changed recorder | 120, a storm, wrong MTUs, an isolation and pairs | 54,304 | 1,143 | 27 | **failed:** 2 waits of limit C |
 
 ### The project's recorder
 
@@ -192,6 +199,8 @@ It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are
 | `6a04298f` | ten, with the usual three | 76,696 | 990 | 10 | passed |
 | `278c27c4` | twenty others | 168,737 | 2,260 | 20 | passed, with 1 late error of a known issue (13) |
 | `c583f42a` | twelve, with the usual three | 98,706 | 1,244 | 12 | passed |
+| `8d2ce46d` | ten, with the usual three | 89,433 | 1,066 | 10 | passed |
+| `8d2ce46d` | five others | 43,694 | 572 | 5 | passed |
 
 ## What the failures were
 
@@ -254,10 +263,20 @@ The slow moves and the queues at `serve` did not come back. No run was repeated,
 - The other long wait was for the loss of a writer behind a wrong MTU, which came 5.9 s after the fault and 4.5 s after the first byte that could not cross. That is the [path that passes only heartbeats](bug-idle-path-goes-unnoticed.md).
 - The 409,600 bytes, and the four streams at `3fdc0255`: a machine with one copy lost power as the arbiter restarted. That is the [forgotten verdict](bug-no-verdict-loses-saved-bytes.md) of limit C. This recorder does not call `recover`.
 - The three passed pipes before that lay in messages on their holder's node, and [needed a verdict](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md), which `e6dd6578` has since cured. Two were lost with a forgotten verdict.
-  The first kept its bytes, but the recorder took `ArbiterUnavailable` for final. It now reads again after that and after `CutOff`, and the wait goes on counting.
+  The first kept its bytes, but the recorder took `ArbiterUnavailable` for final. A changed copy of it reads again after that and after `CutOff`, and the wait goes on counting.
 - The error beside a healthy copy was new: [an inbox swapped to a node with a wrong MTU](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md).
 
 No promise is broken by this, but it is slow: a node that has been cut off offers its copies to the dead former runs of restarted nodes. While it waits for those, it stays out of step with the living for the full 2.6 s, and logs each as a lost node.
+
+**The audit of `8d2ce46d`** had nine runs, two at a time on six cores each, and none was repeated. The machine was busy, and daemons waited up to half a second for a processor.
+The independent recorder ran five times as it was written, and met each of its 28 kinds of fault. It then takes `CutOff` for final. Two runs used the changed copy, which reads on after that error,
+but is looser in that it does not record a read's `ArbiterUnavailable`. Neither found a saved byte unread, or one that came twice, out of order or on the wrong stream. Five of the seven runs failed, all for waits:
+
+- Thirteen calls on six shared streams waited for 5.3 to 7.1 s, until a healing or a restart. A copy of each stream had logged its wait for a verdict, with a reader away from the holder. That is limit C.
+  In one, a partition left the holder with most nodes but one member, and the standby won on the other side. In another, the holder lost power as the arbiter restarted, and the stream ended with `Lost`.
+- Four calls, of up to 9.3 s, were on connections with both ends on a node with a wrong MTU. A node that reaches no other saves nothing, so they had to wait. They then succeeded, and had no error meanwhile.
+
+Every other error that was owed came within 4.5 s.
 
 ## Other hardships
 
