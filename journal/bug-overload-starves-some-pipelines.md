@@ -24,7 +24,9 @@ Every run is below. Each had two cores of a machine on which other tests and bui
 | all three | [living nodes given up](bug-a-storm-of-probes-feeds-itself.md), and 75 hangs | |
 | all three, and the mesh's later fixes | 3 stalls, 452 refused | 143 stalls, the longest seen 38 s |
 
-**Still open.** The stalls are fewer in one workload, and not shown to be in the other, which had none in its one run at [an earlier commit](campaigns-with-the-mesh.md). Those that are left were not traced.
+The stalls of `tessel-tenth-half` were then traced to [a sharer that moved to a door's node](bug-a-sharer-beside-a-door-swamped-its-node.md). It had 78 in the run before that fix, and none in the one run after.
+
+**Still open.** `rebalance-quarter` gave up living nodes in its one run with that fix, and had 25 stalls. It has not been run since [the storm of probes](bug-a-storm-of-probes-feeds-itself.md) was cured.
 
 **Tests.** The unit tests of the three files show each rule. The stalls that are left need hundreds of real daemons that are short of CPU, and come by chance, so only the campaigns show them.
 

@@ -88,7 +88,7 @@ So have these, from that sweep and from two later ones: 7 of 5,000 from 3,071,50
 | An error with no cause | 3061002894 | [a new holder in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md) |
 | A read that waits | 5061000295, 5071502305 | [stalled borrowers](bug-stalled-borrowers-hold-a-read-up-in-turn.md) |
 
-The following have no scenario, and any change to the core gives their seeds other runs.
+The following have no scenario, and any change to the core gives their seeds other runs. One seed of each kind, but for the late move and the untold call, is pinned in `still_failing::`, in `crates/sim/tests/random.rs`.
 
 | what showed | seeds | what is known |
 | --- | --- | --- |
@@ -106,3 +106,15 @@ The following have no scenario, and any change to the core gives their seeds oth
 
 With those fixes none of 10,000 seeds from 71,600,000 failed, none of 2,000 from 5,071,600,000, and 3 of 3,000 from 3,071,600,000.
 Those are not traced: 3071600618 (a loss that is not shown), 3071601927 (a late opening) and 3071602898 (an error with no cause).
+
+## The sweep at `c85ebf10`
+
+No run lost, repeated or misrouted a byte, and 28 violations matched known failures besides. None of these has been traced.
+
+| from | seeds | a late error | an error with no cause | a read or an opening that waits |
+| --: | --: | --- | --- | --- |
+| 80,000,000 | 200,000 | 80041054, 80128113, 80135738, 80165141, 80178940 | 80016004, 80073747, 80171192 | 80171770 |
+| 3,090,000,000 | 6,000 | 3090004700 | 3090003064 | 3090004936 |
+| 5,090,000,000 | 6,000 | 5090003603 | | 5090001966, 5090003963 |
+
+On real nodes, `scripts/campaigns errors/overlapping-1101` had a watch for a loss that took 5.18 s and matches no known failure. Its cores were shared with other tests.

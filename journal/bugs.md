@@ -6,28 +6,37 @@ What is left of those that are open or partly fixed is in the [README](../README
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [A read that is closed during a long cut leaves its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
+- [An opening that failed counts as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
+- [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
+- [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
+- [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 
 ## Partly fixed
 
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
+- [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
+- [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
+- [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
+- [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
 - [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
 - [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
 - [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)
+- [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
+- [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
 - [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 
@@ -38,6 +47,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A write got `BrokenPipe`, and a straggler read it](bug-a-broken-write-is-read-by-a-straggler.md)
 - [A cancelled accept took a connection](bug-a-cancelled-accept-took-a-connection.md)
 - [A program that had closed its output could not move](bug-a-closed-output-kept-a-stage-from-moving.md)
+- [A garbage collection made a Python call fail, and lost good streams](bug-a-collection-broke-a-python-call.md)
 - [`move` and `kill` waited for a paused node that they did not need](bug-a-command-waited-for-a-bystander.md)
 - [A connect waits for a listener whose move is in doubt](bug-a-connect-waits-for-a-listener-in-doubt.md)
 - [A new connection was lost when its first frames overtook its grant](bug-a-connection-overtook-its-grant.md)
@@ -88,13 +98,17 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
 - [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
+- [A read that was closed during a long cut left its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
 - [A recipe saw a false end of its input](bug-a-recipe-sees-a-false-end-of-input.md)
 - [A reference that turned to a standby in vain went astray](bug-a-reference-that-turns-to-a-standby-goes-astray.md)
 - [A last reader moved to a node with no copy, just after another move was refused](bug-a-refused-move-stands-in-for-the-next.md)
 - [A Rust stream ended cleanly without a write that had been refused](bug-a-refused-write-ahead-ends-cleanly.md)
 - [A refused write was read](bug-a-refused-write-was-read.md)
+- [A standby made a salvage while a swap was unanswered](bug-a-salvage-beside-an-unanswered-swap.md)
 - [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
+- [The silent target of a last reader's move lost its copy](bug-a-silent-target-loses-its-copy.md)
+- [A slow answer held a move up](bug-a-slow-answer-held-a-move-up.md)
 - [An arbiter that was slower than 300 ms was never heard](bug-a-slow-arbiter-was-never-heard.md)
 - [A slow connection trusted a closed listener](bug-a-slow-connection-trusted-a-closed-listener.md)
 - [A stage that had lost its `run` took its loan along](bug-a-stage-that-lost-its-run-took-its-loan-along.md)
@@ -105,6 +119,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A step of the clock ended a node's heartbeats for good](bug-a-step-of-the-clock-ended-heartbeats.md)
 - [A storm of probes fed itself](bug-a-storm-of-probes-feeds-itself.md)
 - [A last reader that had been given up could not recover the bytes whose verdict was forgotten](bug-a-straggler-could-not-recover.md)
+- [A straggler was dismissed while its last grant was in doubt](bug-a-straggler-is-dismissed-without-its-grant.md)
 - [A straggler kept a move from ending](bug-a-straggler-keeps-a-move-from-ending.md)
 - [A reader that was back from a cut missed an inbox that had moved on](bug-a-straggler-misses-an-inbox-that-moved-on.md)
 - [A straggler took bytes that were written long after it was given up](bug-a-straggler-took-later-bytes.md)
@@ -123,12 +138,15 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [An end that was sent to a killed reader closed cleanly](bug-an-end-sent-to-a-killed-reader-closes-cleanly.md)
 - [An ending was timed from a fault that had nothing to do with it](bug-an-ending-was-timed-from-the-wrong-fault.md)
 - [An idle end of a shared stream was lost to a wrong MTU at its holder](bug-an-idle-end-is-lost-to-its-holders-mtu.md)
+- [An idle holder that received only small packets evicted its healthy ends](bug-an-idle-holder-evicted-its-healthy-ends.md)
 - [An inbox was never freed, and the arbiter was asked with no fault](bug-an-inbox-is-never-freed.md)
 - [An inbox swapped to a node that had just got a wrong MTU, and stayed there](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md)
 - [An interrupted read of a stage dropped bytes of a shared FIFO](bug-an-interrupted-read-drops-bytes.md)
 - [An old standby made a salvage beside the living inbox](bug-an-old-standby-salvaged-a-living-inbox.md)
 - [An opening went back to a keeper that had been lost, and held up a move](bug-an-opening-goes-back-to-a-lost-keeper.md)
 - [An opening that had moved left a lost writer behind](bug-an-opening-that-moved-left-a-lost-writer.md)
+- [An opening that was never answered counted as a lost writer](bug-an-unanswered-opening-counts-as-a-lost-writer.md)
+- [A FIFO without readers stayed on a node with a wrong MTU](bug-an-unread-fifo-stays-behind-a-wrong-mtu.md)
 - [The arbiter's key started programs, and a final dot hid a stolen node](bug-arbiters-key-was-a-nodes.md)
 - [Several arrivals counted the same free bytes](bug-arrivals-counted-the-same-free-bytes.md)
 - [`bench` failed every connection unless root ran it](bug-bench-of-a-listener-needed-root.md)
@@ -142,6 +160,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [The checker accused sound runs in which a machine lost its records](bug-checker-accused-runs-that-lost-records.md)
 - [The checker took any reader that had ever moved for one that was away](bug-checker-took-any-moved-reader-for-away.md)
 - [Commands and the guide said what was not so](bug-commands-say-what-is-not-so.md)
+- [Copies were offered to earlier runs of nodes that had restarted](bug-copies-were-offered-to-dead-nodes.md)
 - [A deposed holder reported a living writer as lost](bug-deposed-holder-reports-a-living-writer.md)
 - [Dismissed mirrors kept each other for ever](bug-dismissed-mirrors-keep-each-other.md)
 - [A door held messages that no quota counted](bug-door-held-messages-outside-the-quota.md)
@@ -154,7 +173,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Two ends that left a dying node never met](bug-ends-that-left-a-dying-node-never-met.md)
 - [Ends waited for a node that both had left](bug-ends-wait-for-a-node-that-both-have-left.md)
 - [A stream's ends on other nodes were not counted where it is held](bug-far-ends-are-not-counted-at-the-holder.md)
-- [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A peer's reservation could overflow the budget](bug-forged-reservation-overflowed-the-budget.md)
 - [A peer's forged simulated process could panic a node](bug-forged-simulated-process-panicked-a-node.md)
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
@@ -175,7 +193,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A move that met an `execve` in a threaded program hung it or killed it](bug-move-met-an-exec.md)
 - [A move scrambled listings and walks of `$TMPDIR`](bug-move-scrambled-tmpdir.md)
 - [A move swallowed a signal handler's write](bug-move-swallowed-a-handlers-write.md)
-- [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
 - [A moving reader missed the failover](bug-moving-reader-misses-the-failover.md)
 - [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
 - [What a node remembered of an inbox misled references, or stayed for ever](bug-old-memories-mislead-and-leak.md)
@@ -189,7 +206,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Users' programs shared the node's keyring](bug-programs-shared-the-nodes-keyring.md)
 - [The Python library hung in a signal handler, in the collector and after a fork](bug-python-deadlocks-when-re-entered.md)
 - [Python dropped buffered output at an exit or a move](bug-python-drops-buffered-output.md)
-- [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
 - [Bytes that one sharer took and never used did not reach the others](bug-read-ahead-bytes-miss-the-other-sharers.md)
 - [Redirections went round in a circle](bug-redirections-go-round-in-a-circle.md)
 - [A refused move left a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
@@ -211,6 +227,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [The arbiter's tests of partitions failed on a crowded machine](bug-tests-in-namespaces-were-starved.md)
 - [The audit took a mailbox's slow poll for a late error](bug-the-audit-took-a-slow-poll-for-a-late-error.md)
 - [A program on tokio that awaited a call outside its `select!` stood still for 10 s in a move](bug-tokio-call-deadlocks-with-a-move.md)
+- [Two tombstones led to each other, and stayed for ever](bug-tombstones-that-lead-to-each-other.md)
 - [A child that asked to be traced aborted its node](bug-traced-child-aborted-the-node.md)
 - [A tunnel outlasted its certificate](bug-tunnel-outlasted-its-certificate.md)
 - [A writer's crash was reported late if the standby crashed too](bug-two-crashes-delayed-an-error.md)
