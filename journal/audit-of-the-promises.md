@@ -6,12 +6,12 @@ The other is an independent recorder, which is not in this repository and shares
 
 ## The promises
 
-The verdicts are those of `8d2ce46d`. *Broken* means that a run at that commit or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of the runs at `8d2ce46d`, and of the known issues at `c85ebf10`. *Broken* means that a run at that commit or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Not checked* means that no recorder does; the checklist names the tests of those.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | An unmodified program, or one that reads through `fileno()`, that is cut off from both copies cannot read on after `CutOff`. After a forgotten verdict the bytes are only offered to `recover` (limit C). No run met either. |
+| 1 | A saved write is delivered. | **broken** | An unmodified program, or one that reads through `fileno()`, that is cut off from both copies cannot read on after `CutOff`. After a forgotten verdict the bytes are only offered to `recover` (limit C). One run may have met the latter. |
 | 2 | No write is saved on one node. | held | |
 | 3 | Saved bytes, one error, then the end. | held | |
 | 4 | Saved bytes outlive one crash in a move. | held | |
@@ -154,6 +154,7 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 | `8d2ce46d` | 65, pauses | 31,297 | 668 | 4 | passed |
 | `8d2ce46d`, changed recorder | 110, isolations, partitions, a wrong MTU and pairs | 53,712 | 1,085 | 10 | **failed:** 8 waits of limit C |
 | `8d2ce46d`, changed recorder | 120, a storm, wrong MTUs, an isolation and pairs | 54,304 | 1,143 | 27 | **failed:** 2 waits of limit C |
+| `c85ebf10` | 55, short and long pauses, a short cut and a kill | 26,643 | 581 | 4 | passed |
 
 ### The project's recorder
 
@@ -201,6 +202,7 @@ It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are
 | `c583f42a` | twelve, with the usual three | 98,706 | 1,244 | 12 | passed |
 | `8d2ce46d` | ten, with the usual three | 89,433 | 1,066 | 10 | passed |
 | `8d2ce46d` | five others | 43,694 | 572 | 5 | passed |
+| `c85ebf10` | `mid-move-crash`, `partition`, `brief` | 22,690 | 331 | 3 | passed |
 
 ## What the failures were
 
@@ -270,13 +272,15 @@ No promise is broken by this, but it is slow: a node that has been cut off offer
 
 **The audit of `8d2ce46d`** had nine runs, two at a time on six cores each, and none was repeated. The machine was busy, and daemons waited up to half a second for a processor.
 The independent recorder ran five times as it was written, and met each of its 28 kinds of fault. It then takes `CutOff` for final. Two runs used the changed copy, which reads on after that error,
-but is looser in that it does not record a read's `ArbiterUnavailable`. Neither found a saved byte unread, or one that came twice, out of order or on the wrong stream. Five of the seven runs failed, all for waits:
+but is looser in that it does not record a read's `ArbiterUnavailable`. No rule found a saved byte unread, or one that came twice, out of order or on the wrong stream. Five of the seven runs failed, all for waits:
 
 - Thirteen calls on six shared streams waited for 5.3 to 7.1 s, until a healing or a restart. A copy of each stream had logged its wait for a verdict, with a reader away from the holder. That is limit C.
   In one, a partition left the holder with most nodes but one member, and the standby won on the other side. In another, the holder lost power as the arbiter restarted, and the stream ended with `Lost`.
+  Its last saved write, of 1,024 bytes, was never read, though a sharer on a healthy node was waiting. The recorder allows that as the one read of the sharer that died with the holder.
+  It fits the [forgotten verdict](bug-no-verdict-loses-saved-bytes.md) as well. The recorder does not call `recover`, so whether the bytes were offered there was not seen.
 - Four calls, of up to 9.3 s, were on connections with both ends on a node with a wrong MTU. A node that reaches no other saves nothing, so they had to wait. They then succeeded, and had no error meanwhile.
 
-Every other error that was owed came within 4.5 s.
+Every other error that was owed came within 4.5 s. A later change of the mesh, in `c85ebf10`, had only two short runs, one of the unchanged recorder and one of the project's.
 
 ## Other hardships
 
