@@ -1,6 +1,6 @@
 # All of `serve` died with its first node
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** When the node of the first address died, `serve` exited, and its other doors and all its workers went with it.
 

@@ -37,6 +37,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
 - [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
+- [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
 - [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 
@@ -214,7 +215,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Renewing certificates silenced heartbeats](bug-renewed-certificates-silenced-heartbeats.md)
 - [A restarted node was taken for dead for good](bug-restarted-node-taken-for-dead.md)
 - [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
-- [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
