@@ -11,9 +11,15 @@ const MEMORY_BYTES_MIN: u64 = driftline_node::Config::BUDGET_BYTES_MIN;
 #[command(next_help_heading = "Users (WHO is `everyone`, a user or an @group, by name or number)")]
 pub struct Options {
     /// Who may use the node besides its administrators [default: nobody]
+    // It opens the node to ordinary users; nothing was measured. Off, since a daemon that runs as
+    // root should serve nobody whom its operator has not named. Set it on every node that runs
+    // users' jobs. See `journal/users.md`.
     #[arg(long, env = "DRIFTLINE_USERS", value_delimiter = ',', value_name = "WHO,...", value_parser = who)]
     users: Vec<Who>,
     /// Who may manage the node and every process, besides root and the node's own user. They have no quotas
+    // It lets operators and balancers work without being root; nothing was measured. Off, since
+    // they can move and kill anybody's processes. Set it for the accounts that run the cluster. See
+    // `journal/trust-between-users.md`.
     #[arg(long, env = "DRIFTLINE_ADMINS", value_delimiter = ',', value_name = "WHO,...", value_parser = who)]
     admins: Vec<Who>,
     /// The ends of streams that each user may hold on a node; a socket has two
@@ -26,6 +32,10 @@ pub struct Options {
     #[arg(long, env = "DRIFTLINE_QUOTA_MEMORY", default_value_t = ByteSize(Quota::DEFAULT.memory_bytes), value_name = "SIZE", value_parser = memory)]
     quota_memory: ByteSize,
     /// The memory of each program that a node starts for a user, with its descendants [default: no limit]
+    // It keeps one user's program from having another's killed for memory; that gain was not
+    // measured. Off, since no one size suits all jobs, and a program that needs more fails. Set it
+    // where users share machines and no scheduler limits their memory. See
+    // `journal/bug-a-program-had-its-node-killed-for-memory.md`.
     #[arg(long, env = "DRIFTLINE_QUOTA_PROGRAM_MEMORY", value_name = "SIZE")]
     quota_program_memory: Option<ByteSize>,
     /// Such programs cannot fork once a user's have this many processes and threads between them

@@ -36,6 +36,9 @@ pub struct Plan {
     pub node_flags: Vec<String>,
     /// Puts the code of all nodes at the same addresses, so that the processor's branch predictors
     /// serve them all. It gives up a defence against exploits, so it is only for throwaway clusters.
+    // At a fourteenth of the peak the nodes used 2.24 cores instead of 2.57, and 2.16 instead of
+    // 2.61. Turn it on only to measure many nodes on one machine, as `bench` does: a node that has
+    // its own machine gains nothing. See `journal/peak.md`.
     pub same_addresses: bool,
 }
 

@@ -31,6 +31,9 @@ const PROGRESS_GAP: Duration = Duration::from_secs(1);
 pub struct Drain {
     /// Say what would move and what would stay. Each move is tried and then called off, which pauses
     /// its process for as long as a real one would
+    // It finds what would hold a drain up, and moves nothing; nothing was measured. Off, since it
+    // drains nothing. Turn it on ahead of planned maintenance. See
+    // `journal/trust-between-users.md`.
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
@@ -58,6 +61,9 @@ struct Plan {
     #[arg(long, default_value = "5m", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Close its doors for good, and wait for the TCP connections that are open at them
+    // It lets a node that has doors finish its drain; nothing was measured. Off, since `uncordon`
+    // cannot open a door again. Turn it on once outside clients have another address to go to. See
+    // `journal/draining.md`.
     #[arg(long)]
     close_doors: bool,
     #[command(flatten)]

@@ -60,10 +60,17 @@ pub struct Args {
     #[arg(long, env = "DRIFTLINE_SPIN", default_value = "250us", value_name = "TIME", value_parser = humantime::parse_duration)]
     spin: Duration,
     /// Let programs run as root. Any node of the cluster can then run anything here
+    // It lets root's own programs start here and move here; nothing was measured. Off, since one
+    // stolen node key then gives root on this machine. Turn it on only where every node is trusted
+    // as root on every other. See `journal/trust-between-users.md`.
     #[arg(long, env = "DRIFTLINE_ALLOW_ROOT")]
     allow_root: bool,
     /// Directories that are one file system on all nodes, such as NFS. An unmodified program that has
     /// written anywhere else, but for its own $TMPDIR, does not move [default: none]
+    // It lets programs that write there move; how many more do was not measured. Off, since a node
+    // cannot tell which directories the others share, and a wrong claim parts a program from its
+    // files. Name each file system that all nodes mount at the same path. See
+    // `journal/moving-real-jobs.md` and `journal/bug-move-swapped-or-missed-files.md`.
     #[arg(long, env = "DRIFTLINE_SHARED_PATHS", value_delimiter = ',', value_name = "DIR,...", value_parser = absolute)]
     shared_paths: Vec<PathBuf>,
     /// Directories of which all nodes have equal copies. A program may have files open there for
@@ -71,6 +78,9 @@ pub struct Args {
     #[arg(long, env = "DRIFTLINE_SAME_PATHS", value_delimiter = ',', value_name = "DIR,...", value_parser = absolute, default_value = "/usr,/etc,/bin,/sbin,/lib,/lib64")]
     same_paths: Vec<PathBuf>,
     /// Start no real program, as a node of `driftline machine` must not
+    // It keeps whoever holds the bench's key from running code on this machine; nothing was
+    // measured. Off, since such a node is of no use for real work. `driftline machine` turns it on,
+    // and nobody else need. `journal/machines.md` is about that command.
     #[arg(long, hide = true)]
     simulated_only: bool,
     #[command(flatten)]

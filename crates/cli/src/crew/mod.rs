@@ -47,9 +47,16 @@ pub struct Interrupted(pub i32);
 #[derive(clap::Args)]
 pub struct Options {
     /// Make this many random moves a second, or as many as leave each program half its time to run
+    // It shows whether a program survives moves; there is no gain to measure. Off, since each move
+    // freezes a program: even `sleep` stood for 101 to 131 ms at the median. Turn it on to try a
+    // program out. See `journal/unmodified-programs.md`.
     #[arg(long, value_name = "N")]
     churn: Option<NonZeroU32>,
     /// Use plain kernel pipes: faster and needing no root, but a write returns before it is saved
+    // It spares each write its round trip: 25,000 writes of 4 KiB took 0.29 s instead of 5.15 s,
+    // but a pipeline of `gzip` 3.45 s instead of 3.52 s (`docs/performance.md`, at `f4da910`). Off,
+    // since a crash then loses writes that have returned. Turn it on for many small writes in a job
+    // that can be run again, or on nodes without root. See `journal/unmodified-programs.md`.
     #[arg(long)]
     pub buffered_writes: bool,
     /// Say on stderr where each program starts, and each move

@@ -24,6 +24,9 @@ const FRESH_FOR: Duration = Duration::from_millis(100);
 #[group(id = "monitor")]
 pub struct Options {
     /// Serve /metrics, /livez and /readyz here, by plain HTTP and to anyone who can reach it
+    // It lets Prometheus and health checks watch the daemon; neither that gain nor its cost was
+    // measured. Off, since the port asks nobody who they are. Turn it on wherever the cluster is
+    // monitored, at an address that only the monitors reach. See `journal/seeing.md`.
     #[arg(long, env = "DRIFTLINE_METRICS", value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
 }

@@ -58,6 +58,9 @@ impl Node {
     ///
     /// A drop cannot tell a function that has finished from one that returns an error, or from a task
     /// that was aborted. Call this first, and half an output never passes for the whole.
+    // Off at first, since a program that ends its streams by dropping them, as it would files,
+    // would lose them all. Turn it on in any program that closes them itself. It gains no speed,
+    // and nothing was measured. See `journal/bug-crash-looks-like-a-clean-close.md`.
     pub fn require_close(&self) {
         self.0.with(|books| books.requires_close = true);
     }

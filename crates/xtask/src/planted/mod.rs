@@ -24,6 +24,9 @@ pub struct Planted {
     #[arg(long, default_value_t = 100_000)]
     seeds: u64,
     /// Also let the random simulator try the bugs that name a scenario. It may miss those.
+    // It shows which bugs the random runs would find by themselves; that gain was not measured.
+    // Off, since each miss costs all of `--seeds`. Turn it on after a change to what the simulator
+    // draws. See `journal/planted-bugs.md`.
     #[arg(long)]
     sweep_all: bool,
     /// How many copies of the workspace to work in.
