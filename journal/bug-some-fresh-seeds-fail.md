@@ -88,7 +88,7 @@ So have these, from that sweep and from two later ones: 7 of 5,000 from 3,071,50
 | An error with no cause | 3061002894 | [a new holder in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md) |
 | A read that waits | 5061000295, 5071502305 | [stalled borrowers](bug-stalled-borrowers-hold-a-read-up-in-turn.md) |
 
-The following have no scenario, and any change to the core gives their seeds other runs. One seed of each kind, but for the late move and the untold call, is pinned in `still_failing::`, in `crates/sim/tests/random.rs`.
+The following have no scenario, and any change to the core gives their seeds other runs.
 
 | what showed | seeds | what is known |
 | --- | --- | --- |
@@ -105,11 +105,11 @@ The following have no scenario, and any change to the core gives their seeds oth
 | | 5071500219 | A borrower seems to have given them back in a call that its exit cancelled, so that the record lacks it. |
 
 With those fixes none of 10,000 seeds from 71,600,000 failed, none of 2,000 from 5,071,600,000, and 3 of 3,000 from 3,071,600,000.
-Those are not traced: 3071600618 (a loss that is not shown), 3071601927 (a late opening) and 3071602898 (an error with no cause).
+Those were 3071600618, 3071601927 and 3071602898.
 
 ## The sweep at `c85ebf10`
 
-No run lost, repeated or misrouted a byte, and 28 violations matched known failures besides. None of these has been traced.
+No run lost, repeated or misrouted a byte, and 28 violations matched known failures besides.
 
 | from | seeds | a late error | an error with no cause | a read or an opening that waits |
 | --: | --: | --- | --- | --- |
@@ -118,3 +118,16 @@ No run lost, repeated or misrouted a byte, and 28 violations matched known failu
 | 5,090,000,000 | 6,000 | 5090003603 | | 5090001966, 5090003963 |
 
 On real nodes, `scripts/campaigns errors/overlapping-1101` had a watch for a loss that took 5.18 s and matches no known failure. Its cores were shared with other tests.
+
+## Seeds that were pinned
+
+A pinned seed gets another run with every change of the core or the mesh, and then shows nothing. So these were traced at `21df2413`. The tests are in `found::traced::`, and are expected to fail.
+
+| seed | cause | test |
+| --- | --- | --- |
+| 3090004700 | A writer has lost its holder and turns to a starved standby. Only that can say that no reader is left. | `a_write_that_has_turned_to_a_starved_standby_fails_in_time` |
+| 3071600618 | An idle stream leads to a starved node, across a wrong MTU. | `a_wrong_mtu_towards_a_starved_node_shows_on_an_idle_stream_in_time` |
+| 3090004936 | A link is not given up while its far node is starved. When its wrong MTU heals, TCP has backed off by over 5 s. | `a_write_goes_on_soon_after_a_wrong_mtu_and_a_starvation_have_healed` |
+| 3071601927 | An opening waits for a loss, and moves just after it. Its new node puts the wait down to slowness, and tries for another 3.8 s. | `an_opening_does_not_wait_anew_for_a_deaf_standby_that_keeps_the_name` |
+| 3071602898 | A reader's node dies in its move to a starved standby, which drops its copy before it runs the reader. | None yet. |
+| 2077002978 | The two nodes had had a wrong MTU with no way round for 4.2 s, so the error was due. The checker seems to count only the stream's age of 1.4 s. | None: three scripts of that story passed. |

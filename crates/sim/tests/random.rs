@@ -90,40 +90,4 @@ mod still_failing {
     fn nor_where_a_borrower_exits() {
         assert_passes(5_071_500_219);
     }
-
-    #[test]
-    #[should_panic(expected = "an error had no cause")]
-    fn a_reader_gets_no_error_without_a_cause() {
-        assert_passes(3_071_602_898);
-    }
-
-    #[test]
-    #[should_panic(expected = "an error had no cause")]
-    fn a_writer_gets_no_error_without_a_cause() {
-        assert_passes(2_077_002_978);
-    }
-
-    #[test]
-    #[should_panic(expected = "a loss was reported late or never")]
-    fn a_watch_shows_a_loss_in_time() {
-        assert_passes(3_071_600_618);
-    }
-
-    #[test]
-    #[should_panic(expected = "a loss was reported late or never")]
-    fn a_write_hears_of_a_loss_in_time() {
-        assert_passes(3_090_004_700);
-    }
-
-    #[test]
-    #[should_panic(expected = "something hung")]
-    fn an_opening_with_nothing_in_its_way_ends() {
-        assert_passes(3_071_601_927);
-    }
-
-    #[test]
-    #[should_panic(expected = "something hung")]
-    fn a_read_with_nothing_in_its_way_ends() {
-        assert_passes(3_090_004_936);
-    }
 }

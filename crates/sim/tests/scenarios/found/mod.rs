@@ -11,6 +11,7 @@ mod moves;
 mod openings;
 mod parcels;
 mod slowness;
+mod traced;
 mod waits;
 
 use crate::support::*;

@@ -1,0 +1,94 @@
+//! Open defects that random seeds have shown, each cut down to its cause and asserted to fail.
+
+use super::*;
+
+/// From seed 3090004700. Only the standby can say that no reader is left, and it is slow to.
+#[test]
+#[should_panic(expected = "did not end within")]
+fn a_write_that_has_turned_to_a_starved_standby_fails_in_time() {
+    for seed in 0..8 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
+        let (writer, reader) = s.pipe(1, 0);
+        let other = s.share(reader, 2);
+        s.run(2 * SECOND);
+        let Some(&standby) = s.mirrors().iter().find(|&&it| it > 2) else { continue };
+        s.strike(Fault::Starve(standby, 4 * SECOND));
+        s.run(SECOND);
+        s.strike(Fault::PowerLoss(0));
+        s.strike(Fault::PowerLoss(s.machine_of(other.process)));
+        let write = s.start_write(writer, 24);
+        s.within(PROMISED, write).unwrap_err();
+    }
+}
+
+/// From seed 3071600618. The stream is idle, and the starved node is slow to test its path.
+#[test]
+#[should_panic(expected = "did not end within")]
+fn a_wrong_mtu_towards_a_starved_node_shows_on_an_idle_stream_in_time() {
+    for seed in 0..8 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
+        let (writer, _reader) = s.pipe(1, 2);
+        let loss = s.watch_for_loss(writer);
+        s.strike(Fault::Starve(2, 5 * SECOND));
+        s.strike(wrong_mtu(1, 3));
+        s.within(PROMISED, loss).unwrap();
+    }
+}
+
+/// From seed 3090004936. The starved node's peer never gave the link up, and TCP has backed off.
+#[test]
+#[should_panic(expected = "did not end within")]
+fn a_write_goes_on_soon_after_a_wrong_mtu_and_a_starvation_have_healed() {
+    for seed in 0..8 {
+        for length in (3..9).map(|seconds| seconds * SECOND) {
+            let mut s = Scenario::with(Setup { seed, ..Setup::plain(2) });
+            let (old, _) = s.pipe(0, 1);
+            s.open(1, fifo(Direction::Read));
+            s.run(SECOND);
+            let cut = s.strike(wrong_mtu(0, 2));
+            s.write(old, 4_000).unwrap_err();
+            let (local, _reader) = s.pipe(0, 0);
+            s.start_write(local, 4_000);
+            s.run(SECOND);
+            let starvation = s.strike(Fault::Starve(1, 3 * SECOND));
+            s.run(length);
+            s.heal(cut);
+            s.run(700 * MS);
+            s.heal(starvation);
+            let healed = s.now();
+            // A new pipe needs a second node, and so the link.
+            let (writer, _reader) = s.pipe(1, 1);
+            let write = s.start_write(writer, 8);
+            _ = s.within(PROMISED - (s.now() - healed), write);
+        }
+    }
+}
+
+/// From seed 3071601927. Its wait for the holder is put down to slowness, so its patience starts anew.
+#[test]
+#[should_panic(expected = "did not end within")]
+fn an_opening_does_not_wait_anew_for_a_deaf_standby_that_keeps_the_name() {
+    for moves_at in (4_000..5_000).step_by(50).map(|millis| millis * MS) {
+        let mut s = Scenario::new(4);
+        let reader = s.open(0, fifo(Direction::Read));
+        s.open(2, fifo(Direction::Write));
+        s.run(SECOND);
+        let standby = s.mirrors().first().copied().unwrap_or(1);
+        let spare = s.other_than(&[0, standby]);
+        s.start_move(reader.process, standby);
+        s.stop_at(MoveStep::Prepared);
+        let from = Vec::from_iter((0..4).filter(|&machine| machine != standby));
+        s.strike(Fault::Cut { from, to: vec![standby], one_way: true, traffic: Traffic::All });
+        let (process, due) = (s.spawn(0), s.now() + PROMISED + SECOND);
+        let opening = s.start(process, fifo(Direction::Write));
+        s.run(moves_at);
+        s.start_move(process, spare);
+        _ = s.within(due - s.now(), opening);
+    }
+}
+
+/// Large packets from the machine reach no other.
+fn wrong_mtu(machine: Machine, machines: usize) -> Fault {
+    let to = (0..machines).filter(|&other| other != machine).collect();
+    Fault::Cut { from: vec![machine], to, one_way: true, traffic: Traffic::Large }
+}
